@@ -1,0 +1,172 @@
+//! What storage needs from the world. The server gives it a real disk, and the simulator a treacherous one.
+//!
+//! Slow work is asked for as a [`Job`], and its [`Done`] comes back later. Jobs may run side by side and finish in
+//! any order. Only lookups in the index are made in line.
+
+use bytes::Bytes;
+use oncekv_types::Epoch;
+use serde::{Deserialize, Serialize};
+use std::{fmt, sync::Arc};
+
+/// Every offset and length on disk is a multiple of this, so a torn write can't reach a neighbour.
+pub const BLOCK_BYTES: u64 = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SegmentKind {
+    /// Filled by the log, in arrival order.
+    Log,
+    /// Filled by cleanup or catch-up, in key order.
+    Sorted,
+}
+
+/// A file of values. Its number is never used again while anything refers to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId {
+    pub number: u32,
+    pub kind: SegmentKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileId {
+    /// The log's ordered headers.
+    Journal,
+    Segment(SegmentId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileInfo {
+    pub file: FileId,
+    pub len_bytes: u64,
+    /// What it takes on the file system: less than its length once it has holes.
+    pub backed_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Region {
+    pub file: FileId,
+    pub offset_bytes: u64,
+    pub len_bytes: u64,
+}
+
+/// One sequential write. Each part starts on a fresh block, and is padded with zeros to the end of its last one.
+#[derive(Clone, Debug)]
+pub struct Run {
+    pub region: Region,
+    pub parts: Vec<Bytes>,
+}
+
+/// Index keys in order, each with its new value, or `None` to remove it.
+pub type Changes = imbl::OrdMap<Bytes, Option<Bytes>>;
+
+#[derive(Clone, Debug)]
+pub enum Job {
+    /// Writes the runs, then syncs every file that they touch. An empty run only has its file synced.
+    Write(Vec<Run>),
+    /// Answered by [`Done::Read`].
+    Read(Vec<Region>),
+    /// Makes the file at least this long with all its space reserved, keeping what it holds, and syncs it and its
+    /// folder. A new file that could not be made in full is not left behind.
+    Create {
+        file: FileId,
+        len_bytes: u64,
+    },
+    /// Gives these regions' space back to the file system.
+    Punch(Vec<Region>),
+    Remove(FileId),
+    /// Makes the changes durable in the index, all or none, and then visible through [`Disk::tables`].
+    /// Only one runs at a time.
+    Commit(Changes),
+    /// Looks these keys up in the index, so that the next lookup finds them cached.
+    Warm(Vec<Bytes>),
+}
+
+#[derive(Clone, Debug)]
+pub enum Done {
+    Ok,
+    /// One result for each region. A region that the file doesn't hold in full is an error.
+    Read(Vec<Result<Bytes, DiskError>>),
+    Failed(DiskError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JobId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    #[error("the file system is full")]
+    Full,
+    /// The index fails its checksums, or has lost a file. The node has to start afresh from its peers.
+    #[error("the index is damaged: {0}")]
+    IndexDamaged(String),
+    /// Names the file and the cause.
+    #[error("{0}")]
+    Io(String),
+}
+
+pub type Pair = (Bytes, Bytes);
+
+/// The index as of one commit. It never changes, and reading it waits for no sync.
+pub trait Tables: Send + Sync {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+
+    /// From `start` up to, but not including, `end`, in order. `start` is below `end`.
+    fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair, DiskError>> + '_>;
+}
+
+/// How far a node's disk had got, kept where no copy of the disk can bring it back: in the machine's memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub epoch: Epoch,
+    pub batch: u64,
+    pub checkpoint: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// What the file system can still give.
+    pub free_bytes: u64,
+    /// What the index takes, and any other file of the node's that has no [`FileId`].
+    pub index_bytes: u64,
+}
+
+pub trait Disk: Send + Sync {
+    /// Runs a job and waits for it. Storage calls this only while it opens.
+    fn run(&self, job: Job) -> Done;
+
+    /// Storage calls this only while it opens.
+    fn files(&self) -> Result<Vec<FileInfo>, DiskError>;
+
+    /// The latest commit. Quick.
+    fn tables(&self) -> Arc<dyn Tables>;
+
+    /// Quick.
+    fn usage(&self) -> Usage;
+
+    /// What was last set, unless the machine has been restarted since.
+    fn witness(&self) -> Option<Witness>;
+
+    /// Quick, and outlives the process as soon as it returns.
+    fn set_witness(&self, witness: Option<Witness>) -> Result<(), DiskError>;
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Journal => f.write_str("journal"),
+            Self::Segment(SegmentId { number, kind: SegmentKind::Log }) => write!(f, "{number:08}.log"),
+            Self::Segment(SegmentId { number, kind: SegmentKind::Sorted }) => write!(f, "{number:08}.sorted"),
+        }
+    }
+}
+
+impl FileId {
+    /// The reverse of `to_string`.
+    pub fn from_name(name: &str) -> Option<Self> {
+        let segment = |number: &str, kind| Some(Self::Segment(SegmentId { number: number.parse().ok()?, kind }));
+        match name.split_once('.') {
+            Some((number, "log")) => segment(number, SegmentKind::Log),
+            Some((number, "sorted")) => segment(number, SegmentKind::Sorted),
+            _ => (name == "journal").then_some(Self::Journal),
+        }
+    }
+}

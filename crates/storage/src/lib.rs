@@ -1,0 +1,3 @@
+//! One node's log, index and cleanup.
+
+pub mod disk;

@@ -1,0 +1,104 @@
+//! Identifiers. Each has a type of its own, so that one can't stand in for another.
+
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                write!(f, "{:x}", self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    };
+}
+
+id! {
+    /// A node. It follows from the node's name, so it outlives the node's disk.
+    NodeId
+}
+id! {
+    /// A range of keys, and its Raft group.
+    RangeId
+}
+id! {
+    /// One member of one range. A node that leaves a range and joins it again gets a new one.
+    ReplicaId
+}
+id! {
+    /// One run of a node's process, drawn at random when it starts.
+    BootId
+}
+id! {
+    /// A stretch of time over which a node has provably forgotten nothing that it synced.
+    ///
+    /// It survives a killed process. A reboot, or an old, empty or damaged disk, starts a new one.
+    /// Zero is no node's epoch, and stands for "unknown".
+    Epoch
+}
+
+impl NodeId {
+    pub fn of(name: &str) -> Self {
+        Self(crate::checksum(name.as_bytes()))
+    }
+}
+
+impl RangeId {
+    /// The range that holds [`crate::Space::System`]. Its leader runs placement. It never splits or merges.
+    pub const SYSTEM: Self = Self(1);
+}
+
+/// A name that no other write, scan or check anywhere ever gets.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Unique {
+    pub boot: BootId,
+    pub serial: u64,
+}
+
+/// Names one write, and the bytes that it stored. Versions have no meaningful order.
+pub type Version = Unique;
+
+impl fmt::Display for Unique {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "v{:x}.{:x}", self.boot.0, self.serial)
+    }
+}
+
+impl fmt::Debug for Unique {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("not a version that this store gave out")]
+pub struct BadVersion;
+
+impl FromStr for Unique {
+    type Err = BadVersion;
+
+    fn from_str(text: &str) -> Result<Self, BadVersion> {
+        let (boot, serial) = text.strip_prefix('v').and_then(|rest| rest.split_once('.')).ok_or(BadVersion)?;
+        let hex = |digits| u64::from_str_radix(digits, 16).map_err(|_| BadVersion);
+        let parsed = Self { boot: BootId(hex(boot)?), serial: hex(serial)? };
+        // Versions are compared as text, so another spelling of the same numbers is another version.
+        (parsed.to_string() == text).then_some(parsed).ok_or(BadVersion)
+    }
+}
+
+/// A place in a Raft log. The greater position belongs to the more up-to-date log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}

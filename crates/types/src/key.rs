@@ -1,0 +1,119 @@
+//! Keys and spans of keys.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+pub const MAX_KEY_BYTES: usize = 1024;
+
+/// The key space has three parts. Clients can name only the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Space {
+    /// Small records about the cluster: nodes, access keys, buckets. All of it is in one range.
+    System = 0,
+    /// Bulky data that a front end keeps for itself, such as the parts of an upload.
+    Internal = 1,
+    User = 2,
+}
+
+/// A [`Space`]'s tag, then a name. Keys are ordered by their bytes.
+///
+/// A key that only bounds a span need not be valid UTF-8.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key(Bytes);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a key must be 1 to {MAX_KEY_BYTES} bytes long, and this one has {0}")]
+pub struct BadKeyLength(pub usize);
+
+impl Key {
+    /// Above every key.
+    pub const END: Self = Self(Bytes::from_static(&[0xff]));
+
+    /// Does not check the length, so it also makes prefixes and bounds.
+    pub fn new(space: Space, name: &str) -> Self {
+        Self([&[space as u8], name.as_bytes()].concat().into())
+    }
+
+    /// A key as a client gave it.
+    pub fn user(name: &str) -> Result<Self, BadKeyLength> {
+        match name.len() {
+            1..=MAX_KEY_BYTES => Ok(Self::new(Space::User, name)),
+            length => Err(BadKeyLength(length)),
+        }
+    }
+
+    pub fn from_raw(raw: &[u8]) -> Self {
+        Self(Bytes::copy_from_slice(raw))
+    }
+
+    /// The tag and the name.
+    pub fn raw(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn name(&self) -> std::borrow::Cow<'_, str> {
+        String::from_utf8_lossy(self.0.get(1..).unwrap_or_default())
+    }
+
+    /// The least key above this one.
+    pub fn successor(&self) -> Self {
+        Self([self.raw(), &[0]].concat().into())
+    }
+
+    /// The least key above all that begin with this one.
+    pub fn prefix_end(&self) -> Self {
+        let Some(last) = self.0.iter().rposition(|&byte| byte != 0xff) else { return Self::END };
+        let mut end = self.0[..=last].to_vec();
+        end[last] += 1;
+        Self(end.into())
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "\"{}\"", self.0.escape_ascii())
+    }
+}
+
+/// The keys from `start` up to, but not including, `end`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub start: Key,
+    pub end: Key,
+}
+
+impl Span {
+    pub fn all() -> Self {
+        Self { start: Key::default(), end: Key::END }
+    }
+
+    pub fn prefix(prefix: Key) -> Self {
+        Self { end: prefix.prefix_end(), start: prefix }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.start <= *key && *key < self.end
+    }
+
+    pub fn covers(&self, other: &Span) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+
+    pub fn overlaps(&self, other: &Span) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+
+    pub fn intersection(&self, other: &Span) -> Span {
+        Span { start: (&self.start).max(&other.start).clone(), end: (&self.end).min(&other.end).clone() }
+    }
+
+    /// The part at or above `key`.
+    pub fn from(&self, key: &Key) -> Span {
+        Span { start: (&self.start).max(key).clone(), end: self.end.clone() }
+    }
+}

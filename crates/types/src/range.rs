@@ -1,0 +1,83 @@
+//! Ranges: which keys they hold, and on which nodes.
+
+use crate::{Epoch, NodeId, RangeId, ReplicaId, Span};
+use serde::{Deserialize, Serialize};
+
+/// How many voters a range has, in a cluster with that many hosts.
+pub const REPLICAS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Voter,
+    /// Copying the range. Once it has caught up it becomes a voter, in place of the given node if there is one.
+    Learner {
+        replaces: Option<NodeId>,
+    },
+    /// A voter in the new half of a joint configuration only.
+    Incoming,
+    /// A voter in the old half of a joint configuration only.
+    Outgoing,
+    /// A former voter, about to be removed.
+    Retired,
+}
+
+impl Role {
+    pub fn votes(self) -> bool {
+        matches!(self, Self::Voter | Self::Incoming | Self::Outgoing)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub node: NodeId,
+    pub replica: ReplicaId,
+    pub role: Role,
+    /// The node's epoch before this replica existed. A node still in that epoch can't have forgotten the replica.
+    pub born: Epoch,
+}
+
+/// A range's bounds and members, as of some applied entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Descriptor {
+    pub id: RangeId,
+    /// A range keeps its start for life: it splits off its upper part, and absorbs its upper neighbour.
+    pub span: Span,
+    /// Rises with every split, merge and change of members. Of two descriptors that share a key, the one with the
+    /// higher generation is the later.
+    pub generation: u64,
+    pub members: Vec<Member>,
+}
+
+impl Descriptor {
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        self.members.iter().find(|member| member.node == node)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().map(|member| member.node)
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().filter(|member| member.role.votes()).map(|member| member.node)
+    }
+
+    /// Whether no change of members is under way.
+    pub fn is_settled(&self) -> bool {
+        self.members.iter().all(|member| member.role == Role::Voter)
+    }
+
+    /// Whether the nodes that `agrees` picks are a majority, of both halves if the configuration is joint.
+    pub fn has_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
+        [Role::Incoming, Role::Outgoing].into_iter().all(|half| {
+            let voters = self.members.iter().filter(|member| member.role == Role::Voter || member.role == half);
+            voters.clone().filter(|member| agrees(member.node)).count() * 2 > voters.count()
+        })
+    }
+}
+
+/// A range's live keys, and the bytes of their values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub keys: u64,
+    pub bytes: u64,
+}

@@ -1,0 +1,63 @@
+//! Scans: a span of keys as of one point in the commit order, a page at a time.
+
+use crate::{Item, Key, NodeId, Span, Unique, Value};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    pub span: Span,
+    pub folders: Option<Folders>,
+}
+
+/// Folds the keys of each subfolder into one entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folders {
+    /// The delimiter is looked for after this many bytes of a key's name.
+    pub prefix_bytes: u32,
+    /// Not empty.
+    pub delimiter: String,
+}
+
+impl Folders {
+    /// The subfolder that `key` is in, with its closing delimiter.
+    pub fn folder_of(&self, key: &Key) -> Option<Key> {
+        let (skipped, delimiter) = (1 + self.prefix_bytes as usize, self.delimiter.as_bytes());
+        let found = key.raw().get(skipped..)?.windows(delimiter.len().max(1)).position(|part| part == delimiter)?;
+        Some(Key::from_raw(&key.raw()[..skipped + found + delimiter.len()]))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageSize {
+    /// At least 1. A page may hold fewer, or none, and still be followed by another.
+    pub entries: u32,
+    pub values: bool,
+}
+
+impl PageSize {
+    /// A page ends with the value that brings it to this many bytes.
+    pub const VALUE_BYTES: u64 = 2 << 20;
+    pub const MAX_ENTRIES: u32 = 1000;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScanEntry {
+    Item { key: Key, item: Item, value: Option<Value> },
+    Folder(Key),
+}
+
+/// Where a scan goes on. Any node takes it, any number of times, until its point in time is gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The node that keeps the scan open.
+    pub node: NodeId,
+    pub scan: Unique,
+    pub next: Key,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub entries: Vec<ScanEntry>,
+    /// `None` on the last page.
+    pub cursor: Option<Cursor>,
+}

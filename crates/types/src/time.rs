@@ -1,0 +1,27 @@
+//! Time, as the outside world tells it to the logic.
+
+use std::{
+    ops::{Add, Sub},
+    time::Duration,
+};
+
+/// A reading of one node's monotonic clock. Timeouts use it; no answer's correctness does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(pub Duration);
+
+impl Add<Duration> for Moment {
+    type Output = Self;
+
+    fn add(self, later: Duration) -> Self {
+        Self(self.0 + later)
+    }
+}
+
+impl Sub for Moment {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Self) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
