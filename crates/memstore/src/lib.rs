@@ -1,0 +1,170 @@
+//! A [`Service`] in memory, for testing front ends without a cluster.
+//!
+//! It keeps the contract for writes, gets and scans. Each call yields before it takes effect, so that concurrent
+//! callers interleave, and pages are short, so that callers must follow cursors.
+
+use oncekv_types::{
+    Answer, BootId, Change, Cursor, Error, Fingerprint, Item, Key, NodeId, Outcome, Page, PageSize, Request, Response,
+    Scan, ScanEntry, Service, Span, Unique, Value, Write,
+};
+use std::{
+    collections::BTreeMap,
+    pin::Pin,
+    sync::{Arc, Mutex, MutexGuard},
+    time::SystemTime,
+};
+
+const PAGE_ENTRIES: u32 = 7;
+
+#[derive(Default)]
+pub struct MemStore(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    items: BTreeMap<Key, (Item, Value)>,
+    first_outcomes: BTreeMap<(Key, String), (Option<Fingerprint>, Outcome)>,
+    scans: BTreeMap<Unique, Vec<(Key, ScanEntry)>>,
+    calls: u64,
+    failure: Option<(Span, Error)>,
+}
+
+impl MemStore {
+    pub fn new() -> Arc<Self> {
+        Arc::default()
+    }
+
+    /// From now on, every call gets this error.
+    pub fn fail(&self, error: Option<Error>) {
+        self.state().failure = error.map(|error| (Span::all(), error));
+    }
+
+    /// From now on, calls that name a key in `span` get this error.
+    pub fn fail_span(&self, span: Span, error: Error) {
+        self.state().failure = Some((span, error));
+    }
+
+    pub fn calls(&self) -> u64 {
+        self.state().calls
+    }
+
+    pub fn open_scans(&self) -> usize {
+        self.state().scans.len()
+    }
+
+    pub fn keys(&self, span: &Span) -> Vec<Key> {
+        self.state().items.keys().filter(|key| span.contains(key)).cloned().collect()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+}
+
+impl Service for MemStore {
+    fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+        let state = self.0.clone();
+        Box::pin(async move {
+            tokio::task::yield_now().await;
+            state.lock().unwrap().answer(request)
+        })
+    }
+}
+
+impl State {
+    fn answer(&mut self, request: Request) -> Answer {
+        self.calls += 1;
+        let key = match &request {
+            Request::Write(Write { key, .. }) | Request::Get { key, .. } => key,
+            Request::Scan { scan, .. } => &scan.span.start,
+            Request::NextPage { cursor, .. } | Request::CloseScan(cursor) => &cursor.next,
+            _ => return Err(Error::Unavailable),
+        };
+        if let Some((_, error)) = self.failure.as_ref().filter(|(span, _)| span.contains(key)) {
+            return Err(*error);
+        }
+        match request {
+            Request::Write(write) => Ok(Response::Written(self.write_once(write))),
+            Request::Get { key, value: wanted } => {
+                Ok(self.items.get(&key).map_or(Response::Absent, |(item, value)| Response::Found {
+                    item: item.clone(),
+                    value: wanted.then(|| value.clone()),
+                }))
+            }
+            Request::Scan { scan, page } => {
+                let cursor = Cursor { node: NodeId(1), scan: self.unique(), next: Key::default() };
+                self.scans.insert(cursor.scan, self.snapshot(&scan));
+                self.page(cursor, page)
+            }
+            Request::NextPage { cursor, page } => self.page(cursor, page),
+            Request::CloseScan(cursor) => {
+                self.scans.remove(&cursor.scan);
+                Ok(Response::Done)
+            }
+            _ => unreachable!("refused above"),
+        }
+    }
+
+    fn unique(&self) -> Unique {
+        Unique { boot: BootId(1), serial: self.calls }
+    }
+
+    fn write_once(&mut self, write: Write) -> Outcome {
+        let Some(text) = write.idempotency_key.clone() else { return self.write(write) };
+        let body = match &write.change {
+            Change::Put { value, .. } => Some(value.fingerprint()),
+            Change::Delete => None,
+        };
+        let name = (write.key.clone(), text);
+        if let Some((first_body, outcome)) = self.first_outcomes.get(&name) {
+            return if *first_body == body { *outcome } else { Outcome::IdempotencyMismatch };
+        }
+        let outcome = self.write(write);
+        self.first_outcomes.insert(name, (body, outcome));
+        outcome
+    }
+
+    fn write(&mut self, write: Write) -> Outcome {
+        let current = self.items.get(&write.key).map(|(item, _)| item.version);
+        if !write.condition.holds(current) {
+            return Outcome::ConditionFailed { current };
+        }
+        let Change::Put { value, attributes } = write.change else {
+            self.items.remove(&write.key);
+            return Outcome::Deleted;
+        };
+        let (version, modified_unix_ms) = (self.unique(), SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+        let item = Item { version, fingerprint: value.fingerprint(), modified_unix_ms, attributes };
+        self.items.insert(write.key, (item, value));
+        Outcome::Stored { version, modified_unix_ms }
+    }
+
+    fn snapshot(&self, scan: &Scan) -> Vec<(Key, ScanEntry)> {
+        let within = self.items.iter().filter(|(key, _)| scan.span.contains(key));
+        let mut entries: Vec<_> = within
+            .map(|(key, (item, value))| match scan.folders.as_ref().and_then(|folders| folders.folder_of(key)) {
+                Some(folder) => (folder.clone(), ScanEntry::Folder(folder)),
+                None => {
+                    (key.clone(), ScanEntry::Item { key: key.clone(), item: item.clone(), value: Some(value.clone()) })
+                }
+            })
+            .collect();
+        entries.dedup();
+        entries
+    }
+
+    fn page(&mut self, cursor: Cursor, size: PageSize) -> Answer {
+        let snapshot = self.scans.get(&cursor.scan).ok_or(Error::ScanGone)?;
+        let mut rest = snapshot.iter().filter(|(key, _)| *key >= cursor.next).cloned();
+        let mut entries: Vec<_> = rest.by_ref().take(size.entries.min(PAGE_ENTRIES) as usize).map(|e| e.1).collect();
+        for entry in entries.iter_mut().filter(|_| !size.values) {
+            if let ScanEntry::Item { value, .. } = entry {
+                *value = None;
+            }
+        }
+        let next = rest.next().map(|(next, _)| Cursor { next, ..cursor });
+        if next.is_none() {
+            self.scans.remove(&cursor.scan);
+        }
+        Ok(Response::Page(Page { entries, cursor: next }))
+    }
+}
