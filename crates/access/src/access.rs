@@ -1,0 +1,188 @@
+//! The cluster's access keys: checking, creating, listing and revoking them.
+
+use crate::{Credentials, Grant, Registry, Role, Secret, browser};
+use http::{HeaderMap, header};
+use oncekv_types::{MAX_KEY_BYTES, Service};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::SystemTime};
+
+pub const MAX_ACCESS_KEYS: usize = 1000;
+const MAX_NAME_BYTES: usize = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AccessError {
+    /// 401.
+    #[error("credentials are required: send `Authorization: Bearer TOKEN`")]
+    NoCredentials,
+    /// 401.
+    #[error("the access key is unknown or revoked, or its secret is wrong")]
+    BadCredentials,
+    /// 403.
+    #[error("this needs a key with the role {0}")]
+    NeedsRole(Role),
+    /// 403.
+    #[error("this reaches outside the prefix that the access key is limited to")]
+    OutsidePrefix,
+    /// 403.
+    #[error("a cluster that asks for no credentials takes no requests from web pages")]
+    WebPage,
+    /// 403.
+    #[error("a cluster that asks for no credentials answers only to an IP address, `localhost` or its advertised name")]
+    UnknownHost,
+    /// 400.
+    #[error("{0}")]
+    Invalid(&'static str),
+    /// 404.
+    #[error("no access key has this id")]
+    NoSuchKey,
+    #[error(transparent)]
+    Store(#[from] oncekv_types::Error),
+}
+
+/// What a new key is for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeySpec {
+    /// A label for people.
+    #[serde(default)]
+    pub name: String,
+    pub role: Role,
+    #[serde(default)]
+    pub prefix: String,
+}
+
+/// All there is to know about a key, but its secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyInfo {
+    pub id: String,
+    pub name: String,
+    pub role: Role,
+    pub prefix: String,
+    /// `None` for the key that comes from the configuration.
+    pub created_unix_ms: Option<u64>,
+}
+
+/// The secret itself is kept, because checking an S3 signature takes it.
+#[derive(Clone, Serialize, Deserialize)]
+struct Record {
+    info: KeyInfo,
+    secret: Secret,
+}
+
+/// Cheap to clone. A node makes one, inside its runtime, and gives it to both APIs.
+#[derive(Clone)]
+pub struct Access {
+    /// The admin key that needs no stored record.
+    first: Arc<Credentials>,
+    /// `None` if credentials are required.
+    open_to_names: Option<Arc<[String]>>,
+    keys: Arc<Registry<Record>>,
+}
+
+impl Access {
+    /// Every request needs a key. `first` is an admin key, and works even if the system range has never been read.
+    pub fn required(service: Arc<dyn Service>, first: Credentials) -> Self {
+        Self { first: Arc::new(first), open_to_names: None, keys: Registry::start(service, "access-keys") }
+    }
+
+    /// Anyone but a web page may do anything. `own_names` are the DNS names, without ports, that clients may use.
+    pub fn open(service: Arc<dyn Service>, own_names: Vec<String>) -> Self {
+        Self { open_to_names: Some(own_names.into()), ..Self::required(service, Credentials::well_known()) }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open_to_names.is_some()
+    }
+
+    /// If the cluster is open, refuses a request that another site's page had the browser send.
+    pub fn screen(&self, headers: &HeaderMap) -> Result<(), AccessError> {
+        self.open_to_names.as_ref().map_or(Ok(()), |names| browser::screen(headers, names))
+    }
+
+    /// Screens an HTTP request and checks its bearer token. An open cluster ignores the token.
+    pub async fn authenticate(&self, headers: &HeaderMap) -> Result<Grant, AccessError> {
+        if self.is_open() {
+            return self.screen(headers).map(|()| Grant::EVERYTHING);
+        }
+        let authorization = headers.get(header::AUTHORIZATION).ok_or(AccessError::NoCredentials)?;
+        let given: Credentials = match authorization.to_str().ok().and_then(|text| text.split_once(' ')) {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
+                token.trim().parse().map_err(|_| AccessError::BadCredentials)?
+            }
+            _ => return Err(AccessError::NoCredentials),
+        };
+        let (secret, grant) = self.look_up(&given.id).await?;
+        if secret == given.secret { Ok(grant) } else { Err(AccessError::BadCredentials) }
+    }
+
+    /// The grant is only for a client that goes on to prove that it has the secret.
+    pub async fn look_up(&self, id: &str) -> Result<(Secret, Grant), AccessError> {
+        if id == self.first.id {
+            return Ok((self.first.secret.clone(), Grant::EVERYTHING));
+        }
+        let Record { info, secret } = self.keys.get(id).await?.ok_or(AccessError::BadCredentials)?;
+        Ok((secret, Grant { role: info.role, prefix: info.prefix }))
+    }
+
+    /// The only time that the secret is given out.
+    pub async fn create_key(&self, caller: &Grant, spec: KeySpec) -> Result<(KeyInfo, Credentials), AccessError> {
+        caller.require(Role::Admin)?;
+        self.check(&spec)?;
+        let credentials = Credentials::generate();
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let KeySpec { name, role, prefix } = spec;
+        let info =
+            KeyInfo { id: credentials.id.clone(), name, role, prefix, created_unix_ms: Some(now.as_millis() as u64) };
+        let record = Record { info: info.clone(), secret: credentials.secret.clone() };
+        let insert = |keys: &mut crate::Records<Record>| {
+            if keys.len() >= MAX_ACCESS_KEYS {
+                return Err(AccessError::Invalid("a cluster holds at most 1,000 access keys; revoke one first"));
+            }
+            keys.insert(info.id.clone(), record.clone());
+            Ok(())
+        };
+        self.keys.change(insert).await?;
+        tracing::info!(id = info.id, role = %info.role, prefix = ?info.prefix, "access key created");
+        Ok((info, credentials))
+    }
+
+    /// This node's configured key, then the stored ones.
+    pub async fn list_keys(&self, caller: &Grant) -> Result<Vec<KeyInfo>, AccessError> {
+        caller.require(Role::Admin)?;
+        let first = KeyInfo {
+            id: self.first.id.clone(),
+            name: "from the configuration".into(),
+            role: Role::Admin,
+            prefix: String::new(),
+            created_unix_ms: None,
+        };
+        Ok([first].into_iter().chain(self.keys.all().await?.into_values().map(|record| record.info)).collect())
+    }
+
+    /// Takes hold on this node at once, and on the others within [`crate::REFRESH_INTERVAL`].
+    pub async fn revoke_key(&self, caller: &Grant, id: &str) -> Result<(), AccessError> {
+        caller.require(Role::Admin)?;
+        if id == self.first.id {
+            return Err(AccessError::Invalid("this key comes from a file; replace that on each node, and restart it"));
+        }
+        self.keys.change(|keys| keys.remove(id).map(drop).ok_or(AccessError::NoSuchKey)).await?;
+        tracing::info!(id, "access key revoked");
+        Ok(())
+    }
+
+    fn check(&self, spec: &KeySpec) -> Result<(), AccessError> {
+        let problem = if self.is_open() {
+            // Or whoever passed by while it was open would keep a way in after it is closed.
+            "this cluster asks for no credentials, so it makes no access keys"
+        } else if spec.name.len() > MAX_NAME_BYTES || spec.name.chars().any(char::is_control) {
+            "a key's name is at most 128 bytes, with no control characters"
+        } else if spec.prefix.len() > MAX_KEY_BYTES {
+            "a prefix is at most 1,024 bytes"
+        } else if spec.role == Role::Admin && !spec.prefix.is_empty() {
+            "an admin key can't be limited to a prefix, since it can make other keys"
+        } else {
+            return Ok(());
+        };
+        Err(AccessError::Invalid(problem))
+    }
+}

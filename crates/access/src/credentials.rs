@@ -1,0 +1,79 @@
+//! An access key's id and secret. A secret leaves these types only through a call named `expose`.
+
+use serde::{Deserialize, Serialize};
+use std::{fmt, fs, io, path::Path, str::FromStr};
+use subtle::ConstantTimeEq;
+
+const MIN_SECRET_BYTES: usize = 32;
+
+/// Compares in constant time, and prints as `<secret>`.
+#[derive(Clone, Eq, Serialize, Deserialize)]
+pub struct Secret(String);
+
+impl Secret {
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+}
+
+impl PartialEq for Secret {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.as_bytes().ct_eq(other.0.as_bytes()).into()
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("<secret>")
+    }
+}
+
+/// S3 clients take the two parts. HTTP clients take them as one bearer token, `ID.SECRET`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Credentials {
+    pub id: String,
+    pub secret: Secret,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a token is ID.SECRET: letters and digits, with at least {MIN_SECRET_BYTES} of them in the secret")]
+pub struct BadToken;
+
+impl Credentials {
+    /// The lengths are those of Amazon's keys, which some S3 clients insist on.
+    pub fn generate() -> Self {
+        Self {
+            id: format!("OK{}", hex::encode_upper(rand::random::<[u8; 9]>())),
+            secret: Secret(hex::encode(rand::random::<[u8; 20]>())),
+        }
+    }
+
+    /// What S3 clients sign with where no credentials are asked for.
+    pub(crate) fn well_known() -> Self {
+        Self { id: "oncekv".into(), secret: Secret("oncekv".into()) }
+    }
+
+    /// Reads a file that holds one token. An error never quotes the file's text.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        let text = fs::read_to_string(path)?;
+        let token = text.trim_start_matches('\u{feff}').trim();
+        token.parse().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+
+    pub fn expose_token(&self) -> String {
+        format!("{}.{}", self.id, self.secret.expose())
+    }
+}
+
+impl FromStr for Credentials {
+    type Err = BadToken;
+
+    fn from_str(token: &str) -> Result<Self, BadToken> {
+        let (id, secret) = token.split_once('.').ok_or(BadToken)?;
+        let plain = id.bytes().chain(secret.bytes()).all(|byte| byte.is_ascii_alphanumeric());
+        if !plain || id.is_empty() || secret.len() < MIN_SECRET_BYTES {
+            return Err(BadToken);
+        }
+        Ok(Self { id: id.into(), secret: Secret(secret.into()) })
+    }
+}

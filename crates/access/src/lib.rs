@@ -1,0 +1,16 @@
+//! Decides who a client is and what it may do, the same way for both APIs.
+//!
+//! [`Access`] turns a bearer token or an S3 key id into a [`Grant`]. It answers from memory, so requests go on while
+//! the system range has no majority. A revoked key stops working on a node at that node's next refresh: see
+//! [`Registry`].
+
+mod access;
+mod browser;
+mod credentials;
+mod grant;
+mod registry;
+
+pub use access::{Access, AccessError, KeyInfo, KeySpec, MAX_ACCESS_KEYS};
+pub use credentials::{BadToken, Credentials, Secret};
+pub use grant::{Grant, Role};
+pub use registry::{REFRESH_INTERVAL, Records, Registry};

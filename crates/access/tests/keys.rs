@@ -1,0 +1,150 @@
+//! Two nodes share one store. Time is paused, so waiting for a refresh costs nothing.
+
+use http::{HeaderMap, HeaderName};
+use oncekv_access::{Access, AccessError, Credentials, Grant, KeySpec, REFRESH_INTERVAL, Role};
+use oncekv_memstore::MemStore;
+use oncekv_types::{Error, Key, Space, Span};
+use std::sync::Arc;
+use tokio::{task::JoinSet, time::sleep};
+
+struct Cluster {
+    store: Arc<MemStore>,
+    first: Credentials,
+    admin: Grant,
+    a: Access,
+    b: Access,
+}
+
+impl Cluster {
+    async fn start() -> Self {
+        let (store, first) = (MemStore::new(), Credentials::generate());
+        let [a, b] = [(); 2].map(|()| Access::required(store.clone(), first.clone()));
+        let admin = a.authenticate(&bearer(&first)).await.unwrap();
+        Self { store, first, admin, a, b }
+    }
+
+    async fn key(&self, role: Role, prefix: &str) -> Credentials {
+        self.a.create_key(&self.admin, spec(role, prefix)).await.unwrap().1
+    }
+}
+
+fn spec(role: Role, prefix: &str) -> KeySpec {
+    KeySpec { name: "test".into(), role, prefix: prefix.into() }
+}
+
+fn headers(pairs: &[(&'static str, &str)]) -> HeaderMap {
+    pairs.iter().map(|(name, text)| (HeaderName::from_static(name), text.parse().unwrap())).collect()
+}
+
+fn bearer(credentials: &Credentials) -> HeaderMap {
+    headers(&[("authorization", &format!("Bearer {}", credentials.expose_token()))])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_key_works_everywhere_at_once_and_a_revoked_one_stops_within_the_interval() {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::ReadWrite, "").await;
+    assert_eq!(cluster.b.authenticate(&bearer(&key)).await.unwrap().role, Role::ReadWrite);
+
+    cluster.a.revoke_key(&cluster.admin, &key.id).await.unwrap();
+    assert_eq!(cluster.a.authenticate(&bearer(&key)).await, Err(AccessError::BadCredentials));
+    sleep(REFRESH_INTERVAL.mul_f32(1.01)).await;
+    assert_eq!(cluster.b.authenticate(&bearer(&key)).await, Err(AccessError::BadCredentials));
+    assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(AccessError::NoSuchKey));
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_keys_cost_no_read_and_outlast_an_outage() {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::ReadOnly, "").await;
+    sleep(REFRESH_INTERVAL * 2).await;
+    cluster.store.fail(Some(Error::Unavailable));
+    sleep(REFRESH_INTERVAL * 600).await;
+
+    let calls = cluster.store.calls();
+    assert!(cluster.b.authenticate(&bearer(&key)).await.is_ok(), "b had never been shown this key");
+    assert!(cluster.b.authenticate(&bearer(&cluster.first)).await.is_ok());
+    assert_eq!(cluster.store.calls(), calls);
+    let unknown = bearer(&Credentials::generate());
+    assert_eq!(cluster.b.authenticate(&unknown).await, Err(AccessError::Store(Error::Unavailable)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_unknown_keys_shares_its_reads() {
+    let cluster = Cluster::start().await;
+    let flood: JoinSet<_> = (0..50)
+        .map(|_| cluster.b.clone())
+        .map(|node| async move { node.authenticate(&bearer(&Credentials::generate())).await })
+        .collect();
+    assert!(flood.join_all().await.iter().all(|answer| *answer == Err(AccessError::BadCredentials)));
+    assert!(cluster.store.calls() <= 4, "{} reads", cluster.store.calls());
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_made_at_once_on_two_nodes_are_all_kept() {
+    let cluster = Cluster::start().await;
+    let mut creations = JoinSet::new();
+    for node in [&cluster.a, &cluster.b].repeat(10) {
+        let (node, admin) = (node.clone(), cluster.admin.clone());
+        creations.spawn(async move { node.create_key(&admin, spec(Role::ReadOnly, "")).await.unwrap() });
+    }
+    creations.join_all().await;
+    assert_eq!(cluster.b.list_keys(&cluster.admin).await.unwrap().len(), 1 + 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_credentials_are_refused() {
+    let cluster = Cluster::start().await;
+    let wrong = Credentials { id: cluster.first.id.clone(), ..Credentials::generate() };
+    assert_eq!(cluster.a.authenticate(&bearer(&wrong)).await, Err(AccessError::BadCredentials));
+    assert_eq!(cluster.a.authenticate(&HeaderMap::new()).await, Err(AccessError::NoCredentials));
+    assert_eq!(cluster.a.look_up("oncekv").await, Err(AccessError::BadCredentials));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_stays_within_its_role_and_prefix() {
+    let cluster = Cluster::start().await;
+    let grant = cluster.a.authenticate(&bearer(&cluster.key(Role::ReadOnly, "docs/").await)).await.unwrap();
+    let user = |name| Key::new(Space::User, name);
+
+    assert_eq!(grant.require_key(Role::ReadOnly, &user("docs/a")), Ok(()));
+    assert_eq!(grant.require_span(Role::ReadOnly, &Span::prefix(user("docs/"))), Ok(()));
+    assert_eq!(grant.require_key(Role::ReadWrite, &user("docs/a")), Err(AccessError::NeedsRole(Role::ReadWrite)));
+    assert_eq!(grant.require_key(Role::ReadOnly, &user("docs0")), Err(AccessError::OutsidePrefix));
+    assert_eq!(grant.require_span(Role::ReadOnly, &Span::prefix(user("docs"))), Err(AccessError::OutsidePrefix));
+    assert_eq!(cluster.a.list_keys(&grant).await, Err(AccessError::NeedsRole(Role::Admin)));
+
+    let system = Key::new(Space::System, "access-keys");
+    assert_eq!(cluster.admin.require_key(Role::ReadOnly, &system), Err(AccessError::OutsidePrefix));
+    let limited_admin = cluster.a.create_key(&cluster.admin, spec(Role::Admin, "docs/")).await;
+    assert!(matches!(limited_admin, Err(AccessError::Invalid(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_secret_is_printed_or_listed() {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::Admin, "").await;
+    let listing = serde_json::to_string(&cluster.a.list_keys(&cluster.admin).await.unwrap()).unwrap();
+    for text in [listing, format!("{key:?}")] {
+        assert!(text.contains(&key.id) && !text.contains(key.secret.expose()), "{text}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_cluster_serves_programs_and_its_own_pages_only() {
+    let open = Access::open(MemStore::new(), vec!["kv.internal".into()]);
+    for host in ["127.0.0.1:7400", "[::1]:7400", "localhost", "KV.internal:80"] {
+        let own_page = [("host", host), ("origin", &format!("http://{host}")), ("sec-fetch-site", "same-origin")];
+        assert_eq!(open.screen(&headers(&own_page)), Ok(()), "{host}");
+    }
+    for host in ["rebound.example:7400", "localhost.example", "127.0.0.1.example"] {
+        assert_eq!(open.screen(&headers(&[("host", host)])), Err(AccessError::UnknownHost), "{host}");
+    }
+    for mark in [("origin", "http://127.0.0.1:3000"), ("origin", "null"), ("sec-fetch-site", "same-site")] {
+        assert_eq!(open.authenticate(&headers(&[("host", "127.0.0.1:7400"), mark])).await, Err(AccessError::WebPage));
+    }
+
+    let (secret, grant) = open.look_up("oncekv").await.unwrap();
+    assert_eq!(secret.expose(), "oncekv");
+    assert!(matches!(open.create_key(&grant, spec(Role::Admin, "")).await, Err(AccessError::Invalid(_))));
+}
