@@ -1,0 +1,85 @@
+//! What the HTTP and S3 front ends share: connections, their limits, and the memory that bodies may take.
+//!
+//! A node has one [`Gate`], so the limits hold for both front ends together.
+
+mod budget;
+mod download;
+mod listen;
+mod pages;
+mod upload;
+
+pub use budget::Lease;
+pub use download::{Download, sandbox};
+pub use listen::Caller;
+pub use pages::{Batch, Pages, Start};
+pub use upload::{Upload, UploadError};
+
+use budget::Budget;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+/// The most that a request's first line and headers may take. More gets 431.
+pub const MAX_HEAD_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// For all request and response bodies together.
+    pub memory_bytes: usize,
+    /// One more gets 429.
+    pub connections: usize,
+    /// How long a client may keep us waiting: for a request's headers, for more of its body, or to take more of ours.
+    pub idle: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { memory_bytes: 128 << 20, connections: 4096, idle: Duration::from_secs(60) }
+    }
+}
+
+pub struct Gate {
+    limits: Limits,
+    budget: Arc<Budget>,
+    connections: Arc<Semaphore>,
+    draining: CancellationToken,
+    tasks: TaskTracker,
+}
+
+impl Gate {
+    pub fn new(limits: Limits) -> Arc<Self> {
+        Arc::new(Self {
+            limits,
+            budget: Budget::new(limits.memory_bytes),
+            connections: Arc::new(Semaphore::new(limits.connections)),
+            draining: CancellationToken::new(),
+            tasks: TaskTracker::new(),
+        })
+    }
+
+    /// Stops listening, and waits until the requests under way are answered, or `patience` has passed.
+    pub async fn drain(&self, patience: Duration) {
+        self.draining.cancel();
+        self.tasks.close();
+        if tokio::time::timeout(patience, self.tasks.wait()).await.is_err() {
+            tracing::warn!(connections = self.open_connections(), "giving up on clients that are still busy");
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining.is_cancelled()
+    }
+
+    pub fn open_connections(&self) -> usize {
+        self.limits.connections - self.connections.available_permits()
+    }
+
+    pub fn body_bytes(&self) -> usize {
+        self.budget.used_bytes()
+    }
+
+    /// Room for bytes that a front end holds for itself. It waits briefly, then fails with `Overloaded`.
+    pub async fn reserve(&self, bytes: usize) -> Result<Lease, oncekv_types::Error> {
+        self.budget.reserve(bytes).await
+    }
+}

@@ -1,0 +1,176 @@
+//! A scan as a series of pages. The next is fetched while one is sent, and a scan that nobody wants is closed.
+
+use crate::{Caller, Gate, Lease, download::leased};
+use bytes::Bytes;
+use oncekv_types::{Cursor, Error, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Once an answer has begun it can't become a 429, so later pages wait out an overload for this long.
+const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Some of a scan's entries, in order.
+pub struct Batch {
+    pub entries: Vec<ScanEntry>,
+    lease: Arc<Lease>,
+}
+
+impl Batch {
+    /// Makes `bytes` keep this batch's share of the memory budget until they have been sent.
+    pub fn hold(&self, bytes: Bytes) -> Bytes {
+        leased(bytes, self.lease.clone())
+    }
+}
+
+#[derive(Clone)]
+struct Source {
+    gate: Arc<Gate>,
+    service: Arc<dyn Service>,
+    caller: Caller,
+    values: bool,
+}
+
+/// A scan that the store keeps open for us, and is told to close when this is dropped.
+struct Open {
+    service: Arc<dyn Service>,
+    cursor: Option<Cursor>,
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        if let Some(cursor) = self.cursor.take() {
+            tokio::spawn(self.service.call(Request::CloseScan(cursor)));
+        }
+    }
+}
+
+struct Fetched {
+    batch: Batch,
+    cursor: Option<Cursor>,
+}
+
+impl Source {
+    /// Only a request that opens a scan gets an `Open` that closes it.
+    async fn fetch(&self, request: impl Fn(PageSize) -> Request, wanted: u64) -> Result<(Fetched, Open), Error> {
+        let size = PageSize { entries: wanted.clamp(1, PageSize::MAX_ENTRIES.into()) as u32, values: self.values };
+        let read = || async {
+            let request = request(size);
+            let opens = matches!(request, Request::Scan { .. });
+            match self.service.call(request).await? {
+                Response::Page(page) => {
+                    let cursor = page.cursor.clone().filter(|_| opens);
+                    Ok((page, Open { service: self.service.clone(), cursor }))
+                }
+                other => panic!("a scan was answered with {other:?}"),
+            }
+        };
+        let ((page, open), lease) = self.gate.fetch(&self.caller, read, |(page, _)| size_bytes(page)).await?;
+        Ok((Fetched { batch: Batch { entries: page.entries, lease }, cursor: page.cursor }, open))
+    }
+
+    async fn fetch_midway(self, cursor: Cursor, wanted: u64) -> Result<Fetched, Error> {
+        let deadline = Instant::now() + MIDWAY_PATIENCE;
+        loop {
+            match self.fetch(|page| Request::NextPage { cursor: cursor.clone(), page }, wanted).await {
+                Err(Error::Overloaded) if Instant::now() < deadline => {
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+                fetched => return fetched.map(|(fetched, _)| fetched),
+            }
+        }
+    }
+}
+
+fn size_bytes(page: &Page) -> usize {
+    let entry_bytes = |entry: &ScanEntry| match entry {
+        ScanEntry::Folder(key) => key.raw().len(),
+        ScanEntry::Item { key, item, value } => {
+            let attribute_bytes: usize = item.attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
+            key.raw().len() + attribute_bytes + value.as_ref().map_or(0, |value| value.bytes().len())
+        }
+    };
+    page.entries.iter().map(|entry| size_of::<ScanEntry>() + entry_bytes(entry)).sum()
+}
+
+/// Where a scan's pages begin.
+pub enum Start {
+    New(Scan),
+    /// The scan stays open whatever happens, so that a client can try the same cursor again.
+    Resume(Cursor),
+}
+
+enum Next {
+    Here(Fetched),
+    Coming(AbortOnDropHandle<Result<Fetched, Error>>),
+    /// With the cursor, if the limit came before the end of the span.
+    End(Option<Cursor>),
+}
+
+pub struct Pages {
+    source: Source,
+    open: Open,
+    next: Next,
+    wanted: u64,
+}
+
+impl Gate {
+    /// Fetches the first page, so that an answer begins only if the scan has. It gives at most `limit` entries.
+    pub async fn scan(
+        self: &Arc<Self>,
+        service: &Arc<dyn Service>,
+        caller: &Caller,
+        start: Start,
+        values: bool,
+        limit: Option<u64>,
+    ) -> Result<Pages, Error> {
+        let source = Source { gate: self.clone(), service: service.clone(), caller: caller.clone(), values };
+        let wanted = limit.unwrap_or(u64::MAX);
+        let request = |page| match &start {
+            Start::New(scan) => Request::Scan { scan: scan.clone(), page },
+            Start::Resume(cursor) => Request::NextPage { cursor: cursor.clone(), page },
+        };
+        let (first, open) = source.fetch(request, wanted).await?;
+        Ok(Pages { source, open, next: Next::Here(first), wanted })
+    }
+}
+
+impl Pages {
+    /// `None` at the limit, or at the end of the span. Don't call it again after an error.
+    pub async fn next(&mut self) -> Result<Option<Batch>, Error> {
+        let Fetched { batch, cursor } = match std::mem::replace(&mut self.next, Next::End(None)) {
+            Next::Here(fetched) => fetched,
+            Next::Coming(task) => task.await.expect("fetching a page does not panic")?,
+            end @ Next::End(_) => {
+                self.next = end;
+                return Ok(None);
+            }
+        };
+        self.wanted -= batch.entries.len() as u64;
+        self.next = match cursor {
+            Some(cursor) if self.wanted > 0 => {
+                let fetch = self.source.clone().fetch_midway(cursor, self.wanted);
+                Next::Coming(AbortOnDropHandle::new(tokio::spawn(fetch)))
+            }
+            cursor => Next::End(cursor),
+        };
+        Ok(Some(batch))
+    }
+
+    /// Once `next` has given `None`: where to go on, if any entry is left. The scan then stays open.
+    pub async fn rest(mut self) -> Result<Option<Cursor>, Error> {
+        let Next::End(Some(mut cursor)) = self.next else { return Ok(None) };
+        // A page may be followed by an empty one, so look ahead.
+        let source = Source { values: false, ..self.source };
+        loop {
+            let ahead = source.clone().fetch_midway(cursor.clone(), 1).await?;
+            match ahead.cursor {
+                _ if !ahead.batch.entries.is_empty() => break,
+                Some(later) => cursor = later,
+                None => return Ok(None),
+            }
+        }
+        self.open.cursor = None;
+        Ok(Some(cursor))
+    }
+}
