@@ -34,6 +34,11 @@ impl RouteTable {
         self.by_start.range(..=key).next_back().map(|(_, route)| route)
     }
 
+    /// The last route that starts below `key`.
+    pub fn before(&self, key: &Key) -> Option<&Route> {
+        self.by_start.range(..key).next_back().map(|(_, route)| route)
+    }
+
     /// In key order.
     pub fn overlapping<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a Route> {
         let later = self.by_start.range((Bound::Excluded(&span.start), Bound::Unbounded)).map(|(_, route)| route);

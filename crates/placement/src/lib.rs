@@ -1,0 +1,23 @@
+//! Decides which nodes hold and lead each range, and tells every node the routes.
+//!
+//! Each node runs a [`Reporter`]. The leader of the system range runs a [`Coordinator`], which answers each report
+//! with news and orders. Nothing here is durable, and no answer to a client depends on it: a range's own Raft group
+//! checks every order, and routes are hints.
+//!
+//! There is no I/O, clock or randomness here, and iteration order is stable, so a simulation can replay it.
+
+mod atlas;
+mod coordinator;
+mod feed;
+mod node;
+mod plan;
+mod range;
+mod reporter;
+mod settings;
+mod shares;
+mod status;
+
+pub use coordinator::Coordinator;
+pub use reporter::Reporter;
+pub use settings::Settings;
+pub use status::local_status;

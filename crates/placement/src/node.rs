@@ -1,0 +1,118 @@
+//! What placement knows of one node.
+
+use crate::Settings;
+use oncekv_types::{BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A node's place in the atlas. Each coordinator numbers nodes in its own way.
+pub type Slot = usize;
+
+/// The last report that came from a node.
+#[derive(Clone, Copy)]
+pub struct Contact {
+    pub boot: BootId,
+    pub epoch: Epoch,
+    pub serial: u64,
+    /// Whether we know all the ranges that it led then.
+    pub synced: bool,
+}
+
+/// Some ranges, added up.
+#[derive(Clone, Copy, Default)]
+pub struct Sum {
+    pub count: u64,
+    pub bytes: u64,
+    pub load: u64,
+}
+
+impl Sum {
+    pub fn add(&mut self, other: Sum) {
+        *self = Sum { count: self.count + other.count, bytes: self.bytes + other.bytes, load: self.load + other.load };
+    }
+
+    pub fn subtract(&mut self, other: Sum) {
+        *self = Sum { count: self.count - other.count, bytes: self.bytes - other.bytes, load: self.load - other.load };
+    }
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub id: NodeId,
+    /// Absent if only routes name the node, or it has been forgotten.
+    pub info: Option<NodeInfo>,
+    /// Equal for nodes with equal labels.
+    pub host: usize,
+    pub zone: usize,
+    /// Whether the replicated roster has it.
+    pub listed: bool,
+    pub draining: bool,
+    /// When it last reported, or else when we first heard of it.
+    pub heard: Moment,
+    pub contact: Option<Contact>,
+    pub metrics: NodeMetrics,
+    /// The ranges whose latest figures came from this node, and that it still claims to lead.
+    pub claims: BTreeSet<RangeId>,
+
+    /// What it will hold and lead, once the changes under way have ended.
+    pub holds: Sum,
+    pub leads: Sum,
+    /// Copies under way, and the replicas that it is giving up for them.
+    pub sending: Sum,
+    pub receiving: Sum,
+    pub shedding: Sum,
+    /// How many ranges it will share with each other node.
+    pub peers: BTreeMap<Slot, u64>,
+
+    /// What it would hold in a balanced cluster.
+    pub fair_bytes: f64,
+    pub fair_load: f64,
+    /// Its load above its share, averaged over time.
+    pub lasting_excess_load: f64,
+    /// A search for a better place for its ranges found none, so the next one waits until then.
+    pub stuck_until: Moment,
+}
+
+impl Node {
+    pub fn is_up(&self, now: Moment, settings: &Settings) -> bool {
+        self.contact.is_some() && now - self.heard < settings.down_after
+    }
+
+    /// Whether its replicas should be rebuilt elsewhere.
+    pub fn is_dead(&self, now: Moment, settings: &Settings) -> bool {
+        let grace = if self.draining { settings.down_after } else { settings.repair_after.max(settings.down_after) };
+        now - self.heard >= grace
+    }
+
+    /// Whether it is meant to hold a share of the data, though it may be down for a moment.
+    pub fn has_share(&self, now: Moment, settings: &Settings) -> bool {
+        self.listed && self.contact.is_some() && !self.draining && !self.is_dead(now, settings)
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.contact.is_some_and(|contact| contact.synced)
+    }
+
+    /// Whether it can be given more work.
+    pub fn is_fit(&self, now: Moment, settings: &Settings) -> bool {
+        self.listed && !self.draining && self.is_up(now, settings) && self.metrics.ready && !self.metrics.disk.stalled
+    }
+
+    /// Whether every replica on it is whole, apart from those that it is being sent.
+    pub fn has_recovered(&self) -> bool {
+        self.metrics.replicas_recovering <= self.receiving.count
+    }
+
+    /// Whether it can take `bytes` more, and keep one part in `spare_parts` of its disk free.
+    pub fn has_room(&self, bytes: u64, spare_parts: u64) -> bool {
+        let disk = &self.metrics.disk;
+        !disk.full && disk.available_bytes >= self.receiving.bytes + bytes + disk.capacity_bytes / spare_parts
+    }
+
+    pub fn excess_bytes(&self) -> f64 {
+        self.holds.bytes as f64 - self.fair_bytes
+    }
+
+    pub fn excess_load(&self) -> f64 {
+        self.holds.load as f64 - self.fair_load
+    }
+}

@@ -1,0 +1,157 @@
+//! Moves replicas from nodes that have more than their share of bytes or load to nodes that have less.
+//!
+//! Every move lowers one sum: that of the squares of each node's distance from its shares. So while the data and the
+//! traffic stay as they are, no series of moves can return to where it began. A move also needs a node to be outside
+//! its tolerance, so noise moves nothing.
+
+use super::{Planner, target::Haste};
+use crate::{
+    node::{Node, Slot},
+    range::Range,
+};
+use oncekv_types::RangeId;
+use std::time::Duration;
+
+/// A move must narrow the gap between two nodes even if the range were this many times its size.
+const MARGIN: f64 = 1.25;
+/// The most searches for a target, for one report.
+const SEARCHES: usize = 12;
+const STUCK_PAUSE: Duration = Duration::from_secs(2);
+
+pub struct Candidate {
+    range: RangeId,
+    from: Slot,
+    /// The most that moving it could gain, for each byte copied.
+    promise: f64,
+}
+
+/// How far a node is above its shares, in tolerances.
+#[derive(Clone, Copy)]
+struct Excess {
+    bytes: f64,
+    load: f64,
+}
+
+impl Planner<'_> {
+    pub(super) fn may_balance(&self) -> bool {
+        let well_known = self.atlas.unmeasured <= self.atlas.total.count / 8;
+        let stuck = self.now < self.node(self.leader).stuck_until;
+        self.outlook.has_choice() && well_known && !stuck && !self.is_repairing()
+    }
+
+    fn bytes_tolerance(&self, node: &Node) -> f64 {
+        (node.fair_bytes * self.settings.bytes_tolerance).max(self.settings.trifle_bytes() as f64)
+    }
+
+    /// Without heavy load, any difference is tolerable.
+    fn load_tolerance(&self, node: &Node) -> f64 {
+        let tolerance = (node.fair_load * self.settings.load_tolerance).max(self.settings.trifle_load() as f64 / 4.0);
+        if self.outlook.heavy { tolerance } else { f64::INFINITY }
+    }
+
+    /// Load counts only as far as it is both present and lasting.
+    fn excess(&self, node: &Node) -> Excess {
+        let (present, lasting) = (node.excess_load(), node.lasting_excess_load);
+        let load = lasting.clamp(present.min(0.0), present.max(0.0));
+        Excess { bytes: node.excess_bytes() / self.bytes_tolerance(node), load: load / self.load_tolerance(node) }
+    }
+
+    /// How the sum of squares changes, at the margin, if the range joins (`side` 1) or leaves (-1) a node.
+    fn slope(&self, node: &Node, range: &Range, side: f64, excess_bytes: f64, excess_load: f64) -> f64 {
+        let term = |size: u64, excess: f64, tolerance: f64| {
+            size as f64 * (excess + side * size as f64 * MARGIN / 2.0) / (tolerance * tolerance)
+        };
+        term(range.tally.bytes.max(1), excess_bytes, self.bytes_tolerance(node))
+            + term(range.load, excess_load, self.load_tolerance(node))
+    }
+
+    /// What giving the range to a node adds to the imbalance.
+    pub(super) fn strain(&self, node: &Node, range: &Range) -> f64 {
+        self.slope(node, range, 1.0, node.excess_bytes(), node.excess_load())
+    }
+
+    /// What taking the range from a node removes from the imbalance.
+    fn relief(&self, node: &Node, range: &Range) -> f64 {
+        self.slope(node, range, -1.0, node.excess_bytes(), node.excess_load())
+    }
+
+    /// Whether one of two nodes is outside its tolerance, and the other on the opposite side of its share.
+    fn is_lopsided(from: Excess, to: Excess, range: &Range) -> bool {
+        let lopsided = |from: f64, to: f64| from > 0.0 && to < 0.0 && (from > 1.0 || to < -1.0);
+        (range.tally.bytes > 0 && lopsided(from.bytes, to.bytes)) || (range.load > 0 && lopsided(from.load, to.load))
+    }
+
+    fn must_shed(&self, node: &Node, range: &Range) -> bool {
+        node.metrics.disk.full && range.tally.bytes > 0 && node.shedding.bytes < node.metrics.disk.capacity_bytes / 32
+    }
+
+    /// The replicas of a range that might be better off elsewhere, judged against the emptiest and idlest nodes.
+    pub(super) fn candidates(&self, range: &Range) -> impl Iterator<Item = Candidate> {
+        let movable = range.pairing(self.now).is_none() && self.now - range.resized >= self.settings.load_settles_after;
+        range.footprint.homes.iter().filter(move |_| movable).filter_map(move |&from| {
+            let node = self.node(from);
+            let (least_bytes, least_load) = (self.outlook.least_excess_bytes, self.outlook.least_excess_load);
+            let best = Excess {
+                bytes: least_bytes / self.bytes_tolerance(node),
+                load: least_load / self.load_tolerance(node),
+            };
+            let promise = if self.must_shed(node, range) {
+                f64::INFINITY
+            } else if Self::is_lopsided(self.excess(node), best, range) {
+                let gain = self.relief(node, range) - self.slope(node, range, 1.0, least_bytes, least_load);
+                gain / (range.tally.bytes + self.settings.trifle_bytes()) as f64
+            } else {
+                0.0
+            };
+            (promise > 0.0).then_some(Candidate { range: range.id(), from, promise })
+        })
+    }
+
+    fn better_home(&self, range: &Range, from: Slot) -> Option<Slot> {
+        let source = self.node(from);
+        let (excess, relief, sheds) = (self.excess(source), self.relief(source, range), self.must_shed(source, range));
+        let stayers = self.stayers(range, Some(from));
+        let clashes = |node: &Node| stayers.iter().filter(|stayer| stayer.zone == node.zone).count();
+        let shunned = range.left.filter(|&(_, when)| self.now - when < self.settings.move_rest).map(|(slot, _)| slot);
+        self.best_target(range, Some(from), Haste::Patient, |slot, node| {
+            let helps = || Self::is_lopsided(excess, self.excess(node), range) && self.strain(node, range) < relief;
+            clashes(node) <= clashes(source) && Some(slot) != shunned && (sheds || helps())
+        })
+    }
+
+    pub(super) fn balance(&mut self, mut candidates: Vec<Candidate>) {
+        candidates.retain(|candidate| self.can_send(self.range(candidate.range), Haste::Patient));
+        if candidates.is_empty() || self.is_repairing() {
+            return;
+        }
+        // The most promising are often alike, and blocked for the same reason. So half are taken as they come.
+        let mut rest = candidates.split_off(candidates.len().min(SEARCHES / 2));
+        rest.sort_by(|a, b| b.promise.total_cmp(&a.promise));
+        candidates.extend(rest.into_iter().take(SEARCHES / 2));
+
+        let mut moves = Vec::new();
+        for candidate in candidates {
+            let range = self.range(candidate.range);
+            if let Some(to) = self.better_home(range, candidate.from) {
+                moves.push((self.surplus_links(&self.stayers(range, Some(candidate.from)), to), candidate));
+            }
+        }
+        moves.sort_by(|(a_links, a), (b_links, b)| a_links.cmp(b_links).then(b.promise.total_cmp(&a.promise)));
+        let Some(&(fewest_links, _)) = moves.first() else {
+            self.atlas.nodes.all[self.leader].stuck_until = self.now + STUCK_PAUSE;
+            return;
+        };
+        for (_, Candidate { range: id, from, .. }) in moves.into_iter().take_while(|(links, _)| *links == fewest_links)
+        {
+            let range = self.range(id);
+            if !range.is_free() || !self.can_send(range, Haste::Patient) {
+                continue;
+            }
+            // Each order changes what is best for the next.
+            let to = self.better_home(range, from).filter(|&to| self.can_receive(self.node(to), range, Haste::Patient));
+            if to.is_some() {
+                self.order_move(id, to, Some(from));
+            }
+        }
+    }
+}

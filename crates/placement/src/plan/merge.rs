@@ -1,0 +1,103 @@
+//! Merges small, cold neighbours, after moving the smaller onto the other's nodes.
+//!
+//! What a merge makes has at most a quarter of the size or load that would split it again.
+
+use super::{Planner, target::Haste};
+use crate::{
+    node::Slot,
+    range::{Pairing, Range},
+};
+use oncekv_types::{Order, REPLICAS, RangeId};
+
+/// The most ranges whose neighbours are looked up, for one report.
+const LOOK_UPS: usize = 64;
+/// A merged range stays below this part of a node's bytes, or the bytes could no longer be balanced.
+const PARTS_OF_A_NODE: u64 = 32;
+
+impl Planner<'_> {
+    pub(super) fn is_cold(&self, range: &Range) -> bool {
+        range.load <= self.split_load() / 8
+    }
+
+    fn merged_max_bytes(&self) -> u64 {
+        let most = self.settings.range_max_bytes / 4;
+        if !self.outlook.has_choice() {
+            return most;
+        }
+        let node_bytes = self.atlas.total.bytes * REPLICAS as u64 / self.outlook.nodes as u64;
+        (node_bytes / PARTS_OF_A_NODE).max(self.settings.trifle_bytes() * 4).min(most)
+    }
+
+    pub(super) fn may_merge(&self, range: &Range) -> bool {
+        range.tally.bytes <= self.merged_max_bytes()
+            && range.id() != RangeId::SYSTEM
+            && self.is_cold(range)
+            && self.now - range.warm >= self.settings.merge_after
+    }
+
+    fn fit_together(&self, left: &Range, right: &Range) -> bool {
+        left.route.range.span.end == right.route.range.span.start
+            && left.tally.bytes + right.tally.bytes <= self.merged_max_bytes()
+            && left.tally.keys + right.tally.keys <= self.settings.range_max_keys / 4
+            && [left, right].iter().all(|range| self.may_merge(range) && range.lagging.is_empty() && range.is_free())
+    }
+
+    /// The range's pairing, or a new one with its upper neighbour.
+    fn pair(&mut self, id: RangeId) -> Option<Pairing> {
+        let left = self.range(id);
+        if let Some(pairing) = left.pairing(self.now) {
+            return Some(pairing);
+        }
+        let right = self.range(self.atlas.routes.find(&left.route.range.span.end)?.range.id);
+        if right.pairing(self.now).is_some() || !self.fit_together(left, right) {
+            return None;
+        }
+        let mover = if left.tally.bytes < right.tally.bytes { id } else { right.id() };
+        Some(self.renew(Pairing { left: id, right: right.id(), mover, expires: self.now }))
+    }
+
+    fn renew(&mut self, pairing: Pairing) -> Pairing {
+        let pairing = Pairing { expires: self.now + self.settings.move_rest, ..pairing };
+        for id in [pairing.left, pairing.right] {
+            self.atlas.edit(self.now, id, |range| range.pairing = Some(pairing));
+        }
+        pairing
+    }
+
+    /// A move that takes `mover` one node closer to `goal`, and keeps its hosts apart, and its zones if it can.
+    fn step(&self, mover: &Range, goal: &Range) -> Option<(Slot, Slot)> {
+        let (have, want) = (&mover.footprint.homes, &goal.footprint.homes);
+        let is_ready = |&to: &Slot| {
+            self.could_hold(self.node(to), mover, Haste::Patient)
+                && self.can_receive(self.node(to), mover, Haste::Patient)
+        };
+        let to = want.iter().copied().filter(|slot| !have.contains(slot)).find(is_ready)?;
+        let likeness =
+            |&from: &Slot| (self.node(from).host == self.node(to).host, self.node(from).zone == self.node(to).zone);
+        Some((to, have.iter().copied().filter(|slot| !want.contains(slot)).max_by_key(likeness)?))
+    }
+
+    pub(super) fn merge(&mut self, ids: Vec<RangeId>) {
+        for id in ids.into_iter().take(LOOK_UPS) {
+            let Some(pairing) = self.pair(id) else { continue };
+            let ranges = &self.atlas.ranges;
+            let Some((left, right)) = ranges.get(&pairing.left).zip(ranges.get(&pairing.right)) else { continue };
+            if !self.fit_together(left, right) {
+                continue;
+            }
+            let (a, b) = (&left.footprint.homes, &right.footprint.homes);
+            if a.len() == b.len() && a.iter().all(|slot| b.contains(slot)) {
+                if id == pairing.left {
+                    let (generation, right) = (left.route.range.generation, right.route.range.clone());
+                    self.order(Order::Merge { range: id, generation, right });
+                }
+            } else if id == pairing.mover && !self.is_repairing() {
+                let (mover, goal) = if id == pairing.left { (left, right) } else { (right, left) };
+                if let Some((to, from)) = self.step(mover, goal).filter(|_| self.can_send(mover, Haste::Patient)) {
+                    self.renew(pairing);
+                    self.order_move(id, Some(to), Some(from));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Decides the orders for the ranges that one node leads.
+//!
+//! An order counts as carried out from the moment it is given, so the next decision doesn't repeat it. If it shows no
+//! effect in time, it is taken back out of the sums and decided afresh.
+
+mod balance;
+mod leaders;
+mod merge;
+mod repair;
+mod split;
+mod target;
+
+use crate::{
+    Settings,
+    atlas::Atlas,
+    node::{Node, Slot},
+    range::{Pending, Range},
+    shares::Outlook,
+};
+use oncekv_types::{Moment, Order, RangeId};
+use std::collections::VecDeque;
+
+/// The most ranges of one leader that are looked at for one report.
+const SURVEY: usize = 1024;
+
+/// What planning carries from one report to the next.
+#[derive(Default)]
+pub struct Memory {
+    /// Orders in the order in which they expire.
+    deadlines: VecDeque<(Moment, RangeId)>,
+    /// Until then repair has work to do, and all other copying waits.
+    repairing_until: Moment,
+}
+
+impl Memory {
+    pub fn expire_orders(&mut self, atlas: &mut Atlas, now: Moment) {
+        while let Some((_, id)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            atlas.edit(now, id, |range| drop(range.pending.take_if(|pending| pending.expires <= now)));
+        }
+    }
+}
+
+pub struct Planner<'a> {
+    pub atlas: &'a mut Atlas,
+    pub settings: &'a Settings,
+    pub outlook: &'a Outlook,
+    pub memory: &'a mut Memory,
+    pub now: Moment,
+    pub leader: Slot,
+    pub orders: Vec<Order>,
+}
+
+/// The ranges for which each kind of order is worth a closer look.
+#[derive(Default)]
+struct Survey {
+    flawed: Vec<(repair::Flaw, RangeId)>,
+    warm: Vec<RangeId>,
+    to_split: Vec<RangeId>,
+    to_hand_over: Vec<RangeId>,
+    to_merge: Vec<RangeId>,
+    to_move: Vec<balance::Candidate>,
+}
+
+impl Planner<'_> {
+    pub fn run(mut self) -> Vec<Order> {
+        let survey = self.survey();
+        for id in survey.warm {
+            self.atlas.ranges.get_mut(&id).expect("just surveyed").warm = self.now;
+        }
+        self.repair(survey.flawed);
+        // Moves go before splits: a range is cheapest to move before it has filled, and its halves can split later.
+        self.balance(survey.to_move);
+        self.split(survey.to_split);
+        self.hand_over(survey.to_hand_over);
+        self.merge(survey.to_merge);
+        self.orders
+    }
+
+    fn survey(&self) -> Survey {
+        let node = self.node(self.leader);
+        // Each report starts somewhere else, so that ranges which can't be helped don't hide those that can.
+        let turn = node.contact.map_or(0, |contact| contact.serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+        let ids = node.claims.iter().cycle().skip(turn % node.claims.len().max(1)).take(node.claims.len().min(SURVEY));
+        let may_balance = self.may_balance();
+        let mut survey = Survey::default();
+        for &id in ids {
+            let range = self.range(id);
+            if !self.is_cold(range) {
+                survey.warm.push(id);
+            }
+            if !range.is_free() {
+                continue;
+            }
+            let flaw = self.flaw(range);
+            survey.flawed.extend(flaw.map(|flaw| (flaw, id)));
+            if id == RangeId::SYSTEM {
+                // It is small, and a new leader for it would have to learn the whole cluster again.
+                continue;
+            }
+            survey.to_hand_over.extend(self.successor(range).map(|_| id));
+            survey.to_split.extend(self.should_split(range).then_some(id));
+            if flaw.is_none() && range.lagging.is_empty() {
+                survey.to_merge.extend(self.may_merge(range).then_some(id));
+                if may_balance {
+                    survey.to_move.extend(self.candidates(range));
+                }
+            }
+        }
+        survey
+    }
+
+    fn node(&self, slot: Slot) -> &Node {
+        &self.atlas.nodes.all[slot]
+    }
+
+    fn range(&self, id: RangeId) -> &Range {
+        &self.atlas.ranges[&id]
+    }
+
+    fn order(&mut self, order: Order) {
+        let (id, expires) = (order.range(), self.now + self.settings.order_timeout);
+        self.atlas.edit(self.now, id, |range| range.pending = Some(Pending { order: order.clone(), expires }));
+        self.memory.deadlines.push_back((expires, id));
+        self.orders.push(order);
+    }
+
+    fn order_move(&mut self, id: RangeId, to: Option<Slot>, from: Option<Slot>) {
+        let add = to.map(|to| self.node(to)).map(|node| (node.id, node.contact.expect("a target has reported").epoch));
+        let remove = from.map(|from| self.node(from).id);
+        let range = self.atlas.ranges.get_mut(&id).expect("just surveyed");
+        range.left = from.map(|from| (from, self.now));
+        let generation = range.route.range.generation;
+        self.order(Order::Move { range: id, generation, add, remove });
+    }
+}

@@ -1,0 +1,114 @@
+//! Replaces replicas that are dead, draining or badly placed, the least protected ranges first.
+//!
+//! A member is removed only along with a replacement, unless the range has more than it needs.
+
+use super::{Planner, target::Haste};
+use crate::{
+    node::{Node, Slot},
+    range::Range,
+};
+use oncekv_types::{REPLICAS, RangeId};
+use std::{cmp::Reverse, time::Duration};
+
+/// The most searches that come to nothing, for one report.
+const VAIN_SEARCHES: usize = 4;
+/// How long other copying keeps out of the way, after repair last had work. It spans a round of reports.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(1500);
+
+/// The most pressing first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Short,
+    Surplus,
+    SharedHost,
+    Draining,
+    SharedZone,
+}
+
+#[derive(Clone, Copy)]
+pub struct Flaw {
+    /// Members that are up, caught up and staying.
+    sound: usize,
+    kind: Kind,
+    remove: Option<Slot>,
+}
+
+impl Planner<'_> {
+    pub(super) fn flaw(&self, range: &Range) -> Option<Flaw> {
+        let homes = &range.footprint.homes;
+        let find = |test: &dyn Fn(&Node) -> bool| homes.iter().copied().find(|&slot| test(self.node(slot)));
+        let lags = |node: &Node| range.lagging.contains(&node.id);
+        // The fullest of the members that have a label in common with another.
+        let sharing = |label: fn(&Node) -> usize| {
+            let twins = |slot| homes.iter().filter(|&&other| label(self.node(other)) == label(self.node(slot))).count();
+            let excess = |&slot: &Slot| self.node(slot).excess_bytes() as i64;
+            homes.iter().copied().filter(|&slot| twins(slot) > 1).max_by_key(excess)
+        };
+        // The leader must miss the node too. If only we do, the fault may be ours.
+        let dead = find(&|node| lags(node) && node.is_dead(self.now, self.settings));
+        let draining = find(&|node| node.draining);
+
+        let (kind, remove) = if homes.len() > REPLICAS {
+            let worst = dead.or(draining).or(find(&lags)).or(sharing(|node| node.host));
+            (Kind::Surplus, worst.or(sharing(|node| node.zone)).or(homes.last().copied()))
+        } else if dead.is_some() || homes.len() < self.outlook.hosts.min(REPLICAS) {
+            (Kind::Short, dead)
+        } else if let Some(slot) = sharing(|node| node.host) {
+            (Kind::SharedHost, Some(slot))
+        } else if draining.is_some() {
+            (Kind::Draining, draining)
+        } else if self.zones_of(homes) < self.outlook.zones.min(homes.len()) && range.pairing(self.now).is_none() {
+            (Kind::SharedZone, sharing(|node| node.zone))
+        } else {
+            return None;
+        };
+        let sound = homes.iter().map(|&slot| self.node(slot)).filter(|node| !lags(node) && !node.draining).count();
+        // While a member that stays is behind, the one that would go may be all that makes a majority.
+        let can_spare = kind == Kind::Short
+            || find(&|node| lags(node) && Some(node.id) != remove.map(|at| self.node(at).id)).is_none();
+        can_spare.then_some(Flaw { sound, kind, remove })
+    }
+
+    fn zones_of(&self, homes: &[Slot]) -> usize {
+        let zone = |at: usize| self.node(homes[at]).zone;
+        (0..homes.len()).filter(|&at| (0..at).all(|earlier| zone(earlier) != zone(at))).count()
+    }
+
+    pub(super) fn is_repairing(&self) -> bool {
+        self.now < self.memory.repairing_until
+    }
+
+    pub(super) fn repair(&mut self, mut flawed: Vec<(Flaw, RangeId)>) {
+        flawed.sort_by_key(|&(flaw, id)| {
+            (flaw.kind != Kind::Short, flaw.sound, flaw.kind, Reverse(id == RangeId::SYSTEM))
+        });
+        let mut vain = 0;
+        for (Flaw { kind, remove, .. }, id) in flawed {
+            if kind == Kind::Surplus {
+                self.order_move(id, None, remove);
+                continue;
+            }
+            let range = self.range(id);
+            let haste = if kind == Kind::Short { Haste::Urgent } else { Haste::Patient };
+            if vain == VAIN_SEARCHES || (haste == Haste::Patient && self.is_repairing()) {
+                return;
+            }
+            let stayers = self.stayers(range, remove);
+            let helps =
+                |_, node: &Node| kind != Kind::SharedZone || stayers.iter().all(|other| other.zone != node.zone);
+            let Some(to) = self.best_target(range, remove, haste, helps) else {
+                vain += 1;
+                continue;
+            };
+            let (can_send, can_receive) = (self.can_send(range, haste), self.can_receive(self.node(to), range, haste));
+            if haste == Haste::Urgent {
+                self.memory.repairing_until = self.now + RIGHT_OF_WAY;
+            }
+            match (can_send, can_receive) {
+                (true, true) => self.order_move(id, Some(to), remove),
+                (true, false) => vain += 1,
+                (false, _) => return,
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Splits ranges that carry too much of the load to be balanced whole. Leaders split by size on their own.
+
+use super::Planner;
+use crate::range::{Lineage, Range};
+use oncekv_types::{Order, RangeId};
+
+/// How many ranges' worth of load each node should lead: enough to even out leaders, or to even out replicas too.
+const PARTS_FOR_LEADERS: u64 = 2;
+const PARTS_FOR_REPLICAS: u64 = 4;
+/// A split was futile if one side still has this much of its parent's load.
+const FUTILE: f64 = 0.85;
+/// After futile splits, the pause before the next doubles up to this many times.
+const MOST_DOUBLINGS: u32 = 6;
+
+impl Planner<'_> {
+    /// The load above which a range splits.
+    pub(super) fn split_load(&self) -> u64 {
+        let parts = if self.outlook.has_choice() { PARTS_FOR_REPLICAS } else { PARTS_FOR_LEADERS };
+        (self.atlas.total.load / (parts * self.outlook.nodes.max(1) as u64)).max(self.settings.trifle_load())
+    }
+
+    /// What the range's halves will remember.
+    fn lineage(&self, range: &Range) -> Lineage {
+        let load_share = range.load as f64 / self.atlas.total.load.max(1) as f64;
+        let futile = range.lineage.load_share > 0.0 && load_share > range.lineage.load_share * FUTILE;
+        Lineage { load_share, futile_splits: if futile { range.lineage.futile_splits + 1 } else { 0 } }
+    }
+
+    pub(super) fn should_split(&self, range: &Range) -> bool {
+        // Keys written in order always land in the last range, however often it splits.
+        let pause = || self.settings.load_settles_after * (1 << self.lineage(range).futile_splits.min(MOST_DOUBLINGS));
+        let worthwhile = self.outlook.heavy && self.outlook.nodes > 1;
+        worthwhile && range.splittable && range.load > self.split_load() && self.now - range.resized >= pause()
+    }
+
+    pub(super) fn split(&mut self, ids: Vec<RangeId>) {
+        for id in ids {
+            let range = self.range(id);
+            if range.is_free() {
+                let (lineage, generation) = (self.lineage(range), range.route.range.generation);
+                self.atlas.edit(self.now, id, |range| range.lineage = lineage);
+                self.order(Order::Split { range: id, generation });
+            }
+        }
+    }
+}

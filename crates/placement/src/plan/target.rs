@@ -1,0 +1,102 @@
+//! Chooses the node that gets a new replica, and paces the copies.
+//!
+//! No choice puts two replicas on a host, or one on a node that is unfit or short of room.
+
+use super::Planner;
+use crate::{
+    node::{Node, Slot, Sum},
+    range::Range,
+};
+
+const MOST_SMALL_COPIES: u64 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Haste {
+    /// The range is short of a replica. It takes any node that is free, and nearly all of that node's room.
+    Urgent,
+    /// The range waits for the right node.
+    Patient,
+}
+
+/// Less is better, field by field.
+#[derive(PartialEq, PartialOrd)]
+struct Rank {
+    zone_clashes: usize,
+    /// What a patient copy would rather wait than accept.
+    overfills: bool,
+    awaited_links: usize,
+    busy: bool,
+    surplus_links: usize,
+    strain: f64,
+}
+
+impl Planner<'_> {
+    /// Whether a node with these copies under way may start another.
+    fn has_slot(&self, copies: Sum, range: &Range, haste: Haste) -> bool {
+        let limit = if haste == Haste::Urgent { self.settings.repair_copies } else { 1 };
+        let small = copies.bytes + range.tally.bytes <= self.settings.small_copies_bytes;
+        copies.count < limit || (small && copies.count < MOST_SMALL_COPIES)
+    }
+
+    pub(super) fn can_send(&self, range: &Range, haste: Haste) -> bool {
+        self.has_slot(self.node(self.leader).sending, range, haste)
+    }
+
+    pub(super) fn can_receive(&self, node: &Node, range: &Range, haste: Haste) -> bool {
+        self.has_slot(node.receiving, range, haste)
+    }
+
+    pub(super) fn could_hold(&self, node: &Node, range: &Range, haste: Haste) -> bool {
+        let spare_parts = if haste == Haste::Urgent { 32 } else { 10 };
+        node.has_room(range.tally.bytes, spare_parts) && node.is_fit(self.now, self.settings) && node.has_recovered()
+    }
+
+    /// The range's homes, but for `from`.
+    pub(super) fn stayers(&self, range: &Range, from: Option<Slot>) -> Vec<&Node> {
+        range.footprint.homes.iter().filter(|&&slot| Some(slot) != from).map(|&slot| self.node(slot)).collect()
+    }
+
+    /// How many pairs of nodes would share a range for the first time, though one of them has peers enough.
+    pub(super) fn surplus_links(&self, stayers: &[&Node], to: Slot) -> usize {
+        let is_sated = |node: &Node| node.peers.len() >= self.settings.peers;
+        stayers
+            .iter()
+            .filter(|node| (is_sated(node) || is_sated(self.node(to))) && !node.peers.contains_key(&to))
+            .count()
+    }
+
+    /// The best of the nodes that `suits` accepts, to replace `from`. It may be too busy to take the copy now.
+    pub(super) fn best_target(
+        &self,
+        range: &Range,
+        from: Option<Slot>,
+        haste: Haste,
+        suits: impl Fn(Slot, &Node) -> bool,
+    ) -> Option<Slot> {
+        let stayers = self.stayers(range, from);
+        let patient = haste == Haste::Patient;
+        let mut best: Option<(Rank, Slot)> = None;
+        for (slot, node) in self.atlas.nodes.all.iter().enumerate() {
+            let allowed = suits(slot, node)
+                && Some(slot) != from
+                && stayers.iter().all(|stayer| stayer.host != node.host)
+                && self.could_hold(node, range, haste);
+            if !allowed {
+                continue;
+            }
+            let surplus_links = self.surplus_links(&stayers, slot);
+            let rank = Rank {
+                zone_clashes: stayers.iter().filter(|stayer| stayer.zone == node.zone).count(),
+                overfills: patient && node.excess_bytes() > 0.0 && self.strain(node, range) > 0.0,
+                awaited_links: if patient { surplus_links } else { 0 },
+                busy: !self.can_receive(node, range, haste),
+                surplus_links,
+                strain: self.strain(node, range),
+            };
+            if best.as_ref().is_none_or(|(best, _)| rank < *best) {
+                best = Some((rank, slot));
+            }
+        }
+        best.map(|(_, slot)| slot)
+    }
+}

@@ -1,0 +1,157 @@
+//! What placement knows of one range.
+
+use crate::node::{Slot, Sum};
+use oncekv_types::{Moment, NodeId, Order, RangeId, RangeReport, Role, Route, Tally};
+
+/// What a request costs beside its bytes, in bytes: a block for a write, and a guess at a small value for a read.
+const WRITE_CHARGE_BYTES: u64 = 4 << 10;
+const READ_CHARGE_BYTES: u64 = 8 << 10;
+
+/// The one figure by which ranges' traffic is compared, in bytes a second.
+pub fn load_of(report: &RangeReport) -> u64 {
+    report.write_bytes_per_s + report.writes_per_s * WRITE_CHARGE_BYTES + report.reads_per_s * READ_CHARGE_BYTES
+}
+
+/// An order that has been sent, and has shown no effect yet.
+pub struct Pending {
+    pub order: Order,
+    pub expires: Moment,
+}
+
+/// Two neighbours that are being brought onto the same nodes, to merge. Both hold the same pairing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Pairing {
+    pub left: RangeId,
+    pub right: RangeId,
+    /// The one whose replicas move.
+    pub mover: RangeId,
+    pub expires: Moment,
+}
+
+/// What the parts of a range remember of the split that made them.
+#[derive(Clone, Copy, Default)]
+pub struct Lineage {
+    /// The parent's part of the cluster's load.
+    pub load_share: f64,
+    /// How many splits in a row have left nearly all the load on one side.
+    pub futile_splits: u32,
+}
+
+/// What a range adds to the nodes' sums, counting changes under way as done.
+#[derive(Default)]
+pub struct Footprint {
+    pub size: Sum,
+    pub homes: Vec<Slot>,
+    pub leader: Option<Slot>,
+    pub sender: Option<Slot>,
+    pub receiver: Option<Slot>,
+    pub shedder: Option<Slot>,
+    pub measured: bool,
+}
+
+pub struct Range {
+    pub route: Route,
+    /// The leader that vouches for the figures below. They outlast it, as estimates.
+    pub claimant: Option<Slot>,
+    /// Whether there have ever been figures.
+    pub measured: bool,
+    pub tally: Tally,
+    pub load: u64,
+    pub lagging: Vec<NodeId>,
+    pub splittable: bool,
+    pub merging: bool,
+
+    pub pending: Option<Pending>,
+    pub pairing: Option<Pairing>,
+    pub lineage: Lineage,
+    /// When its bounds last changed, when its leader did, and when it last had load worth the name.
+    pub resized: Moment,
+    pub elected: Moment,
+    pub warm: Moment,
+    /// The last node that it was ordered off, and when.
+    pub left: Option<(Slot, Moment)>,
+    pub footprint: Footprint,
+}
+
+impl Range {
+    pub fn new(now: Moment, route: Route) -> Self {
+        Self {
+            route,
+            claimant: None,
+            measured: false,
+            tally: Tally::default(),
+            load: 0,
+            lagging: Vec::new(),
+            splittable: false,
+            merging: false,
+            pending: None,
+            pairing: None,
+            lineage: Lineage::default(),
+            resized: now,
+            elected: now,
+            warm: now,
+            left: None,
+            footprint: Footprint::default(),
+        }
+    }
+
+    pub fn id(&self) -> RangeId {
+        self.route.range.id
+    }
+
+    /// Whether its leader would take an order.
+    pub fn is_free(&self) -> bool {
+        self.claimant.is_some() && self.pending.is_none() && !self.merging && self.route.range.is_settled()
+    }
+
+    pub fn pairing(&self, now: Moment) -> Option<Pairing> {
+        self.pairing.filter(|pairing| now < pairing.expires)
+    }
+
+    /// Takes a later route of the same range.
+    pub fn follow(&mut self, now: Moment, route: Route) {
+        let new_leader = (route.term, route.leader) != (self.route.term, self.route.leader);
+        let answered = |pending: &mut Pending| match pending.order {
+            // Removing a dead member comes first, and is not the end of the order.
+            Order::Move { add: Some((node, _)), .. } => route.range.member(node).is_some(),
+            Order::Lead { .. } => false,
+            _ => route.range.generation != self.route.range.generation,
+        };
+        self.pending.take_if(|pending| new_leader || answered(pending));
+        if new_leader {
+            self.elected = now;
+        }
+        if route.range.span != self.route.range.span {
+            (self.resized, self.pairing) = (now, None);
+        }
+        self.route = route;
+    }
+
+    pub fn trace(&self, mut slot: impl FnMut(NodeId) -> Slot) -> Footprint {
+        let members = &self.route.range.members;
+        let (mut leader, mut added, mut removed) = (self.route.leader, None, None);
+        match self.pending.as_ref().map(|pending| &pending.order) {
+            Some(&Order::Move { add, remove, .. }) => (added, removed) = (add.map(|(node, _)| node), remove),
+            Some(&Order::Lead { to, .. }) => leader = Some(to),
+            _ => {}
+        }
+        let mut receiver = added;
+        for member in members {
+            match member.role {
+                Role::Learner { replaces } => (receiver, removed) = (Some(member.node), replaces.or(removed)),
+                Role::Outgoing | Role::Retired => removed = Some(member.node),
+                Role::Voter | Role::Incoming => {}
+            }
+        }
+        let homes = self.route.range.nodes().chain(added).filter(|&node| Some(node) != removed);
+        Footprint {
+            size: Sum { count: 1, bytes: self.tally.bytes, load: self.load },
+            homes: homes.map(&mut slot).collect(),
+            leader: leader.map(&mut slot),
+            sender: receiver.and(self.route.leader).map(&mut slot),
+            receiver: receiver.map(&mut slot),
+            shedder: removed.map(&mut slot),
+            measured: self.measured,
+        }
+    }
+}

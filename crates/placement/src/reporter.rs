@@ -1,0 +1,121 @@
+//! A node's side of placement.
+//!
+//! Invariant: a report lists everything that changed since the last report that its coordinator acknowledged.
+//! So any one report that arrives brings the coordinator up to date, whatever became of the others.
+
+use crate::range::load_of;
+use oncekv_types::{
+    BootId, Epoch, FeedCursor, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Tally, Unique, Update,
+};
+use std::collections::BTreeMap;
+
+/// A range's load is reported again once it has moved by one part in this many.
+const LOAD_STEPS: u64 = 16;
+
+struct Led {
+    report: RangeReport,
+    /// The first report to carry the latest change, and the first to carry the latest tally.
+    changed_in: u64,
+    tallied_in: u64,
+}
+
+pub struct Reporter {
+    info: NodeInfo,
+    boot: BootId,
+    epoch: Epoch,
+    next_serial: u64,
+    /// Answers to reports before this one are out of date.
+    awaited: u64,
+    base: Option<(Unique, u64)>,
+    cursor: Option<FeedCursor>,
+    led: BTreeMap<RangeId, Led>,
+    dropped_in: BTreeMap<RangeId, u64>,
+}
+
+impl Reporter {
+    pub fn new(info: NodeInfo, boot: BootId, epoch: Epoch) -> Self {
+        let (led, dropped_in) = Default::default();
+        Self { info, boot, epoch, next_serial: 1, awaited: 1, base: None, cursor: None, led, dropped_in }
+    }
+
+    /// Call it for each range that the node leads, before each report.
+    pub fn set_range(&mut self, report: RangeReport) {
+        let (id, serial) = (report.route.range.id, self.next_serial);
+        match self.led.get_mut(&id) {
+            Some(led) if !is_news(&led.report, &report) => {
+                if led.report.tally != report.tally {
+                    (led.report.tally, led.tallied_in) = (report.tally, serial);
+                }
+            }
+            _ => {
+                self.dropped_in.remove(&id);
+                self.led.insert(id, Led { report, changed_in: serial, tallied_in: serial });
+            }
+        }
+    }
+
+    /// The node no longer leads the range, if it ever did.
+    pub fn drop_range(&mut self, range: RangeId) {
+        if self.led.remove(&range).is_some() {
+            self.dropped_in.insert(range, self.next_serial);
+        }
+    }
+
+    pub fn report(&mut self, metrics: NodeMetrics) -> Report {
+        let known = self.base.map_or(0, |(_, serial)| serial);
+        let mut ranges = Vec::new();
+        let mut tallies: Vec<(RangeId, Tally)> = Vec::new();
+        for (&id, led) in &self.led {
+            if led.changed_in > known {
+                ranges.push(led.report.clone());
+            } else if led.tallied_in > known {
+                tallies.push((id, led.report.tally));
+            }
+        }
+        let serial = self.next_serial;
+        self.next_serial += 1;
+        Report {
+            info: self.info.clone(),
+            boot: self.boot,
+            epoch: self.epoch,
+            serial,
+            base: self.base,
+            cursor: self.cursor,
+            metrics,
+            ranges,
+            tallies,
+            dropped: self.dropped_in.keys().copied().collect(),
+        }
+    }
+
+    /// The node must learn the update's routes and nodes: they won't be sent again.
+    pub fn on_update(&mut self, update: &Update) {
+        let serial = update.answers.serial;
+        if update.answers.boot != self.boot || serial < self.awaited {
+            return;
+        }
+        let coordinator = update.cursor.coordinator;
+        self.cursor = Some(update.cursor);
+        if update.accepted && self.base.is_none_or(|(known, _)| known == coordinator) {
+            self.base = Some((coordinator, serial));
+            self.awaited = serial + 1;
+            self.dropped_in.retain(|_, dropped_in| *dropped_in > serial);
+        } else {
+            self.base = None;
+            self.awaited = self.next_serial;
+        }
+    }
+
+    /// Whether, going by the last update, placement lacks this node's ranges or this node lacks routes.
+    /// The next report should then go soon.
+    pub fn is_behind(&self) -> bool {
+        self.cursor.is_some_and(|cursor| self.base.is_none() || cursor.backlog > 0)
+    }
+}
+
+fn is_news(old: &RangeReport, new: &RangeReport) -> bool {
+    let (before, after) = (load_of(old), load_of(new));
+    before.abs_diff(after) > before / LOAD_STEPS
+        || (&old.route, &old.lagging, old.splittable, old.merging)
+            != (&new.route, &new.lagging, new.splittable, new.merging)
+}
