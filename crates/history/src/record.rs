@@ -1,0 +1,139 @@
+//! The record: one [`Operation`] for each request. Gets and scans that failed say nothing, so leave them out.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Operation {
+    /// Only for reports.
+    pub client: u32,
+    /// No later than the request left.
+    pub sent_us: u64,
+    /// No earlier than the answer came, or the client gave up. For a scan, its first page.
+    pub answered_us: u64,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Action {
+    Write(Write),
+    Get { key: String, found: Option<Seen> },
+    Scan(Scan),
+}
+
+/// One attempt. Record each retry as well.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Write {
+    pub key: String,
+    /// `None` deletes.
+    pub body: Option<Body>,
+    pub condition: Condition,
+    pub idempotency_key: Option<String>,
+    pub outcome: Outcome,
+}
+
+/// Stands for a value's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Body {
+    pub size_bytes: u64,
+    pub checksum: u64,
+}
+
+impl Body {
+    pub fn of(bytes: &[u8]) -> Self {
+        Self { size_bytes: bytes.len() as u64, checksum: oncekv_types::checksum(bytes) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Condition {
+    Always,
+    /// `If-None-Match: *`.
+    Absent,
+    /// `If-Match`, with a version that was seen before this request was sent.
+    Version(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    Stored {
+        version: String,
+    },
+    Deleted,
+    /// 412.
+    ConditionFailed {
+        current: Option<String>,
+    },
+    /// 422.
+    IdempotencyMismatch,
+    /// Certainly not applied: 429, 503, 507, or a connection that was never made.
+    Refused,
+    /// 504, or no answer. It may take effect at any later time.
+    Unknown,
+}
+
+/// A value, as a read gave it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Seen {
+    pub version: String,
+    pub size_bytes: u64,
+    /// As in [`Body`]. `None` if the bytes were not read.
+    pub checksum: Option<u64>,
+}
+
+impl Seen {
+    pub fn with_bytes(version: String, bytes: &[u8]) -> Self {
+        let Body { size_bytes, checksum } = Body::of(bytes);
+        Self { version, size_bytes, checksum: Some(checksum) }
+    }
+}
+
+/// A scan with all the pages that were read of it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Scan {
+    pub span: Span,
+    /// Folds the keys that have this after the span's prefix, or anywhere if the span is not a prefix.
+    pub delimiter: Option<String>,
+    pub entries: Vec<Entry>,
+    /// False if it was abandoned or failed part way. It then speaks only for the keys up to its last entry.
+    pub complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Span {
+    Prefix(String),
+    /// `end` is excluded.
+    Between {
+        start: String,
+        end: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Entry {
+    Item {
+        key: String,
+        seen: Seen,
+    },
+    /// With its closing delimiter.
+    Folder(String),
+}
+
+impl Entry {
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Item { key: name, .. } | Self::Folder(name) => name,
+        }
+    }
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "[client {}, {}..{} us: ", self.client, self.sent_us, self.answered_us)?;
+        match &self.action {
+            Action::Write(write) => write!(f, "{write:?}]"),
+            Action::Get { key, found } => write!(f, "get {key:?} gave {found:?}]"),
+            Action::Scan(scan) => write!(f, "scan of {:?} gave {} entries]", scan.span, scan.entries.len()),
+        }
+    }
+}
