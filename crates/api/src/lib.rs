@@ -1,0 +1,68 @@
+//! The text formats of the HTTP API, written once for its server and its client.
+
+mod escape;
+
+pub use escape::{BadEscape, decode_pairs, decode_text, encode, encode_pairs, unescape};
+
+use oncekv_types::Attributes;
+use serde::{Deserialize, Serialize};
+
+pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// A value's attributes other than its content type, written like a query string.
+pub const ATTRIBUTES: &str = "oncekv-attributes";
+/// The attribute that travels as the header of the same name.
+pub const CONTENT_TYPE: &str = "content-type";
+
+/// The body of every error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorBody {
+    pub error: String,
+    pub message: String,
+}
+
+/// One key of a scan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub key: String,
+    pub version: String,
+    /// Of the value, in bytes.
+    pub size: u64,
+    /// RFC 3339.
+    pub modified: String,
+    /// Only if they were asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attributes: Option<Attributes>,
+}
+
+/// One line of a scan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum ScanLine {
+    Record(Record),
+    Folder {
+        prefix: String,
+    },
+    End {
+        done: bool,
+        count: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        cursor: Option<String>,
+    },
+}
+
+/// Where to send requests for some keys. Bounds are percent-encoded, since they need not be UTF-8.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteHint {
+    pub start: String,
+    /// Excluded. `None` for the last range.
+    pub end: Option<String>,
+    /// The URL of the leader, if one is known.
+    pub leader: Option<String>,
+    /// The URLs of the voters.
+    pub replicas: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteHints {
+    pub routes: Vec<RouteHint>,
+}

@@ -1,0 +1,87 @@
+//! What only an admin may do: access keys, drains, forgetting nodes, checks and forced recovery.
+
+use crate::{
+    Api, Call,
+    body::{self, Reply},
+    failure::Failure,
+};
+use http::StatusCode;
+use http_body_util::{BodyExt, Limited};
+use oncekv_access::Role;
+use oncekv_gate::Upload;
+use oncekv_types::{Change, Error, Key, NodeStatus, Request, Value, Write, drain_key, node_key};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+const MAX_JSON_BYTES: usize = 64 << 10;
+
+async fn read_json<T: DeserializeOwned>(upload: Upload) -> Result<T, Failure> {
+    let bytes =
+        Limited::new(upload, MAX_JSON_BYTES).collect().await.map_err(|error| Failure::bad("bad_body", error))?;
+    serde_json::from_slice(&bytes.to_bytes()).map_err(|error| Failure::bad("bad_body", error))
+}
+
+impl Api {
+    pub(crate) async fn list_keys(&self, call: &Call) -> Result<Reply, Failure> {
+        Ok(body::json(&json!({ "keys": self.access.list_keys(&call.grant).await? })))
+    }
+
+    pub(crate) async fn create_key(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        call.grant.require(Role::Admin)?;
+        let (key, credentials) = self.access.create_key(&call.grant, read_json(upload).await?).await?;
+        Ok(body::json(&json!({ "key": key, "secret": credentials.secret, "token": credentials.expose_token() })))
+    }
+
+    pub(crate) async fn revoke_key(&self, call: &Call, id: &str) -> Result<Reply, Failure> {
+        self.access.revoke_key(&call.grant, id).await?;
+        Ok(body::empty(StatusCode::NO_CONTENT))
+    }
+
+    pub(crate) async fn set_drain(&self, call: &Call, name: &str, draining: bool) -> Result<Reply, Failure> {
+        let node = self.member(call, name).await?;
+        let mark = Change::Put { value: Value::new(Default::default()), attributes: Default::default() };
+        self.change(drain_key(&node.name), if draining { mark } else { Change::Delete }).await
+    }
+
+    pub(crate) async fn forget_node(&self, call: &Call, name: &str) -> Result<Reply, Failure> {
+        let node = self.member(call, name).await?;
+        if node.up || node.replicas > 0 {
+            let message = "only a node that is stopped and has no replicas can be forgotten; drain it, then stop it";
+            return Err(Failure::new(StatusCode::CONFLICT, "node_in_use", message));
+        }
+        self.change(drain_key(&node.name), Change::Delete).await?;
+        self.change(node_key(&node.name), Change::Delete).await
+    }
+
+    /// Passes on the requests that `verify` and `recover` are made of, in the form that this release gives them.
+    pub(crate) async fn maintain(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        use Request::*;
+        call.grant.require(Role::Admin)?;
+        let request = read_json(upload).await?;
+        match &request {
+            Routes(span) | StartCheck(span) if !span.is_empty() => {}
+            PollCheck { .. } | Leaderless { .. } => {}
+            ForceRange { node, range } if !range.span.is_empty() => {
+                tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");
+            }
+            _ => return Err(Failure::bad("bad_body", "this is no request for maintenance")),
+        }
+        Ok(body::json(&self.service.call(request).await?))
+    }
+
+    async fn member(&self, call: &Call, name: &str) -> Result<NodeStatus, Failure> {
+        call.grant.require(Role::Admin)?;
+        let name = oncekv_api::decode_text(name).map_err(|error| Failure::bad("bad_key", error))?;
+        let status = self.status().await?;
+        if !status.complete {
+            return Err(Error::Unavailable.into());
+        }
+        let node = status.nodes.into_iter().find(|node| node.name == name);
+        node.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "not_found", format!("no node is called {name:?}")))
+    }
+
+    async fn change(&self, key: Key, change: Change) -> Result<Reply, Failure> {
+        self.write(Write { key, change, condition: Default::default(), idempotency_key: None }).await?;
+        Ok(body::empty(StatusCode::NO_CONTENT))
+    }
+}

@@ -1,0 +1,49 @@
+//! Builds answers.
+
+use bytes::Bytes;
+use futures_util::stream::BoxStream;
+use http::{HeaderValue, StatusCode, header};
+use http_body_util::{Either, Full, StreamBody};
+use hyper::body::Frame;
+use oncekv_types::Error;
+use serde::Serialize;
+
+pub type Frames = BoxStream<'static, Result<Frame<Bytes>, Error>>;
+pub type Reply = http::Response<Either<Full<Bytes>, StreamBody<Frames>>>;
+
+pub fn bytes(status: StatusCode, bytes: Bytes) -> Reply {
+    let mut reply = Reply::new(Either::Left(Full::new(bytes)));
+    *reply.status_mut() = status;
+    reply
+}
+
+pub fn empty(status: StatusCode) -> Reply {
+    bytes(status, Bytes::new())
+}
+
+pub fn text(content_type: &'static str, text: impl Into<Bytes>) -> Reply {
+    typed(content_type, bytes(StatusCode::OK, text.into()))
+}
+
+pub fn json(value: &impl Serialize) -> Reply {
+    let mut line = Vec::new();
+    push_json_line(&mut line, value);
+    text("application/json", line)
+}
+
+pub fn stream(content_type: &'static str, frames: Frames) -> Reply {
+    typed(content_type, Reply::new(Either::Right(StreamBody::new(frames))))
+}
+
+pub fn push_json_line(buffer: &mut Vec<u8>, value: &impl Serialize) {
+    serde_json::to_writer(&mut *buffer, value).expect("our answers have only text keys");
+    buffer.push(b'\n');
+}
+
+fn typed(content_type: &'static str, mut reply: Reply) -> Reply {
+    let headers = reply.headers_mut();
+    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    oncekv_gate::sandbox(headers);
+    reply
+}

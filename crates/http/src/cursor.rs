@@ -1,0 +1,64 @@
+//! A scan's cursor as text: URL-safe Base64 of a format byte, the cursor, and a checksum of both.
+//!
+//! The checksum catches damage, not forgery. So nothing in a cursor is trusted: see `scan::confine`.
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use oncekv_types::{Cursor, checksum};
+
+const FORMAT: u8 = 1;
+
+pub fn encode(cursor: &Cursor) -> String {
+    seal(postcard::to_extend(cursor, vec![FORMAT]).expect("a vector grows"))
+}
+
+fn seal(mut bytes: Vec<u8>) -> String {
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    URL_SAFE_NO_PAD.encode(bytes)
+}
+
+pub fn decode(text: &str) -> Option<Cursor> {
+    let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+    let (sealed, sum) = bytes.split_last_chunk()?;
+    let fields = sealed.strip_prefix(&[FORMAT]).filter(|_| checksum(sealed) == u64::from_le_bytes(*sum))?;
+    let (cursor, rest) = postcard::take_from_bytes(fields).ok()?;
+    rest.is_empty().then_some(cursor)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_types::{BootId, Key, NodeId, Unique};
+    use proptest::{collection::vec, prelude::*, sample::Index, test_runner::RngSeed};
+
+    fn cursors() -> impl Strategy<Value = Cursor> {
+        (any::<[u64; 3]>(), vec(any::<u8>(), 0..1100)).prop_map(|([node, boot, serial], next)| Cursor {
+            node: NodeId(node),
+            scan: Unique { boot: BootId(boot), serial },
+            next: Key::from_raw(&next),
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 4096, ..ProptestConfig::default() })]
+
+        #[test]
+        fn a_cursor_comes_back(cursor in cursors()) {
+            prop_assert_eq!(decode(&encode(&cursor)), Some(cursor));
+        }
+
+        #[test]
+        fn a_changed_or_shortened_cursor_is_refused(cursor in cursors(), at: Index, other in "[!-~]") {
+            let text = encode(&cursor);
+            let at = at.index(text.len());
+            let changed = format!("{}{other}{}", &text[..at], &text[at + 1..]);
+            prop_assert_eq!(decode(&changed).is_some(), changed == text);
+            prop_assert_eq!(decode(&text[..at]), None);
+        }
+
+        #[test]
+        fn forged_bytes_never_give_more_than_they_hold(fields in vec(any::<u8>(), 0..40)) {
+            let forged = decode(&seal([&[FORMAT], &fields[..]].concat()));
+            prop_assert!(forged.is_none_or(|cursor| cursor.next.raw().len() < fields.len()));
+        }
+    }
+}

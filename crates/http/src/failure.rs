@@ -1,0 +1,88 @@
+//! Gives every error its status and code. 429 and 503 promise that nothing was applied; only 504 leaves that open.
+
+use crate::body::{self, Reply};
+use http::{HeaderName, HeaderValue, StatusCode, header};
+use oncekv_access::AccessError;
+use oncekv_api::ErrorBody;
+use oncekv_gate::UploadError;
+use oncekv_types::Error;
+use std::{fmt::Display, io};
+
+#[derive(Debug)]
+pub struct Failure {
+    status: StatusCode,
+    code: &'static str,
+    message: String,
+    header: Option<(HeaderName, HeaderValue)>,
+}
+
+impl Failure {
+    pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
+        Self { status, code, message: message.to_string(), header: None }
+    }
+
+    pub fn bad(code: &'static str, message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, code, message)
+    }
+
+    pub fn method(allowed: &'static str) -> Self {
+        Self::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", format!("this path takes {allowed}"))
+            .with(header::ALLOW, HeaderValue::from_static(allowed))
+    }
+
+    pub fn with(self, name: HeaderName, value: HeaderValue) -> Self {
+        Self { header: Some((name, value)), ..self }
+    }
+
+    pub fn into_reply(self) -> Reply {
+        let mut reply = body::json(&ErrorBody { error: self.code.into(), message: self.message });
+        *reply.status_mut() = self.status;
+        reply.headers_mut().extend(self.header);
+        if self.status == StatusCode::UNAUTHORIZED {
+            reply.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        reply
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let (status, code) = match error {
+            Error::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Error::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Error::Unreadable => (StatusCode::SERVICE_UNAVAILABLE, "unreadable"),
+            Error::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
+            Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "no_space"),
+            Error::ScanGone => (StatusCode::GONE, "scan_gone"),
+        };
+        Self::new(status, code, error)
+    }
+}
+
+impl From<AccessError> for Failure {
+    fn from(error: AccessError) -> Self {
+        use AccessError::*;
+        let (status, code) = match error {
+            NoCredentials | BadCredentials => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            NeedsRole(_) | OutsidePrefix | WebPage | UnknownHost => (StatusCode::FORBIDDEN, "forbidden"),
+            Invalid(_) => (StatusCode::BAD_REQUEST, "bad_body"),
+            NoSuchKey => (StatusCode::NOT_FOUND, "not_found"),
+            Store(error) => return error.into(),
+        };
+        Self::new(status, code, error)
+    }
+}
+
+impl From<UploadError<io::Error>> for Failure {
+    fn from(error: UploadError<io::Error>) -> Self {
+        let (status, code) = match &error {
+            UploadError::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            UploadError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            UploadError::Broken(cause) if cause.kind() == io::ErrorKind::TimedOut => {
+                (StatusCode::REQUEST_TIMEOUT, "bad_body")
+            }
+            UploadError::WrongLength | UploadError::Broken(_) => (StatusCode::BAD_REQUEST, "bad_body"),
+        };
+        Self::new(status, code, error)
+    }
+}

@@ -1,0 +1,163 @@
+//! Puts, gets and deletes of one key. A request is checked in full before its body is read.
+
+use crate::{
+    Api, Call,
+    body::{self, Reply},
+    conditions,
+    failure::Failure,
+};
+use bytes::Bytes;
+use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use oncekv_access::Role;
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, IDEMPOTENCY_KEY};
+use oncekv_gate::{Download, Upload};
+use oncekv_types::{
+    Attributes, Change, Condition, Item, Key, MAX_ATTRIBUTE_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Request,
+    Response, Value, Write,
+};
+use std::time::{Duration, SystemTime};
+
+impl Api {
+    pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
+        let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
+        let declared_bytes = upload.size_hint().exact();
+        let (bytes, _lease) = self.gate.gather(upload.into_data_stream(), declared_bytes).await?;
+        self.write(Write { change: Change::Put { value: Value::new(bytes), attributes }, ..write }).await
+    }
+
+    pub(crate) async fn delete(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
+        self.write(deletion(call, path)?).await
+    }
+
+    pub(crate) async fn write(&self, write: Write) -> Result<Reply, Failure> {
+        match self.service.call(Request::Write(write)).await? {
+            Response::Written(Outcome::Stored { version, .. }) => {
+                let mut reply = body::empty(StatusCode::OK);
+                reply.headers_mut().insert(header::ETAG, conditions::etag(version));
+                Ok(reply)
+            }
+            Response::Written(Outcome::Deleted) => Ok(body::empty(StatusCode::NO_CONTENT)),
+            Response::Written(Outcome::ConditionFailed { current }) => Err(conditions::failed(current)),
+            Response::Written(Outcome::IdempotencyMismatch) => Err(Failure::new(
+                StatusCode::UNPROCESSABLE_ENTITY,
+                "idempotency_mismatch",
+                "this Idempotency-Key was used for another write to this key; nothing changed",
+            )),
+            other => panic!("a write was answered with {other:?}"),
+        }
+    }
+
+    pub(crate) async fn get(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
+        let (key, headers) = (key(call, path, Role::ReadOnly)?, &call.head.headers);
+        let (condition, head_only) = (conditions::condition(headers)?, call.head.method == Method::HEAD);
+        // A client that has the value already should not cost a disk read.
+        if head_only || condition.if_none_match.is_some() {
+            let Response::Found { item, .. } =
+                self.service.call(Request::Get { key: key.clone(), value: false }).await?
+            else {
+                return Err(absent(&condition));
+            };
+            let status = judge(&condition, &item)?;
+            if head_only || status != StatusCode::OK {
+                return Ok(describe(status, &item, Bytes::new(), item.size_bytes()));
+            }
+        }
+        let found = self.gate.get(&*self.service, &key, call.caller()).await?;
+        let Download { item, bytes } = found.ok_or_else(|| absent(&condition))?;
+        let (status, size) = (judge(&condition, &item)?, item.size_bytes());
+        if status != StatusCode::OK {
+            return Ok(describe(status, &item, Bytes::new(), size));
+        }
+        let Some(part) = conditions::part(headers, item.version, size)? else {
+            return Ok(describe(status, &item, bytes, size));
+        };
+        let bytes = bytes.slice(part.start as usize..part.end as usize);
+        let mut reply = describe(StatusCode::PARTIAL_CONTENT, &item, bytes, part.end - part.start);
+        let range = format!("bytes {}-{}/{size}", part.start, part.end - 1);
+        reply.headers_mut().insert(header::CONTENT_RANGE, range.try_into().expect("plain text"));
+        Ok(reply)
+    }
+}
+
+pub fn modified(item: &Item) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(item.modified_unix_ms)
+}
+
+fn key(call: &Call, path: &str, role: Role) -> Result<Key, Failure> {
+    let name = oncekv_api::decode_text(path).map_err(|error| Failure::bad("bad_key", error))?;
+    let key = Key::user(&name).map_err(|error| Failure::bad("bad_key", error))?;
+    call.grant.require_key(role, &key)?;
+    Ok(key)
+}
+
+/// What a put and a delete have in common.
+fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
+    let (key, headers) = (key(call, path, Role::ReadWrite)?, &call.head.headers);
+    // Ignoring one of these would overwrite what the client meant to keep.
+    if let Some(name) = [header::CONTENT_RANGE, header::IF_UNMODIFIED_SINCE].iter().find(|&n| headers.contains_key(n)) {
+        return Err(Failure::bad("bad_header", format!("a write can't take {name}")));
+    }
+    let idempotency_key = text(headers, IDEMPOTENCY_KEY)?.map(String::from);
+    if idempotency_key.as_ref().is_some_and(|text| !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&text.len())) {
+        return Err(Failure::bad(
+            "bad_header",
+            format!("an Idempotency-Key has 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"),
+        ));
+    }
+    Ok(Write { key, change: Change::Delete, condition: conditions::condition(headers)?, idempotency_key })
+}
+
+fn text<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Failure> {
+    let decode = |value: &'a HeaderValue| str::from_utf8(value.as_bytes());
+    headers.get(name).map(decode).transpose().map_err(|_| Failure::bad("bad_header", format!("{name} is not UTF-8")))
+}
+
+fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {
+    let pairs = oncekv_api::decode_pairs(text(headers, ATTRIBUTES)?.unwrap_or_default());
+    let mut attributes = Attributes::from_iter(pairs.map_err(|error| Failure::bad("bad_header", error))?);
+    attributes.extend(text(headers, CONTENT_TYPE)?.map(|text| (CONTENT_TYPE.into(), text.into())));
+    if attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() > MAX_ATTRIBUTE_BYTES {
+        let message = format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all");
+        return Err(Failure::bad("bad_header", message));
+    }
+    Ok(attributes)
+}
+
+fn absent(condition: &Condition) -> Failure {
+    match condition.if_match {
+        Some(_) => conditions::failed(None),
+        None => Failure::new(StatusCode::NOT_FOUND, "not_found", "the key has no value"),
+    }
+}
+
+fn judge(condition: &Condition, item: &Item) -> Result<StatusCode, Failure> {
+    let current = Some(item.version);
+    if condition.if_match.as_ref().is_some_and(|wanted| !wanted.matches(current)) {
+        return Err(conditions::failed(current));
+    }
+    Ok(if condition.holds(current) { StatusCode::OK } else { StatusCode::NOT_MODIFIED })
+}
+
+fn describe(status: StatusCode, item: &Item, bytes: Bytes, length: u64) -> Reply {
+    let mut reply = body::bytes(status, bytes);
+    let headers = reply.headers_mut();
+    headers.insert(header::ETAG, conditions::etag(item.version));
+    headers.insert(header::LAST_MODIFIED, httpdate::fmt_http_date(modified(item)).try_into().expect("plain text"));
+    // Or a cache would guess a lifetime from Last-Modified, and serve stale values.
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+    oncekv_gate::sandbox(headers);
+    if status == StatusCode::NOT_MODIFIED {
+        return reply;
+    }
+    let content_type = item.attributes.get(CONTENT_TYPE).and_then(|text| HeaderValue::from_bytes(text.as_bytes()).ok());
+    headers.insert(header::CONTENT_TYPE, content_type.unwrap_or(HeaderValue::from_static("application/octet-stream")));
+    headers.insert(header::CONTENT_LENGTH, length.into());
+    headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    let others = oncekv_api::encode_pairs(item.attributes.iter().filter(|(name, _)| *name != CONTENT_TYPE));
+    if !others.is_empty() {
+        headers.insert(ATTRIBUTES, others.try_into().expect("it is percent-encoded"));
+    }
+    reply
+}

@@ -1,0 +1,127 @@
+//! The HTTP API, the metrics and the status page, over any [`Service`].
+//!
+//! This file routes requests. Every handler but those of the probes and the page's own files is given a [`Grant`].
+
+mod admin;
+mod body;
+mod conditions;
+mod cursor;
+mod failure;
+mod kv;
+mod metrics;
+mod page;
+mod query;
+mod routes;
+mod scan;
+
+use body::Reply;
+use failure::Failure;
+use http::{Method, StatusCode, request::Parts};
+use metrics::Traffic;
+use oncekv_access::{Access, Grant};
+use oncekv_gate::{Caller, Gate, Upload};
+use oncekv_types::{ClusterStatus, Error, NodeMetrics, Request, Response, Service};
+use query::Query;
+use std::{sync::Arc, time::Instant};
+
+pub struct Api {
+    service: Arc<dyn Service>,
+    gate: Arc<Gate>,
+    access: Access,
+    traffic: Traffic,
+}
+
+/// A request whose sender is known.
+struct Call {
+    head: Parts,
+    query: Query,
+    grant: Grant,
+}
+
+impl Call {
+    fn caller(&self) -> &Caller {
+        self.head.extensions.get().expect("the gate names the caller")
+    }
+}
+
+impl Api {
+    pub fn new(service: Arc<dyn Service>, gate: Arc<Gate>, access: Access) -> Arc<Self> {
+        Arc::new(Self { service, gate, access, traffic: Traffic::new() })
+    }
+
+    /// The handler for [`Gate::listen`].
+    pub async fn answer(self: Arc<Self>, request: http::Request<Upload>) -> Reply {
+        let (began, operation) = (Instant::now(), metrics::operation(request.method(), request.uri().path()));
+        let reply = self.route(request).await.unwrap_or_else(Failure::into_reply);
+        self.traffic.record(operation, reply.status(), began.elapsed());
+        reply
+    }
+
+    async fn route(&self, request: http::Request<Upload>) -> Result<Reply, Failure> {
+        let (head, upload) = request.into_parts();
+        let (method, uri) = (head.method.clone(), head.uri.clone());
+        let (path, reads) = (uri.path(), method == Method::GET || method == Method::HEAD);
+        match path {
+            "/healthz" if reads => return Ok(body::text("text/plain", "ok\n")),
+            "/readyz" if reads => return self.readiness().await,
+            _ => {}
+        }
+        if let Some(file) = page::file(path).filter(|_| reads) {
+            return Ok(file);
+        }
+        let grant = self.access.authenticate(&head.headers).await?;
+        let call = Call { query: Query::parse(uri.query())?, head, grant };
+        if !matches!(path, "/v1/scan" | "/v1/routes") {
+            call.query.finish()?;
+        }
+        let segments: Vec<&str> = path.splitn(4, '/').skip(1).collect();
+        match (&segments[..], method.as_str()) {
+            (["v1", "kv", key], "GET" | "HEAD") => self.get(&call, key).await,
+            (["v1", "kv", key], "PUT") => self.put(&call, key, upload).await,
+            (["v1", "kv", key], "DELETE") => self.delete(&call, key).await,
+            (["v1", "kv", _], _) => Err(Failure::method("GET, HEAD, PUT, DELETE")),
+            (["v1", "scan"], "GET") => self.scan(call).await,
+            (["v1", "routes"], "GET") => self.routes(call).await,
+            (["v1", "status"], "GET") => Ok(body::json(&self.status().await?)),
+            (["metrics"], "GET") => Ok(self.node_metrics_page().await),
+            (["metrics", "cluster"], "GET") => Ok(metrics::cluster_page(&*self.status().await?)),
+            (["v1", "scan" | "routes" | "status"] | ["metrics"] | ["metrics", "cluster"], _) => {
+                Err(Failure::method("GET"))
+            }
+            (["v1", "keys"], "GET") => self.list_keys(&call).await,
+            (["v1", "keys"], "POST") => self.create_key(&call, upload).await,
+            (["v1", "keys"], _) => Err(Failure::method("GET, POST")),
+            (["v1", "keys", id], "DELETE") => self.revoke_key(&call, id).await,
+            (["v1", "nodes", name], "DELETE") => self.forget_node(&call, name).await,
+            (["v1", "keys" | "nodes", _], _) => Err(Failure::method("DELETE")),
+            (["v1", "drains", name], "PUT") => self.set_drain(&call, name, true).await,
+            (["v1", "drains", name], "DELETE") => self.set_drain(&call, name, false).await,
+            (["v1", "drains", _], _) => Err(Failure::method("PUT, DELETE")),
+            (["v1", "maintenance"], "POST") => self.maintain(&call, upload).await,
+            (["v1", "maintenance"], _) => Err(Failure::method("POST")),
+            _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; keys are under /v1/kv/")),
+        }
+    }
+
+    async fn readiness(&self) -> Result<Reply, Failure> {
+        if self.gate.is_draining() || !self.node_metrics().await?.ready {
+            let message = "the node is starting, stopping, or cut off from its peers";
+            return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message));
+        }
+        Ok(body::text("text/plain", "ready\n"))
+    }
+
+    async fn node_metrics(&self) -> Result<Box<NodeMetrics>, Error> {
+        match self.service.call(Request::Metrics).await? {
+            Response::Metrics(metrics) => Ok(metrics),
+            other => panic!("a request for metrics was answered with {other:?}"),
+        }
+    }
+
+    async fn status(&self) -> Result<Box<ClusterStatus>, Error> {
+        match self.service.call(Request::Status).await? {
+            Response::Status(status) => Ok(status),
+            other => panic!("a request for the status was answered with {other:?}"),
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Prometheus metrics. A node's own page asks no peer, so it works during any outage.
+
+use crate::{
+    Api,
+    body::{self, Reply},
+};
+use http::{Method, StatusCode};
+use oncekv_types::{ClusterStatus, Health, NodeMetrics};
+use prometheus::{Gauge, GaugeVec, HistogramVec, IntCounter, IntCounterVec, Opts, TextEncoder, core::Collector};
+use std::time::Duration;
+
+const VALID: &str = "our metrics have valid names";
+const BUCKETS_S: [f64; 13] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
+
+pub fn operation(method: &Method, path: &str) -> &'static str {
+    match (path.starts_with("/v1/kv/"), method.as_str()) {
+        (true, "GET" | "HEAD") => "get",
+        (true, "PUT") => "put",
+        (true, "DELETE") => "delete",
+        _ if path == "/v1/scan" => "scan",
+        _ => "other",
+    }
+}
+
+pub struct Traffic {
+    requests: IntCounterVec,
+    seconds: HistogramVec,
+}
+
+impl Traffic {
+    pub fn new() -> Self {
+        let requests = Opts::new("oncekv_http_requests_total", "HTTP requests answered");
+        let seconds = prometheus::HistogramOpts::new("oncekv_http_request_seconds", "Time until the answer began");
+        Self {
+            requests: IntCounterVec::new(requests, &["operation", "status"]).expect(VALID),
+            seconds: HistogramVec::new(seconds.buckets(BUCKETS_S.into()), &["operation"]).expect(VALID),
+        }
+    }
+
+    pub fn record(&self, operation: &str, status: StatusCode, time: Duration) {
+        self.requests.with_label_values(&[operation, status.as_str()]).inc();
+        self.seconds.with_label_values(&[operation]).observe(time.as_secs_f64());
+    }
+}
+
+#[derive(Default)]
+struct Page(prometheus::Registry);
+
+impl Page {
+    fn add(&self, metric: impl Collector + 'static) {
+        self.0.register(Box::new(metric)).expect(VALID);
+    }
+
+    /// A name that ends in `_total` makes a counter.
+    fn figure(&self, name: &str, value: impl Into<u64>, help: &str) {
+        let name = format!("oncekv_{name}");
+        if name.ends_with("_total") {
+            let counter = IntCounter::new(name, help).expect(VALID);
+            counter.inc_by(value.into());
+            self.add(counter);
+        } else {
+            let gauge = Gauge::new(name, help).expect(VALID);
+            gauge.set(value.into() as f64);
+            self.add(gauge);
+        }
+    }
+
+    fn reply(self) -> Reply {
+        body::text(prometheus::TEXT_FORMAT, TextEncoder.encode_to_string(&self.0.gather()).expect(VALID))
+    }
+
+    fn node(&self, node: &NodeMetrics) {
+        let disk = &node.disk;
+        self.figure("replicas", node.replicas, "Replicas on this node");
+        self.figure("replicas_recovering", node.replicas_recovering, "Replicas that are copying, or may not vote yet");
+        self.figure("leaders", node.leaders, "Ranges that this node leads");
+        self.figure("elections_total", node.elections_total, "Elections begun");
+        self.figure("catch_up_bytes_total", node.catch_up_bytes_total, "Bytes received to catch up or to repair");
+        self.figure("open_scans", node.open_scans, "Scans that are kept open");
+        self.figure("disk_capacity_bytes", disk.capacity_bytes, "The most that the node may use");
+        self.figure("disk_used_bytes", disk.used_bytes, "What the node's files take");
+        self.figure("disk_available_bytes", disk.available_bytes, "What new values can still take");
+        self.figure("disk_full", disk.full, "1 while puts are refused for lack of space");
+        self.figure("disk_stalled", disk.stalled, "1 while a sync is taking too long");
+        self.figure("disk_files", disk.files, "Files that hold values");
+        self.figure("disk_sorted_files", disk.sorted_files, "Files that hold values in key order");
+        self.figure("index_bytes", disk.index_bytes, "The index's size on disk");
+        self.figure("missing_values", disk.missing_values, "Values that wait for repair from a peer");
+        self.figure("damaged_values_total", disk.damaged_values_total, "Values found damaged");
+        self.figure("saved_bytes_total", disk.saved_bytes_total, "Bytes of values that entered the log");
+        self.figure("written_bytes_total", disk.written_bytes_total, "Bytes written, not counting the index");
+        self.figure("rewritten_bytes_total", disk.rewritten_bytes_total, "Bytes copied by cleanup");
+        self.figure("scrubbed_bytes_total", disk.scrubbed_bytes_total, "Bytes read in search of damage");
+        self.figure("freed_bytes_total", disk.freed_bytes_total, "Bytes of dead values given back");
+        self.figure("freed_pieces_total", disk.freed_pieces_total, "Pieces that they were given back in");
+        self.figure("log_batches_total", disk.batches_total, "Batches synced to the log");
+        self.figure("checkpoints_total", disk.checkpoints_total, "Checkpoints of the index");
+    }
+}
+
+impl Api {
+    pub(crate) async fn node_metrics_page(&self) -> Reply {
+        let (node, page) = (self.node_metrics().await.ok(), Page::default());
+        page.figure("ready", node.as_ref().is_some_and(|node| node.ready), "1 if the node can serve");
+        page.figure("connections", self.gate.open_connections() as u64, "Open connections of clients, HTTP and S3");
+        page.figure("body_memory_bytes", self.gate.body_bytes() as u64, "Memory held for request and response bodies");
+        page.add(self.traffic.requests.clone());
+        page.add(self.traffic.seconds.clone());
+        if let Some(node) = node {
+            page.node(&node);
+        }
+        page.reply()
+    }
+}
+
+pub fn cluster_page(status: &ClusterStatus) -> Reply {
+    let page = Page::default();
+    page.figure("cluster_healthy", status.health == Health::Healthy, "1 if every range has all its replicas");
+    page.figure("cluster_status_complete", status.complete, "0 if placement could not be reached");
+    page.figure("cluster_ranges", status.ranges, "Ranges");
+    page.figure("cluster_ranges_at_risk", status.ranges_at_risk, "Ranges that take writes but lack a replica");
+    page.figure("cluster_ranges_unavailable", status.ranges_unavailable, "Ranges with no leader or no majority");
+    page.figure("cluster_ranges_moving", status.ranges_moving, "Ranges whose members are being changed");
+    page.figure("cluster_keys", status.keys, "Live keys");
+    page.figure("cluster_live_bytes", status.live_bytes, "Bytes of live values, counting one copy");
+    page.figure("cluster_repair_bytes", status.repair_bytes, "Bytes to copy before no range is at risk");
+    let up = GaugeVec::new(Opts::new("oncekv_cluster_node_up", "1 if the node answers"), &["node"]).expect(VALID);
+    for node in &status.nodes {
+        up.with_label_values(&[&node.name]).set(u8::from(node.up).into());
+    }
+    page.add(up);
+    page.reply()
+}

@@ -1,0 +1,125 @@
+//! Streams a scan. If it fails midway the connection is broken off, so that no client can take it for whole.
+
+use crate::{
+    Api, Call,
+    body::{self, Reply, push_json_line},
+    cursor,
+    failure::Failure,
+    kv::modified,
+    query::{Query, bad_query},
+};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use hyper::body::Frame;
+use oncekv_access::{Grant, Role};
+use oncekv_api::{Record, ScanLine};
+use oncekv_gate::{Batch, Pages, Start};
+use oncekv_types::{Error, Folders, Key, Scan, ScanEntry, Span};
+use std::{mem::take, num::NonZeroU64};
+
+/// A smaller value is copied in among the lines, which costs less than a chunk of its own.
+const OWN_CHUNK_BYTES: usize = 4 << 10;
+
+impl Api {
+    pub(crate) async fn scan(&self, mut call: Call) -> Result<Reply, Failure> {
+        let (values, attributes) = (call.query.flag("values")?, call.query.flag("attributes")?);
+        let limit = call.query.parsed::<NonZeroU64>("limit", "a number above 0")?.map(u64::from);
+        let start = start(&mut call.query, &call.grant)?;
+        call.query.finish()?;
+        let content_type = if values { "application/octet-stream" } else { "application/x-ndjson" };
+        if matches!(&start, Start::New(scan) if scan.span.is_empty()) {
+            return Ok(body::text(content_type, end_line(0, None)));
+        }
+        let pages = self.gate.scan(&self.service, call.caller(), start, values, limit).await?;
+        let writer = Writer { pages, allowed: call.grant.span(), attributes, count: 0 };
+        // The first step can still fail with a status of its own.
+        let (first, writer) = writer.step().await?;
+        let later = stream::try_unfold(writer, async |writer| match writer {
+            Some(writer) => writer.step().await.map(Some),
+            None => Ok(None),
+        });
+        let frames = stream::iter([Ok(first)])
+            .chain(later.inspect_err(|error| tracing::warn!(%error, "a scan failed midway")))
+            .map_ok(|chunks| stream::iter(chunks).map(|chunk| Ok(Frame::data(chunk))));
+        Ok(body::stream(content_type, frames.try_flatten().boxed()))
+    }
+}
+
+fn start(query: &mut Query, grant: &Grant) -> Result<Start, Failure> {
+    if let Some(text) = query.text("cursor") {
+        let cursor =
+            cursor::decode(&text).ok_or(Failure::bad("bad_cursor", "this is no cursor that a scan gave out"))?;
+        grant.require_key(Role::ReadOnly, &cursor.next)?;
+        return Ok(Start::Resume(cursor));
+    }
+    let (span, prefix_bytes) = query.span()?;
+    grant.require_span(Role::ReadOnly, &span)?;
+    let delimiter = query.bound("delimiter")?;
+    let folders = (!delimiter.is_empty()).then_some(Folders { prefix_bytes: prefix_bytes as u32, delimiter });
+    if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix.len()) {
+        return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
+    }
+    Ok(Start::New(Scan { span, folders }))
+}
+
+/// A forged cursor can name someone else's scan, so every key is checked on its way out.
+fn confine(allowed: &Span, key: &Key) -> Result<(), Error> {
+    if allowed.contains(key) { Ok(()) } else { Err(Error::ScanGone) }
+}
+
+fn end_line(count: u64, cursor: Option<String>) -> Bytes {
+    let mut line = Vec::new();
+    push_json_line(&mut line, &ScanLine::End { done: true, count, cursor });
+    line.into()
+}
+
+struct Writer {
+    pages: Pages,
+    allowed: Span,
+    attributes: bool,
+    count: u64,
+}
+
+impl Writer {
+    /// The next chunks, and the writer unless they are the last.
+    async fn step(mut self) -> Result<(Vec<Bytes>, Option<Self>), Error> {
+        if let Some(batch) = self.pages.next().await? {
+            return Ok((self.chunks(batch)?, Some(self)));
+        }
+        let rest = self.pages.rest().await?;
+        rest.iter().try_for_each(|cursor| confine(&self.allowed, &cursor.next))?;
+        Ok((vec![end_line(self.count, rest.as_ref().map(cursor::encode))], None))
+    }
+
+    fn chunks(&mut self, mut batch: Batch) -> Result<Vec<Bytes>, Error> {
+        let (mut chunks, mut lines) = (Vec::new(), Vec::new());
+        for entry in take(&mut batch.entries) {
+            let (ScanEntry::Item { key, .. } | ScanEntry::Folder(key)) = &entry;
+            confine(&self.allowed, key)?;
+            self.count += 1;
+            let key = key.name().into_owned();
+            let ScanEntry::Item { item, value, .. } = entry else {
+                push_json_line(&mut lines, &ScanLine::Folder { prefix: key });
+                continue;
+            };
+            let record = Record {
+                key,
+                version: item.version.to_string(),
+                size: item.size_bytes(),
+                modified: humantime::format_rfc3339_millis(modified(&item)).to_string(),
+                attributes: self.attributes.then_some(item.attributes),
+            };
+            push_json_line(&mut lines, &record);
+            let Some(value) = value else { continue };
+            if value.bytes().len() < OWN_CHUNK_BYTES {
+                lines.extend_from_slice(value.bytes());
+            } else {
+                chunks.extend([take(&mut lines).into(), value.bytes().clone()]);
+            }
+            lines.push(b'\n');
+        }
+        // A batch ends with lines, so these are the last of it to be sent.
+        chunks.extend((!lines.is_empty()).then(|| batch.hold(lines.into())));
+        Ok(chunks)
+    }
+}
