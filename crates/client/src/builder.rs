@@ -1,0 +1,114 @@
+//! A client's settings.
+
+use crate::{Client, Error, routes::Routes, transport::Transport};
+use http::{HeaderValue, Uri};
+use hyper_rustls::{ConfigBuilderExt, HttpsConnectorBuilder};
+use hyper_util::{
+    client::legacy::{self, connect::HttpConnector},
+    rt::{TokioExecutor, TokioTimer},
+};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+use tokio_rustls::rustls::{
+    ClientConfig, RootCertStore,
+    crypto::ring,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+
+const CONNECT_TIME: Duration = Duration::from_secs(3);
+/// Well under the time after which a node closes a quiet connection.
+const KEEP_IDLE: Duration = Duration::from_secs(20);
+
+/// Made by [`Client::builder`].
+#[must_use]
+pub struct Builder {
+    endpoints: Vec<String>,
+    token: Option<String>,
+    ca_pem: Option<Vec<u8>>,
+    timeout: Duration,
+}
+
+impl Builder {
+    pub(crate) fn new(endpoint: &str) -> Self {
+        Self { endpoints: vec![endpoint.into()], token: None, ca_pem: None, timeout: Duration::from_secs(30) }
+    }
+
+    /// Another node to begin with, in case the first is down.
+    pub fn endpoint(mut self, url: &str) -> Self {
+        self.endpoints.push(url.into());
+        self
+    }
+
+    /// An access key's bearer token.
+    pub fn token(self, token: &str) -> Self {
+        Self { token: Some(token.into()), ..self }
+    }
+
+    /// Trust these certificates (PEM) in place of the system's.
+    pub fn ca_pem(self, pem: impl Into<Vec<u8>>) -> Self {
+        Self { ca_pem: Some(pem.into()), ..self }
+    }
+
+    /// No new attempt at a request begins after this long. The default is 30 s; zero means one attempt.
+    pub fn timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Checks the settings. It connects to nothing yet.
+    pub fn build(self) -> Result<Client, Error> {
+        let endpoints: Vec<Arc<str>> = self.endpoints.iter().map(|url| origin(url)).collect::<Result<_, _>>()?;
+        let secure = endpoints[0].starts_with("https:");
+        if endpoints.iter().any(|url| url.starts_with("https:") != secure) {
+            return Err(Error::invalid("the endpoints must be all http or all https"));
+        }
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIME));
+        let tls = HttpsConnectorBuilder::new().with_tls_config(self.tls(secure)?).https_or_http().enable_http1();
+        let http = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(KEEP_IDLE)
+            .build(tls.wrap_connector(tcp));
+        let authorization = self.token.as_deref().map(bearer).transpose()?;
+        let routes = Mutex::new(Routes::new(endpoints, secure));
+        Ok(Client(Arc::new(Transport { http, authorization, timeout: self.timeout, routes })))
+    }
+
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]
+    fn tls(&self, secure: bool) -> Result<ClientConfig, Error> {
+        let config = ClientConfig::builder_with_provider(ring::default_provider().into());
+        let config = config.with_safe_default_protocol_versions().expect("ring has the default versions");
+        let mut roots = RootCertStore::empty();
+        match &self.ca_pem {
+            None if secure => return Ok(config.with_native_roots().map_err(Error::invalid)?.with_no_client_auth()),
+            None => {}
+            Some(_) if !secure => return Err(Error::invalid("a CA is given, but the endpoint is not https")),
+            Some(pem) => {
+                roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem).flatten());
+            }
+        }
+        if secure && roots.is_empty() {
+            return Err(Error::invalid("the CA file holds no certificate"));
+        }
+        Ok(config.with_root_certificates(roots).with_no_client_auth())
+    }
+}
+
+/// `SCHEME://HOST:PORT`.
+pub(crate) fn origin(url: &str) -> Result<Arc<str>, Error> {
+    let uri = url.parse::<Uri>().unwrap_or_default();
+    match (uri.scheme_str(), uri.authority(), uri.path(), uri.query()) {
+        (Some(scheme @ ("http" | "https")), Some(host), "/", None) => Ok(format!("{scheme}://{host}").into()),
+        _ => Err(Error::invalid(format!("an endpoint is http://HOST:PORT or https://HOST:PORT, not {url:?}"))),
+    }
+}
+
+fn bearer(token: &str) -> Result<HeaderValue, Error> {
+    let header = HeaderValue::try_from(format!("Bearer {token}"));
+    let mut header = header.map_err(|_| Error::invalid("the token has characters that no token has"))?;
+    header.set_sensitive(true);
+    Ok(header)
+}

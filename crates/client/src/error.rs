@@ -1,0 +1,55 @@
+//! Errors, by what the caller should do next.
+
+use std::fmt::Display;
+
+/// After any but [`Error::OutcomeUnknown`] and [`Error::Protocol`], a write has certainly not been applied.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The write's condition does not hold.
+    #[error("the condition does not hold")]
+    ConditionFailed {
+        /// The key's version, if it has a value.
+        current: Option<String>,
+    },
+    /// The store said no, and would again.
+    #[error("{message}")]
+    Refused {
+        /// The HTTP status.
+        status: u16,
+        /// Such as `forbidden` or `no_space`.
+        code: String,
+        /// For people.
+        message: String,
+    },
+    /// No node gave an answer in time. Try again later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The write may have been applied, or may yet be.
+    #[error("the outcome is unknown: {0}")]
+    OutcomeUnknown(String),
+    /// A scan ended early. What it gave is right, but not all.
+    #[error("the scan broke off: {0}")]
+    ScanBroken(String),
+    /// Nothing was sent.
+    #[error("{0}")]
+    Invalid(String),
+    /// The answer is not one that oncekv gives.
+    #[error("unexpected answer: {0}")]
+    Protocol(String),
+}
+
+impl Error {
+    pub(crate) fn invalid(problem: impl Display) -> Self {
+        Self::Invalid(problem.to_string())
+    }
+
+    pub(crate) fn protocol(problem: impl Display) -> Self {
+        Self::Protocol(problem.to_string())
+    }
+}
+
+/// The innermost cause, which is the one that says what happened.
+pub(crate) fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
+    std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
+}

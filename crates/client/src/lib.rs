@@ -1,0 +1,86 @@
+//! A client for oncekv.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), oncekv_client::Error> {
+//! let client = oncekv_client::Client::builder("http://127.0.0.1:7400").build()?;
+//! let version = client.put("drafts/plan", "first").content_type("text/plain").await?;
+//! client.put("drafts/plan", "second").if_version(&version).await?;
+//! let draft = client.get("drafts/plan").await?.expect("it was just stored");
+//! assert_eq!(draft.value, "second");
+//! # Ok(()) }
+//! ```
+//!
+//! # Routes
+//!
+//! One node's URL is enough. The client learns the route of each range that it uses, in the background, and then goes
+//! straight to the leader. Reads of a busy range spread over its replicas. A missing or stale route costs one more
+//! hop, never a wrong answer.
+//!
+//! # Retries
+//!
+//! A request that certainly had no effect is tried again, on other nodes too, until [`Builder::timeout`]. A write
+//! whose outcome is unknown is tried again only if it has an idempotency key; otherwise it fails with
+//! [`Error::OutcomeUnknown`]. Such a key costs the store a record for five minutes, so only conditional writes get one
+//! unasked. [`Write::exactly_once`] asks for one.
+
+#![warn(missing_docs)]
+
+mod builder;
+mod error;
+mod read;
+mod routes;
+mod scan;
+mod transport;
+mod write;
+
+pub use builder::Builder;
+pub use error::Error;
+pub use http::Method;
+pub use oncekv_api::Record;
+pub use oncekv_types::{Attributes, ClusterStatus, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+pub use read::Object;
+pub use scan::{Entry, Scan, Scanner};
+pub use write::Write;
+
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+use transport::{Call, Transport};
+
+/// Cheap to clone; clones share connections and routes. Use it inside a Tokio runtime.
+#[derive(Clone)]
+pub struct Client(Arc<Transport>);
+
+impl Client {
+    /// `endpoint` is the URL of any node, such as `https://n1.example.com:7400`.
+    pub fn builder(endpoint: &str) -> Builder {
+        Builder::new(endpoint)
+    }
+
+    /// The cluster's health, and its nodes.
+    pub async fn status(&self) -> Result<ClusterStatus, Error> {
+        self.call_json(Method::GET, "/v1/status", None::<&()>).await
+    }
+
+    /// Learns the routes of all keys under `prefix` now, so that even first requests go straight to their leaders.
+    pub async fn load_routes(&self, prefix: &str) -> Result<(), Error> {
+        let path = format!("/v1/routes?prefix={}", oncekv_api::encode(prefix));
+        let hints = self.call_json(Method::GET, &path, None::<&()>).await?;
+        self.0.routes().learn(hints);
+        Ok(())
+    }
+
+    /// Any other call of the HTTP API that takes and gives JSON. An empty answer reads as `null`.
+    ///
+    /// A `POST` whose outcome is unknown is not tried again.
+    pub async fn call_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<&impl Serialize>,
+    ) -> Result<T, Error> {
+        let body = body.map(serde_json::to_vec).transpose().map_err(Error::invalid)?.unwrap_or_default();
+        let call = Call { repeatable: method != Method::POST, body: body.into(), ..Call::new(method, path.into()) };
+        let answer = self.0.fetch(&call).await?.into_body();
+        serde_json::from_slice(if answer.is_empty() { b"null" } else { &answer }).map_err(Error::protocol)
+    }
+}

@@ -1,0 +1,177 @@
+//! Which node to ask. Everything here is a hint, since any node answers any request.
+
+use crate::builder::origin;
+use oncekv_api::{RouteHints, unescape};
+use rand::seq::IteratorRandom;
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Bound,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// A route in use is looked up again this often, which is how splits and moves are followed.
+const FRESH_FOR: Duration = Duration::from_secs(3);
+/// Or this often, after a sign of trouble.
+const SUSPECT_FRESH_FOR: Duration = Duration::from_millis(200);
+const SHUN_FOR: Duration = Duration::from_secs(2);
+const MAX_LOOKUPS: usize = 4;
+
+pub(crate) type Url = Arc<str>;
+
+struct Route {
+    end: Option<Vec<u8>>,
+    /// The leader first, if it is known.
+    replicas: Vec<Url>,
+    asked: Instant,
+    /// Each read under way holds a clone.
+    readers: Arc<()>,
+}
+
+pub(crate) struct Routes {
+    endpoints: Vec<Url>,
+    /// If so, a token never goes to a node that names itself with plain `http`.
+    secure: bool,
+    by_start: BTreeMap<Vec<u8>, Route>,
+    /// Every node heard of, and when it last failed us.
+    nodes: HashMap<Url, Option<Instant>>,
+    lookups: Arc<()>,
+    pub has_answered: bool,
+}
+
+pub(crate) struct Choice {
+    pub url: Url,
+    _reader: Option<Arc<()>>,
+}
+
+/// Leave to look a route up. Drop it when done.
+pub(crate) struct Lookup {
+    _slot: Arc<()>,
+}
+
+impl Routes {
+    pub fn new(endpoints: Vec<Url>, secure: bool) -> Self {
+        let nodes = endpoints.iter().map(|url| (url.clone(), None)).collect();
+        Self { endpoints, secure, by_start: BTreeMap::new(), nodes, lookups: Arc::default(), has_answered: false }
+    }
+
+    fn find(&mut self, key: &[u8]) -> Option<&mut Route> {
+        let (_, route) = self.by_start.range_mut::<[u8], _>((Bound::Unbounded, Bound::Included(key))).next_back()?;
+        route.end.as_deref().is_none_or(|end| key < end).then_some(route)
+    }
+
+    pub fn leader(&mut self, key: &str) -> Option<Url> {
+        self.find(key.as_bytes())?.replicas.first().cloned()
+    }
+
+    /// A write goes to the leader. So does a read, unless others are under way: then the replicas take turns.
+    pub fn choose(&mut self, key: Option<&str>, reads: bool) -> Choice {
+        let route = key.and_then(|key| self.find(key.as_bytes()));
+        let reader = route.as_ref().filter(|_| reads).map(|route| route.readers.clone());
+        let mut replicas = route.map(|route| route.replicas.clone()).unwrap_or_default();
+        if reader.as_ref().is_some_and(|reader| Arc::strong_count(reader) > 2) && !replicas.is_empty() {
+            let turn = rand::random_range(0..replicas.len());
+            replicas.rotate_left(turn);
+        }
+        let url = replicas.into_iter().find(|url| self.is_well(url)).unwrap_or_else(|| self.any_node());
+        Choice { url, _reader: reader }
+    }
+
+    fn is_well(&self, url: &Url) -> bool {
+        self.nodes.get(url).copied().flatten().is_none_or(|failed| failed.elapsed() > SHUN_FOR)
+    }
+
+    fn any_node(&self) -> Url {
+        let well = |url: &&Url| self.is_well(url);
+        let url = self.endpoints.iter().find(well).or_else(|| self.nodes.keys().filter(well).choose(&mut rand::rng()));
+        let longest_ago = || self.nodes.iter().min_by_key(|(_, failed)| **failed).expect("there is an endpoint").0;
+        url.unwrap_or_else(longest_ago).clone()
+    }
+
+    pub fn shun(&mut self, url: &Url) {
+        self.nodes.insert(url.clone(), Some(Instant::now()));
+    }
+
+    pub fn all_shunned(&self) -> bool {
+        !self.nodes.keys().any(|url| self.is_well(url))
+    }
+
+    /// Whether the key's route is unknown or old, and it is the caller's turn to ask for it.
+    pub fn begin_lookup(&mut self, key: &str, suspect: bool) -> Option<Lookup> {
+        if Arc::strong_count(&self.lookups) > MAX_LOOKUPS {
+            return None;
+        }
+        match self.find(key.as_bytes()) {
+            Some(route) if route.asked.elapsed() < if suspect { SUSPECT_FRESH_FOR } else { FRESH_FOR } => return None,
+            Some(route) => route.asked = Instant::now(),
+            None => {}
+        }
+        Some(Lookup { _slot: self.lookups.clone() })
+    }
+
+    pub fn learn(&mut self, hints: RouteHints) {
+        for hint in hints.routes {
+            let (Ok(start), Ok(end)) = (unescape(&hint.start), hint.end.as_deref().map(unescape).transpose()) else {
+                continue;
+            };
+            let followers = hint.replicas.iter().filter(|&url| Some(url) != hint.leader.as_ref());
+            let urls = hint.leader.iter().chain(followers).filter_map(|url| origin(url).ok());
+            let replicas: Vec<Url> = urls.filter(|url| url.starts_with("https:") == self.secure).collect();
+            for url in &replicas {
+                self.nodes.entry(url.clone()).or_default();
+            }
+            let later = self.by_start.range(start.clone()..).map(|(start, _)| start);
+            let covered: Vec<_> =
+                later.take_while(|&start| end.as_ref().is_none_or(|end| start < end)).cloned().collect();
+            for start in covered {
+                self.by_start.remove(&start);
+            }
+            self.by_start.insert(start, Route { end, replicas, asked: Instant::now(), readers: Arc::default() });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_api::RouteHint;
+
+    fn learn(routes: &mut Routes, start: &str, end: Option<&str>, leader: &str) {
+        let replicas = ["https://a", "https://b", "https://c"].map(String::from).into();
+        let hint = RouteHint { start: start.into(), end: end.map(Into::into), leader: Some(leader.into()), replicas };
+        routes.learn(RouteHints { routes: vec![hint] });
+    }
+
+    fn writes_go(routes: &mut Routes, keys: [&str; 2]) -> [String; 2] {
+        keys.map(|key| routes.choose(Some(key), false).url.to_string())
+    }
+
+    #[test]
+    fn writes_follow_splits_merges_and_failures() {
+        let routes = &mut Routes::new(vec!["https://seed".into()], true);
+        learn(routes, "m", None, "https://b");
+        assert_eq!(writes_go(routes, ["a", "z"]), ["https://seed", "https://b"]);
+        learn(routes, "", Some("m"), "https://c");
+        assert_eq!(writes_go(routes, ["a", "m"]), ["https://c", "https://b"]);
+        learn(routes, "", None, "https://c");
+        assert_eq!(writes_go(routes, ["a", "z"]), ["https://c", "https://c"]);
+        routes.shun(&"https://c".into());
+        assert_eq!(writes_go(routes, ["a", "z"]), ["https://a", "https://a"]);
+    }
+
+    #[test]
+    fn a_secure_client_never_follows_a_plain_route() {
+        let routes = &mut Routes::new(vec!["https://seed".into()], true);
+        learn(routes, "", None, "http://plain");
+        assert_eq!(writes_go(routes, ["a", "z"]), ["https://a", "https://a"]);
+    }
+
+    #[test]
+    fn busy_reads_use_every_replica() {
+        let routes = &mut Routes::new(vec!["https://seed".into()], true);
+        learn(routes, "", None, "https://b");
+        let reads: Vec<_> = (0..200).map(|_| routes.choose(Some("hot"), true)).collect();
+        assert_eq!(&*reads[0].url, "https://b");
+        assert_eq!(reads.iter().map(|read| &read.url).collect::<std::collections::HashSet<_>>().len(), 3);
+    }
+}

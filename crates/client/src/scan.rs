@@ -1,0 +1,164 @@
+//! Scans. A scan that gives `None` has given everything, as of one point in the commit order.
+
+use crate::{
+    Client, Error, MAX_VALUE_BYTES, Record,
+    transport::{Call, next_chunk},
+};
+use bytes::{Buf, Bytes};
+use http::Method;
+use hyper::body::Incoming;
+use oncekv_api::ScanLine;
+use std::{collections::BTreeMap, pin::Pin};
+
+/// A scan's options. Set them, then `await` it.
+#[must_use = "a scan begins when it is awaited"]
+pub struct Scan {
+    client: Client,
+    query: BTreeMap<&'static str, String>,
+}
+
+impl Client {
+    /// The keys that begin with `prefix`, in the order of their bytes.
+    pub fn scan(&self, prefix: &str) -> Scan {
+        Scan { client: self.clone(), query: [("prefix", prefix.into())].into() }
+    }
+
+    /// Goes on from [`Scanner::cursor`], at the same point in time. Give the limit, `values` and `attributes` again.
+    pub fn resume(&self, cursor: &str) -> Scan {
+        Scan { client: self.clone(), query: [("cursor", cursor.into())].into() }
+    }
+}
+
+impl Scan {
+    fn with(mut self, name: &'static str, text: impl ToString) -> Self {
+        self.query.insert(name, text.to_string());
+        self
+    }
+
+    /// Leaves out the keys before this one.
+    pub fn start(self, key: &str) -> Self {
+        self.with("start", key)
+    }
+
+    /// Leaves out this key and those after it.
+    pub fn end(self, key: &str) -> Self {
+        self.with("end", key)
+    }
+
+    /// Gives each subfolder as one [`Entry::Folder`].
+    pub fn delimiter(self, delimiter: &str) -> Self {
+        self.with("delimiter", delimiter)
+    }
+
+    /// Gives the values too.
+    pub fn values(self) -> Self {
+        self.with("values", true)
+    }
+
+    /// Gives the attributes too.
+    pub fn attributes(self) -> Self {
+        self.with("attributes", true)
+    }
+
+    /// Gives at most this many entries.
+    pub fn limit(self, entries: u64) -> Self {
+        self.with("limit", entries)
+    }
+}
+
+impl IntoFuture for Scan {
+    type Output = Result<Scanner, Error>;
+    type IntoFuture = Pin<Box<dyn Future<Output = Self::Output> + Send>>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        Box::pin(async move {
+            let first_key = self.query.get("prefix").max(self.query.get("start")).cloned();
+            let path = format!("/v1/scan?{}", oncekv_api::encode_pairs(&self.query));
+            let body = self.client.0.open(&Call { key: first_key, ..Call::new(Method::GET, path) }).await?;
+            let values = self.query.contains_key("values");
+            Ok(Scanner { body, chunk: Bytes::new(), values, count: 0, done: false, cursor: None })
+        })
+    }
+}
+
+/// What a scan gives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// A key, and its value if values were asked for.
+    Key(Record, Option<Bytes>),
+    /// A subfolder, with its closing delimiter.
+    Folder(String),
+}
+
+/// A scan under way. The node gives up on one that is not read for a minute.
+pub struct Scanner {
+    body: Incoming,
+    /// Received and not yet parsed.
+    chunk: Bytes,
+    values: bool,
+    count: u64,
+    done: bool,
+    cursor: Option<String>,
+}
+
+impl Scanner {
+    /// The next entry. After an error, or if this future is dropped unfinished, begin a new scan.
+    pub async fn next(&mut self) -> Result<Option<Entry>, Error> {
+        if self.done {
+            return Ok(None);
+        }
+        let entry = match serde_json::from_slice(&self.line().await?).map_err(Error::protocol)? {
+            ScanLine::Folder { prefix } => Entry::Folder(prefix),
+            ScanLine::Record(record) if self.values => {
+                let value = self.value(record.size).await?;
+                Entry::Key(record, Some(value))
+            }
+            ScanLine::Record(record) => Entry::Key(record, None),
+            ScanLine::End { done: true, count, cursor } if count == self.count => {
+                (self.done, self.cursor) = (true, cursor);
+                // Reading the body's end frees the connection for the next request.
+                let _end = next_chunk(&mut self.body).await;
+                return Ok(None);
+            }
+            ScanLine::End { .. } => return Err(Error::protocol("the scan's count is wrong")),
+        };
+        self.count += 1;
+        Ok(Some(entry))
+    }
+
+    /// Once [`Scanner::next`] has given `None`: where to [`Client::resume`], if the limit cut the scan short.
+    pub fn cursor(&self) -> Option<&str> {
+        self.cursor.as_deref()
+    }
+
+    async fn fill(&mut self) -> Result<(), Error> {
+        while self.chunk.is_empty() {
+            let chunk = next_chunk(&mut self.body).await.map_err(Error::ScanBroken)?;
+            self.chunk = chunk.ok_or(Error::ScanBroken("its last line never came".into()))?;
+        }
+        Ok(())
+    }
+
+    async fn line(&mut self) -> Result<Vec<u8>, Error> {
+        let mut line = Vec::new();
+        while line.last() != Some(&b'\n') {
+            self.fill().await?;
+            let taken = std::io::BufRead::read_until(&mut &self.chunk[..], b'\n', &mut line).expect("it is in memory");
+            self.chunk.advance(taken);
+        }
+        Ok(line)
+    }
+
+    async fn value(&mut self, size: u64) -> Result<Bytes, Error> {
+        let size = size.min(MAX_VALUE_BYTES as u64) as usize;
+        let mut value = Vec::with_capacity(size);
+        while value.len() < size {
+            self.fill().await?;
+            value.extend_from_slice(&self.chunk.split_to(self.chunk.len().min(size - value.len())));
+        }
+        if self.line().await? != b"\n" {
+            return Err(Error::protocol("a value is not of its stated size"));
+        }
+        Ok(value.into())
+    }
+}

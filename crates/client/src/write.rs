@@ -1,0 +1,95 @@
+//! Puts and deletes.
+
+use crate::{
+    Attributes, Client, Error, MAX_VALUE_BYTES,
+    transport::{Call, version},
+};
+use bytes::Bytes;
+use http::{HeaderName, HeaderValue, Method, Response, header};
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, IDEMPOTENCY_KEY};
+use std::pin::Pin;
+
+/// A put or a delete. Set its options, then `await` it. A put gives the new version.
+#[must_use = "a write is sent when it is awaited"]
+pub struct Write<T> {
+    client: Client,
+    call: Result<Call, Error>,
+    answer: fn(Response<Bytes>) -> Option<T>,
+}
+
+impl Client {
+    /// Stores a value of up to 16 MiB. It succeeds once a majority of the key's replicas has it on disk.
+    pub fn put(&self, key: &str, value: impl Into<Bytes>) -> Write<String> {
+        let call = match value.into() {
+            body if body.len() > MAX_VALUE_BYTES => Err(Error::invalid("a value may have at most 16 MiB")),
+            body => Call::for_key(Method::PUT, key).map(|call| Call { body, ..call }),
+        };
+        Write { client: self.clone(), call, answer: |response| version(&response) }
+    }
+
+    /// Deletes a key. It succeeds also if the key was absent.
+    pub fn delete(&self, key: &str) -> Write<()> {
+        Write { client: self.clone(), call: Call::for_key(Method::DELETE, key), answer: |_| Some(()) }
+    }
+}
+
+impl<T> Write<T> {
+    fn header(mut self, name: HeaderName, text: &str) -> Self {
+        self.call = self.call.and_then(|mut call| {
+            let value = HeaderValue::from_bytes(text.as_bytes());
+            call.headers.insert(&name, value.map_err(|_| Error::invalid(format!("{text:?} can't be sent as {name}")))?);
+            Ok(call)
+        });
+        self
+    }
+
+    fn has_idempotency_key(&self) -> bool {
+        self.call.as_ref().is_ok_and(|call| call.headers.contains_key(IDEMPOTENCY_KEY))
+    }
+
+    /// Only if the key still has this version. Otherwise it fails with [`Error::ConditionFailed`].
+    pub fn if_version(self, version: &str) -> Self {
+        self.header(header::IF_MATCH, &format!("\"{version}\"")).exactly_once()
+    }
+
+    /// Gives the write a random idempotency key, so that it is tried again also when its outcome is unknown.
+    pub fn exactly_once(self) -> Self {
+        if self.has_idempotency_key() { self } else { self.idempotency_key(&format!("{:x}", rand::random::<u128>())) }
+    }
+
+    /// Like [`Write::exactly_once`], with a text of yours: repeat the write within five minutes, even from another
+    /// process, and it gets its first answer.
+    pub fn idempotency_key(self, text: &str) -> Self {
+        self.header(HeaderName::from_static(IDEMPOTENCY_KEY), text)
+    }
+}
+
+impl Write<String> {
+    /// Only if the key has no value. Otherwise it fails with [`Error::ConditionFailed`].
+    pub fn if_absent(self) -> Self {
+        self.header(header::IF_NONE_MATCH, "*").exactly_once()
+    }
+
+    /// Kept with the value.
+    pub fn content_type(self, text: &str) -> Self {
+        self.header(HeaderName::from_static(CONTENT_TYPE), text)
+    }
+
+    /// Named texts to keep with the value: 8 KiB in all.
+    pub fn attributes(self, attributes: &Attributes) -> Self {
+        self.header(HeaderName::from_static(ATTRIBUTES), &oncekv_api::encode_pairs(attributes))
+    }
+}
+
+impl<T: 'static> IntoFuture for Write<T> {
+    type Output = Result<T, Error>;
+    type IntoFuture = Pin<Box<dyn Future<Output = Self::Output> + Send>>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        let (repeatable, Self { client, call, answer }) = (self.has_idempotency_key(), self);
+        Box::pin(async move {
+            let response = client.0.fetch(&Call { repeatable, ..call? }).await?;
+            answer(response).ok_or(Error::protocol("a put was answered without a version"))
+        })
+    }
+}
