@@ -61,6 +61,11 @@ impl Client {
         self.call_json(Method::GET, "/v1/status", None::<&()>).await
     }
 
+    /// Whether a node that can serve is found within the timeout.
+    pub async fn is_ready(&self) -> bool {
+        self.0.fetch(&Call::new(Method::GET, "/readyz".into())).await.is_ok()
+    }
+
     /// Learns the routes of all keys under `prefix` now, so that even first requests go straight to their leaders.
     pub async fn load_routes(&self, prefix: &str) -> Result<(), Error> {
         let path = format!("/v1/routes?prefix={}", oncekv_api::encode(prefix));

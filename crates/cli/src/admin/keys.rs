@@ -1,0 +1,76 @@
+//! `key`: access keys. A secret is printed once, when it is made.
+
+use crate::{
+    connect::Cluster,
+    output::{printable, table},
+};
+use anyhow::Result;
+use oncekv_access::{KeyInfo, KeySpec, Role};
+use oncekv_client::Method;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::time::{Duration, SystemTime};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make an access key for both APIs, and print its secret
+    Create {
+        /// A label for people
+        #[arg(default_value = "", hide_default_value = true)]
+        name: String,
+        /// read-only, read-write or admin
+        #[arg(long, default_value = "read-only")]
+        role: Role,
+        /// Allow only the keys that begin with this
+        #[arg(long, default_value = "", hide_default_value = true)]
+        prefix: String,
+    },
+    /// List the access keys, without their secrets
+    List,
+    /// Stop an access key from working, on every node within about a second
+    Revoke { id: String },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Created {
+    key: KeyInfo,
+    secret: String,
+    token: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Listed {
+    keys: Vec<KeyInfo>,
+}
+
+impl Command {
+    pub async fn run(self, cluster: &Cluster) -> Result<()> {
+        match self {
+            Self::Create { name, role, prefix } => {
+                let spec = KeySpec { name, role, prefix };
+                let created: Created = cluster.client.call_json(Method::POST, "/v1/keys", Some(&spec)).await?;
+                let Created { key: KeyInfo { id, .. }, secret, token } = &created;
+                let text = format!(
+                    "Created a key with the role {role}. Its secret is not shown again.\n\
+                     Bearer token:   {token}\nS3 access key:  {id}\nS3 secret key:  {secret}"
+                );
+                cluster.report(&created, text)
+            }
+            Self::List => {
+                let listed: Listed = cluster.client.call_json(Method::GET, "/v1/keys", None::<&()>).await?;
+                cluster
+                    .report(&listed, table(["ID", "ROLE", "PREFIX", "CREATED", "NAME"], 5, listed.keys.iter().map(row)))
+            }
+            Self::Revoke { id } => {
+                cluster.call(Method::DELETE, &format!("/v1/keys/{}", oncekv_api::encode(&id))).await?;
+                cluster.report(json!({ "revoked": id }), format_args!("Revoked {id}"))
+            }
+        }
+    }
+}
+
+fn row(key: &KeyInfo) -> [String; 5] {
+    let date = |ms| humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(ms)).to_string();
+    let created = key.created_unix_ms.map(date).unwrap_or_default();
+    [key.id.clone(), key.role.to_string(), printable(&key.prefix).into(), created, printable(&key.name).into()]
+}

@@ -1,0 +1,42 @@
+//! The commands for operators.
+
+pub mod keys;
+pub mod node;
+pub mod status;
+pub mod verify;
+
+use crate::connect::Cluster;
+use anyhow::{Result, bail};
+use oncekv_types::{NodeId, NodeInfo, Request, Response, Route, Span};
+
+/// The ranges within a span and all the nodes, as one node knows them.
+struct Map {
+    routes: Vec<Route>,
+    nodes: Vec<NodeInfo>,
+}
+
+impl Map {
+    async fn fetch(cluster: &Cluster, span: Span) -> Result<Self> {
+        match cluster.maintain(Request::Routes(span)).await? {
+            Response::Routes { routes, nodes } => Ok(Self { routes, nodes }),
+            other => bail!("expected routes, and got {other:?}"),
+        }
+    }
+
+    fn name(&self, node: NodeId) -> String {
+        self.nodes.iter().find(|info| info.id() == node).map_or(node.to_string(), |info| info.name.clone())
+    }
+}
+
+fn describe(span: &Span) -> String {
+    use oncekv_types::{Key, Space};
+    let users = Span::prefix(Key::new(Space::User, ""));
+    let part = span.intersection(&users);
+    match (part.start == users.start, part.end == users.end) {
+        _ if part.is_empty() => "the cluster's own records".into(),
+        (true, true) => "all keys".into(),
+        (true, false) => format!("the keys before {:?}", part.end.name()),
+        (false, true) => format!("the keys from {:?}", part.start.name()),
+        (false, false) => format!("the keys from {:?} to {:?}", part.start.name(), part.end.name()),
+    }
+}

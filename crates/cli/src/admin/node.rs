@@ -1,0 +1,144 @@
+//! `node`: takes a node out of service, for a while or for good.
+
+use crate::{
+    connect::Cluster,
+    output::{bytes, counted, progress, warn},
+};
+use anyhow::{Context, Result, bail, ensure};
+use oncekv_client::Method;
+use oncekv_types::{ClusterStatus, NodeStatus, REPLICAS};
+use serde_json::json;
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
+const POLL: Duration = Duration::from_millis(500);
+/// Where there is no terminal for a bar, progress is a line this often.
+const NEWS_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Move every replica off a node. Shows what will move, then waits until it has
+    Drain {
+        name: String,
+        /// Only show what would move
+        #[arg(long)]
+        dry_run: bool,
+        /// Return once the drain has begun
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Let a drained node take replicas again
+    Undrain { name: String },
+    /// Drop a node that is drained and stopped from the list of nodes
+    Forget { name: String },
+    /// Succeed if every range would go on serving without this node
+    CanStop {
+        name: String,
+        /// Wait this long for that to be so
+        #[arg(long, default_value = "0s", value_name = "TIME")]
+        wait: humantime::Duration,
+    },
+}
+
+impl Command {
+    pub async fn run(self, cluster: &Cluster) -> Result<()> {
+        match self {
+            Self::Drain { name, dry_run, no_wait } => {
+                preview(cluster, &name, dry_run).await?;
+                if !dry_run {
+                    cluster.call(Method::PUT, &path("drains", &name)).await?;
+                }
+                if dry_run || no_wait { Ok(()) } else { follow_drain(cluster, &name).await }
+            }
+            Self::Undrain { name } => {
+                cluster.call(Method::DELETE, &path("drains", &name)).await?;
+                cluster.report(json!({ "node": name, "draining": false }), format_args!("{name} takes replicas again"))
+            }
+            Self::Forget { name } => {
+                cluster.call(Method::DELETE, &path("nodes", &name)).await?;
+                cluster.report(json!({ "node": name, "forgotten": true }), format_args!("{name} is forgotten"))
+            }
+            Self::CanStop { name, wait } => can_stop(cluster, &name, *wait).await,
+        }
+    }
+}
+
+fn path(kind: &str, name: &str) -> String {
+    format!("/v1/{kind}/{}", oncekv_api::encode(name))
+}
+
+fn find<'a>(status: &'a ClusterStatus, name: &str) -> Result<&'a NodeStatus> {
+    status.nodes.iter().find(|node| node.name == name).with_context(|| format!("no node is called {name:?}"))
+}
+
+/// Refuses a drain that could never finish.
+async fn preview(cluster: &Cluster, name: &str, dry_run: bool) -> Result<()> {
+    let status = cluster.client.status().await?;
+    ensure!(status.complete, "placement can't be reached, so nothing can move; see `oncekv status`");
+    let node = find(&status, name)?;
+    let others: Vec<_> =
+        status.nodes.iter().filter(|other| other.name != name && other.up && !other.draining).collect();
+    let hosts = others.iter().map(|other| &other.host).collect::<BTreeSet<_>>().len();
+    let free_bytes: u64 = others.iter().map(|other| other.metrics.disk.available_bytes).sum();
+    let (replicas, live, free) = (counted(node.replicas, "replica"), bytes(node.live_bytes), bytes(free_bytes));
+    if node.replicas > 0 {
+        let left = counted(hosts as u64, "host");
+        ensure!(hosts >= REPLICAS, "without {name} there would be {left} for {REPLICAS} replicas; add a node first");
+        ensure!(
+            free_bytes >= node.live_bytes,
+            "{name} holds {live}, and the others have {free} free; add a node first"
+        );
+    }
+    let (verb, targets) = (if dry_run { "would" } else { "will" }, counted(others.len() as u64, "other node"));
+    cluster.report(
+        json!({ "node": name, "replicas": node.replicas, "live_bytes": node.live_bytes, "free_bytes": free_bytes }),
+        format_args!("{replicas} ({live}) {verb} move from {name} to {targets}, which have {free} free"),
+    )
+}
+
+async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
+    let bar = progress("{bar:30} {msg}, about {eta}. The drain goes on if you press Ctrl-C");
+    let (mut told, mut seen_draining) = (Instant::now(), false);
+    loop {
+        // The drain outlives any passing failure, and so does our watch.
+        if let Some(status) = cluster.client.status().await.ok().filter(|status| status.complete) {
+            let node = find(&status, name)?;
+            ensure!(node.draining || !seen_draining, "the drain of {name} was called off");
+            seen_draining = node.draining;
+            if node.draining && node.replicas == 0 && node.safe_to_stop {
+                break;
+            }
+            let most = bar.length().unwrap_or(0).max(node.replicas);
+            bar.set_length(most);
+            bar.set_position(most - node.replicas);
+            bar.set_message(format!("{} ({}) left", counted(node.replicas, "replica"), bytes(node.live_bytes)));
+        }
+        if bar.is_hidden() && told.elapsed() >= NEWS_EVERY {
+            warn(format_args!("{name}: {}", bar.message()));
+            told = Instant::now();
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    bar.finish_and_clear();
+    let text = format!("{name} is drained\nNext: stop it, then `oncekv node forget {name}`");
+    cluster.report(json!({ "node": name, "drained": true }), text)
+}
+
+async fn can_stop(cluster: &Cluster, name: &str, wait: Duration) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let status = cluster.client.status().await?;
+        let safe = find(&status, name)?.safe_to_stop && status.complete;
+        if safe || began.elapsed() >= wait {
+            let text = match safe {
+                true => format!("YES: every range keeps a caught-up majority without {name}"),
+                false => format!("NO: without {name}, some range might stop serving"),
+            };
+            cluster.report(json!({ "node": name, "safe_to_stop": safe }), text)?;
+            return if safe { Ok(()) } else { bail!("see `oncekv status` for what is missing") };
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}

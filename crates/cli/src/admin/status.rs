@@ -1,0 +1,218 @@
+//! `status`: the verdict, then what is wrong, then what to do next, then the figures.
+
+use crate::{
+    connect::Cluster,
+    output::{bytes, counted, table, time},
+};
+use anyhow::{Result, ensure};
+use oncekv_types::{ClusterStatus, Health, NodeStatus, REPLICAS};
+use std::collections::BTreeSet;
+
+/// A disk with less than this share left gets a warning.
+const LOW_SPACE: f64 = 0.1;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Fail unless the cluster is healthy. Otherwise only an unavailable one fails
+    #[arg(long)]
+    check: bool,
+}
+
+impl Options {
+    pub async fn run(self, cluster: &Cluster) -> Result<()> {
+        let status = cluster.client.status().await?;
+        cluster.report(&status, render(&status))?;
+        ensure!(status.health != Health::Unavailable, "some keys are unavailable");
+        ensure!(status.health == Health::Healthy || !self.check, "the cluster is degraded");
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Findings {
+    problems: Vec<String>,
+    steps: Vec<String>,
+}
+
+impl Findings {
+    fn add(&mut self, problem: String, step: Option<String>) {
+        self.problems.push(problem);
+        self.steps.extend(step.filter(|step| !self.steps.contains(step)));
+    }
+
+    fn node(&mut self, node: &NodeStatus, available: bool) {
+        let (name, disk) = (&node.name, &node.metrics.disk);
+        if !node.up {
+            let step = match (available, node.replicas) {
+                (false, _) => format!("restart {name}"),
+                (true, 0) => format!("restart {name}, or `oncekv node forget {name}` if it is gone for good"),
+                (true, _) => format!("restart {name}, or preview `oncekv node drain {name} --dry-run`"),
+            };
+            return self.add(format!("{name} unreachable for {}", time(node.silent_seconds)), Some(step));
+        }
+        let suspect = || Some(format!("check the disk of {name}; `oncekv node drain {name}` moves its data away"));
+        let more_room = || Some("delete keys, or add nodes".into());
+        if disk.stalled {
+            self.add(format!("{name} has a stalled disk"), suspect());
+        }
+        if disk.damaged_values_total > 0 || disk.missing_values > 0 {
+            let (found, left) = (counted(disk.damaged_values_total, "damaged value"), disk.missing_values);
+            self.add(format!("{name} has found {found} since it started; {left} still to repair"), suspect());
+        }
+        if disk.full {
+            self.add(format!("{name} is full, and refuses puts"), more_room());
+        } else if (disk.available_bytes as f64) < LOW_SPACE * disk.capacity_bytes as f64 {
+            self.add(format!("{name} has only {} free", bytes(disk.available_bytes)), more_room());
+        }
+        if node.metrics.replicas_recovering > 0 {
+            self.add(format!("{name} is catching up on {}", counted(node.metrics.replicas_recovering, "range")), None);
+        }
+        match (node.draining, node.replicas) {
+            (false, _) => {}
+            (true, 0) => {
+                self.add(format!("{name} is drained"), Some(format!("stop {name}, then `oncekv node forget {name}`")))
+            }
+            (true, left) => self.add(format!("{name} is draining, with {} left", counted(left, "replica")), None),
+        }
+    }
+
+    fn of(status: &ClusterStatus) -> Self {
+        let mut findings = Self::default();
+        if !status.complete {
+            findings.add("Placement can't be reached, so this is only what one node knows".into(), None);
+        }
+        for node in &status.nodes {
+            findings.node(node, status.health != Health::Unavailable);
+        }
+        let hosts = status.nodes.iter().map(|node| &node.host).collect::<BTreeSet<_>>().len();
+        if status.complete && hosts < REPLICAS {
+            let problem = format!("Only {} for a range's {REPLICAS} replicas", counted(hosts as u64, "host"));
+            findings.add(problem, Some("add nodes on other hosts".into()));
+        }
+        if let Some(seconds) = status.repair_seconds_left.filter(|_| status.repair_bytes > 0) {
+            findings
+                .add(format!("Repair has {} to copy, in about {}", bytes(status.repair_bytes), time(seconds)), None);
+        }
+        if status.health == Health::Unavailable {
+            findings.steps.push("only if most of a range's disks are lost for good, preview `oncekv recover`".into());
+        } else if status.health == Health::Degraded && findings.steps.is_empty() {
+            findings.steps.push("nothing; the cluster is repairing itself".into());
+        }
+        findings
+    }
+}
+
+fn verdict(status: &ClusterStatus) -> String {
+    let ranges = counted(status.ranges, "range");
+    match status.health {
+        Health::Healthy => format!("HEALTHY: {ranges}, each with a leader and all its replicas"),
+        Health::Degraded => {
+            format!("DEGRADED: {} of {ranges} lack a replica; all accept writes", status.ranges_at_risk)
+        }
+        Health::Unavailable => {
+            format!("UNAVAILABLE: {} of {ranges} refuse reads and writes", status.ranges_unavailable)
+        }
+    }
+}
+
+fn row(node: &NodeStatus) -> [String; 8] {
+    let disk = &node.metrics.disk;
+    let written = match disk.saved_bytes_total {
+        0 => "-".into(),
+        saved => format!("{:.2}", disk.written_bytes_total as f64 / saved as f64),
+    };
+    let state = match (node.up, node.draining) {
+        (false, _) => "down",
+        (true, true) => "draining",
+        (true, false) => "up",
+    };
+    let [live, used, capacity] = [node.live_bytes, node.used_bytes, disk.capacity_bytes].map(bytes);
+    [
+        node.name.clone(),
+        state.into(),
+        node.replicas.to_string(),
+        node.leaders.to_string(),
+        live,
+        used,
+        capacity,
+        written,
+    ]
+}
+
+fn render(status: &ClusterStatus) -> String {
+    let Findings { problems, steps } = Findings::of(status);
+    let mut lines =
+        [vec![verdict(status)], problems, steps.iter().map(|step| format!("Next: {step}")).collect()].concat();
+    let moving = if status.ranges_moving > 0 {
+        format!("; {} moving", counted(status.ranges_moving, "range"))
+    } else {
+        "".into()
+    };
+    lines.push(format!("\n{}, {}{moving}\n", counted(status.keys, "key"), bytes(status.live_bytes)));
+    let header = ["NODE", "STATE", "REPLICAS", "LEADERS", "LIVE", "USED", "CAPACITY", "WRITTEN/SAVED"];
+    lines.push(table(header, 2, status.nodes.iter().map(row)));
+    lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_types::{DiskMetrics, NodeMetrics};
+
+    fn healthy() -> ClusterStatus {
+        let disk = DiskMetrics {
+            capacity_bytes: 4_000_000_000,
+            available_bytes: 2_400_000_000,
+            saved_bytes_total: 100,
+            written_bytes_total: 103,
+            ..Default::default()
+        };
+        let node = |name: &str| NodeStatus {
+            name: name.into(),
+            host: name.into(),
+            up: true,
+            replicas: 12,
+            leaders: 4,
+            live_bytes: 1_500_000_000,
+            used_bytes: 1_600_000_000,
+            metrics: NodeMetrics { disk: disk.clone(), ..Default::default() },
+            ..Default::default()
+        };
+        ClusterStatus {
+            health: Health::Healthy,
+            complete: true,
+            ranges: 12,
+            ranges_at_risk: 0,
+            ranges_unavailable: 0,
+            ranges_moving: 0,
+            keys: 10_000,
+            live_bytes: 1_500_000_000,
+            repair_bytes: 0,
+            repair_seconds_left: None,
+            nodes: ["n1", "n2", "n3"].map(node).into(),
+        }
+    }
+
+    #[test]
+    fn a_healthy_cluster_needs_nothing() {
+        insta::assert_snapshot!(render(&healthy()));
+    }
+
+    #[test]
+    fn trouble_comes_with_next_steps() {
+        let mut status = ClusterStatus { health: Health::Degraded, ranges_at_risk: 12, ranges_moving: 2, ..healthy() };
+        (status.repair_bytes, status.repair_seconds_left) = (900_000_000, Some(45));
+        status.nodes[0].metrics.disk.full = true;
+        status.nodes[1].metrics.disk.damaged_values_total = 1;
+        (status.nodes[2].up, status.nodes[2].silent_seconds) = (false, 250);
+        insta::assert_snapshot!(render(&status));
+    }
+
+    #[test]
+    fn recovery_is_the_last_resort() {
+        let mut status =
+            ClusterStatus { health: Health::Unavailable, complete: false, ranges_unavailable: 12, ..healthy() };
+        status.nodes[1..].iter_mut().for_each(|node| (node.up, node.silent_seconds) = (false, 9));
+        insta::assert_snapshot!(render(&status));
+    }
+}

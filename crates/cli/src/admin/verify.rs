@@ -1,0 +1,165 @@
+//! `verify`. It succeeds only if every voter of every range has read its values, and all agree.
+
+use super::{Map, describe};
+use crate::{
+    connect::Cluster,
+    output::{bytes, counted, progress, say},
+};
+use anyhow::{Result, anyhow, bail, ensure};
+use futures_util::{StreamExt, future::join_all, stream};
+use oncekv_types::{CheckProgress, Key, NodeId, RangeId, Request, Response, Space, Span, Unique};
+use serde::Serialize;
+use std::time::{Duration, Instant};
+
+/// Enough to keep each disk busy, and few enough to leave room for clients.
+const RANGES_PER_NODE: usize = 2;
+/// A check is void if a replica was replaced or restarted meanwhile.
+const ATTEMPTS: usize = 3;
+const STUCK_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Only the keys that begin with this
+    #[arg(long)]
+    prefix: Option<String>,
+}
+
+#[derive(Default, Serialize)]
+struct Findings {
+    ok: bool,
+    ranges: u64,
+    keys: u64,
+    bytes: u64,
+    problems: Vec<String>,
+}
+
+struct Verifier<'a> {
+    cluster: &'a Cluster,
+    map: Map,
+    down: Vec<NodeId>,
+}
+
+/// What each voter made of the part of a span that one range holds.
+struct Check {
+    range: RangeId,
+    span: Span,
+    readings: Vec<(NodeId, Result<CheckProgress>)>,
+}
+
+impl Options {
+    pub async fn run(self, cluster: &Cluster) -> Result<()> {
+        let span = self.prefix.map_or(Span::all(), |prefix| Span::prefix(Key::new(Space::User, &prefix)));
+        let (status, map) = (cluster.client.status().await?, Map::fetch(cluster, span.clone()).await?);
+        let down = status.nodes.iter().filter(|node| !node.up).map(|node| NodeId::of(&node.name)).collect();
+        // The routes only share out the work. The pieces cover the whole span even if the routes are stale.
+        let cuts = map.routes.iter().map(|route| &route.range.span.start).filter(|&start| *start > span.start);
+        let cuts: Vec<Key> = [&span.start].into_iter().chain(cuts).chain([&span.end]).cloned().collect();
+        let pieces = cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() });
+
+        let bar = progress("{bar:30} {pos} of {len} ranges, {msg}, about {eta} left");
+        bar.set_length(pieces.len() as u64);
+        let (verifier, mut total) = (Verifier { cluster, map, down }, Findings::default());
+        let at_once = (status.nodes.len() * RANGES_PER_NODE / oncekv_types::REPLICAS).max(RANGES_PER_NODE);
+        let mut results = stream::iter(pieces).map(|piece| verifier.piece(piece)).buffer_unordered(at_once);
+        while let Some(found) = results.next().await {
+            (total.ranges, total.keys, total.bytes) =
+                (total.ranges + found.ranges, total.keys + found.keys, total.bytes + found.bytes);
+            total.problems.extend(found.problems);
+            bar.set_message(bytes(total.bytes));
+            bar.inc(1);
+        }
+        bar.finish_and_clear();
+
+        total.ok = total.problems.is_empty();
+        let read =
+            format!("{}, {}, {}", counted(total.ranges, "range"), counted(total.keys, "key"), bytes(total.bytes));
+        let problems = counted(total.problems.len() as u64, "problem");
+        let verdict = if total.ok {
+            format!("OK: all replicas agree on {read}")
+        } else {
+            format!("FAILED: {problems} in {read}")
+        };
+        cluster.report(&total, verdict)?;
+        total.problems.iter().filter(|_| !cluster.json).try_for_each(say)?;
+        ensure!(total.ok, "not all replicas were found intact and in agreement");
+        Ok(())
+    }
+}
+
+impl Verifier<'_> {
+    async fn piece(&self, mut rest: Span) -> Findings {
+        let mut found = Findings::default();
+        while !rest.is_empty() {
+            let mut check = self.check(&rest).await;
+            for _ in 1..ATTEMPTS {
+                if check.as_ref().is_ok_and(|check| self.is_whole(check)) {
+                    break;
+                }
+                check = self.check(&rest).await;
+            }
+            match check {
+                Ok(check) => {
+                    self.judge(&check, &mut found);
+                    rest.start = check.span.end;
+                }
+                Err(error) => {
+                    found.problems.push(format!("{}: not checked: {error:#}", describe(&rest)));
+                    break;
+                }
+            }
+        }
+        found
+    }
+
+    fn is_whole(&self, check: &Check) -> bool {
+        check.readings.iter().all(|(node, reading)| reading.is_ok() || self.down.contains(node))
+    }
+
+    async fn check(&self, span: &Span) -> Result<Check> {
+        let (check, range) = match self.cluster.maintain(Request::StartCheck(span.clone())).await? {
+            Response::CheckStarted { check, range } if range.span.contains(&span.start) => (check, range),
+            other => bail!("expected a check of this span, and got {other:?}"),
+        };
+        let readings = join_all(range.voters().map(async |node| (node, self.reading(node, check).await))).await;
+        Ok(Check { range: range.id, span: range.span.intersection(span), readings })
+    }
+
+    async fn reading(&self, node: NodeId, check: Unique) -> Result<CheckProgress> {
+        ensure!(!self.down.contains(&node), "it is down");
+        let (began, mut last, mut changed) = (Instant::now(), CheckProgress::default(), Instant::now());
+        while !last.finished {
+            ensure!(changed.elapsed() < STUCK_AFTER, "it makes no progress");
+            tokio::time::sleep((began.elapsed() / 16).clamp(Duration::from_millis(2), Duration::from_secs(1))).await;
+            match self.cluster.maintain(Request::PollCheck { node, check }).await? {
+                Response::Check(progress) if progress == last => {}
+                Response::Check(progress) => (last, changed) = (progress, Instant::now()),
+                other => return Err(anyhow!("expected its progress, and got {other:?}")),
+            }
+        }
+        Ok(last)
+    }
+
+    fn judge(&self, check: &Check, found: &mut Findings) {
+        let (mut problems, mut intact) = (Vec::new(), Vec::new());
+        for (node, reading) in &check.readings {
+            let name = self.map.name(*node);
+            match reading {
+                Ok(reading) if reading.damaged == 0 => intact.push((name, reading)),
+                Ok(reading) => problems.push(format!(
+                    "{name} could not read {}, and is fetching good copies; verify again later",
+                    counted(reading.damaged, "value")
+                )),
+                Err(error) => problems.push(format!("{name} was not checked: {error:#}")),
+            }
+        }
+        if intact.windows(2).any(|pair| (pair[0].1.digest, pair[0].1.read) != (pair[1].1.digest, pair[1].1.read)) {
+            let each = intact.iter().map(|(name, it)| format!("{name} has {} keys ({:x})", it.read.keys, it.digest));
+            problems.push(format!("the replicas DISAGREE: {}", each.collect::<Vec<_>>().join(", ")));
+        }
+        found.ranges += 1;
+        if let Some((_, reading)) = intact.first().filter(|_| check.range != RangeId::SYSTEM) {
+            (found.keys, found.bytes) = (found.keys + reading.read.keys, found.bytes + reading.read.bytes);
+        }
+        found.problems.extend(problems.iter().map(|problem| format!("{}: {problem}", describe(&check.span))));
+    }
+}

@@ -1,0 +1,68 @@
+//! The options that every client command takes. A token is never an argument, so it never shows in a process list.
+
+use crate::output;
+use anyhow::{Context, Result};
+use oncekv_access::Credentials;
+use oncekv_client::{Client, Error, Method};
+use oncekv_types::{Request, Response};
+use serde::Serialize;
+use std::{fmt::Display, fs, path::PathBuf};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of client commands", next_display_order = 100)]
+pub struct Options {
+    /// Any node; several may be given, with commas
+    #[arg(long, global = true, env = "ONCEKV_ENDPOINT", value_name = "URL", value_delimiter = ',')]
+    #[arg(default_value = "http://127.0.0.1:7400")]
+    endpoint: Vec<String>,
+    /// A file with an access token. ONCEKV_TOKEN may hold the token itself
+    #[arg(long, global = true, env = "ONCEKV_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The certificate authority to trust, in place of the system's
+    #[arg(long, global = true, env = "ONCEKV_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// How long to keep trying each request
+    #[arg(long, global = true, default_value = "10s", value_name = "TIME")]
+    timeout: humantime::Duration,
+    /// Print JSON, one value a line
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+/// A cluster, and how to print what it says.
+#[derive(Clone)]
+pub struct Cluster {
+    pub client: Client,
+    pub json: bool,
+}
+
+impl Options {
+    pub fn connect(&self) -> Result<Cluster> {
+        let first = Client::builder(&self.endpoint[0]).timeout(*self.timeout);
+        let mut builder = self.endpoint[1..].iter().fold(first, |builder, url| builder.endpoint(url));
+        if let Some(path) = &self.token_file {
+            builder = builder.token(&Credentials::read(path).context(path.display().to_string())?.expose_token());
+        } else if let Ok(token) = std::env::var("ONCEKV_TOKEN") {
+            builder = builder.token(token.trim());
+        }
+        if let Some(path) = &self.ca {
+            builder = builder.ca_pem(fs::read(path).context(path.display().to_string())?);
+        }
+        Ok(Cluster { client: builder.build()?, json: self.json })
+    }
+}
+
+impl Cluster {
+    /// Prints a result, for programs or for people.
+    pub fn report(&self, json: impl Serialize, text: impl Display) -> Result<()> {
+        if self.json { output::say(serde_json::to_string(&json)?) } else { output::say(text) }
+    }
+
+    pub async fn call(&self, method: Method, path: &str) -> Result<(), Error> {
+        self.client.call_json(method, path, None::<&()>).await
+    }
+
+    pub async fn maintain(&self, request: Request) -> Result<Response, Error> {
+        self.client.call_json(Method::POST, "/v1/maintenance", Some(&request)).await
+    }
+}

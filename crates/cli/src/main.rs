@@ -1,0 +1,100 @@
+//! The `oncekv` binary: `run` starts nodes, `data` and `admin` are clients of a cluster, and `bench` measures one.
+
+mod admin;
+mod connect;
+mod data;
+mod output;
+mod run;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+use std::{io, process::ExitCode};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// More threads only wake each other more often: the disk is the limit long before these are.
+const MAX_WORKERS: usize = 4;
+
+/// A strongly consistent, replicated key-value store that writes each value to disk once.
+#[derive(Parser)]
+#[command(name = "oncekv", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    client: connect::Options,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Run a cluster on this machine, one process a node
+    Dev(run::dev::Options),
+    /// Run one node
+    Serve(run::serve::Options),
+    /// Make a cluster's certificates and first admin key
+    Secrets(run::secrets::Options),
+    /// Store a file, or standard input, under a key
+    Put(data::single::Put),
+    /// Write a key's value to a file, or to standard output
+    Get(data::single::Get),
+    /// Delete a key, or a folder of keys
+    Rm(data::remove::Options),
+    /// List the keys that begin with a prefix
+    Ls(data::list::Options),
+    /// Say how the cluster is, and what to do next
+    Status(admin::status::Options),
+    /// Have every replica read its values, and compare them
+    Verify(admin::verify::Options),
+    /// Drain, forget or check a node
+    #[command(subcommand)]
+    Node(admin::node::Command),
+    /// Create, list or revoke access keys
+    #[command(subcommand)]
+    Key(admin::keys::Command),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+async fn run(Arguments { command, client }: Arguments) -> Result<()> {
+    match command {
+        Command::Dev(options) => options.run().await,
+        Command::Serve(options) => options.run().await,
+        Command::Secrets(options) => options.run(client.json),
+        Command::Put(options) => options.run(&client.connect()?).await,
+        Command::Get(options) => options.run(&client.connect()?).await,
+        Command::Rm(options) => options.run(&client.connect()?).await,
+        Command::Ls(options) => options.run(&client.connect()?).await,
+        Command::Status(options) => options.run(&client.connect()?).await,
+        Command::Verify(options) => options.run(&client.connect()?).await,
+        Command::Node(command) => command.run(&client.connect()?).await,
+        Command::Key(command) => command.run(&client.connect()?).await,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "oncekv", &mut script);
+            output::say(String::from_utf8(script)?)
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let json = arguments.client.json;
+    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build();
+    let outcome = runtime.map_err(Into::into).and_then(|runtime| {
+        run::allow_many_files()?;
+        let outcome = runtime.block_on(run(arguments));
+        runtime.shutdown_background();
+        outcome
+    });
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    // As when our output goes to `head`.
+    let unheard = error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
+    if json && !unheard {
+        output::warn(serde_json::json!({ "error": "failed", "message": format!("{error:#}") }));
+    } else if !unheard {
+        output::warn(format_args!("oncekv: {error:#}"));
+    }
+    ExitCode::FAILURE
+}

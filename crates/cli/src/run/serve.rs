@@ -1,0 +1,79 @@
+//! Runs one node with its front ends.
+//!
+//! A clean stop first finishes the clients' requests, while the node can still serve them, and then hands over
+//! leadership. So a rolling restart fails no request.
+
+use super::{bind, told_to_stop};
+use anyhow::{Context, Result};
+use oncekv_access::{Access, Credentials};
+use oncekv_gate::{Gate, Limits};
+use oncekv_host::{Config, config::LogFormat};
+use oncekv_http::Api;
+use std::{
+    io::{self, IsTerminal},
+    path::PathBuf,
+    time::Duration,
+};
+
+/// Every answer begins within this time.
+const DRAIN_TIME: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The node's settings, in TOML
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl Options {
+    pub async fn run(self) -> Result<()> {
+        let config = Config::load(&self.config)?;
+        start_logging(&config);
+        let stop = told_to_stop()?;
+        let (tls, admin) = (config.client_tls()?, admin_key(&config)?);
+        let http_listener = bind("http.listen", config.http.listen)?;
+
+        let host = oncekv_host::start(&config).await?;
+        let access = match admin {
+            Some(admin) => Access::required(host.service(), admin),
+            None => Access::open(host.service(), vec![config.http_address().host().into()]),
+        };
+        let gate = Gate::new(limits(&config));
+        let api = Api::new(host.service(), gate.clone(), access);
+        gate.listen(http_listener, tls, move |request| api.clone().answer(request));
+        let (version, url) = (env!("CARGO_PKG_VERSION"), config.info().http_url);
+        tracing::info!(name = config.name, version, url, credentials = config.wants_credentials(), "listening");
+
+        tokio::select! {
+            error = host.failed() => return Err(error),
+            () = stop => tracing::info!("stopping"),
+        }
+        gate.drain(DRAIN_TIME).await;
+        host.stop().await;
+        tracing::info!("stopped");
+        Ok(())
+    }
+}
+
+/// `None` if the node asks for no credentials.
+pub fn admin_key(config: &Config) -> Result<Option<Credentials>> {
+    let path = config.auth.admin_key.as_ref().filter(|_| config.wants_credentials());
+    path.map(|path| Credentials::read(path).with_context(|| format!("auth.admin_key: {}", path.display()))).transpose()
+}
+
+fn limits(config: &Config) -> Limits {
+    let default = Limits::default();
+    Limits {
+        memory_bytes: config.limits.memory.map_or(default.memory_bytes, |size| size.0 as usize),
+        connections: config.limits.connections.unwrap_or(default.connections),
+        idle: config.limits.idle.unwrap_or(default.idle),
+    }
+}
+
+fn start_logging(config: &Config) {
+    let logs = tracing_subscriber::fmt().with_max_level(tracing::Level::from(config.log.level)).with_writer(io::stderr);
+    match config.log.format {
+        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
+}
