@@ -1,8 +1,13 @@
 //! Everything real around a node: its settings, its disk and index, and its connections to its peers.
 
 pub mod config;
+pub mod disk;
+mod index;
+mod seal;
 mod secrets;
+mod threads;
 mod tls;
+mod twin;
 
 pub use config::Config;
 pub use secrets::make_secrets;

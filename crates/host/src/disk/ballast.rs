@@ -1,0 +1,42 @@
+//! Space held back for the index. Freeing space takes a checkpoint, and a checkpoint takes space, so without this a
+//! file system that something else has filled would stay full.
+
+use rustix::fs::{FallocateFlags, fallocate};
+use std::{
+    fs::File,
+    io,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+pub const BALLAST_BYTES: u64 = 8 << 20;
+
+pub struct Ballast {
+    file: File,
+    held: AtomicBool,
+}
+
+impl Ballast {
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let file = File::options().write(true).create(true).truncate(false).open(folder.join("ballast"))?;
+        Ok(Self { held: (file.metadata()?.len() >= BALLAST_BYTES).into(), file })
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        if self.held.load(Relaxed) { BALLAST_BYTES } else { 0 }
+    }
+
+    /// Whether there was any to give.
+    pub fn give_up(&self) -> bool {
+        // Freed blocks can't be used until the file system has committed their release.
+        self.held.swap(false, Relaxed) && self.file.set_len(0).and_then(|()| self.file.sync_all()).is_ok()
+    }
+
+    pub fn restore(&self) {
+        let held = fallocate(&self.file, FallocateFlags::empty(), 0, BALLAST_BYTES).is_ok();
+        self.held.store(true, Relaxed);
+        if !held {
+            self.give_up();
+        }
+    }
+}

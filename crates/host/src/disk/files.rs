@@ -1,0 +1,123 @@
+//! The journal and the segments. They bypass the page cache, so a run is exactly one write to the device.
+
+use super::{buffers::Buffers, io_error};
+use crate::twin::{if_present, sync_folder};
+use bytes::Bytes;
+use lru::LruCache;
+use oncekv_storage::disk::{BLOCK_BYTES, DiskError, FileId, FileInfo, Region, Run};
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, OFlags, fallocate};
+use std::{
+    fs::{self, File},
+    io,
+    num::NonZero,
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+const MAX_OPEN_FILES: NonZero<usize> = NonZero::new(1024).unwrap();
+
+pub struct Files {
+    folder: PathBuf,
+    open: Mutex<LruCache<FileId, Arc<File>>>,
+    buffers: Buffers,
+}
+
+impl Files {
+    pub fn new(folder: &Path) -> Self {
+        Self { folder: folder.into(), open: Mutex::new(LruCache::new(MAX_OPEN_FILES)), buffers: Buffers::default() }
+    }
+
+    pub fn write(&self, run: &Run) -> Result<(), DiskError> {
+        let mut buffer = self.buffers.take(run.region.len_bytes as usize);
+        let mut rest = buffer.as_mut();
+        for part in &run.parts {
+            let blocks;
+            (blocks, rest) = rest.split_at_mut(part.len().next_multiple_of(BLOCK_BYTES as usize));
+            blocks[..part.len()].copy_from_slice(part);
+            blocks[part.len()..].fill(0);
+        }
+        rest.fill(0);
+        self.at(run.region, |file| file.write_all_at(buffer.as_ref(), run.region.offset_bytes))
+    }
+
+    pub fn sync(&self, id: FileId) -> Result<(), DiskError> {
+        self.get(id).and_then(|file| file.sync_data()).map_err(|error| io_error(self.path(id).display(), error))
+    }
+
+    pub fn read(&self, region: Region) -> Result<Bytes, DiskError> {
+        let mut buffer = self.buffers.take(region.len_bytes as usize);
+        self.at(region, |file| file.read_exact_at(buffer.as_mut(), region.offset_bytes))?;
+        Ok(Bytes::from_owner(buffer))
+    }
+
+    pub fn punch(&self, region: Region) -> Result<(), DiskError> {
+        let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        self.at(region, |file| Ok(fallocate(file, mode, region.offset_bytes, region.len_bytes)?))
+    }
+
+    pub fn create(&self, id: FileId, len_bytes: u64) -> Result<(), DiskError> {
+        let path = self.path(id);
+        let is_new = !path.try_exists().map_err(|error| io_error(path.display(), error))?;
+        let reserve = || {
+            let file = self.open(id, true)?;
+            fallocate(&file, FallocateFlags::empty(), 0, len_bytes)?;
+            file.sync_all()?;
+            sync_folder(&self.folder)
+        };
+        let result = reserve().map_err(|error| io_error(path.display(), error));
+        if result.is_err() && is_new {
+            self.remove(id)?;
+        }
+        result
+    }
+
+    pub fn remove(&self, id: FileId) -> Result<(), DiskError> {
+        // Closing the last handle frees the blocks, which is slow, so it must not happen under the lock.
+        let _handle = self.open.lock().pop(&id);
+        let path = self.path(id);
+        if_present(fs::remove_file(&path)).map(drop).map_err(|error| io_error(path.display(), error))
+    }
+
+    pub fn list(&self) -> Result<Vec<FileInfo>, DiskError> {
+        let list = || {
+            let mut files = Vec::new();
+            for entry in fs::read_dir(&self.folder)? {
+                let entry = entry?;
+                if let Some(file) = entry.file_name().to_str().and_then(FileId::from_name) {
+                    let metadata = entry.metadata()?;
+                    // The block count includes the file system's own records of the file.
+                    let backed_bytes = (metadata.blocks() * 512).min(metadata.len());
+                    files.push(FileInfo { file, len_bytes: metadata.len(), backed_bytes });
+                }
+            }
+            files.sort_unstable_by_key(|info| info.file);
+            Ok(files)
+        };
+        list().map_err(|error| io_error(self.folder.display(), error))
+    }
+
+    fn at(&self, region: Region, act: impl FnOnce(&File) -> io::Result<()>) -> Result<(), DiskError> {
+        self.get(region.file).and_then(|file| act(&file)).map_err(|error| {
+            io_error(format_args!("{} at byte {}", self.path(region.file).display(), region.offset_bytes), error)
+        })
+    }
+
+    fn get(&self, id: FileId) -> io::Result<Arc<File>> {
+        let cached = self.open.lock().get(&id).cloned();
+        cached.map_or_else(|| self.open(id, false), Ok)
+    }
+
+    fn open(&self, id: FileId, create: bool) -> io::Result<Arc<File>> {
+        let mut options = File::options();
+        options.read(true).write(true).create(create).mode(0o600).custom_flags(OFlags::DIRECT.bits() as i32);
+        let file = Arc::new(options.open(self.path(id))?);
+        let _evicted = self.open.lock().push(id, file.clone());
+        Ok(file)
+    }
+
+    fn path(&self, id: FileId) -> PathBuf {
+        self.folder.join(id.to_string())
+    }
+}

@@ -1,0 +1,203 @@
+//! The [`Disk`] of a real node.
+//!
+//! Writes, reads, commits, index lookups and chores each have threads of their own, so none waits behind another.
+
+mod ballast;
+mod buffers;
+mod files;
+mod pool;
+mod witness;
+
+pub use witness::DiskId;
+
+use crate::{
+    index::Index,
+    twin::{if_present, sync_folder},
+};
+use ballast::{BALLAST_BYTES, Ballast};
+use bytes::Bytes;
+use files::Files;
+use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, Run, Tables, Usage, Witness};
+use pool::Pool;
+use std::{
+    collections::BTreeSet,
+    fmt::Display,
+    fs,
+    io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use witness::WitnessFile;
+
+const INDEX: &str = "index";
+const WARM_KEYS_PER_THREAD: usize = 32;
+
+pub struct RealDisk {
+    folder: PathBuf,
+    files: Arc<Files>,
+    index: Index,
+    witness: WitnessFile,
+    ballast: Ballast,
+    writes: Pool,
+    reads: Pool,
+    commits: Pool,
+    lookups: Pool,
+    chores: Pool,
+}
+
+impl RealDisk {
+    /// The caller holds the folder's lock. Call [`RealDisk::close`] before giving that up.
+    pub fn open(folder: &Path, id: DiskId, cache_bytes: u64) -> Result<Arc<Self>, DiskError> {
+        let failed = |error| io_error(folder.display(), error);
+        // The index is made before the journal, so with a journal there it must exist.
+        if !folder.join(FileId::Journal.to_string()).try_exists().map_err(failed)? {
+            Index::create_if_absent(&folder.join(INDEX))?;
+        }
+        let disk = Self {
+            folder: folder.into(),
+            files: Arc::new(Files::new(folder)),
+            witness: WitnessFile::open(id)?,
+            ballast: Ballast::open(folder).map_err(failed)?,
+            index: Index::open(&folder.join(INDEX), cache_bytes)?,
+            writes: Pool::new("disk-write", 32),
+            reads: Pool::new("disk-read", 32),
+            commits: Pool::new("disk-commit", 1),
+            lookups: Pool::new("disk-lookup", 16),
+            chores: Pool::new("disk-chore", 4),
+        };
+        disk.keep_ballast();
+        Ok(Arc::new(disk))
+    }
+
+    /// Makes a closed disk empty as far as storage can tell. If this is cut short, the index counts as damaged.
+    pub fn discard(folder: &Path, id: DiskId) -> Result<(), DiskError> {
+        WitnessFile::open(id)?.set(None)?;
+        let discard = || {
+            Index::invalidate(&folder.join(INDEX))?;
+            if_present(fs::remove_dir_all(folder.join(INDEX)))?;
+            if_present(fs::remove_file(folder.join(FileId::Journal.to_string())))?;
+            sync_folder(folder)
+        };
+        discard().map_err(|error| io_error(folder.display(), error))
+    }
+
+    /// Starts a job, and calls `finished` from another thread.
+    pub fn submit(self: &Arc<Self>, job: Job, finished: impl FnOnce(Done) + Send + 'static) {
+        let pool = match job {
+            Job::Write(_) => &self.writes,
+            Job::Read(_) => &self.reads,
+            Job::Commit(_) => &self.commits,
+            Job::Warm(_) => &self.lookups,
+            Job::Create { .. } | Job::Punch(_) | Job::Remove(_) => &self.chores,
+        };
+        let disk = self.clone();
+        pool.spawn(move || finished(disk.run(job)));
+    }
+
+    /// Once this returns, nothing touches the folder any more.
+    pub fn close(&self) {
+        for pool in [&self.writes, &self.reads, &self.commits, &self.lookups, &self.chores] {
+            pool.close();
+        }
+        self.index.close();
+    }
+
+    fn write(&self, mut runs: Vec<Run>) -> Result<(), DiskError> {
+        let touched: BTreeSet<_> = runs.iter().map(|run| run.region.file).collect();
+        runs.retain(|run| run.region.len_bytes > 0);
+        let files = self.files.clone();
+        self.writes.map(runs, move |run| files.write(run)).into_iter().collect::<Result<(), _>>()?;
+        let files = self.files.clone();
+        self.writes.map(Vec::from_iter(touched), move |&file| files.sync(file)).into_iter().collect()
+    }
+
+    fn commit(&self, changes: &Changes) -> Result<(), DiskError> {
+        match self.index.commit(changes) {
+            Err(DiskError::Full) if self.ballast.give_up() => {
+                tracing::warn!("the file system is full; using the space held back for checkpoints");
+                self.index.commit(changes)
+            }
+            result => result.inspect(|()| self.keep_ballast()),
+        }
+    }
+
+    fn keep_ballast(&self) {
+        if self.ballast.held_bytes() == 0 && self.usage().free_bytes >= BALLAST_BYTES {
+            self.ballast.restore();
+        }
+    }
+
+    fn warm(&self, keys: &[Bytes]) -> Result<(), DiskError> {
+        let tables = self.tables();
+        let shares = keys.chunks(WARM_KEYS_PER_THREAD).map(<[_]>::to_vec).collect();
+        let look_up = move |share: &Vec<Bytes>| share.iter().try_for_each(|key| tables.get(key).map(drop));
+        self.lookups.map(shares, look_up).into_iter().collect()
+    }
+}
+
+impl Disk for RealDisk {
+    fn run(&self, job: Job) -> Done {
+        let result = match job {
+            Job::Read(regions) => {
+                let files = self.files.clone();
+                return Done::Read(self.reads.map(regions, move |&region| files.read(region)));
+            }
+            Job::Write(runs) => self.write(runs),
+            Job::Create { file, len_bytes } => self.files.create(file, len_bytes),
+            Job::Punch(regions) => regions.into_iter().try_for_each(|region| self.files.punch(region)),
+            Job::Remove(file) => self.files.remove(file),
+            Job::Commit(changes) => self.commit(&changes),
+            Job::Warm(keys) => self.warm(&keys),
+        };
+        result.map_or_else(Done::Failed, |()| Done::Ok)
+    }
+
+    fn files(&self) -> Result<Vec<FileInfo>, DiskError> {
+        self.files.list()
+    }
+
+    fn tables(&self) -> Arc<dyn Tables> {
+        self.index.tables()
+    }
+
+    /// The ballast's space is never offered, even while it is given up.
+    fn usage(&self) -> Usage {
+        let held_bytes = self.ballast.held_bytes();
+        Usage {
+            free_bytes: free_bytes(&self.folder).unwrap_or(0).saturating_sub(BALLAST_BYTES - held_bytes),
+            index_bytes: self.index.size_bytes() + held_bytes,
+        }
+    }
+
+    fn witness(&self) -> Option<Witness> {
+        self.witness.get()
+    }
+
+    fn set_witness(&self, witness: Option<Witness>) -> Result<(), DiskError> {
+        self.witness.set(witness)
+    }
+}
+
+/// What the file system has for this folder: its free space, and what the folder takes already.
+pub fn capacity_bytes(folder: &Path) -> io::Result<u64> {
+    let mut bytes = free_bytes(folder)?;
+    for part in [folder, &folder.join(INDEX)] {
+        for entry in if_present(fs::read_dir(part))?.into_iter().flatten() {
+            bytes += entry?.metadata()?.blocks() * 512;
+        }
+    }
+    Ok(bytes)
+}
+
+fn free_bytes(folder: &Path) -> io::Result<u64> {
+    let space = rustix::fs::statvfs(folder)?;
+    Ok(space.f_bavail * space.f_frsize)
+}
+
+pub(crate) fn io_error(place: impl Display, error: io::Error) -> DiskError {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
+        _ => DiskError::Io(format!("{place}: {error}")),
+    }
+}

@@ -1,0 +1,118 @@
+//! Threads for blocking work. They start when first needed, and sleep without spinning.
+
+use crate::threads;
+use parking_lot::{Condvar, Mutex};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
+
+type Task = Box<dyn FnOnce() + Send>;
+
+pub struct Pool {
+    name: &'static str,
+    max_threads: usize,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    work_came: Condvar,
+    thread_left: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    tasks: VecDeque<Task>,
+    threads: usize,
+    closed: bool,
+}
+
+impl Pool {
+    pub fn new(name: &'static str, max_threads: usize) -> Self {
+        Self { name, max_threads, shared: Arc::default() }
+    }
+
+    pub fn spawn(&self, task: impl FnOnce() + Send + 'static) {
+        let mut state = self.shared.state.lock();
+        if state.closed {
+            return;
+        }
+        state.tasks.push_back(Box::new(task));
+        if !self.shared.work_came.notify_one() && state.threads < self.max_threads {
+            state.threads += 1;
+            drop(state);
+            let shared = self.shared.clone();
+            threads::spawn(self.name, move || shared.work());
+        }
+    }
+
+    /// Works on the items side by side, and waits for their results. The caller takes part, so a single item wakes
+    /// nobody, and a pool that is busy only makes this slower.
+    pub fn map<T, R>(&self, items: Vec<T>, work: impl Fn(&T) -> R + Send + Sync + 'static) -> Vec<R>
+    where
+        T: Send + Sync + 'static,
+        R: Send + 'static,
+    {
+        let count = items.len();
+        let results = Arc::new((Mutex::new(Vec::with_capacity(count)), Condvar::new()));
+        let (shared, next) = (results.clone(), AtomicUsize::new(0));
+        let take_part = Arc::new(move || {
+            loop {
+                let index = next.fetch_add(1, Ordering::Relaxed);
+                let Some(result) = items.get(index).map(&work) else { return };
+                let mut finished = shared.0.lock();
+                finished.push((index, result));
+                if finished.len() == count {
+                    shared.1.notify_one();
+                }
+            }
+        });
+        for _ in 1..count.min(self.max_threads) {
+            let take_part = take_part.clone();
+            self.spawn(move || take_part());
+        }
+        take_part();
+        let mut finished = results.0.lock();
+        results.1.wait_while(&mut finished, |finished| finished.len() < count);
+        finished.sort_unstable_by_key(|(index, _)| *index);
+        finished.drain(..).map(|(_, result)| result).collect()
+    }
+
+    /// Drops the tasks that have not begun, and waits for the others.
+    pub fn close(&self) {
+        self.dismiss();
+        self.shared.thread_left.wait_while(&mut self.shared.state.lock(), |state| state.threads > 0);
+    }
+
+    fn dismiss(&self) {
+        let mut state = self.shared.state.lock();
+        state.closed = true;
+        state.tasks.clear();
+        self.shared.work_came.notify_all();
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.dismiss();
+    }
+}
+
+impl Shared {
+    fn work(&self) {
+        let mut state = self.state.lock();
+        while !state.closed {
+            match state.tasks.pop_front() {
+                Some(task) => parking_lot::MutexGuard::unlocked(&mut state, task),
+                None => self.work_came.wait(&mut state),
+            }
+        }
+        state.threads -= 1;
+        self.thread_left.notify_all();
+    }
+}

@@ -1,0 +1,95 @@
+//! Merges neighbouring runs into one, a table at a time.
+//!
+//! Each step lists one more output table and raises the inputs' floors past it, in one write of the manifest. So a
+//! merge of any size needs little spare space, and may stop or crash after any step.
+
+use super::{
+    Core, State,
+    manifest::{MergeId, Slot},
+    policy,
+    snapshot::{Run, newest},
+    table::Table,
+};
+use crate::threads;
+use itertools::Itertools;
+use lsm_tree::Slice;
+use oncekv_storage::disk::DiskError;
+use std::{sync::Arc, thread};
+
+/// Each table is synced in one piece, and the log's writes wait behind that.
+const TABLE_BYTES: (u64, u64) = (4 << 20, 32 << 20);
+
+impl Core {
+    /// Gives each merge that is due a thread, so that small ones go on beside a large one.
+    pub(super) fn start_merges(self: &Arc<Self>, state: &mut State, idle: bool) {
+        while !state.closed && !state.merge_failed {
+            let shapes: Vec<_> = state.slots.iter().map(Slot::shape).collect();
+            let Some(window) = policy::choose(&shapes, idle) else { return };
+            let input_bytes: u64 = shapes[window.clone()].iter().map(|shape| shape.bytes).sum();
+            let table_bytes = (input_bytes / 64).clamp(TABLE_BYTES.0, TABLE_BYTES.1) as usize;
+            let keep_tombstones = window.end < shapes.len();
+
+            state.merges_begun += 1;
+            let id = MergeId(state.merges_begun);
+            let inputs: Vec<_> = state.slots[window.clone()].iter().map(|slot| slot.run.clone()).collect();
+            state.slots[window.clone()].iter_mut().for_each(|slot| slot.merge = Some(id));
+            state.slots.insert(window.start, Slot { run: Run::default(), merge: Some(id) });
+
+            let core = self.clone();
+            let work = move || core.finish_merge(id, core.merge(id, inputs, keep_tombstones, table_bytes));
+            threads::spawn("index-merge", work);
+        }
+    }
+
+    fn merge(&self, id: MergeId, inputs: Vec<Run>, keep_tombstones: bool, table_bytes: usize) -> Result<(), DiskError> {
+        let mut entries = newest(inputs.into_iter().map(Run::into_entries))
+            .filter_ok(|entry| keep_tombstones || !entry.key.is_tombstone())
+            .peekable();
+        loop {
+            let written = entries.peek().is_some().then(|| self.shelf.write(&mut entries, table_bytes)).transpose()?;
+            let (table, sync_time) = written.unzip();
+            let next_key = entries.peek().cloned().transpose()?.map(|entry| Slice::new(&entry.key.user_key));
+
+            let mut state = self.state.lock();
+            let slots = after_step(&state.slots, id, table, next_key.as_ref());
+            self.install(&mut state, slots)?;
+            if next_key.is_none() || state.closed {
+                return Ok(());
+            }
+            // Leave the disk to others for as long as we had it, unless merging is falling behind.
+            if let Some(pause) = sync_time.filter(|_| state.slots.len() <= policy::CROWDED_RUNS) {
+                drop(state);
+                thread::sleep(pause);
+            }
+        }
+    }
+
+    fn finish_merge(self: &Arc<Self>, id: MergeId, result: Result<(), DiskError>) {
+        let mut state = self.state.lock();
+        state.slots.iter_mut().filter(|slot| slot.merge == Some(id)).for_each(|slot| slot.merge = None);
+        state.slots.retain(|slot| slot.merge.is_some() || !slot.run.tables.is_empty());
+        if let Err(error) = result {
+            tracing::warn!(%error, "a merge of the index failed");
+            state.merge_failed = true;
+            if matches!(error, DiskError::IndexDamaged(_)) {
+                state.broken = Some(error);
+            }
+        }
+        self.start_merges(&mut state, false);
+        self.merge_ended.notify_all();
+    }
+}
+
+/// The runs once everything below `next_key` has been merged; everything, if there is no next key.
+fn after_step(slots: &[Slot], id: MergeId, table: Option<Arc<Table>>, next_key: Option<&Slice>) -> Vec<Slot> {
+    let mut slots = slots.to_vec();
+    let mut runs = slots.iter_mut().filter(|slot| slot.merge == Some(id)).map(|slot| &mut slot.run);
+    runs.next().expect("a merge has an output").tables.extend(table);
+    for input in runs {
+        *input = next_key.map_or_else(Run::default, |key| Run {
+            tables: input.tables_from(key).to_vec(),
+            floor: key.max(&input.floor).clone(),
+        });
+    }
+    slots
+}
