@@ -159,13 +159,15 @@ impl Access {
         Ok([first].into_iter().chain(self.keys.all().await?.into_values().map(|record| record.info)).collect())
     }
 
-    /// Takes hold on this node at once, and on the others within [`crate::REFRESH_INTERVAL`].
+    /// Returns once every node that can read the system range has had time to drop the key.
     pub async fn revoke_key(&self, caller: &Grant, id: &str) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         if id == self.first.id {
             return Err(AccessError::Invalid("this key comes from a file; replace that on each node, and restart it"));
         }
-        self.keys.change(|keys| keys.remove(id).map(drop).ok_or(AccessError::NoSuchKey)).await?;
+        if !self.keys.remove(id).await? {
+            return Err(AccessError::NoSuchKey);
+        }
         tracing::info!(id, "access key revoked");
         Ok(())
     }

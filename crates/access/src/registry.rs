@@ -102,6 +102,20 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         }
     }
 
+    /// False if there was no such record. Otherwise it waits out the other nodes' next refresh before it returns.
+    pub async fn remove(&self, name: &str) -> Result<bool, Error> {
+        if !self.all().await?.contains_key(name) {
+            return Ok(false);
+        }
+        let remove = |records: &mut Records<T>| {
+            records.remove(name);
+            Ok::<_, Error>(())
+        };
+        self.change(remove).await?;
+        sleep(REFRESH_INTERVAL + REFRESH_INTERVAL / 4).await;
+        Ok(true)
+    }
+
     /// Brings the copy up to the moment of the call. Callers share reads, so a flood of misses has only one in flight.
     pub async fn refresh(&self) -> Result<(), Error> {
         let begun_before = self.reads_begun.load(Ordering::SeqCst);

@@ -41,14 +41,13 @@ fn bearer(credentials: &Credentials) -> HeaderMap {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_key_works_everywhere_at_once_and_a_revoked_one_stops_within_the_interval() {
+async fn creating_and_revoking_hold_on_every_node_when_the_call_returns() {
     let cluster = Cluster::start().await;
     let key = cluster.key(Role::ReadWrite, "").await;
     assert_eq!(cluster.b.authenticate(&bearer(&key)).await.unwrap().role, Role::ReadWrite);
 
     cluster.a.revoke_key(&cluster.admin, &key.id).await.unwrap();
     assert_eq!(cluster.a.authenticate(&bearer(&key)).await, Err(AccessError::BadCredentials));
-    sleep(REFRESH_INTERVAL.mul_f32(1.01)).await;
     assert_eq!(cluster.b.authenticate(&bearer(&key)).await, Err(AccessError::BadCredentials));
     assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(AccessError::NoSuchKey));
 }
