@@ -1,0 +1,83 @@
+//! What is stored beside an object's bytes. A header is kept under its own lower-case name, as the HTTP API keeps it.
+
+use http::{HeaderMap, HeaderName, HeaderValue};
+use oncekv_types::{Attributes, Item, MAX_ATTRIBUTE_BYTES};
+use s3s::{
+    S3Result,
+    dto::{ETag, Timestamp},
+    s3_error,
+};
+use std::time::{Duration, SystemTime};
+
+pub const ETAG: &str = "s3-etag";
+/// The id of the multipart upload that made the object.
+pub const UPLOAD: &str = "s3-upload";
+/// The sizes of its parts, joined by commas.
+pub const PART_SIZES: &str = "s3-part-sizes";
+
+pub const DOWNLOAD_HEADERS: [&str; 6] =
+    ["cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"];
+
+/// Leaves room for the attributes that we add.
+const MAX_DESCRIPTION_BYTES: usize = MAX_ATTRIBUTE_BYTES - 512;
+
+/// Whether the attribute is one that the client chose.
+pub fn describes(name: &str) -> bool {
+    DOWNLOAD_HEADERS.contains(&name) || name.starts_with("x-amz-meta-")
+}
+
+pub fn from_headers(headers: &HeaderMap) -> S3Result<Attributes> {
+    let mut attributes = Attributes::new();
+    for (name, value) in headers.iter().filter(|(name, _)| describes(name.as_str())) {
+        let text = str::from_utf8(value.as_bytes()).map_err(|_| s3_error!(InvalidArgument, "{name} is not UTF-8"))?;
+        let text = match name.as_str() {
+            // `aws-chunked` says how the body travelled, not what it is.
+            "content-encoding" => {
+                let codings: Vec<_> = text.split(',').filter(|coding| coding.trim() != "aws-chunked").collect();
+                codings.join(",").trim().to_owned()
+            }
+            _ => text.to_owned(),
+        };
+        if !text.is_empty() || name.as_str().starts_with("x-amz-meta-") {
+            attributes.insert(name.to_string(), text);
+        }
+    }
+    within_limit(attributes)
+}
+
+pub fn from_item(item: &Item) -> S3Result<Attributes> {
+    within_limit(item.attributes.clone().into_iter().filter(|(name, _)| describes(name)).collect())
+}
+
+fn within_limit(attributes: Attributes) -> S3Result<Attributes> {
+    if attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() > MAX_DESCRIPTION_BYTES {
+        return Err(s3_error!(MetadataTooLarge, "metadata may add up to at most {MAX_DESCRIPTION_BYTES} bytes"));
+    }
+    Ok(attributes)
+}
+
+/// Leaves out any that is not a valid header. A restored archive can hold such.
+pub fn to_headers(attributes: &Attributes, wanted: impl Fn(&str) -> bool) -> HeaderMap {
+    let header = |(name, text)| HeaderName::try_from(name).ok().zip(HeaderValue::try_from(text).ok());
+    attributes.iter().filter(|(name, _)| wanted(name)).filter_map(header).collect()
+}
+
+/// A value that did not come through S3 gets one made from its version. The dash tells clients that it is no MD5.
+pub fn etag(item: &Item) -> ETag {
+    let plain = |tag: &&String| tag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
+    let stored = item.attributes.get(ETAG).filter(plain).cloned();
+    ETag::Strong(stored.unwrap_or_else(|| item.version.to_string().replace('.', "-")))
+}
+
+/// In whole seconds, so that listings and `Last-Modified` agree.
+pub fn time(unix_ms: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(unix_ms / 1000)
+}
+
+pub fn timestamp(unix_ms: u64) -> Option<Timestamp> {
+    Some(time(unix_ms).into())
+}
+
+pub fn now_unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,95 @@
+//! The S3 API, over the same [`Service`] as the HTTP API. Object `K` in bucket `B` is the key `B/K`.
+//!
+//! A request passes `screen` (what must be refused before its signature is looked at), the `s3s` library (signature,
+//! routing, XML), `admit` (who is asking, and whether we support all that it asks for), and then one method of `Call`.
+
+mod admit;
+mod api;
+mod attributes;
+mod buckets;
+mod call;
+mod conditions;
+mod delete;
+mod digests;
+mod error;
+mod list;
+mod multipart;
+mod read;
+mod screen;
+mod store;
+mod support;
+mod write;
+
+use bytes::Bytes;
+use http::{Request, Response};
+use oncekv_access::{Access, Registry};
+use oncekv_gate::Gate;
+use oncekv_types::Service;
+use s3s::{
+    Body, S3Result,
+    config::{S3Config, StaticConfigProvider},
+    service::{S3Service, S3ServiceBuilder},
+};
+use std::{sync::Arc, time::Duration};
+
+/// Every log filter must end with this. The library logs signatures and request bodies.
+pub const LOG_DIRECTIVE: &str = "s3s=off";
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct S3 {
+    access: Access,
+    library: S3Service,
+}
+
+impl S3 {
+    /// Starts its background work on the current runtime. That includes removing multipart uploads that are older
+    /// than `upload_lifetime`.
+    pub fn start(service: Arc<dyn Service>, gate: Arc<Gate>, access: Access, upload_lifetime: Duration) -> Self {
+        let buckets = Registry::start(service.clone(), "s3-buckets");
+        let store = Arc::new(store::Store { service, gate, buckets });
+        tokio::spawn(multipart::keep_sweeping(Arc::downgrade(&store), upload_lifetime));
+
+        let mut config = S3Config::default();
+        config.xml_max_body_size = screen::MAX_XML_BYTES;
+        let admission = admit::Admission { access: access.clone(), store: store.clone() };
+        let mut builder = S3ServiceBuilder::new(api::Api(store));
+        builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+        builder.set_auth(admission.clone());
+        builder.set_access(admission);
+        Self { access, library: builder.build() }
+    }
+
+    /// A handler for [`Gate::listen`].
+    pub async fn handle(self, request: Request<oncekv_gate::Upload>) -> Response<Body> {
+        let mut response = match self.answer(request.map(Body::http_body_unsync)).await {
+            Ok(response) => response,
+            Err(error) => error.to_http_response().expect("an error is written to memory"),
+        };
+        // Objects are streams, so this is XML.
+        if let Some(xml) = response.body().bytes() {
+            *response.body_mut() = escape_controls(xml).into();
+        }
+        oncekv_gate::sandbox(response.headers_mut());
+        response
+    }
+
+    async fn answer(&self, request: Request<Body>) -> S3Result<Response<Body>> {
+        self.access.screen(request.headers()).map_err(error::denied)?;
+        let request = screen::screen(request)?;
+        self.library.call(request).await.map_err(|error| {
+            tracing::error!(?error, "an S3 answer could not be written");
+            s3s::s3_error!(InternalError)
+        })
+    }
+}
+
+/// The library writes a key's control characters as they are, and an XML parser would then read `\r` as `\n`.
+fn escape_controls(xml: Bytes) -> Bytes {
+    let is_control = |byte: u8| byte < b' ' && !matches!(byte, b'\t' | b'\n');
+    if !xml.iter().copied().any(is_control) {
+        return xml;
+    }
+    let escape = |&byte: &u8| if is_control(byte) { format!("&#{byte};").into_bytes() } else { vec![byte] };
+    xml.iter().flat_map(escape).collect()
+}

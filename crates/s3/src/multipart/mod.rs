@@ -1,0 +1,124 @@
+//! Multipart uploads. Parts wait in [`Space::Internal`], and are joined into one value at the end.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `s3/upload/BUCKET/NAME\0ID` | Nothing. Its attributes are those of the object to be |
+//! | `s3/part/BUCKET/NAME\0ID/NUMBER` | The part. The number has five digits |
+//!
+//! Invariant: a record is written before its parts and deleted before them, and an id is never used again. So a part
+//! without a record is garbage, whatever crashed and whenever.
+
+mod complete;
+mod list;
+mod parts;
+mod sweep;
+
+pub use sweep::keep_sweeping;
+
+use crate::{
+    attributes::{self, now_unix_ms},
+    call::{Call, Reply},
+    digests::{Algorithm, CHECKSUM_TYPE, COMPOSITE, FULL_OBJECT},
+};
+use oncekv_access::Role;
+use oncekv_types::{Change, Item, Key, Space, Span, Value};
+use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
+
+const RECORDS: &str = "s3/upload/";
+const PARTS: &str = "s3/part/";
+const ID_DIGITS: usize = 32;
+const MAX_PART_NUMBER: PartNumber = 10_000;
+const ALGORITHM: &str = "x-amz-checksum-algorithm";
+
+/// An upload's place in the key space: `BUCKET/NAME\0ID`.
+#[derive(Clone, PartialEq)]
+struct Upload(String);
+
+impl Upload {
+    fn new(object: &Key, id: &str) -> S3Result<Self> {
+        if id.len() != ID_DIGITS || !id.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+            return Err(no_such_upload());
+        }
+        Ok(Self(format!("{}\0{id}", object.name())))
+    }
+
+    fn of_record(key: &Key) -> Self {
+        Self(key.name()[RECORDS.len()..].into())
+    }
+
+    fn of_part(key: &Key) -> (Self, PartNumber) {
+        let name = key.name();
+        let (upload, number) = name[PARTS.len()..].rsplit_once('/').expect("a part's key ends with its number");
+        (Self(upload.into()), number.parse().expect("a part's key ends with its number"))
+    }
+
+    fn record(&self) -> Key {
+        Key::new(Space::Internal, &format!("{RECORDS}{}", self.0))
+    }
+
+    fn part(&self, number: PartNumber) -> Key {
+        Key::new(Space::Internal, &format!("{PARTS}{}/{number:05}", self.0))
+    }
+
+    fn parts(&self) -> Span {
+        Span { start: self.part(0), end: self.part(MAX_PART_NUMBER).successor() }
+    }
+}
+
+fn no_such_upload() -> S3Error {
+    s3_error!(NoSuchUpload, "the upload does not exist: it may have been completed, aborted or left for too long")
+}
+
+fn algorithm_of(record: &Item) -> S3Result<Option<Algorithm>> {
+    record.attributes.get(ALGORITHM).map(|name| Algorithm::named(name)).transpose()
+}
+
+impl Call<'_> {
+    pub async fn create_multipart_upload(
+        &self,
+        input: CreateMultipartUploadInput,
+    ) -> Reply<CreateMultipartUploadOutput> {
+        let object = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
+        let mut attributes = attributes::from_headers(&self.headers)?;
+        let algorithm = self.header(ALGORITHM).map(Algorithm::named).transpose()?;
+        let kind = match (algorithm, self.header(CHECKSUM_TYPE)) {
+            (None, None) => None,
+            (Some(Algorithm::Crc64Nvme), None) | (Some(_), Some(FULL_OBJECT)) => Some(FULL_OBJECT),
+            (Some(_), None | Some(COMPOSITE)) => Some(COMPOSITE),
+            _ => {
+                return Err(s3_error!(
+                    InvalidRequest,
+                    "a checksum type is {FULL_OBJECT} or {COMPOSITE}, with an algorithm"
+                ));
+            }
+        };
+        attributes.extend(algorithm.map(|algorithm| (ALGORITHM.into(), algorithm.name())));
+        attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
+
+        // The time comes first, because S3 lists an object's uploads oldest first.
+        let id = format!("{:012x}{}", now_unix_ms(), hex::encode(rand::random::<[u8; 10]>()));
+        let record = Change::Put { value: Value::new(Default::default()), attributes };
+        self.store.change(Upload::new(&object, &id)?.record(), record).await?;
+        Ok(S3Response::new(CreateMultipartUploadOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            upload_id: Some(id),
+            checksum_algorithm: algorithm.map(|algorithm| algorithm.name().into()),
+            checksum_type: kind.map(ChecksumType::from_static),
+            ..Default::default()
+        }))
+    }
+
+    pub async fn abort_multipart_upload(&self, input: AbortMultipartUploadInput) -> Reply<AbortMultipartUploadOutput> {
+        let (upload, _) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
+        self.store.drop_upload(&upload).await?;
+        Ok(S3Response::new(AbortMultipartUploadOutput::default()))
+    }
+
+    /// An upload that is under way, and its record.
+    async fn upload(&self, role: Role, bucket: &str, name: &str, id: &str) -> S3Result<(Upload, Item)> {
+        let upload = Upload::new(&self.object(role, bucket, name).await?, id)?;
+        let record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
+        Ok((upload, record))
+    }
+}

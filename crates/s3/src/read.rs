@@ -1,0 +1,126 @@
+//! Gets and heads. The headers, the conditions and the bytes of an answer all come from one version.
+
+use crate::{
+    attributes::{self, DOWNLOAD_HEADERS, PART_SIZES},
+    call::{Call, Reply},
+    conditions::{Conditions, Verdict, precondition_failed},
+    digests::{self, Algorithm, CHECKSUM_TYPE, FULL_OBJECT},
+    error::{failed, no_such_key},
+    screen,
+};
+use base64::prelude::*;
+use http::{HeaderMap, HeaderName, HeaderValue, header};
+use oncekv_access::Role;
+use oncekv_types::Item;
+use s3s::{Body, S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
+use std::ops;
+
+/// The bytes that a request asks for, and the headers that go with them.
+struct Selection {
+    bytes: ops::Range<u64>,
+    content_range: Option<String>,
+    headers: HeaderMap,
+}
+
+impl Call<'_> {
+    pub async fn get_object(&self, input: GetObjectInput) -> Reply<GetObjectOutput> {
+        let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
+        let conditions = Conditions::of(&self.headers, "")?;
+        if conditions.revalidates() {
+            check(&conditions, &self.store.head(&key).await?.ok_or_else(no_such_key)?)?;
+        }
+        let found = self.store.gate.get(&*self.store.service, &key, &self.caller).await.map_err(failed)?;
+        let found = found.ok_or_else(no_such_key)?;
+        check(&conditions, &found.item)?;
+        let Selection { bytes, content_range, headers } = self.select(&found.item, input.range, input.part_number)?;
+        let body = Body::from(found.bytes.slice(bytes.start as usize..bytes.end as usize));
+        let output = GetObjectOutput { body: Some(body.into()), content_range, ..Default::default() };
+        Ok(S3Response::with_headers(output, headers))
+    }
+
+    pub async fn head_object(&self, input: HeadObjectInput) -> Reply<HeadObjectOutput> {
+        let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
+        let item = self.store.head(&key).await?.ok_or_else(no_such_key)?;
+        check(&Conditions::of(&self.headers, "")?, &item)?;
+        let Selection { content_range, headers, .. } = self.select(&item, input.range, input.part_number)?;
+        Ok(S3Response::with_headers(HeadObjectOutput { content_range, ..Default::default() }, headers))
+    }
+
+    fn select(&self, item: &Item, range: Option<Range>, part: Option<PartNumber>) -> S3Result<Selection> {
+        let size_bytes = item.size_bytes();
+        let mut headers = attributes::to_headers(&item.attributes, attributes::describes);
+        headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("application/octet-stream"));
+        headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+        headers.extend(validators(item));
+        for name in DOWNLOAD_HEADERS {
+            if let Some(text) = screen::parameter(&self.uri, &format!("response-{name}")) {
+                let value = text.parse().map_err(|_| s3_error!(InvalidArgument, "response-{name} is not a header"))?;
+                headers.insert(name, value);
+            }
+        }
+        // A download that is resumed must not mix two versions.
+        let unchanged = self.headers.get(header::IF_RANGE).is_none_or(|tag| *tag == headers[header::ETAG]);
+        let wanted = match (range.filter(|_| unchanged), part) {
+            (Some(_), Some(_)) => return Err(s3_error!(InvalidRequest, "give a range or a part number, not both")),
+            (Some(range), None) => Some(range.check(size_bytes)?),
+            (None, Some(number)) => Some(part_bytes(item, number, &mut headers)?),
+            (None, None) => None,
+        };
+        let bytes = wanted.clone().unwrap_or(0..size_bytes);
+        headers.insert(header::CONTENT_LENGTH, (bytes.end - bytes.start).into());
+        if bytes == (0..size_bytes) && self.headers.contains_key("x-amz-checksum-mode") {
+            headers.extend(checksum(item));
+        }
+        let content_range = wanted.filter(|bytes| !bytes.is_empty());
+        let content_range = content_range.map(|bytes| format!("bytes {}-{}/{size_bytes}", bytes.start, bytes.end - 1));
+        Ok(Selection { bytes, content_range, headers })
+    }
+}
+
+fn check(conditions: &Conditions, item: &Item) -> S3Result {
+    match conditions.judge(item) {
+        Verdict::Holds => Ok(()),
+        Verdict::Failed => Err(precondition_failed()),
+        Verdict::NotModified => {
+            let mut headers = attributes::to_headers(&item.attributes, |name| name == "cache-control");
+            headers.extend(validators(item));
+            let mut answer = S3Error::new(S3ErrorCode::NotModified);
+            answer.set_headers(headers);
+            Err(answer)
+        }
+    }
+}
+
+fn validators(item: &Item) -> [(HeaderName, HeaderValue); 2] {
+    let modified = httpdate::fmt_http_date(attributes::time(item.modified_unix_ms));
+    [
+        (header::ETAG, attributes::etag(item).to_http_header().expect("an ETag is plain text")),
+        (header::LAST_MODIFIED, modified.try_into().expect("a date is plain text")),
+    ]
+}
+
+/// The one that the object came with, or else the store's own, which is S3's default too.
+fn checksum(item: &Item) -> HeaderMap {
+    let mut attributes = item.attributes.clone();
+    if Algorithm::stored(&attributes).is_none() {
+        let own = BASE64_STANDARD.encode(item.fingerprint.checksum.to_be_bytes());
+        attributes.insert(Algorithm::Crc64Nvme.header().into(), own);
+    }
+    attributes.entry(CHECKSUM_TYPE.into()).or_insert(FULL_OBJECT.into());
+    attributes::to_headers(&attributes, digests::is_checksum)
+}
+
+/// An object that was put whole is its own first part.
+fn part_bytes(item: &Item, number: PartNumber, headers: &mut HeaderMap) -> S3Result<ops::Range<u64>> {
+    let stored = item.attributes.get(PART_SIZES).into_iter().flat_map(|sizes| sizes.split(','));
+    let mut sizes: Vec<u64> = stored.filter_map(|size| size.parse::<u32>().ok()).map(u64::from).collect();
+    if !sizes.is_empty() && sizes.iter().sum::<u64>() == item.size_bytes() {
+        headers.insert("x-amz-mp-parts-count", sizes.len().into());
+    } else {
+        sizes = vec![item.size_bytes()];
+    }
+    let number = usize::try_from(number).ok().filter(|number| (1..=sizes.len()).contains(number));
+    let number = number.ok_or_else(|| s3_error!(InvalidPart, "the object has no part of this number"))?;
+    let end = sizes[..number].iter().sum();
+    Ok(end - sizes[number - 1]..end)
+}

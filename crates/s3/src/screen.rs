@@ -1,0 +1,153 @@
+//! Closes the gaps in `s3s` 0.14, before the library sees a request.
+//!
+//! Left alone it would take version 2 signatures (compared in variable time), `x-amz-` headers that the signature
+//! doesn't cover, presigned URLs that never expire, forms of any size before their signature is checked, and chunks
+//! of any size.
+
+use crate::error;
+use bytes::Bytes;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, header};
+use http_body_util::{BodyExt, Limited};
+use oncekv_types::MAX_VALUE_BYTES;
+use s3s::{Body, S3Result, s3_error};
+use std::{
+    borrow::Cow,
+    sync::{Arc, Mutex},
+};
+
+/// Room for a batch delete of 1,000 keys of the greatest length.
+pub const MAX_XML_BYTES: usize = 2 << 20;
+const MAX_PRESIGNED_SECONDS: u64 = 7 * 24 * 3600;
+
+/// The query parameters that make up a presigned URL's signature.
+const SIGNATURE_PARAMETERS: [&str; 7] = [
+    "X-Amz-Algorithm",
+    "X-Amz-Content-Sha256",
+    "X-Amz-Credential",
+    "X-Amz-Date",
+    "X-Amz-Expires",
+    "X-Amz-Signature",
+    "X-Amz-SignedHeaders",
+];
+
+/// A POST's body as the library read it. The library parses it, but checks none of its digests.
+#[derive(Clone, Default)]
+pub struct PostedBody(Arc<Mutex<Vec<u8>>>);
+
+impl PostedBody {
+    pub fn take(&self) -> Bytes {
+        std::mem::take(&mut *self.0.lock().expect("no holder panics")).into()
+    }
+}
+
+pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name).and_then(|value| str::from_utf8(value.as_bytes()).ok())
+}
+
+pub fn parameters(uri: &Uri) -> form_urlencoded::Parse<'_> {
+    form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes())
+}
+
+pub fn parameter<'a>(uri: &'a Uri, wanted: &str) -> Option<Cow<'a, str>> {
+    parameters(uri).find(|(name, _)| name == wanted).map(|(_, value)| value)
+}
+
+pub fn is_amazon(name: &str) -> bool {
+    name.get(..6).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"))
+}
+
+pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
+    let (mut head, mut body) = request.into_parts();
+    let content_type = text(&head.headers, "content-type").unwrap_or_default();
+    if head.method == Method::POST && content_type.to_ascii_lowercase().contains("multipart/form-data") {
+        return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported; use a presigned PUT"));
+    }
+    check_coverage(&head.headers, &signed_headers(&head.uri, &head.headers)?)?;
+    if let Some(limit_bytes) = chunked_limit_bytes(&head.headers)? {
+        body = Body::http_body(Limited::new(body, limit_bytes));
+    }
+    lift_headers(&head.uri, &mut head.headers)?;
+    if head.method == Method::POST {
+        let posted = PostedBody::default();
+        head.extensions.insert(posted.clone());
+        body = Body::http_body(body.inspect_frame(move |frame| {
+            posted.0.lock().expect("no holder panics").extend(frame.data_ref().into_iter().flatten());
+        }));
+    }
+    Ok(Request::from_parts(head, body))
+}
+
+/// The names that a version 4 signature claims to cover, joined by `;`. The library checks the claim.
+fn signed_headers<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> S3Result<Cow<'a, str>> {
+    let authorization = text(headers, "authorization");
+    if parameter(uri, "Signature").is_some() || authorization.is_some_and(|a| !a.starts_with("AWS4-HMAC-SHA256 ")) {
+        return Err(s3_error!(
+            InvalidRequest,
+            "The authorization mechanism you have provided is not supported. Please use AWS4-HMAC-SHA256 \
+             (in boto3: Config(signature_version='s3v4'))."
+        ));
+    }
+    if parameter(uri, "X-Amz-Signature").is_some() {
+        let seconds = parameter(uri, "X-Amz-Expires").and_then(|seconds| seconds.parse::<u64>().ok());
+        if seconds.is_none_or(|seconds| seconds > MAX_PRESIGNED_SECONDS) {
+            let message = format!("X-Amz-Expires must be at most {MAX_PRESIGNED_SECONDS} seconds");
+            return Err(error::custom(StatusCode::BAD_REQUEST, "AuthorizationQueryParametersError", message));
+        }
+        return Ok(parameter(uri, "X-Amz-SignedHeaders").unwrap_or_default());
+    }
+    let authorization = authorization.ok_or_else(|| s3_error!(AccessDenied, "every request must be signed"))?;
+    // With a second list, the library might read another one than we do.
+    match authorization.split("SignedHeaders=").collect::<Vec<_>>()[..] {
+        [_, list] => Ok(list.split(',').next().unwrap_or_default().into()),
+        _ => Err(s3_error!(AuthorizationHeaderMalformed, "the header must name its SignedHeaders once")),
+    }
+}
+
+/// Or the holder of a presigned PUT could add `x-amz-copy-source`, and so read any object.
+fn check_coverage(headers: &HeaderMap, signed: &str) -> S3Result {
+    for (name, value) in headers {
+        let matters = name == header::HOST || (is_amazon(name.as_str()) && name != "x-amz-content-sha256");
+        if matters && !signed.split(';').any(|signed| name.as_str() == signed) {
+            return Err(s3_error!(AccessDenied, "the header {name} must be signed"));
+        }
+        // The library leaves such a header out of the signature.
+        if matters && str::from_utf8(value.as_bytes()).is_err() {
+            return Err(s3_error!(InvalidArgument, "the header {name} is not UTF-8"));
+        }
+    }
+    Ok(())
+}
+
+/// The most that an `aws-chunked` body may take with its framing. The library buffers each chunk whole.
+fn chunked_limit_bytes(headers: &HeaderMap) -> S3Result<Option<usize>> {
+    let chunked = text(headers, "x-amz-content-sha256").is_some_and(|payload| payload.starts_with("STREAMING-"));
+    let decoded_bytes = text(headers, "x-amz-decoded-content-length").map(str::parse::<usize>);
+    match (chunked, decoded_bytes) {
+        (false, None) => Ok(None),
+        (true, Some(Ok(bytes))) if bytes > MAX_VALUE_BYTES => Err(error::too_large()),
+        (true, Some(Ok(bytes))) => Ok(Some(bytes + bytes / 8 + (64 << 10))),
+        (true, _) => Err(s3_error!(MissingContentLength, "a chunked body needs x-amz-decoded-content-length")),
+        // The framing would be stored as content.
+        (false, Some(_)) => Err(s3_error!(InvalidRequest, "a chunked body needs x-amz-content-sha256: STREAMING-...")),
+    }
+}
+
+/// Presigners move `x-amz-` headers into the query, which is signed too. This moves them back.
+fn lift_headers(uri: &Uri, headers: &mut HeaderMap) -> S3Result {
+    for (name, value) in parameters(uri).filter(|(name, _)| is_amazon(name)) {
+        // Amazon's JavaScript SDK puts the checksum of an empty body into every presigned PUT.
+        let placeholder = name == "x-amz-checksum-crc32" && value == "AAAAAA==";
+        if placeholder || SIGNATURE_PARAMETERS.contains(&&*name) {
+            continue;
+        }
+        let (Ok(name), Ok(value)) = (HeaderName::try_from(&*name), HeaderValue::try_from(&*value)) else {
+            return Err(s3_error!(InvalidArgument, "the parameter {name:?} is not a valid header"));
+        };
+        // These decide how the body is read, and were checked above.
+        if name == "x-amz-content-sha256" || name == "x-amz-decoded-content-length" {
+            return Err(s3_error!(InvalidArgument, "{name} must be a header"));
+        }
+        headers.try_entry(name).map_err(|_| s3_error!(InvalidArgument, "too many parameters"))?.or_insert(value);
+    }
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! The few kinds of request that this crate makes of the store.
+
+use crate::{buckets::BucketRecord, error::failed};
+use oncekv_access::Registry;
+use oncekv_gate::{Caller, Gate, Start};
+use oncekv_types::{
+    Change, Condition, Folders, Item, Key, Outcome, Request, Response, Scan, ScanEntry, Service, Span, Value, Write,
+};
+use s3s::S3Result;
+use std::sync::Arc;
+
+pub struct Store {
+    pub service: Arc<dyn Service>,
+    pub gate: Arc<Gate>,
+    pub buckets: Arc<Registry<BucketRecord>>,
+}
+
+/// The first entries of a span, as of one point in time.
+pub struct Listing {
+    pub entries: Vec<ScanEntry>,
+    pub more: bool,
+}
+
+impl Listing {
+    pub fn items(&self) -> impl Iterator<Item = (&Key, &Item)> {
+        self.entries.iter().filter_map(|entry| match entry {
+            ScanEntry::Item { key, item, .. } => Some((key, item)),
+            ScanEntry::Folder(_) => None,
+        })
+    }
+
+    pub fn folders(&self) -> impl Iterator<Item = &Key> {
+        self.entries.iter().filter_map(|entry| match entry {
+            ScanEntry::Item { .. } => None,
+            ScanEntry::Folder(key) => Some(key),
+        })
+    }
+
+    /// The entry that the next listing should begin after, if there is more.
+    pub fn last(&self) -> Option<&Key> {
+        let (ScanEntry::Item { key, .. } | ScanEntry::Folder(key)) = self.entries.last().filter(|_| self.more)?;
+        Some(key)
+    }
+}
+
+impl Store {
+    pub async fn head(&self, key: &Key) -> S3Result<Option<Item>> {
+        Ok(self.get(key, false).await?.map(|(item, _)| item))
+    }
+
+    /// The caller answers for the value's memory.
+    pub async fn get(&self, key: &Key, value: bool) -> S3Result<Option<(Item, Value)>> {
+        match self.service.call(Request::Get { key: key.clone(), value }).await.map_err(failed)? {
+            Response::Found { item, value } => Ok(Some((item, value.unwrap_or_default()))),
+            Response::Absent => Ok(None),
+            other => panic!("a get was answered with {other:?}"),
+        }
+    }
+
+    pub async fn write(&self, write: Write) -> S3Result<Outcome> {
+        match self.service.call(Request::Write(write)).await.map_err(failed)? {
+            Response::Written(outcome) => Ok(outcome),
+            other => panic!("a write was answered with {other:?}"),
+        }
+    }
+
+    pub async fn change(&self, key: Key, change: Change) -> S3Result<Outcome> {
+        self.write(Write { key, change, condition: Condition::default(), idempotency_key: None }).await
+    }
+
+    pub async fn list(&self, span: Span, folders: Option<Folders>, limit: usize) -> S3Result<Listing> {
+        let mut entries = Vec::new();
+        if !span.is_empty() && limit > 0 {
+            let (start, caller) = (Start::New(Scan { span, folders }), Caller::default());
+            let scan = self.gate.scan(&self.service, &caller, start, false, Some(limit as u64 + 1));
+            let mut pages = scan.await.map_err(failed)?;
+            while let Some(mut batch) = pages.next().await.map_err(failed)? {
+                entries.append(&mut batch.entries);
+            }
+        }
+        let more = entries.len() > limit;
+        entries.truncate(limit);
+        Ok(Listing { entries, more })
+    }
+}
