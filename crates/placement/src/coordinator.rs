@@ -12,7 +12,9 @@ use crate::{
     shares::{self, Outlook},
     status,
 };
-use oncekv_types::{ClusterStatus, Moment, NodeId, NodeInfo, Order, Report, Route, RouteTable, Unique, Update};
+use oncekv_types::{
+    ClusterStatus, Moment, NodeId, NodeInfo, Order, RangeId, Report, Route, RouteTable, Unique, Update,
+};
 use std::{collections::BTreeSet, time::Duration};
 
 /// How many of the routes that it started with a coordinator takes in at a time.
@@ -85,8 +87,9 @@ impl Coordinator {
         });
         let mut orders = Vec::new();
         if !overtaken {
+            let changed = report.ranges.iter().map(|range| range.route.range.id).collect();
             self.take(now, slot, report, has_base);
-            orders = self.plan(now, slot);
+            orders = self.plan(now, slot, changed);
         }
         let accepted = has_base && self.atlas.nodes.all[slot].is_synced();
 
@@ -133,12 +136,15 @@ impl Coordinator {
     fn take(&mut self, now: Moment, slot: Slot, report: Report, synced: bool) {
         self.atlas.describe(slot, report.info);
         let node = &mut self.atlas.nodes.all[slot];
-        if node.contact.is_some_and(|contact| contact.boot == report.boot) {
+        let same_boot = node.contact.is_some_and(|contact| contact.boot == report.boot);
+        node.recovered &= same_boot && node.is_up(now, &self.settings);
+        if same_boot {
             let copied = report.metrics.catch_up_bytes_total.saturating_sub(node.metrics.catch_up_bytes_total);
             self.recently_copied_bytes += copied as f64;
         }
         node.contact = Some(Contact { boot: report.boot, epoch: report.epoch, serial: report.serial, synced });
         (node.heard, node.metrics) = (now, report.metrics);
+        node.recovered |= node.looks_whole();
 
         let starts_over = report.base.is_none() || !synced;
         let dropped = if starts_over { node.claims.iter().copied().collect() } else { report.dropped };
@@ -157,11 +163,11 @@ impl Coordinator {
         }
     }
 
-    fn plan(&mut self, now: Moment, leader: Slot) -> Vec<Order> {
+    fn plan(&mut self, now: Moment, leader: Slot, changed: Vec<RangeId>) -> Vec<Order> {
         if !self.informed || !self.atlas.nodes.all[leader].is_synced() {
             return Vec::new();
         }
         let Self { atlas, settings, outlook, memory, .. } = self;
-        Planner { atlas, settings, outlook, memory, now, leader, orders: Vec::new() }.run()
+        Planner { atlas, settings, outlook, memory, now, leader, orders: Vec::new() }.run(changed)
     }
 }

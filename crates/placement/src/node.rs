@@ -50,6 +50,9 @@ pub struct Node {
     pub heard: Moment,
     pub contact: Option<Contact>,
     pub metrics: NodeMetrics,
+    /// Whether it has looked whole since it last started or was down. Its counts trail every move and split, so the
+    /// latest alone would often say no.
+    pub recovered: bool,
     /// The ranges whose latest figures came from this node, and that it still claims to lead.
     pub claims: BTreeSet<RangeId>,
 
@@ -70,6 +73,8 @@ pub struct Node {
     pub lasting_excess_load: f64,
     /// A search for a better place for its ranges found none, so the next one waits until then.
     pub stuck_until: Moment,
+    /// Whether the last look at its ranges found nothing to do.
+    pub calm: bool,
 }
 
 impl Node {
@@ -97,9 +102,13 @@ impl Node {
         self.listed && !self.draining && self.is_up(now, settings) && self.metrics.ready && !self.metrics.disk.stalled
     }
 
-    /// Whether every replica on it is whole, apart from those that it is being sent.
-    pub fn has_recovered(&self) -> bool {
-        self.metrics.replicas_recovering <= self.receiving.count
+    /// Whether its last report counts every replica that it should have, and all whole but those being sent to it.
+    pub fn looks_whole(&self) -> bool {
+        self.metrics.replicas_recovering <= self.receiving.count && !self.lacks_replicas()
+    }
+
+    pub fn lacks_replicas(&self) -> bool {
+        self.metrics.replicas + self.receiving.count < self.holds.count
     }
 
     /// Whether it can take `bytes` more, and keep one part in `spare_parts` of its disk free.

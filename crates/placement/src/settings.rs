@@ -33,7 +33,7 @@ pub struct Settings {
     pub load_tolerance: f64,
     /// How many copies a node sends, and how many it receives, at once for repair. For anything else it is one.
     pub repair_copies: u64,
-    /// A node may take on more copies, up to eight, while all of them together are smaller than this.
+    /// Up to eight copies count as one, while together they are smaller than this.
     pub small_copies_bytes: u64,
     /// How many other nodes a node should share ranges with.
     pub peers: usize,

@@ -139,8 +139,8 @@ pub(crate) fn of_atlas(
     };
     let mut census = Census::new(true, atlas.nodes.all.iter().filter_map(entry).collect());
     // A leader can't know that a silent follower has lost its disk, but the follower's own count shows it.
-    let is_short = |node: &&Node| node.metrics.replicas + node.receiving.count < node.holds.count;
-    let short: BTreeSet<NodeId> = atlas.nodes.all.iter().filter(is_short).map(|node| node.id).collect();
+    let short: BTreeSet<NodeId> =
+        atlas.nodes.all.iter().filter(|node| node.lacks_replicas()).map(|node| node.id).collect();
     for range in atlas.ranges.values() {
         let doubted = range.route.range.nodes().filter(|node| short.contains(node));
         let lagging: Vec<NodeId> = range.lagging.iter().copied().chain(doubted).collect();

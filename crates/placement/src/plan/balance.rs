@@ -15,7 +15,8 @@ use std::time::Duration;
 /// A move must narrow the gap between two nodes even if the range were this many times its size.
 const MARGIN: f64 = 1.25;
 /// The most searches for a target, for one report.
-const SEARCHES: usize = 12;
+const SEARCHES: usize = 16;
+const OVERLOAD_TOLERANCES: f64 = 4.0;
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Candidate {
@@ -36,7 +37,11 @@ impl Planner<'_> {
     pub(super) fn may_balance(&self) -> bool {
         let well_known = self.atlas.unmeasured <= self.atlas.total.count / 8;
         let stuck = self.now < self.node(self.leader).stuck_until;
-        self.outlook.has_choice() && well_known && !stuck && !self.is_repairing()
+        self.outlook.has_choice()
+            && well_known
+            && !stuck
+            && !self.is_repairing()
+            && self.now >= self.memory.evacuating_until
     }
 
     fn bytes_tolerance(&self, node: &Node) -> f64 {
@@ -81,14 +86,22 @@ impl Planner<'_> {
         (range.tally.bytes > 0 && lopsided(from.bytes, to.bytes)) || (range.load > 0 && lopsided(from.load, to.load))
     }
 
+    fn haste(&self, from: Slot) -> Haste {
+        let node = self.node(from);
+        let overloaded = node.excess_load() > self.load_tolerance(node) * OVERLOAD_TOLERANCES;
+        if overloaded { Haste::Brisk } else { Haste::Patient }
+    }
+
     fn must_shed(&self, node: &Node, range: &Range) -> bool {
         node.metrics.disk.full && range.tally.bytes > 0 && node.shedding.bytes < node.metrics.disk.capacity_bytes / 32
     }
 
     /// The replicas of a range that might be better off elsewhere, judged against the emptiest and idlest nodes.
     pub(super) fn candidates(&self, range: &Range) -> impl Iterator<Item = Candidate> {
-        let movable = range.pairing(self.now).is_none() && self.now - range.resized >= self.settings.load_settles_after;
-        range.footprint.homes.iter().filter(move |_| movable).filter_map(move |&from| {
+        let settled = self.now - range.resized >= self.settings.load_settles_after;
+        let movable =
+            move |&&from: &&Slot| range.pairing(self.now).is_none() && (settled || self.haste(from) == Haste::Brisk);
+        range.footprint.homes.iter().filter(movable).filter_map(move |&from| {
             let node = self.node(from);
             let (least_bytes, least_load) = (self.outlook.least_excess_bytes, self.outlook.least_excess_load);
             let best = Excess {
@@ -113,15 +126,16 @@ impl Planner<'_> {
         let stayers = self.stayers(range, Some(from));
         let clashes = |node: &Node| stayers.iter().filter(|stayer| stayer.zone == node.zone).count();
         let shunned = range.left.filter(|&(_, when)| self.now - when < self.settings.move_rest).map(|(slot, _)| slot);
-        self.best_target(range, Some(from), Haste::Patient, |slot, node| {
+        self.best_target(range, Some(from), self.haste(from), |slot, node| {
             let helps = || Self::is_lopsided(excess, self.excess(node), range) && self.strain(node, range) < relief;
             clashes(node) <= clashes(source) && Some(slot) != shunned && (sheds || helps())
         })
     }
 
     pub(super) fn balance(&mut self, mut candidates: Vec<Candidate>) {
-        candidates.retain(|candidate| self.can_send(self.range(candidate.range), Haste::Patient));
-        if candidates.is_empty() || self.is_repairing() {
+        candidates.retain(|candidate| self.range(candidate.range).is_free());
+        candidates.retain(|candidate| self.can_send(self.range(candidate.range), self.haste(candidate.from)));
+        if candidates.is_empty() || !self.may_balance() {
             return;
         }
         // The most promising are often alike, and blocked for the same reason. So half are taken as they come.
@@ -144,11 +158,12 @@ impl Planner<'_> {
         for (_, Candidate { range: id, from, .. }) in moves.into_iter().take_while(|(links, _)| *links == fewest_links)
         {
             let range = self.range(id);
-            if !range.is_free() || !self.can_send(range, Haste::Patient) {
+            if !range.is_free() || !self.can_send(range, self.haste(from)) {
                 continue;
             }
             // Each order changes what is best for the next.
-            let to = self.better_home(range, from).filter(|&to| self.can_receive(self.node(to), range, Haste::Patient));
+            let to =
+                self.better_home(range, from).filter(|&to| self.can_receive(self.node(to), range, self.haste(from)));
             if to.is_some() {
                 self.order_move(id, to, Some(from));
             }

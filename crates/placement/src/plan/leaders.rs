@@ -26,9 +26,7 @@ impl Planner<'_> {
     }
 
     fn may_lead(&self, node: &Node) -> bool {
-        node.is_fit(self.now, self.settings)
-            && node.has_recovered()
-            && node.metrics.replicas >= node.holds.count.saturating_sub(node.receiving.count)
+        node.recovered && node.is_fit(self.now, self.settings)
     }
 
     /// The member that should lead the range instead, if any.
@@ -37,7 +35,8 @@ impl Planner<'_> {
         let most = if leader.draining || leader.metrics.disk.stalled {
             f64::INFINITY
         } else if self.now - range.elected < self.settings.leader_rest {
-            return None;
+            // Only a gap that no noise explains cuts a leader's rest short.
+            (self.weight(leader.leads) - self.weight(range.footprint.size)) / 2.0
         } else {
             let tolerance = if self.outlook.heavy { HEAVY_TOLERANCE } else { IDLE_TOLERANCE };
             let (all, this) = (self.weight(leader.leads), self.weight(range.footprint.size));

@@ -22,6 +22,10 @@ use std::collections::VecDeque;
 
 /// The most ranges of one leader that are looked at for one report.
 const SURVEY: usize = 1024;
+/// While none of a leader's ranges needs anything, they are looked at over this many reports, but at least so many
+/// at a time. Those that it reports a change of are always looked at.
+const CALM_REPORTS: usize = 8;
+const CALM_SURVEY: usize = 32;
 
 /// What planning carries from one report to the next.
 #[derive(Default)]
@@ -30,6 +34,8 @@ pub struct Memory {
     deadlines: VecDeque<(Moment, RangeId)>,
     /// Until then repair has work to do, and all other copying waits.
     repairing_until: Moment,
+    /// Until then replicas wait to leave a node that they should not be on. That may even things out, so balance waits.
+    evacuating_until: Moment,
 }
 
 impl Memory {
@@ -62,28 +68,51 @@ struct Survey {
 }
 
 impl Planner<'_> {
-    pub fn run(mut self) -> Vec<Order> {
-        let survey = self.survey();
+    pub fn run(mut self, changed: Vec<RangeId>) -> Vec<Order> {
+        let survey = self.survey(changed);
+        let found = survey.flawed.len() + survey.to_split.len() + survey.to_hand_over.len() + survey.to_move.len();
         for id in survey.warm {
             self.atlas.ranges.get_mut(&id).expect("just surveyed").warm = self.now;
         }
         self.repair(survey.flawed);
-        // Moves go before splits: a range is cheapest to move before it has filled, and its halves can split later.
-        self.balance(survey.to_move);
+        // A range takes one order at a time, so what copies nothing goes first.
         self.split(survey.to_split);
         self.hand_over(survey.to_hand_over);
+        self.balance(survey.to_move);
         self.merge(survey.to_merge);
+        self.atlas.nodes.all[self.leader].calm = found == 0 && self.orders.is_empty();
         self.orders
     }
 
-    fn survey(&self) -> Survey {
+    /// A number that differs from report to report, to start searches from. Then what can't be helped doesn't hide
+    /// what can.
+    fn turn(&self) -> usize {
         let node = self.node(self.leader);
-        // Each report starts somewhere else, so that ranges which can't be helped don't hide those that can.
-        let turn = node.contact.map_or(0, |contact| contact.serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
-        let ids = node.claims.iter().cycle().skip(turn % node.claims.len().max(1)).take(node.claims.len().min(SURVEY));
+        (node.contact.map_or(0, |contact| contact.serial ^ node.id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32)
+            as usize
+    }
+
+    fn due_a_look(&self, mut changed: Vec<RangeId>) -> Vec<RangeId> {
+        let node = self.node(self.leader);
+        let (claims, serial) = (&node.claims, node.contact.map_or(0, |contact| contact.serial as usize));
+        let window = |start: usize, count: usize| {
+            claims.iter().cycle().skip(start % claims.len().max(1)).take(count.min(claims.len())).copied()
+        };
+        if !node.calm {
+            return window(self.turn(), SURVEY).collect();
+        }
+        let count = claims.len().div_ceil(CALM_REPORTS).clamp(CALM_SURVEY, SURVEY);
+        changed.retain(|id| claims.contains(id));
+        changed.extend(window(serial * count, count));
+        changed.sort_unstable();
+        changed.dedup();
+        changed
+    }
+
+    fn survey(&self, changed: Vec<RangeId>) -> Survey {
         let may_balance = self.may_balance();
         let mut survey = Survey::default();
-        for &id in ids {
+        for id in self.due_a_look(changed) {
             let range = self.range(id);
             if !self.is_cold(range) {
                 survey.warm.push(id);
@@ -101,7 +130,7 @@ impl Planner<'_> {
             survey.to_split.extend(self.should_split(range).then_some(id));
             if flaw.is_none() && range.lagging.is_empty() {
                 survey.to_merge.extend(self.may_merge(range).then_some(id));
-                if may_balance {
+                if may_balance && !self.is_too_busy_to_move(range) {
                     survey.to_move.extend(self.candidates(range));
                 }
             }

@@ -101,8 +101,9 @@ impl Planner<'_> {
                 continue;
             };
             let (can_send, can_receive) = (self.can_send(range, haste), self.can_receive(self.node(to), range, haste));
-            if haste == Haste::Urgent {
-                self.memory.repairing_until = self.now + RIGHT_OF_WAY;
+            match haste {
+                Haste::Urgent => self.memory.repairing_until = self.now + RIGHT_OF_WAY,
+                _ => self.memory.evacuating_until = self.now + RIGHT_OF_WAY,
             }
             match (can_send, can_receive) {
                 (true, true) => self.order_move(id, Some(to), remove),

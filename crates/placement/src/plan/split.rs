@@ -27,10 +27,19 @@ impl Planner<'_> {
     }
 
     pub(super) fn should_split(&self, range: &Range) -> bool {
-        // Keys written in order always land in the last range, however often it splits.
-        let pause = || self.settings.load_settles_after * (1 << self.lineage(range).futile_splits.min(MOST_DOUBLINGS));
+        let pause = || match self.lineage(range).futile_splits {
+            // Halves that are far too busy need no exact figures.
+            0 if range.load > self.split_load() * 2 => self.settings.load_settles_after / 4,
+            // Keys written in order always land in the last range, however often it splits.
+            futile => self.settings.load_settles_after * (1 << futile.min(MOST_DOUBLINGS)),
+        };
         let worthwhile = self.outlook.heavy && self.outlook.nodes > 1;
         worthwhile && range.splittable && range.load > self.split_load() && self.now - range.resized >= pause()
+    }
+
+    /// A range can't split while it moves, and would fill up meanwhile.
+    pub(super) fn is_too_busy_to_move(&self, range: &Range) -> bool {
+        self.outlook.heavy && range.splittable && range.load > self.split_load() * 2
     }
 
     pub(super) fn split(&mut self, ids: Vec<RangeId>) {

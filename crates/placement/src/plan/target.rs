@@ -8,12 +8,18 @@ use crate::{
     range::Range,
 };
 
-const MOST_SMALL_COPIES: u64 = 8;
+/// A search looks at the peers of the members that stay, and at this many other nodes.
+const STRANGERS: usize = 128;
+const BRISK_COPIES: u64 = 4;
+/// How many small copies may take the place of one.
+const SMALL_COPIES: u64 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
     /// The range is short of a replica. It takes any node that is free, and nearly all of that node's room.
     Urgent,
+    /// The range is leaving a node whose load holds up the whole cluster, and grows until it has left.
+    Brisk,
     /// The range waits for the right node.
     Patient,
 }
@@ -33,9 +39,13 @@ struct Rank {
 impl Planner<'_> {
     /// Whether a node with these copies under way may start another.
     fn has_slot(&self, copies: Sum, range: &Range, haste: Haste) -> bool {
-        let limit = if haste == Haste::Urgent { self.settings.repair_copies } else { 1 };
-        let small = copies.bytes + range.tally.bytes <= self.settings.small_copies_bytes;
-        copies.count < limit || (small && copies.count < MOST_SMALL_COPIES)
+        let limit = match haste {
+            Haste::Urgent => self.settings.repair_copies,
+            Haste::Brisk => BRISK_COPIES,
+            Haste::Patient => 1,
+        };
+        let small = copies.bytes + range.tally.bytes <= limit * self.settings.small_copies_bytes;
+        copies.count < limit * if small { SMALL_COPIES } else { 1 }
     }
 
     pub(super) fn can_send(&self, range: &Range, haste: Haste) -> bool {
@@ -47,8 +57,8 @@ impl Planner<'_> {
     }
 
     pub(super) fn could_hold(&self, node: &Node, range: &Range, haste: Haste) -> bool {
-        let spare_parts = if haste == Haste::Urgent { 32 } else { 10 };
-        node.has_room(range.tally.bytes, spare_parts) && node.is_fit(self.now, self.settings) && node.has_recovered()
+        let (spare_parts, able) = if haste == Haste::Urgent { (32, true) } else { (10, node.recovered) };
+        able && node.has_room(range.tally.bytes, spare_parts) && node.is_fit(self.now, self.settings)
     }
 
     /// The range's homes, but for `from`.
@@ -76,7 +86,11 @@ impl Planner<'_> {
         let stayers = self.stayers(range, from);
         let patient = haste == Haste::Patient;
         let mut best: Option<(Rank, Slot)> = None;
-        for (slot, node) in self.atlas.nodes.all.iter().enumerate() {
+        let count = self.atlas.nodes.all.len();
+        let peers = stayers.iter().filter(|_| count > STRANGERS).flat_map(|stayer| stayer.peers.keys().copied());
+        let first = self.turn().wrapping_add(range.id().0 as usize) % count;
+        for slot in peers.chain((first..count).chain(0..first).take(STRANGERS)) {
+            let node = self.node(slot);
             let allowed = suits(slot, node)
                 && Some(slot) != from
                 && stayers.iter().all(|stayer| stayer.host != node.host)
@@ -87,7 +101,7 @@ impl Planner<'_> {
             let surplus_links = self.surplus_links(&stayers, slot);
             let rank = Rank {
                 zone_clashes: stayers.iter().filter(|stayer| stayer.zone == node.zone).count(),
-                overfills: patient && node.excess_bytes() > 0.0 && self.strain(node, range) > 0.0,
+                overfills: patient && node.excess_bytes() > 0.0,
                 awaited_links: if patient { surplus_links } else { 0 },
                 busy: !self.can_receive(node, range, haste),
                 surplus_links,

@@ -1,0 +1,62 @@
+use crate::model::{Cluster, Costs, Layout, MIB, Traffic};
+
+fn new_cluster(nodes: usize, disk_bytes_per_s: u64) -> Cluster {
+    let layout = Layout::new(3, 1);
+    let copy_bytes_per_s = disk_bytes_per_s / 2;
+    let mut cluster =
+        Layout { range_bytes: 0, range_max_bytes: 32 << 30, capacity_bytes: 2 << 40, copy_bytes_per_s, ..layout }
+            .build();
+    cluster.add_nodes(nodes - 3);
+    cluster.run(3);
+    cluster.traffic = Some(Traffic::uniform(disk_bytes_per_s));
+    cluster.traffic.as_mut().unwrap().grows = true;
+    cluster
+}
+
+fn efficiency(cluster: &Cluster) -> f64 {
+    cluster.traffic.as_ref().unwrap().efficiency
+}
+
+#[test]
+fn a_new_cluster_spreads_its_first_load_within_a_minute() {
+    for (nodes, disk_mib_per_s) in [(12, 100), (40, 100), (120, 100), (120, 10)] {
+        let mut cluster = new_cluster(nodes, disk_mib_per_s * MIB);
+        let seconds = cluster.run_until(60, |cluster| efficiency(cluster) >= 0.85);
+        println!("{nodes} nodes, {seconds} s: {}", cluster.summary());
+        cluster.run(30);
+        assert!(efficiency(&cluster) >= 0.9 && cluster.ranges.len() <= nodes * 12, "{}", cluster.summary());
+    }
+}
+
+#[test]
+fn three_nodes_spread_their_leaders_in_seconds_and_move_nothing() {
+    let mut cluster = new_cluster(3, 100 * MIB);
+    cluster.run_until(6, |cluster| cluster.status().nodes.iter().all(|node| node.leaders > 0));
+    cluster.run(20);
+    let early = cluster.costs;
+    cluster.run(120);
+    assert_eq!(cluster.costs.moves, 0);
+    assert!(cluster.ranges.len() <= 16 && cluster.costs.hand_overs <= early.hand_overs + 3, "{}", cluster.summary());
+}
+
+#[test]
+fn uneven_traffic_is_evened_out_and_then_left_alone() {
+    for (nodes, capped) in [(12, 2), (40, 4), (120, 12)] {
+        let mut cluster = Layout::new(nodes, nodes as u64 * 15).build();
+        cluster.traffic = Some(Traffic::zipf(100 * MIB, capped));
+        cluster.run(120);
+        cluster.costs = Costs::default();
+        cluster.run(300);
+        let written = nodes as u64 * 100 * MIB * 300;
+        assert!(efficiency(&cluster) >= 0.88 && cluster.bytes_spread() <= 0.15);
+        assert!(cluster.costs.moved_bytes <= written / 500);
+    }
+}
+
+#[test]
+fn a_light_load_splits_nothing() {
+    let mut cluster = new_cluster(12, MIB / 10);
+    cluster.traffic.as_mut().unwrap().grows = false;
+    cluster.run(60);
+    assert_eq!((cluster.costs.splits, cluster.costs.moves), (0, 0));
+}

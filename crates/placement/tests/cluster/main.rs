@@ -1,0 +1,7 @@
+//! Placement against a model cluster.
+
+mod balance;
+mod load;
+mod model;
+mod repair;
+mod reports;

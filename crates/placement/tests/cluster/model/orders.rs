@@ -1,0 +1,159 @@
+//! What the model's ranges do: obey orders, copy, elect, split and merge.
+
+use super::{build::span, *};
+
+impl Cluster {
+    pub(super) fn obey(&mut self, leader: NodeId, order: Order) {
+        let Some(Route { range, leader: actual, .. }) =
+            self.ranges.get(&order.range()).map(|range| range.route.clone())
+        else {
+            return;
+        };
+        if actual != Some(leader) || !range.is_settled() {
+            return;
+        }
+        match order {
+            Order::Move { generation, add, remove, .. } if generation == range.generation => {
+                self.start_move(&range, add.map(|(node, _)| node), remove);
+            }
+            Order::Lead { to, .. } if range.member(to).is_some() && self.nodes[&to].up && to != leader => {
+                self.costs.hand_overs += 1;
+                self.set_leader(range.id, Some(to));
+            }
+            Order::Split { generation, .. } if generation == range.generation => self.split(range.id),
+            Order::Merge { generation, right, .. } if generation == range.generation => self.merge(&range, &right),
+            _ => {}
+        }
+    }
+
+    fn start_move(&mut self, range: &Descriptor, add: Option<NodeId>, remove: Option<NodeId>) {
+        let Some(add) = add else {
+            assert!(range.members.len() > REPLICAS, "{range:?} was ordered to shrink");
+            return self.change(range.id, |range| range.members.retain(|member| Some(member.node) != remove));
+        };
+        let host = |node| &self.nodes[&node].info.host;
+        assert!(range.nodes().all(|node| node != add && (Some(node) == remove || host(node) != host(add))));
+        let dead = remove.filter(|node| !self.nodes[node].up);
+        let learner = self.member(add, Role::Learner { replaces: remove.filter(|_| dead.is_none()) });
+        self.change(range.id, |range| {
+            range.members.retain(|member| Some(member.node) != dead);
+            range.members.push(learner);
+        });
+        self.copies.insert(range.id, self.ranges[&range.id].bytes);
+        self.node(add).copies_in += 1;
+        self.node(add).replicas += 1;
+        self.costs.moves += 1;
+    }
+
+    /// Copies share their sender's and their receiver's speed. One to a node that is down is given up.
+    pub(super) fn advance_copies(&mut self) {
+        let mut sending = BTreeMap::<_, u64>::new();
+        self.copies.keys().for_each(|id| *sending.entry(self.ranges[id].route.leader).or_default() += 1);
+        for (id, left) in self.copies.clone() {
+            let Route { range, leader, .. } = &self.ranges[&id].route;
+            let Some(&Member { node: to, role: Role::Learner { replaces }, .. }) = range.members.last() else {
+                panic!("{range:?} has a copy and no learner");
+            };
+            let Some(leader) = leader.filter(|leader| self.nodes[leader].up) else { continue };
+            let sharers = sending[&Some(leader)].max(self.nodes[&to].copies_in);
+            let sent = (self.layout.copy_bytes_per_s / 10 / sharers).min(left);
+            self.costs.moved_bytes += sent;
+            self.node(to).copied_bytes += sent;
+            let gone = if self.nodes[&to].up { replaces } else { Some(to) };
+            if sent < left && gone != Some(to) {
+                self.copies.insert(id, left - sent);
+                continue;
+            }
+            self.copies.remove(&id);
+            self.node(to).copies_in -= 1;
+            self.change(id, |range| {
+                range.members.retain(|member| Some(member.node) != gone);
+                range.members.iter_mut().for_each(|member| member.role = Role::Voter);
+            });
+            if gone == Some(leader) {
+                self.set_leader(id, Some(to));
+            }
+        }
+    }
+
+    pub(super) fn elect(&mut self) {
+        if self.nodes.values().all(|node| node.up) && self.ranges.values().all(|range| range.route.leader.is_some()) {
+            return;
+        }
+        let is_up = |node| self.nodes[&node].up;
+        let mut winners = Vec::new();
+        for (&id, Range { route, .. }) in &self.ranges {
+            let has_quorum = route.range.has_quorum(is_up);
+            if !has_quorum || !route.leader.is_some_and(is_up) {
+                let voters: Vec<NodeId> = route.range.voters().filter(|&node| is_up(node)).collect();
+                winners.push((id, has_quorum.then(|| voters[self.rng.random_range(0..voters.len())])));
+            }
+        }
+        winners.into_iter().for_each(|(id, winner)| self.set_leader(id, winner));
+    }
+
+    pub(super) fn split(&mut self, id: RangeId) {
+        assert_ne!(id, RangeId::SYSTEM);
+        let keys = self.ranges[&id].keys.clone();
+        if keys.end - keys.start < 2 {
+            return;
+        }
+        let median = self.traffic.as_ref().map_or(keys.start, |traffic| traffic.median(&keys));
+        let middle = median.clamp(keys.start + 1, keys.end - 1);
+        self.change(id, |range| range.span = span(&(keys.start..middle)));
+        let right = RangeId(self.fresh());
+        let left = self.ranges.get_mut(&id).expect("just changed");
+        let moved_bytes =
+            (u128::from(left.bytes) * u128::from(keys.end - middle) / u128::from(keys.end - keys.start)) as u64;
+        (left.keys.end, left.bytes, left.load) = (middle, left.bytes - moved_bytes, left.load / 2.0);
+        let range = Descriptor { id: right, span: span(&(middle..keys.end)), ..left.route.range.clone() };
+        let (leader, load, nodes) = (left.route.leader, left.load, range.nodes().collect::<Vec<_>>());
+        let route = Route { range, term: 0, leader: None };
+        self.ranges.insert(right, Range { route, bytes: moved_bytes, load, keys: middle..keys.end });
+        nodes.into_iter().for_each(|node| self.node(node).replicas += 1);
+        self.set_leader(right, leader);
+        self.costs.splits += 1;
+    }
+
+    fn merge(&mut self, left: &Descriptor, right: &Descriptor) {
+        assert!(left.id != RangeId::SYSTEM && left.span.end == right.span.start, "{left:?} and {right:?}");
+        assert_eq!(left.nodes().collect::<BTreeSet<_>>(), right.nodes().collect());
+        if self.ranges.get(&right.id).is_none_or(|range| range.route.range != *right) {
+            return;
+        }
+        self.set_leader(right.id, None);
+        let gone = self.ranges.remove(&right.id).expect("just seen");
+        self.change(left.id, |range| {
+            (range.span.end, range.generation) = (right.span.end.clone(), range.generation.max(right.generation));
+        });
+        let merged = self.ranges.get_mut(&left.id).expect("just changed");
+        (merged.keys.end, merged.bytes) = (gone.keys.end, merged.bytes + gone.bytes);
+        self.costs.merges += 1;
+    }
+
+    fn change(&mut self, id: RangeId, change: impl FnOnce(&mut Descriptor)) {
+        let route = &mut self.ranges.get_mut(&id).expect("a live range").route;
+        change(&mut route.range);
+        route.range.generation += 1;
+        let leader = route.leader;
+        self.hasten(leader);
+    }
+
+    pub(super) fn set_leader(&mut self, id: RangeId, leader: Option<NodeId>) {
+        let route = &mut self.ranges.get_mut(&id).expect("a live range").route;
+        route.term += 1;
+        if let Some(old) = std::mem::replace(&mut route.leader, leader) {
+            self.node(old).led.remove(&id);
+            self.node(old).reporter.drop_range(id);
+        }
+        leader.map(|new| self.node(new).led.insert(id));
+        self.hasten(leader);
+    }
+
+    fn hasten(&mut self, node: Option<NodeId>) {
+        if let Some(node) = node {
+            let soon = self.now + STEP * self.rng.random_range(1..4);
+            self.node(node).next_report = self.nodes[&node].next_report.min(soon);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Exact exchanges between a few reporters and a coordinator.
+
+use oncekv_placement::{Coordinator, Reporter, Settings, local_status};
+use oncekv_types::*;
+use std::time::Duration;
+
+struct Story {
+    now: Moment,
+    coordinator: Coordinator,
+    reporters: Vec<Reporter>,
+    metrics: Vec<NodeMetrics>,
+}
+
+fn info(node: usize) -> NodeInfo {
+    NodeInfo { name: format!("n{node}"), host: format!("h{node}"), ..NodeInfo::default() }
+}
+
+fn id(node: usize) -> NodeId {
+    info(node).id()
+}
+
+/// The first of `nodes` leads.
+fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
+    let member =
+        |&node: &usize| Member { node: id(node), replica: ReplicaId(node as u64), role: Role::Voter, born: Epoch(1) };
+    let range = Descriptor { id: RangeId(number), span, generation: 1, members: nodes.iter().map(member).collect() };
+    RangeReport {
+        route: Route { range, term, leader: Some(id(nodes[0])) },
+        tally: Tally { keys: 10, bytes: 1 << 30 },
+        write_bytes_per_s: 0,
+        writes_per_s: 0,
+        reads_per_s: 0,
+        lagging: Vec::new(),
+        splittable: false,
+        merging: false,
+    }
+}
+
+fn everything() -> RangeReport {
+    range(1, Span::all(), 1, &[0, 1, 2])
+}
+
+impl Story {
+    /// Node 0 leads one range, which is also on nodes 1 and 2. Nobody has reported yet.
+    fn new(nodes: usize) -> Self {
+        let (now, settings) = (Moment::default(), Settings::new(1 << 30, 1000, Duration::from_secs(10)));
+        let mut coordinator = Coordinator::new(now, Unique::default(), settings, &RouteTable::default());
+        coordinator.set_roster(now, (0..nodes).map(info).collect(), Vec::new());
+        let mut reporters: Vec<_> = (0..nodes).map(|node| Reporter::new(info(node), BootId(1), Epoch(7))).collect();
+        reporters[0].set_range(everything());
+        let disk = DiskMetrics { capacity_bytes: 1 << 40, available_bytes: 1 << 40, ..DiskMetrics::default() };
+        let metrics = vec![NodeMetrics { ready: true, replicas: 2, disk, ..NodeMetrics::default() }; nodes];
+        Self { now, coordinator, reporters, metrics }
+    }
+
+    fn exchange(&mut self, node: usize) -> Update {
+        let report = self.reporters[node].report(self.metrics[node].clone());
+        let update = self.coordinator.on_report(self.now, id(node), report);
+        self.reporters[node].on_update(&update);
+        update
+    }
+
+    /// A second in which `nodes` report. Returns their orders.
+    fn second(&mut self, nodes: &[usize]) -> Vec<Order> {
+        self.now = self.now + Duration::from_secs(1);
+        self.coordinator.tick(self.now);
+        nodes.iter().flat_map(|&node| self.exchange(node).orders).collect()
+    }
+
+    fn status(&self) -> ClusterStatus {
+        self.coordinator.status(self.now, &[])
+    }
+
+    fn safe_to_stop(&self) -> Vec<bool> {
+        self.status().nodes.iter().map(|node| node.safe_to_stop).collect()
+    }
+}
+
+#[test]
+fn health_needs_word_from_every_member() {
+    let mut story = Story::new(3);
+    assert_eq!(story.status().health, Health::Unavailable);
+    story.second(&[0, 1]);
+    assert_eq!(story.status().health, Health::Degraded);
+    story.second(&[2]);
+    assert_eq!(story.status().health, Health::Healthy);
+    assert_eq!(story.coordinator.status(story.now, &[id(1)]).health, Health::Degraded);
+    assert_eq!(story.coordinator.status(story.now, &[id(0)]).health, Health::Unavailable);
+}
+
+#[test]
+fn a_node_that_returns_empty_is_not_healthy_even_before_its_leader_notices() {
+    let mut story = Story::new(4);
+    story.second(&[0, 1, 2, 3]);
+    assert_eq!(story.safe_to_stop(), [true; 4]);
+
+    (story.reporters[2], story.metrics[2].replicas) = (Reporter::new(info(2), BootId(2), Epoch(8)), 0);
+    story.exchange(2);
+    assert_eq!((story.status().health, story.status().ranges_at_risk), (Health::Degraded, 1));
+    assert_eq!(story.safe_to_stop(), [false, false, true, true]);
+
+    for (recovering, missing, health) in [(1, 0, Health::Degraded), (0, 1, Health::Degraded), (0, 0, Health::Healthy)] {
+        let metrics = &mut story.metrics[2];
+        (metrics.replicas, metrics.replicas_recovering, metrics.disk.missing_values) = (1, recovering, missing);
+        story.exchange(2);
+        assert_eq!(story.status().health, health);
+    }
+}
+
+#[test]
+fn a_deposed_leader_does_not_win() {
+    let mut story = Story::new(3);
+    story.second(&[0, 1, 2]);
+    let mut successor = RangeReport { tally: Tally { keys: 11, bytes: 0 }, ..everything() };
+    (successor.route.term, successor.route.leader) = (2, Some(id(1)));
+    story.reporters[1].set_range(successor.clone());
+    story.exchange(1);
+
+    story.reporters[0].set_range(RangeReport { tally: Tally { keys: 5, bytes: 0 }, ..everything() });
+    assert_eq!(story.exchange(0).routes, [successor.route]);
+    story.reporters[0].set_range(RangeReport { lagging: vec![id(1)], ..everything() });
+    story.exchange(0);
+    story.reporters[0].drop_range(RangeId(1));
+    story.exchange(0);
+    let status = story.status();
+    assert_eq!((status.keys, status.nodes[1].leaders, status.health), (11, 1, Health::Healthy));
+}
+
+#[test]
+fn an_overtaken_report_changes_nothing() {
+    let mut story = Story::new(3);
+    let early = story.reporters[0].report(story.metrics[0].clone());
+    story.reporters[0].set_range(RangeReport { tally: Tally { keys: 11, bytes: 0 }, ..everything() });
+    story.exchange(0);
+    let update = story.coordinator.on_report(story.now, id(0), early);
+    story.reporters[0].on_update(&update);
+    assert_eq!(story.status().keys, 11);
+    assert_eq!(story.reporters[0].report(NodeMetrics::default()).ranges, []);
+}
+
+#[test]
+fn repair_waits_for_the_leader_to_miss_the_node_too_and_repeats_a_lost_order() {
+    let mut story = Story::new(4);
+    story.second(&[0, 1, 2, 3]);
+    assert!((0..20).all(|_| story.second(&[1, 3, 0]).is_empty()));
+
+    story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..everything() });
+    let order = || Order::Move { range: RangeId(1), generation: 1, add: Some((id(3), Epoch(7))), remove: Some(id(2)) };
+    let orders: Vec<_> = (0..4).map(|_| story.second(&[1, 3, 0])).collect();
+    assert_eq!(orders, [vec![order()], vec![], vec![], vec![order()]]);
+}
+
+#[test]
+fn the_range_with_one_copy_is_repaired_before_the_range_with_two() {
+    let mut story = Story::new(3);
+    let middle = Key::new(Space::User, "m");
+    story.reporters[0].set_range(range(1, Span { start: Key::default(), end: middle.clone() }, 1, &[0, 1]));
+    story.reporters[0].set_range(range(2, Span::all().from(&middle), 1, &[0]));
+    assert_eq!(story.second(&[0, 1, 2]), []);
+    assert_eq!(story.second(&[0]).iter().map(Order::range).collect::<Vec<_>>(), [RangeId(2), RangeId(1)]);
+}
+
+#[test]
+fn nodes_hear_of_a_node_that_is_forgotten() {
+    let mut story = Story::new(4);
+    assert_eq!(story.exchange(0).nodes.len(), 4);
+    story.coordinator.set_roster(story.now, (0..3).map(info).collect(), Vec::new());
+    assert_eq!((story.exchange(0).forgotten, story.status().nodes.len()), (vec![id(3)], 3));
+}
+
+#[test]
+fn one_node_alone_never_calls_the_cluster_healthy() {
+    let mut routes = RouteTable::default();
+    routes.learn(&everything().route);
+    let health = |up: usize| local_status(&routes, &[0, 1, 2].map(|node| (info(node), node < up))).health;
+    assert_eq!([health(3), health(2), health(1)], [Health::Degraded, Health::Degraded, Health::Unavailable]);
+}
