@@ -1,6 +1,7 @@
 //! The `oncekv` binary: `run` starts nodes, `data` and `admin` are clients of a cluster, and `bench` measures one.
 
 mod admin;
+mod bench;
 mod connect;
 mod data;
 mod output;
@@ -42,6 +43,12 @@ enum Command {
     Rm(data::remove::Options),
     /// List the keys that begin with a prefix
     Ls(data::list::Options),
+    /// Copy a file or a folder to the store, or from it
+    Cp(data::copy::Options),
+    /// Write the keys under a prefix, as of one moment, to a tar archive
+    Backup(data::backup::Backup),
+    /// Store the keys in an archive
+    Restore(data::backup::Restore),
     /// Say how the cluster is, and what to do next
     Status(admin::status::Options),
     /// Have every replica read its values, and compare them
@@ -52,6 +59,8 @@ enum Command {
     /// Create, list or revoke access keys
     #[command(subcommand)]
     Key(admin::keys::Command),
+    /// Measure the cluster, checking every answer
+    Bench(Box<bench::Options>),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -65,10 +74,14 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Get(options) => options.run(&client.connect()?).await,
         Command::Rm(options) => options.run(&client.connect()?).await,
         Command::Ls(options) => options.run(&client.connect()?).await,
+        Command::Cp(options) => options.run(&client.connect()?).await,
+        Command::Backup(options) => options.run(&client.connect()?).await,
+        Command::Restore(options) => options.run(&client.connect()?).await,
         Command::Status(options) => options.run(&client.connect()?).await,
         Command::Verify(options) => options.run(&client.connect()?).await,
         Command::Node(command) => command.run(&client.connect()?).await,
         Command::Key(command) => command.run(&client.connect()?).await,
+        Command::Bench(options) => options.run(&client.connect()?).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "oncekv", &mut script);

@@ -1,8 +1,12 @@
 //! The commands that read and write keys.
 
+mod archive;
+pub mod backup;
+pub mod copy;
 pub mod list;
 pub mod remove;
 pub mod single;
+mod transfer;
 
 use anyhow::{Result, ensure};
 use oncekv_client::MAX_VALUE_BYTES;
@@ -30,4 +34,9 @@ fn content_type(path: &std::path::Path) -> Option<&'static str> {
 /// The prefix of the keys in a folder: `a` holds `a/b`, but not `ab`.
 fn folder_prefix(folder: &str) -> String {
     if folder.is_empty() || folder.ends_with('/') { folder.into() } else { format!("{folder}/") }
+}
+
+/// Whether a name, taken as a path, stays below the folder that it starts from and is the only name for its file.
+fn is_plain_path(name: &str) -> bool {
+    name.split('/').all(|part| !matches!(part, "" | "." | "..") && !part.contains('\0'))
 }

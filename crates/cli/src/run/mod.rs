@@ -23,7 +23,7 @@ pub fn allow_many_files() -> Result<()> {
 }
 
 /// Ends at Ctrl-C or SIGTERM. Neither kills the process from this call on.
-fn told_to_stop() -> Result<impl Future<Output = ()>> {
+pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     Ok(async move {
         tokio::select! {

@@ -1,0 +1,257 @@
+//! Sends a phase's operations at their pace, has each answer judged, and reports as it goes.
+
+use super::{
+    check::{Checker, LOADED, Read, Seen},
+    probe::Probe,
+    report::{Cost, Tally, round},
+    value,
+    workload::{Kind, Op, Workload},
+};
+use crate::{connect::Cluster, output::warn};
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use oncekv_client::{Entry, Error, Write};
+use oncekv_types::REPLICAS;
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, interval_at, sleep_until},
+};
+
+/// In an open loop, further operations wait in the driver, which counts as latency.
+const OPEN_AT_ONCE: u32 = 512;
+pub const MOST_AT_ONCE: u32 = 4000;
+const WRITE_ATTEMPTS: usize = 5;
+const COMPLAINTS_SHOWN: u64 = 10;
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub enum Pace {
+    Closed { workers: u32 },
+    Open { per_second: u32 },
+}
+
+enum Fault {
+    Error(Error),
+    Wrong(String),
+}
+
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
+    }
+}
+
+struct State {
+    checker: Checker,
+    phase: Tally,
+    second: Tally,
+}
+
+pub struct Driver {
+    cluster: Cluster,
+    pub workload: Workload,
+    probe: Probe,
+    exactly_once: bool,
+    slots: Arc<Semaphore>,
+    state: Mutex<State>,
+}
+
+impl Driver {
+    pub fn new(cluster: Cluster, workload: Workload, probe: Probe, exactly_once: bool) -> Self {
+        let state = Mutex::new(State { checker: Checker::default(), phase: Tally::new(), second: Tally::new() });
+        Self { cluster, workload, probe, exactly_once, slots: Arc::new(Semaphore::new(MOST_AT_ONCE as usize)), state }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn saw_wrong_answer(&self) -> bool {
+        self.state().phase.wrong > 0
+    }
+
+    pub async fn finish_running(&self) {
+        drop(self.slots.acquire_many(MOST_AT_ONCE).await);
+    }
+
+    /// Fails if any operation did.
+    pub async fn phase(
+        self: &Arc<Self>,
+        name: &'static str,
+        ops: impl Iterator<Item = Op>,
+        pace: Pace,
+        limit: Duration,
+    ) -> Result<()> {
+        self.probe.sync()?;
+        let (logged_before, written_before, cpu_before) =
+            (self.logged().await, self.probe.written_bytes(), self.probe.cpu_seconds());
+        self.state().phase = Tally::new();
+        self.state().second = Tally::new();
+        tokio::select! {
+            () = self.send_all(ops, pace, limit) => {}
+            failed = self.report_seconds(name) => failed?,
+        }
+        let mut figures = self.state().phase.figures(name);
+        let cpu_seconds = self.probe.cpu_seconds().zip(cpu_before).map(|(after, before)| after - before);
+        let logged = self.logged().await;
+        self.probe.sync()?;
+        let written_bytes = self.probe.written_bytes().zip(written_before).map(|(after, before)| after - before);
+
+        let tally = &self.state().phase;
+        let replicated_bytes = (tally.put_bytes * logged.map_or(REPLICAS, |(_, copies)| copies) as u64) as f64;
+        let per_byte = |amount: f64| (replicated_bytes > 0.0).then(|| round(amount / replicated_bytes));
+        let logged_bytes = logged.zip(logged_before).and_then(|((after, _), (before, _))| after.checked_sub(before));
+        figures.cost = Cost {
+            written_bytes,
+            written_per_acked_byte: written_bytes.and_then(|bytes| per_byte(bytes as f64)),
+            logged_per_acked_byte: logged_bytes.and_then(|bytes| per_byte(bytes as f64)),
+            cpu_s_per_acked_gb: cpu_seconds.and_then(|seconds| per_byte(seconds * 1e9)),
+            peak_memory_bytes: self.probe.peak_memory_bytes(),
+        };
+        self.cluster.report(&figures, &figures)?;
+        ensure!(tally.wrong == 0, "the store gave wrong answers");
+        ensure!(tally.errors == 0, "some operations failed");
+        Ok(())
+    }
+
+    /// The bytes that the nodes say they have written, and how many copies they keep.
+    async fn logged(&self) -> Option<(u64, usize)> {
+        let nodes = self.cluster.client.status().await.ok().filter(|status| status.complete)?.nodes;
+        Some((nodes.iter().map(|node| node.metrics.disk.written_bytes_total).sum(), nodes.len().min(REPLICAS)))
+    }
+
+    async fn report_seconds(&self, name: &'static str) -> Result<()> {
+        let (mut ticks, mut written) = (interval_at(Instant::now() + SECOND, SECOND), self.probe.written_bytes());
+        for second in 1.. {
+            ticks.tick().await;
+            let mut figures = std::mem::replace(&mut self.state().second, Tally::new()).figures(name);
+            let before = std::mem::replace(&mut written, self.probe.written_bytes());
+            (figures.second, figures.cost.written_bytes) =
+                (Some(second), written.zip(before).map(|(now, before)| now - before));
+            self.cluster.report(&figures, &figures)?;
+        }
+        Ok(())
+    }
+
+    async fn send_all(self: &Arc<Self>, ops: impl Iterator<Item = Op>, pace: Pace, limit: Duration) {
+        let (at_once, per_second) = match pace {
+            Pace::Closed { workers } => (workers, None),
+            Pace::Open { per_second } => (OPEN_AT_ONCE, Some(per_second)),
+        };
+        let (unused, began) = (self.slots.acquire_many(MOST_AT_ONCE - at_once).await, Instant::now());
+        for (index, op) in ops.enumerate() {
+            let due = per_second.map(|rate| began + SECOND.mul_f64(index as f64 / f64::from(rate)));
+            if let Some(due) = due.filter(|&due| due > Instant::now()) {
+                sleep_until(due).await;
+            }
+            let slot = self.slots.clone().acquire_owned().await;
+            // The steady phase can't be judged over a load with holes.
+            if began.elapsed() >= limit || (op.loads && self.state().phase.errors > 0) {
+                break;
+            }
+            let driver = self.clone();
+            tokio::spawn(async move {
+                let began = due.unwrap_or_else(Instant::now);
+                let outcome = driver.perform(op).await;
+                driver.record(op, began.elapsed(), outcome);
+                drop(slot);
+            });
+        }
+        drop(unused);
+        self.finish_running().await;
+    }
+
+    fn record(&self, op: Op, time: Duration, outcome: Result<u64, Fault>) {
+        let State { phase, second, .. } = &mut *self.state();
+        for tally in [&mut *phase, second] {
+            match outcome {
+                Ok(bytes) => tally.answered(op.kind, time, bytes),
+                Err(Fault::Error(_)) => tally.errors += 1,
+                Err(Fault::Wrong(_)) => tally.wrong += 1,
+            }
+        }
+        match outcome {
+            Err(Fault::Error(error)) if phase.errors <= COMPLAINTS_SHOWN => {
+                warn(format_args!("{:?}: {error}", op.kind))
+            }
+            Err(Fault::Wrong(what)) if phase.wrong <= COMPLAINTS_SHOWN => {
+                warn(format_args!("WRONG {:?}: {what}", op.kind))
+            }
+            _ => {}
+        }
+    }
+
+    /// Gives the bytes of the values put or read.
+    async fn perform(&self, op: Op) -> Result<u64, Fault> {
+        let (client, key) = (&self.cluster.client, self.workload.key(op.document));
+        match op.kind {
+            Kind::Put | Kind::Delete => {
+                let deletes = op.kind == Kind::Delete;
+                let id = if op.loads { LOADED } else { self.state().checker.begin_write(op.document, deletes) };
+                let in_doubt = if deletes {
+                    self.write(|| client.delete(&key)).await?
+                } else {
+                    let value = Bytes::from(value::make(op.document, id, op.size));
+                    self.write(|| client.put(&key, value.clone())).await?
+                };
+                self.state().checker.acknowledge(op.document, id, in_doubt);
+                Ok(op.size as u64)
+            }
+            Kind::Get => {
+                let read = self.state().checker.begin_read(op.document);
+                self.judge(&read, client.get(&key).await?.map(|object| Some(object.value)))
+            }
+            Kind::List | Kind::Scan => self.read_folder(op).await,
+        }
+    }
+
+    /// True if an attempt before the one that succeeded may also land.
+    async fn write<T: 'static>(&self, write: impl Fn() -> Write<T>) -> Result<bool, Error> {
+        if self.exactly_once {
+            return write().exactly_once().await.map(|_| false);
+        }
+        let mut attempts = 1;
+        loop {
+            match write().await {
+                Err(Error::OutcomeUnknown(_)) if attempts < WRITE_ATTEMPTS => attempts += 1,
+                answer => return answer.map(|_| attempts > 1),
+            }
+        }
+    }
+
+    async fn read_folder(&self, op: Op) -> Result<u64, Fault> {
+        let (prefix, documents) = self.workload.folder(op.document);
+        let reads: Vec<Read> = documents.map(|document| self.state().checker.begin_read(document)).collect();
+        let scan = self.cluster.client.scan(&prefix);
+        let mut scanner = if op.kind == Kind::Scan { scan.values() } else { scan }.await?;
+        let (mut next, mut bytes) = (scanner.next().await?, 0);
+        for read in &reads {
+            let key = self.workload.key(read.document);
+            let Some(Entry::Key(_, value)) = next.take_if(|entry| matches!(entry, Entry::Key(it, _) if it.key == key))
+            else {
+                self.judge(read, None)?;
+                continue;
+            };
+            bytes += self.judge(read, Some(value))?;
+            next = scanner.next().await?;
+        }
+        next.map_or(Ok(bytes), |_| Err(Fault::Wrong(format!("{prefix} has a key too many, or out of order"))))
+    }
+
+    /// `found` is `None` for an absent key, and holds `None` for one that came without its value.
+    fn judge(&self, read: &Read, found: Option<Option<Bytes>>) -> Result<u64, Fault> {
+        let seen = match &found {
+            None => Seen::Absent,
+            Some(None) => Seen::Present,
+            Some(Some(value)) => value::write_of(read.document, value).map_or(Seen::Damaged, Seen::Value),
+        };
+        match self.state().checker.allows(read, seen) {
+            true => Ok(found.flatten().map_or(0, |value| value.len() as u64)),
+            false => Err(Fault::Wrong(format!("{} was {seen:?}", self.workload.key(read.document)))),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! `bench`: loads a store of documents under a prefix of its own, edits them, and checks every answer.
+
+mod check;
+mod driver;
+mod probe;
+mod report;
+mod value;
+mod workload;
+
+use crate::{connect::Cluster, data::remove::delete_span, output::warn, run::told_to_stop};
+use anyhow::{Result, anyhow, ensure};
+use bytesize::ByteSize;
+use driver::{Driver, Pace};
+use oncekv_types::Key;
+use std::{path::PathBuf, sync::Arc, time::Duration};
+use workload::{Shape, Workload};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    shape: Shape,
+    /// How much to load first, as new keys
+    #[arg(long, default_value = "200MB", value_name = "SIZE")]
+    load: ByteSize,
+    /// How much to put after that, in the steady phase; 0 leaves it out [default: 3 times --load]
+    #[arg(long, value_name = "SIZE")]
+    steady: Option<ByteSize>,
+    /// End the steady phase after this long
+    #[arg(long, value_name = "TIME")]
+    duration: Option<humantime::Duration>,
+    /// Operations at a time
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..=i64::from(driver::MOST_AT_ONCE)))]
+    workers: u32,
+    /// Open loop: in the steady phase, start this many operations a second, and time each from when it was due
+    #[arg(long, value_name = "PER_SECOND", value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    /// Give every write an idempotency key
+    #[arg(long)]
+    exactly_once: bool,
+    /// Count the bytes that the kernel writes to the device under this folder; give it for each node's disk
+    #[arg(long = "disk", value_name = "DIR")]
+    disks: Vec<PathBuf>,
+    /// Count this process's CPU time and peak memory; give it for each node
+    #[arg(long = "pid", value_name = "PID")]
+    pids: Vec<u32>,
+    /// Where its keys go. No key may begin with this yet [default: bench-RANDOM/]
+    #[arg(long)]
+    prefix: Option<String>,
+    /// Leave its keys in the store
+    #[arg(long)]
+    keep: bool,
+}
+
+impl Options {
+    pub async fn run(self, cluster: &Cluster) -> Result<()> {
+        let prefix = self.prefix.clone().unwrap_or_else(|| format!("bench-{:08x}/", rand::random::<u32>()));
+        let workload = Workload::new(&self.shape, self.load.0, &prefix)?;
+        Key::user(&workload.key(0))?;
+        ensure!(self.duration.is_some() || self.shape.mix.puts(), "with no puts in --mix, give a --duration");
+        let probe = probe::Probe::new(&self.disks, &self.pids)?;
+        let occupied = cluster.client.scan(&prefix).await?.next().await?.is_some();
+        ensure!(!occupied, "some keys begin with {prefix:?} already; the benchmark needs a prefix of its own");
+        cluster.client.load_routes(&prefix).await?;
+
+        let driver = Arc::new(Driver::new(cluster.clone(), workload, probe, self.exactly_once));
+        let outcome = tokio::select! {
+            outcome = self.phases(&driver) => outcome,
+            () = told_to_stop()? => Err(anyhow!("interrupted")),
+        };
+        driver.finish_running().await;
+        if self.keep || driver.saw_wrong_answer() {
+            warn(format_args!("The keys are still there; `oncekv rm --prefix {prefix}` deletes them."));
+            return outcome;
+        }
+        tokio::select! {
+            deleted = delete_span(&cluster.client, &prefix, "") => outcome.and(deleted.map(drop)),
+            () = told_to_stop()? => Err(anyhow!("interrupted; `oncekv rm --prefix {prefix}` deletes the rest")),
+        }
+    }
+
+    async fn phases(&self, driver: &Arc<Driver>) -> Result<()> {
+        let closed = Pace::Closed { workers: self.workers };
+        driver.phase("load", driver.workload.load(), closed, Duration::MAX).await?;
+        let by_default = if self.duration.is_some() { u64::MAX } else { self.load.0.saturating_mul(3) };
+        let steady_bytes = self.steady.map_or(by_default, |size| size.0);
+        if steady_bytes == 0 {
+            return Ok(());
+        }
+        let pace = self.rate.map_or(closed, |per_second| Pace::Open { per_second });
+        driver
+            .phase(
+                "steady",
+                driver.workload.steady(steady_bytes),
+                pace,
+                self.duration.map_or(Duration::MAX, Into::into),
+            )
+            .await
+    }
+}

@@ -1,0 +1,39 @@
+//! Incompressible values that say which write made them.
+//!
+//! Layout, in little-endian u64s: the checksum of all that follows, the document, the write; then random bytes.
+
+use oncekv_types::checksum;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+pub const MIN_BYTES: usize = 24;
+
+pub fn make(document: u64, write: u64, size: usize) -> Vec<u8> {
+    let mut value = vec![0; size];
+    SmallRng::seed_from_u64(document.rotate_left(32) ^ write).fill_bytes(&mut value);
+    value[8..MIN_BYTES].copy_from_slice([document, write].map(u64::to_le_bytes).as_flattened());
+    let sum = checksum(&value[8..]);
+    value[..8].copy_from_slice(&sum.to_le_bytes());
+    value
+}
+
+/// The write that made this value, if it is intact and this document's.
+pub fn write_of(document: u64, value: &[u8]) -> Option<u64> {
+    let [sum, owner, write] = value.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+    (sum == checksum(&value[8..]) && owner == document).then_some(write)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_damage_shows() {
+        let value = make(3, 7, 100);
+        assert_eq!((write_of(3, &value), write_of(4, &value)), (Some(7), None));
+        for at in 0..value.len() {
+            let mut flipped = value.clone();
+            flipped[at] ^= 1;
+            assert_eq!((write_of(3, &flipped), write_of(3, &value[..at])), (None, None));
+        }
+    }
+}

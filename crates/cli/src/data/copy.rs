@@ -1,0 +1,132 @@
+//! `cp`. A download writes only below its folder: it follows no link there, and skips a key such as `../x`.
+
+use super::{
+    content_type, folder_prefix, is_plain_path, read_file,
+    transfer::{Meter, Totals, Uploads},
+};
+use crate::connect::Cluster;
+use anyhow::{Context, Result, bail, ensure};
+use oncekv_client::{Client, Entry};
+use oncekv_types::Key;
+use rustix::{
+    fs::{Mode, OFlags, mkdirat, openat},
+    io::Errno,
+};
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+};
+use walkdir::WalkDir;
+
+const REMOTE: &str = "kv:";
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A path, or `kv:KEY`
+    from: String,
+    /// A path, or `kv:KEY`. With -r, it gets what is inside FROM
+    to: String,
+    /// Copy a folder, with its subfolders
+    #[arg(short, long)]
+    recursive: bool,
+}
+
+impl Options {
+    pub async fn run(self, cluster: &Cluster) -> Result<()> {
+        let (client, from, to) = (&cluster.client, Path::new(&self.from), Path::new(&self.to));
+        let totals = match (self.from.strip_prefix(REMOTE), self.to.strip_prefix(REMOTE)) {
+            (None, Some(folder)) if self.recursive => upload_folder(client, from, &folder_prefix(folder)).await?,
+            (Some(folder), None) if self.recursive => download_folder(client, &folder_prefix(folder), to).await?,
+            (None, Some(key)) => upload_file(client, from, key).await?,
+            (Some(key), None) => download_file(client, key, to).await?,
+            _ => bail!("one of the two must be in the store, as in `oncekv cp -r photos {REMOTE}ada/photos`"),
+        };
+        cluster.report(totals, format_args!("Copied {totals}"))?;
+        ensure!(totals.skipped == 0, "not everything could be copied");
+        Ok(())
+    }
+}
+
+async fn start(uploads: &mut Uploads, client: &Client, key: String, path: &Path, value: Vec<u8>) -> Result<()> {
+    let (size, mut put) = (value.len(), client.put(&key, value));
+    if let Some(text) = content_type(path) {
+        put = put.content_type(text);
+    }
+    uploads.start(key, size, put).await
+}
+
+async fn upload_file(client: &Client, path: &Path, key: &str) -> Result<Totals> {
+    ensure!(!path.is_dir(), "{} is a folder; use -r", path.display());
+    let value = read_file(path).context(path.display().to_string())?;
+    let name = path.file_name().and_then(|name| name.to_str()).filter(|_| key == folder_prefix(key));
+    let mut uploads = Uploads::new();
+    start(&mut uploads, client, format!("{key}{}", name.unwrap_or_default()), path, value).await?;
+    uploads.finish().await
+}
+
+async fn upload_folder(client: &Client, folder: &Path, prefix: &str) -> Result<Totals> {
+    ensure!(folder.is_dir(), "{} is not a folder", folder.display());
+    let mut uploads = Uploads::new();
+    for entry in WalkDir::new(folder).min_depth(1) {
+        let entry = entry?;
+        let path = entry.path();
+        let read = || {
+            ensure!(entry.file_type().is_file(), "it is not a regular file");
+            let key = format!("{prefix}{}", path.strip_prefix(folder)?.to_str().context("its name is not UTF-8")?);
+            Key::user(&key)?;
+            Ok((key, read_file(path)?))
+        };
+        match (!entry.file_type().is_dir()).then(read) {
+            Some(Ok((key, value))) => start(&mut uploads, client, key, path, value).await?,
+            Some(Err(error)) => uploads.meter.skip(format_args!("{path:?}: {error}")),
+            None => {}
+        }
+    }
+    uploads.finish().await
+}
+
+async fn download_file(client: &Client, key: &str, path: &Path) -> Result<Totals> {
+    let object = client.get(key).await?.with_context(|| format!("{key:?} was not found; for a folder, use -r"))?;
+    match path.is_dir() {
+        true => create_below(&File::open(path)?, key.rsplit('/').next().unwrap_or(key), &object.value),
+        false => fs::write(path, &object.value),
+    }
+    .context(path.display().to_string())?;
+    Ok(Totals { keys: 1, bytes: object.value.len() as u64, skipped: 0 })
+}
+
+async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result<Totals> {
+    let (mut scanner, mut meter) = (client.scan(prefix).values().await?, Meter::new());
+    let mut next = Some(scanner.next().await?.with_context(|| format!("no key begins with {prefix:?}"))?);
+    let root = fs::create_dir_all(folder).and_then(|()| File::open(folder)).context(folder.display().to_string())?;
+    while let Some(Entry::Key(record, Some(value))) = next {
+        let name = &record.key[prefix.len()..];
+        // S3 tools mark a folder with an empty value under its name.
+        let is_marker = value.is_empty() && name == folder_prefix(name);
+        match (!is_marker).then(|| create_below(&root, name, &value)) {
+            None => {}
+            Some(Ok(())) => meter.count(value.len()),
+            Some(Err(error)) if error.kind() == io::ErrorKind::StorageFull => return Err(error.into()),
+            Some(Err(error)) => meter.skip(format_args!("{:?}: {error}", record.key)),
+        }
+        next = scanner.next().await?;
+    }
+    Ok(meter.finish())
+}
+
+fn create_below(root: &File, name: &str, value: &[u8]) -> io::Result<()> {
+    if !is_plain_path(name) {
+        return Err(io::Error::other("no file below the folder can have this name"));
+    }
+    let (folders, file) = name.rsplit_once('/').unwrap_or(("", name));
+    let mut parent = None;
+    for folder in folders.split_terminator('/') {
+        let at = parent.as_ref().unwrap_or(root);
+        mkdirat(at, folder, Mode::from(0o777))
+            .or_else(|error| if error == Errno::EXIST { Ok(()) } else { Err(error) })?;
+        parent = Some(openat(at, folder, OFlags::DIRECTORY | OFlags::NOFOLLOW, Mode::empty())?.into());
+    }
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW;
+    File::from(openat(parent.as_ref().unwrap_or(root), file, flags, Mode::from(0o666))?).write_all(value)
+}
