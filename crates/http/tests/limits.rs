@@ -1,0 +1,201 @@
+//! The API under pressure and with a failing store, over real sockets and a store in memory.
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use oncekv_access::{Access, Credentials};
+use oncekv_gate::{Gate, Limits};
+use oncekv_memstore::MemStore;
+use oncekv_types::{
+    Change, Cursor, Error, Key, MAX_VALUE_BYTES, PageSize, Request, Response, Scan, Service, Space, Span, Value, Write,
+    checksum,
+};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+
+struct Server {
+    store: Arc<MemStore>,
+    gate: Arc<Gate>,
+    address: SocketAddr,
+    token: String,
+}
+
+impl Server {
+    async fn start(limits: Limits) -> Self {
+        let (store, gate, admin) = (MemStore::new(), Gate::new(limits), Credentials::generate());
+        let (listener, token) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), admin.expose_token());
+        let address = listener.local_addr().unwrap();
+        let api = oncekv_http::Api::new(store.clone(), gate.clone(), Access::required(store.clone(), admin));
+        gate.listen(listener, None, move |request| api.clone().answer(request));
+        Self { store, gate, address, token }
+    }
+
+    async fn store(&self, key: Key, size: usize) {
+        let change = Change::Put { value: Value::new(vec![b'x'; size].into()), attributes: Default::default() };
+        let write = Write { key, change, condition: Default::default(), idempotency_key: None };
+        self.store.call(Request::Write(write)).await.unwrap();
+    }
+
+    /// Sends a request's head.
+    async fn begin(&self, line: &str, body_bytes: usize) -> TcpStream {
+        let headers =
+            format!("Authorization: Bearer {}\r\nContent-Length: {body_bytes}\r\nConnection: close", self.token);
+        let mut socket = TcpStream::connect(self.address).await.unwrap();
+        socket.write_all(format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
+        socket
+    }
+
+    async fn ask(&self, line: &str, body: &[u8]) -> String {
+        let mut socket = self.begin(line, body.len()).await;
+        socket.write_all(body).await.unwrap();
+        answer(socket).await
+    }
+}
+
+async fn answer(mut socket: TcpStream) -> String {
+    let mut text = String::new();
+    socket.read_to_string(&mut text).await.unwrap();
+    text
+}
+
+fn status(answer: &str) -> &str {
+    &answer[9..12]
+}
+
+fn user(name: &str) -> Key {
+    Key::user(name).unwrap()
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), wait).await.expect("it never came to hold");
+}
+
+#[tokio::test]
+async fn each_error_of_the_store_has_its_status() {
+    let server = Server::start(Limits::default()).await;
+    let errors = [
+        (Error::Overloaded, "429"),
+        (Error::Unavailable, "503"),
+        (Error::OutcomeUnknown, "504"),
+        (Error::NoSpace, "507"),
+    ];
+    for (error, expected) in errors {
+        server.store.fail(Some(error));
+        assert_eq!(status(&server.ask("PUT /v1/kv/a", b"1").await), expected);
+    }
+    assert_eq!(status(&server.ask("GET /healthz", b"").await), "200");
+    assert_eq!(status(&server.ask("GET /readyz", b"").await), "503");
+    assert!(server.ask("GET /metrics", b"").await.contains("\noncekv_ready 0\n"));
+}
+
+#[tokio::test]
+async fn a_scan_that_fails_midway_is_broken_off() {
+    let server = Server::start(Limits::default()).await;
+    for number in 10..60 {
+        server.store(user(&number.to_string()), 1).await;
+    }
+    server.store.fail_span(Span::prefix(user("4")), Error::ScanGone);
+    let text = server.ask("GET /v1/scan", b"").await;
+    assert!(!text.contains("\"done\"") && !text.ends_with("\r\n0\r\n\r\n"), "{text}");
+}
+
+#[tokio::test]
+async fn a_scan_is_closed_when_it_ends_or_its_client_leaves() {
+    let server = Server::start(Limits::default()).await;
+    for number in 0..100 {
+        server.store(user(&number.to_string()), 1 << 20).await;
+    }
+    let stalled = server.begin("GET /v1/scan?values=true", 0).await;
+    until(|| server.store.open_scans() == 1).await;
+    drop(stalled);
+    until(|| server.store.open_scans() == 0 && server.gate.body_bytes() == 0).await;
+
+    assert!(server.ask("GET /v1/scan?limit=100", b"").await.contains("{\"done\":true,\"count\":100}"));
+    until(|| server.store.open_scans() == 0).await;
+}
+
+#[tokio::test]
+async fn a_forged_cursor_reaches_neither_another_prefix_nor_the_system() {
+    let mut server = Server::start(Limits::default()).await;
+    for number in 0..20 {
+        server.store(user(&format!("zoe/{number}")), 1).await;
+        server.store(Key::new(Space::System, &format!("secret/{number}")), 1).await;
+    }
+    let created = server.ask("POST /v1/keys", br#"{"role":"read-only","prefix":"ada/"}"#).await;
+    let created: serde_json::Value = serde_json::from_str(created.split_once("\r\n\r\n").unwrap().1).unwrap();
+    server.token = created["token"].as_str().unwrap().into();
+
+    let scan =
+        Request::Scan { scan: Scan { span: Span::all(), folders: None }, page: PageSize { entries: 1, values: false } };
+    let Ok(Response::Page(page)) = server.store.call(scan).await else { panic!("the scan failed") };
+    for (next, expected) in [(Key::default(), "403"), (user("zoe/"), "403"), (user("ada/"), "410")] {
+        let mut bytes = postcard::to_extend(&Cursor { next, ..page.cursor.clone().unwrap() }, vec![1]).unwrap();
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        let text = server.ask(&format!("GET /v1/scan?cursor={}", URL_SAFE_NO_PAD.encode(bytes)), b"").await;
+        assert!(status(&text) == expected && !text.contains("zoe") && !text.contains("secret"), "{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_clients_stay_within_the_budget_and_leave_room_for_others() {
+    let limits = Limits::default();
+    let server = Server::start(limits).await;
+    server.store(user("large"), MAX_VALUE_BYTES).await;
+    let mut slow = Vec::new();
+    for _ in 0..20 {
+        slow.push(server.begin("GET /v1/kv/large", 0).await);
+        slow.push(server.begin("PUT /v1/kv/never", MAX_VALUE_BYTES).await);
+    }
+    until(|| server.gate.body_bytes() > limits.memory_bytes / 2).await;
+    for _ in 0..20 {
+        assert_eq!(status(&server.ask("PUT /v1/kv/small", &[0; 2 << 20]).await), "200");
+        assert!(server.gate.body_bytes() <= limits.memory_bytes);
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(status(&server.ask("PUT /v1/kv/large", &vec![0; MAX_VALUE_BYTES]).await), "200");
+    drop(slow);
+    until(|| server.gate.body_bytes() == 0).await;
+}
+
+#[tokio::test]
+async fn silent_clients_are_dropped() {
+    let server = Server::start(Limits { idle: Duration::from_millis(300), ..Limits::default() }).await;
+    server.store(user("large"), MAX_VALUE_BYTES).await;
+    let (idle, _deaf) = (TcpStream::connect(server.address).await.unwrap(), server.begin("GET /v1/kv/large", 0).await);
+    assert_eq!(status(&answer(server.begin("PUT /v1/kv/a", 10).await).await), "408");
+    assert_eq!(answer(idle).await, "");
+    until(|| server.gate.open_connections() == 0 && server.gate.body_bytes() == 0).await;
+}
+
+#[tokio::test]
+async fn one_connection_too_many_is_told_so() {
+    let server = Server::start(Limits { connections: 1, ..Limits::default() }).await;
+    let first = TcpStream::connect(server.address).await.unwrap();
+    until(|| server.gate.open_connections() == 1).await;
+    assert_eq!(status(&server.ask("GET /healthz", b"").await), "429");
+    drop(first);
+    until(|| server.gate.open_connections() == 0).await;
+    assert_eq!(status(&server.ask("GET /healthz", b"").await), "200");
+}
+
+#[tokio::test]
+async fn a_stop_lets_a_request_finish() {
+    let server = Server::start(Limits::default()).await;
+    let mut socket = server.begin("PUT /v1/kv/a", 2).await;
+    until(|| server.gate.body_bytes() == 2).await;
+    let finish = async {
+        sleep(Duration::from_secs(1)).await;
+        assert!(TcpStream::connect(server.address).await.is_err());
+        socket.write_all(b"ok").await.unwrap();
+        answer(socket).await
+    };
+    let ((), text) = tokio::join!(server.gate.drain(Duration::from_secs(30)), finish);
+    assert_eq!(status(&text), "200");
+}
