@@ -28,6 +28,7 @@ operations! {
     list_objects_v2: ListObjectsV2Input => ListObjectsV2Output,
     get_object: GetObjectInput => GetObjectOutput,
     head_object: HeadObjectInput => HeadObjectOutput,
+    get_object_tagging: GetObjectTaggingInput => GetObjectTaggingOutput,
     put_object: PutObjectInput => PutObjectOutput,
     copy_object: CopyObjectInput => CopyObjectOutput,
     delete_object: DeleteObjectInput => DeleteObjectOutput,

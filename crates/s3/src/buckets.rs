@@ -40,6 +40,10 @@ impl Call<'_> {
             return Err(error::custom(http::StatusCode::BAD_REQUEST, "InvalidLocationConstraint", message));
         }
         let name = &input.bucket;
+        // The library has checked the other rules.
+        if name.contains(".-") || name.contains("-.") {
+            return Err(s3_error!(InvalidBucketName, "a dot can't be next to a dash"));
+        }
         if !self.may_see(name) || self.store.buckets.get(name).await.map_err(failed)?.is_none() {
             self.grant.require_span(Role::ReadWrite, &span(name, "")).map_err(denied)?;
             self.record_bucket(name, &BucketRecord { created_unix_ms: now_unix_ms() }).await?;

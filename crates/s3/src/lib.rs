@@ -21,7 +21,7 @@ mod support;
 mod write;
 
 use bytes::Bytes;
-use http::{Request, Response};
+use http::{Method, Request, Response};
 use oncekv_access::{Access, Registry};
 use oncekv_gate::Gate;
 use oncekv_types::Service;
@@ -32,8 +32,10 @@ use s3s::{
 };
 use std::{sync::Arc, time::Duration};
 
-/// Every log filter must end with this. The library logs signatures and request bodies.
-pub const LOG_DIRECTIVE: &str = "s3s=off";
+/// A log filter must turn this target off. The library logs signatures and request bodies.
+pub const UNSAFE_LOG_TARGET: &str = "s3s";
+
+const DEFAULT_UPLOAD_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -44,11 +46,19 @@ pub struct S3 {
 
 impl S3 {
     /// Starts its background work on the current runtime. That includes removing multipart uploads that are older
-    /// than `upload_lifetime`.
-    pub fn start(service: Arc<dyn Service>, gate: Arc<Gate>, access: Access, upload_lifetime: Duration) -> Self {
+    /// than `upload_lifetime`, which is a day unless given.
+    pub fn start(
+        service: Arc<dyn Service>,
+        gate: Arc<Gate>,
+        access: Access,
+        upload_lifetime: Option<Duration>,
+    ) -> Self {
         let buckets = Registry::start(service.clone(), "s3-buckets");
         let store = Arc::new(store::Store { service, gate, buckets });
-        tokio::spawn(multipart::keep_sweeping(Arc::downgrade(&store), upload_lifetime));
+        tokio::spawn(multipart::keep_sweeping(
+            Arc::downgrade(&store),
+            upload_lifetime.unwrap_or(DEFAULT_UPLOAD_LIFETIME),
+        ));
 
         let mut config = S3Config::default();
         config.xml_max_body_size = screen::MAX_XML_BYTES;
@@ -62,14 +72,22 @@ impl S3 {
 
     /// A handler for [`Gate::listen`].
     pub async fn handle(self, request: Request<oncekv_gate::Upload>) -> Response<Body> {
+        let (id, method) = (format!("{:016X}", rand::random::<u64>()), request.method().clone());
         let mut response = match self.answer(request.map(Body::http_body_unsync)).await {
             Ok(response) => response,
             Err(error) => error.to_http_response().expect("an error is written to memory"),
         };
         // Objects are streams, so this is XML.
         if let Some(xml) = response.body().bytes() {
-            *response.body_mut() = escape_controls(xml).into();
+            let mut xml = escape_controls(xml);
+            if let Some(error) = xml.strip_suffix(b"</Error>") {
+                let (status, answer) = (response.status().as_u16(), String::from_utf8_lossy(error));
+                tracing::debug!(id, %method, status, ?answer, "an S3 request was refused");
+                xml = format!("{answer}<RequestId>{id}</RequestId></Error>").into();
+            }
+            *response.body_mut() = xml.into();
         }
+        response.headers_mut().insert("x-amz-request-id", id.try_into().expect("an id is plain text"));
         oncekv_gate::sandbox(response.headers_mut());
         response
     }
@@ -81,6 +99,18 @@ impl S3 {
             tracing::error!(?error, "an S3 answer could not be written");
             s3s::s3_error!(InternalError)
         })
+    }
+}
+
+/// The label that metrics count a request under.
+pub fn operation(method: &Method, path: &str) -> &'static str {
+    let names_object = path.trim_start_matches('/').split_once('/').is_some_and(|(_, name)| !name.is_empty());
+    match (names_object, method.as_str()) {
+        (true, "GET" | "HEAD") => "s3_get",
+        (true, "PUT") => "s3_put",
+        (true, "DELETE") => "s3_delete",
+        (false, "GET") => "s3_list",
+        _ => "s3_other",
     }
 }
 

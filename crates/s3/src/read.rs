@@ -46,6 +46,13 @@ impl Call<'_> {
         Ok(S3Response::with_headers(HeadObjectOutput { content_range, ..Default::default() }, headers))
     }
 
+    /// No object has tags, since none can be set. The AWS CLI asks for them before it copies a large object.
+    pub async fn get_object_tagging(&self, input: GetObjectTaggingInput) -> Reply<GetObjectTaggingOutput> {
+        let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
+        self.store.head(&key).await?.ok_or_else(no_such_key)?;
+        Ok(S3Response::new(GetObjectTaggingOutput::default()))
+    }
+
     fn select(&self, item: &Item, range: Option<Range>, part: Option<PartNumber>) -> S3Result<Selection> {
         let size_bytes = item.size_bytes();
         let mut headers = attributes::to_headers(&item.attributes, attributes::describes);

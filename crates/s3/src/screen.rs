@@ -17,7 +17,7 @@ use std::{
 
 /// Room for a batch delete of 1,000 keys of the greatest length.
 pub const MAX_XML_BYTES: usize = 2 << 20;
-const MAX_PRESIGNED_SECONDS: u64 = 7 * 24 * 3600;
+const MAX_PRESIGNED_SECONDS: i64 = 7 * 24 * 3600;
 
 /// The query parameters that make up a presigned URL's signature.
 const SIGNATURE_PARAMETERS: [&str; 7] = [
@@ -88,7 +88,10 @@ fn signed_headers<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> S3Result<Cow<'a, 
         ));
     }
     if parameter(uri, "X-Amz-Signature").is_some() {
-        let seconds = parameter(uri, "X-Amz-Expires").and_then(|seconds| seconds.parse::<u64>().ok());
+        let seconds = parameter(uri, "X-Amz-Expires").and_then(|seconds| seconds.parse::<i64>().ok());
+        if seconds.is_some_and(i64::is_negative) {
+            return Err(s3_error!(AccessDenied, "Request has expired"));
+        }
         if seconds.is_none_or(|seconds| seconds > MAX_PRESIGNED_SECONDS) {
             let message = format!("X-Amz-Expires must be at most {MAX_PRESIGNED_SECONDS} seconds");
             return Err(error::custom(StatusCode::BAD_REQUEST, "AuthorizationQueryParametersError", message));

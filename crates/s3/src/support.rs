@@ -53,6 +53,7 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "ListObjects" => &[LIST, &["max-keys", "marker"]],
         "ListObjectsV2" => &[LIST, &["max-keys", "list-type", "continuation-token", "start-after", "fetch-owner"]],
         "GetObject" | "HeadObject" => &[RESPONSE, &["partNumber"]],
+        "GetObjectTagging" => &[&["tagging"]],
         "PutObject" => &[BODY, CONDITIONS, METADATA],
         "CopyObject" => &[
             SOURCE,

@@ -1,0 +1,86 @@
+//! A body is stored only if it arrives whole and as it was signed, and never with its framing.
+
+use crate::client::{Request, Server, sha256};
+use oncekv_types::{MAX_VALUE_BYTES, Space};
+
+const CRC32_OF_HELLO: &str = "NhCmhg==";
+
+fn with_trailer(server: &Server, decoded_bytes: usize, body: &str) -> Request {
+    (server.request("PUT", "/docs/a").header("content-encoding", "aws-chunked"))
+        .header("x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
+        .header("x-amz-decoded-content-length", decoded_bytes)
+        .header("x-amz-trailer", "x-amz-checksum-crc32")
+        .body(body)
+}
+
+#[tokio::test]
+async fn chunks_are_stored_without_their_framing() {
+    let server = Server::open().await;
+    let body = format!("2\r\nhe\r\n3\r\nllo\r\n0\r\nx-amz-checksum-crc32:{CRC32_OF_HELLO}\r\n\r\n");
+    assert_eq!(with_trailer(&server, 5, &body).send().await.outcome(), "200");
+    let stored = server.get("/docs/a").await;
+    assert_eq!((&*stored.body, stored.header("content-encoding")), ("hello", None));
+
+    let signed = server.request("PUT", "/docs/b").signed_chunks(&["he", "llo"]);
+    assert_eq!(signed.send_as_it_is().await.outcome(), "200");
+    assert_eq!(server.get("/docs/b").await.body, "hello");
+}
+
+#[tokio::test]
+async fn a_damaged_body_stores_nothing() {
+    let server = Server::open().await;
+    let put = || server.request("PUT", "/docs/a").body("hello");
+    let good_end = format!("0\r\nx-amz-checksum-crc32:{CRC32_OF_HELLO}\r\n\r\n");
+    let cases = [
+        (put().header("x-amz-content-sha256", sha256("other")), "400 XAmzContentSHA256Mismatch"),
+        (put().header("content-md5", "1B2M2Y8AsgTpgAmY7PhCfg=="), "400 BadDigest"),
+        (put().header("content-md5", "short"), "400 InvalidDigest"),
+        (put().header("x-amz-checksum-crc64nvme", "AAAAAAAAAAA="), "400 BadDigest"),
+        (put().header("x-amz-checksum-sha512", "AAAA"), "501 NotImplemented"),
+        (put().header("x-amz-decoded-content-length", 5), "400 InvalidRequest"),
+        (with_trailer(&server, 5, &format!("5\r\njello\r\n{good_end}")), "400 BadDigest"),
+        (with_trailer(&server, 5, "5\r\nhello\r\n0\r\n\r\n"), "400 IncompleteBody"),
+        (with_trailer(&server, 5, "5\r\nhello\r\n"), "400 IncompleteBody"),
+        (with_trailer(&server, 9, &format!("5\r\nhello\r\n{good_end}")), "400 IncompleteBody"),
+        (with_trailer(&server, 2, &format!("5\r\nhello\r\n{good_end}")), "400 IncompleteBody"),
+    ];
+    for (index, (request, refusal)) in cases.into_iter().enumerate() {
+        assert_eq!(request.send().await.outcome(), refusal, "case {index}");
+    }
+    let altered = put().signed_chunks(&["he", "llo"]).tamper(|body| body.replace("llo", "ll0"));
+    assert_eq!(altered.send_as_it_is().await.outcome(), "403 SignatureDoesNotMatch");
+    assert_eq!(server.keys_in(Space::User), 0);
+}
+
+/// None of these sends all that it announces, so each would hang if the server waited for it.
+#[tokio::test]
+async fn too_much_is_refused_before_it_has_arrived() {
+    let server = Server::open().await;
+    let announce = |request: Request| request.unsigned_header("content-length", MAX_VALUE_BYTES + 1).send();
+    assert_eq!(announce(server.request("PUT", "/docs/a")).await.outcome(), "400 EntityTooLarge");
+    assert_eq!(announce(with_trailer(&server, MAX_VALUE_BYTES + 1, "")).await.outcome(), "400 EntityTooLarge");
+    assert_eq!(announce(server.request("POST", "/docs?delete=")).await.outcome(), "400 MaxMessageLengthExceeded");
+    let form = server.request("POST", "/docs").header("content-type", "multipart/form-data; boundary=x");
+    assert_eq!(announce(form).await.outcome(), "501 NotImplemented");
+    let endless_chunk = format!("ffffffff\r\n{}", "x".repeat(100_000));
+    assert_eq!(announce(with_trailer(&server, 5, &endless_chunk)).await.outcome(), "400 IncompleteBody");
+}
+
+#[tokio::test]
+async fn a_batch_that_may_name_other_keys_deletes_nothing() {
+    let server = Server::open().await;
+    server.put("/docs/a", "kept").await;
+    let batch = |key| {
+        server.request("POST", "/docs?delete=").body(format!("<Delete><Object><Key>{key}</Key></Object></Delete>"))
+    };
+    assert_eq!(batch("a").header("x-amz-checksum-crc32", CRC32_OF_HELLO).send().await.outcome(), "400 BadDigest");
+    assert_eq!(batch("a<![CDATA[b]]>").send().await.outcome(), "501 NotImplemented");
+    assert_eq!(server.get("/docs/a").await.body, "kept");
+}
+
+#[tokio::test]
+async fn a_listing_keeps_a_carriage_return() {
+    let server = Server::open().await;
+    server.put("/docs/a%0Db", "").await;
+    assert_eq!(server.get("/docs").await.element("Key"), Some("a&#13;b"));
+}

@@ -1,0 +1,7 @@
+//! What no well-behaved client would send, and what only a store in memory can show. Real clients are in `../clients`.
+
+mod bodies;
+mod client;
+mod faults;
+mod guards;
+mod uploads;

@@ -1,0 +1,74 @@
+//! However a multipart upload ends, nothing of it stays.
+
+use crate::client::Server;
+use oncekv_types::{Change, Condition, Key, Request, Service, Space, Span, Write};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// The target of an upload that has one part, and the body that would complete it.
+async fn begin(server: &Server) -> (String, String) {
+    let created = server.request("POST", "/docs/a?uploads=").send().await;
+    let target = format!("/docs/a?uploadId={}", created.element("UploadId").unwrap());
+    let part = server.put(&format!("{target}&partNumber=1"), "part").await;
+    let part = format!("<Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part>", part.header("etag").unwrap());
+    (target, format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"))
+}
+
+async fn until_swept(server: &Server) {
+    let swept = async {
+        while server.keys_in(Space::Internal) > 0 {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), swept).await.expect("something was left behind");
+}
+
+#[tokio::test]
+async fn completing_drops_every_part_and_can_be_repeated() {
+    let server = Server::open().await;
+    let (target, parts) = begin(&server).await;
+    server.put(&format!("{target}&partNumber=2"), "unused").await;
+    assert_eq!((server.keys_in(Space::Internal), server.keys_in(Space::User)), (3, 0));
+    for _ in 0..2 {
+        let complete = server.request("POST", &target).header("if-none-match", "*").body(&*parts);
+        assert_eq!(complete.send().await.outcome(), "200");
+    }
+    assert_eq!((&*server.get("/docs/a").await.body, server.keys_in(Space::Internal)), ("part", 0));
+}
+
+#[tokio::test]
+async fn parts_that_race_with_an_abort_are_dropped_too() {
+    let server = Server::open().await;
+    for _ in 0..20 {
+        let (target, _) = begin(&server).await;
+        let late = server.request("PUT", &format!("{target}&partNumber=2")).body("late");
+        let (_, aborted) = tokio::join!(late.send(), server.request("DELETE", &target).send());
+        assert_eq!((&*aborted.outcome(), server.keys_in(Space::Internal)), ("204", 0));
+    }
+}
+
+#[tokio::test]
+async fn deleting_a_bucket_drops_its_uploads() {
+    let server = Server::open().await;
+    begin(&server).await;
+    assert_eq!(server.request("DELETE", "/docs").send().await.outcome(), "204");
+    assert_eq!(server.keys_in(Space::Internal), 0);
+}
+
+#[tokio::test]
+async fn an_abandoned_upload_expires() {
+    let server = Server::start(None, Some(Duration::from_secs(3))).await;
+    let (target, parts) = begin(&server).await;
+    until_swept(&server).await;
+    assert_eq!(server.request("POST", &target).body(parts).send().await.outcome(), "404 NoSuchUpload");
+}
+
+#[tokio::test]
+async fn parts_that_a_crash_left_without_their_record_are_swept() {
+    let server = Server::start(None, Some(Duration::from_secs(24))).await;
+    begin(&server).await;
+    let key = server.store.keys(&Span::prefix(Key::new(Space::Internal, "s3/upload/"))).remove(0);
+    let write = Write { key, change: Change::Delete, condition: Condition::default(), idempotency_key: None };
+    server.store.call(Request::Write(write)).await.unwrap();
+    until_swept(&server).await;
+}
