@@ -51,8 +51,18 @@ impl Api {
 
     /// The handler for [`Gate::listen`].
     pub async fn answer(self: Arc<Self>, request: http::Request<Upload>) -> Reply {
-        let (began, operation) = (Instant::now(), metrics::operation(request.method(), request.uri().path()));
-        let reply = self.route(request).await.unwrap_or_else(Failure::into_reply);
+        let operation = metrics::operation(request.method(), request.uri().path());
+        self.clone().count(operation, async { self.route(request).await.unwrap_or_else(Failure::into_reply) }).await
+    }
+
+    /// Counts an answer in this node's metrics, whichever API gives it.
+    pub async fn count<B>(
+        self: Arc<Self>,
+        operation: &str,
+        answer: impl Future<Output = http::Response<B>>,
+    ) -> http::Response<B> {
+        let began = Instant::now();
+        let reply = answer.await;
         self.traffic.record(operation, reply.status(), began.elapsed());
         reply
     }

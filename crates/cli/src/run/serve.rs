@@ -9,10 +9,15 @@ use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits};
 use oncekv_host::{Config, config::LogFormat};
 use oncekv_http::Api;
+use oncekv_s3::S3;
 use std::{
     io::{self, IsTerminal},
     path::PathBuf,
     time::Duration,
+};
+use tracing_subscriber::{
+    filter::{LevelFilter, Targets},
+    prelude::*,
 };
 
 /// Every answer begins within this time.
@@ -32,6 +37,7 @@ impl Options {
         let stop = told_to_stop()?;
         let (tls, admin) = (config.client_tls()?, admin_key(&config)?);
         let http_listener = bind("http.listen", config.http.listen)?;
+        let s3_listener = bind("s3.listen", config.s3.listen)?;
 
         let host = oncekv_host::start(&config).await?;
         let access = match admin {
@@ -39,7 +45,12 @@ impl Options {
             None => Access::open(host.service(), vec![config.http_address().host().into()]),
         };
         let gate = Gate::new(limits(&config));
-        let api = Api::new(host.service(), gate.clone(), access);
+        let api = Api::new(host.service(), gate.clone(), access.clone());
+        let (s3, counter) = (S3::start(host.service(), gate.clone(), access, config.s3.upload_lifetime), api.clone());
+        gate.listen(s3_listener, tls.clone(), move |request| {
+            let operation = oncekv_s3::operation(request.method(), request.uri().path());
+            counter.clone().count(operation, s3.clone().handle(request))
+        });
         gate.listen(http_listener, tls, move |request| api.clone().answer(request));
         let (version, url) = (env!("CARGO_PKG_VERSION"), config.info().http_url);
         tracing::info!(name = config.name, version, url, credentials = config.wants_credentials(), "listening");
@@ -71,9 +82,11 @@ fn limits(config: &Config) -> Limits {
 }
 
 fn start_logging(config: &Config) {
-    let logs = tracing_subscriber::fmt().with_max_level(tracing::Level::from(config.log.level)).with_writer(io::stderr);
+    let level = tracing::Level::from(config.log.level);
+    let filter = Targets::new().with_default(level).with_target(oncekv_s3::UNSAFE_LOG_TARGET, LevelFilter::OFF);
+    let logs = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr);
     match config.log.format {
-        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().flatten_event(true).init(),
+        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).finish().with(filter).init(),
+        LogFormat::Json => logs.json().flatten_event(true).finish().with(filter).init(),
     }
 }

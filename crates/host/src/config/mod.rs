@@ -70,6 +70,9 @@ pub struct Http {
 #[serde(default, deny_unknown_fields)]
 pub struct S3 {
     pub listen: SocketAddr,
+    /// How long a multipart upload may stay unfinished.
+    #[serde(with = "humantime_serde")]
+    pub upload_lifetime: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,7 +90,7 @@ impl Default for Http {
 
 impl Default for S3 {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 8400).into() }
+        Self { listen: (Ipv4Addr::LOCALHOST, 8400).into(), upload_lifetime: None }
     }
 }
 

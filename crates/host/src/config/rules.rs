@@ -77,7 +77,12 @@ impl Config {
             require(size.is_none_or(|size| size >= least), key, format!("must be at least {least}"))?;
         }
         let allowed = Duration::from_secs(1)..=Duration::from_secs(365 * 24 * 3600);
-        for (key, time) in [("repair.after", self.repair.after), ("limits.idle", self.limits.idle)] {
+        let times = [
+            ("repair.after", self.repair.after),
+            ("limits.idle", self.limits.idle),
+            ("s3.upload_lifetime", self.s3.upload_lifetime),
+        ];
+        for (key, time) in times {
             require(time.is_none_or(|time| allowed.contains(&time)), key, "must be from 1s to 365days")?;
         }
         let connections = self.limits.connections.is_none_or(|count| (1..=1_000_000).contains(&count));
