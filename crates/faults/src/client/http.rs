@@ -1,0 +1,158 @@
+//! The requests of the HTTP API.
+
+use super::{Change, Client, Exchange, Found};
+use anyhow::{Context, Result, ensure};
+use oncekv_api::{ScanLine, encode, encode_pairs};
+use oncekv_history::{Action, Entry, Outcome, Scan, Seen, Span};
+use oncekv_types::ClusterStatus;
+use std::{ops::Range, thread, time::Duration};
+use ureq::http::{Request, request::Builder};
+
+pub struct ScanPlan {
+    pub span: Span,
+    pub folders: bool,
+    pub values: bool,
+    /// Each page after the first is asked of the next node.
+    pub page_size: Option<usize>,
+    pub between_pages: Duration,
+}
+
+impl ScanPlan {
+    /// Every key under `prefix`, with its value.
+    pub fn whole(prefix: &str) -> Self {
+        let span = Span::Prefix(prefix.into());
+        Self { span, folders: false, values: true, page_size: None, between_pages: Duration::ZERO }
+    }
+}
+
+enum PageEnd {
+    Broken,
+    More(String),
+    Done,
+}
+
+impl Client {
+    fn request(&self, method: &str, path: &str) -> Builder {
+        Request::builder().method(method).uri(format!("{}{path}", self.endpoint().http))
+    }
+
+    fn on_key(&self, method: &str, key: &str) -> Builder {
+        self.request(method, &format!("/v1/kv/{}", encode(key)))
+    }
+
+    pub fn write(&self, change: &Change) -> Outcome {
+        let idempotency = change.idempotency_key.clone().map(|name| ("idempotency-key", name));
+        let headers = change.condition_header().into_iter().chain(idempotency);
+        let request = headers.fold(self.on_key(change.method(), &change.key), |it, (name, text)| it.header(name, text));
+        self.add_write(change, &self.send(request, change.bytes()), |reply| match reply.status {
+            412 => Some(Outcome::ConditionFailed { current: reply.etag() }),
+            422 => Some(Outcome::IdempotencyMismatch),
+            _ => None,
+        })
+    }
+
+    /// `None` if it failed, and `Some(None)` if the key is absent.
+    pub fn get(&self, key: &str) -> Option<Option<Found>> {
+        self.add_get(key, self.send(self.on_key("GET", key), &[]))
+    }
+
+    /// Reads a part of a value that was just read whole, and compares them if it is still the same version.
+    pub fn get_part(&self, key: &str, whole: &Found, part: Range<usize>) {
+        let range = format!("bytes={}-{}", part.start, part.end - 1);
+        let sent = self.send(self.on_key("GET", key).header("range", range), &[]);
+        if let Some(reply) = self.accepted(&sent, &[206, 404, 416])
+            && reply.whole
+            && reply.etag().as_ref() == Some(&whole.version)
+            && reply.body != whole.bytes[part.clone()]
+        {
+            self.record.wrong(format_args!("bytes {part:?} of {key:?} differ from the whole of {}", whole.version));
+        }
+    }
+
+    /// Gives the entries if the scan reached its end. One that did not is recorded as far as it went.
+    pub fn scan(&self, plan: &ScanPlan) -> Option<Vec<Entry>> {
+        let mut query = match &plan.span {
+            Span::Prefix(prefix) => vec![("prefix", prefix.clone())],
+            Span::Between { start, end } => vec![("start", start.clone()), ("end", end.clone())],
+        };
+        let delimiter = plan.folders.then(|| "/".to_string());
+        query.extend(delimiter.clone().map(|delimiter| ("delimiter", delimiter)));
+        let (mut entries, mut client) = (Vec::new(), self.clone());
+        let first = client.page(plan, query);
+        self.accepted(&first, &[200, 410]).filter(|reply| reply.status == 200)?;
+        let mut end = self.read_page(&first, plan.values, &mut entries);
+        while let PageEnd::More(cursor) = end {
+            thread::sleep(plan.between_pages);
+            client = client.at_next();
+            end = self.read_page(&client.page(plan, vec![("cursor", cursor)]), plan.values, &mut entries);
+        }
+        let complete = matches!(end, PageEnd::Done);
+        let scan = Scan { span: plan.span.clone(), delimiter, entries: entries.clone(), complete };
+        self.add(&first.during, Action::Scan(scan));
+        complete.then_some(entries)
+    }
+
+    fn page(&self, plan: &ScanPlan, mut query: Vec<(&str, String)>) -> Exchange {
+        query.extend(plan.values.then(|| ("values", "true".into())));
+        query.extend(plan.page_size.map(|size| ("limit", size.to_string())));
+        self.send(self.request("GET", &format!("/v1/scan?{}", encode_pairs(query))), &[])
+    }
+
+    fn read_page(&self, sent: &Exchange, values: bool, entries: &mut Vec<Entry>) -> PageEnd {
+        let Some(reply) = self.accepted(sent, &[200, 410]).filter(|reply| reply.status == 200) else {
+            return PageEnd::Broken;
+        };
+        parse_page(&reply.body, values, entries).unwrap_or_else(|error| {
+            self.record.wrong(format_args!("{} gave a malformed page: {error:#}", sent.request));
+            PageEnd::Broken
+        })
+    }
+
+    /// Sends a request that has no body, and gives the body of a success.
+    pub fn call(&self, method: &str, path: &str) -> Result<String> {
+        let sent = self.send(self.request(method, path), &[]);
+        let reply = sent.reply.ok().with_context(|| format!("{} got no answer", sent.request))?;
+        let text = String::from_utf8(reply.body)?;
+        ensure!(reply.status < 300, "{} was answered {}: {text}", sent.request, reply.status);
+        Ok(text)
+    }
+
+    pub fn status(&self) -> Result<ClusterStatus> {
+        Ok(serde_json::from_str(&self.call("GET", "/v1/status")?)?)
+    }
+
+    /// One of the node's own figures, named without its `oncekv_`.
+    pub fn metric(&self, name: &str) -> Result<u64> {
+        let (page, start) = (self.call("GET", "/metrics")?, format!("oncekv_{name} "));
+        let figure = page.lines().find_map(|line| line.strip_prefix(&start)).with_context(|| format!("no {start}"))?;
+        Ok(figure.parse()?)
+    }
+}
+
+/// A page may stop anywhere, but what came of it must be well formed.
+fn parse_page(mut rest: &[u8], values: bool, entries: &mut Vec<Entry>) -> Result<PageEnd> {
+    let before = entries.len();
+    while let Some(newline) = rest.iter().position(|&byte| byte == b'\n') {
+        let line = serde_json::from_slice(&rest[..newline])?;
+        rest = &rest[newline + 1..];
+        entries.push(match line {
+            ScanLine::Folder { prefix } => Entry::Folder(prefix),
+            ScanLine::Record(record) if values => {
+                let Some((bytes, [ending, after @ ..])) = rest.split_at_checked(record.size as usize) else { break };
+                ensure!(*ending == b'\n', "no newline follows the value of {:?}", record.key);
+                rest = after;
+                Entry::Item { key: record.key, seen: Seen::with_bytes(record.version, bytes) }
+            }
+            ScanLine::Record(record) => {
+                let seen = Seen { version: record.version, size_bytes: record.size, checksum: None };
+                Entry::Item { key: record.key, seen }
+            }
+            ScanLine::End { done, count, cursor } => {
+                let given = (entries.len() - before) as u64;
+                ensure!(done && count == given && rest.is_empty(), "its last line counts {count} of {given} entries");
+                return Ok(cursor.map_or(PageEnd::Done, PageEnd::More));
+            }
+        });
+    }
+    Ok(PageEnd::Broken)
+}

@@ -1,0 +1,239 @@
+//! A client that sends each request once, to the node that it is told to, and records what happened.
+//!
+//! It shares no logic with the project's own client crate, whose retries and routing would hide what a node said.
+
+mod http;
+mod s3;
+
+pub use http::ScanPlan;
+pub use s3::BUCKET;
+
+use crate::record::Record;
+use oncekv_history::{Action, Body, Condition, Operation, Outcome};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::{
+    io::{ErrorKind, Read},
+    ops::Range,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use ureq::{
+    Agent,
+    http::{HeaderMap, request::Builder},
+};
+
+/// Longer than any answer may take to begin, so that a late one is seen to be late.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// One node's base URLs.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    pub http: String,
+    pub s3: Option<String>,
+}
+
+/// A put or a delete. Sending it twice sends the same bytes.
+#[derive(Clone)]
+pub struct Change {
+    pub key: String,
+    pub value: Option<Arc<Vec<u8>>>,
+    pub condition: Condition,
+    pub idempotency_key: Option<String>,
+}
+
+impl Change {
+    pub fn delete(key: &str) -> Self {
+        Self { key: key.into(), value: None, condition: Condition::Always, idempotency_key: None }
+    }
+
+    /// The value is incompressible and, from 8 bytes on, unlike any other.
+    pub fn put(key: &str, size_bytes: usize) -> Self {
+        static SERIAL: LazyLock<AtomicU64> = LazyLock::new(|| AtomicU64::new(rand::random()));
+        let mut value = vec![0; size_bytes];
+        SmallRng::seed_from_u64(SERIAL.fetch_add(1, Ordering::Relaxed)).fill_bytes(&mut value);
+        Self { value: Some(value.into()), ..Self::delete(key) }
+    }
+
+    fn bytes(&self) -> &[u8] {
+        self.value.as_deref().map_or(&[], Vec::as_slice)
+    }
+
+    fn condition_header(&self) -> Option<(&'static str, String)> {
+        match &self.condition {
+            Condition::Always => None,
+            Condition::Absent => Some(("if-none-match", "*".into())),
+            Condition::Version(version) => Some(("if-match", format!("\"{version}\""))),
+        }
+    }
+
+    fn method(&self) -> &'static str {
+        if self.value.is_some() { "PUT" } else { "DELETE" }
+    }
+}
+
+struct Reply {
+    status: u16,
+    headers: HeaderMap,
+    body: Vec<u8>,
+    /// Whether the body came to its end.
+    whole: bool,
+}
+
+impl Reply {
+    fn etag(&self) -> Option<String> {
+        Some(self.headers.get("etag")?.to_str().ok()?.trim_matches('"').into())
+    }
+}
+
+struct Exchange {
+    /// Until the answer began.
+    during: Range<u64>,
+    reply: Result<Reply, Silence>,
+    request: String,
+}
+
+enum Silence {
+    NeverConnected,
+    Lost,
+}
+
+#[derive(Clone)]
+pub struct Client {
+    id: u32,
+    pub record: Arc<Record>,
+    endpoints: Arc<[Endpoint]>,
+    node: usize,
+    patience: Duration,
+    agent: Agent,
+}
+
+impl Client {
+    pub fn new(endpoints: &[Endpoint], record: Arc<Record>) -> Self {
+        Self { id: 0, record, endpoints: endpoints.into(), node: 0, patience: PATIENCE, agent: agent() }
+    }
+
+    /// Another client, with connections of its own.
+    pub fn sibling(&self, id: usize) -> Self {
+        Self { id: id as u32, agent: agent(), ..self.at(id) }
+    }
+
+    pub fn at(&self, node: usize) -> Self {
+        Self { node: node % self.nodes(), ..self.clone() }
+    }
+
+    pub fn at_next(&self) -> Self {
+        self.at(self.node + 1)
+    }
+
+    /// Hangs up on an answer that has not begun after `patience`.
+    pub fn giving_up_after(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.endpoints.len()
+    }
+
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoints[self.node]
+    }
+
+    fn send(&self, request: Builder, body: &[u8]) -> Exchange {
+        let request = request.body(body).expect("our requests are well formed");
+        let described = format!("{} {}", request.method(), request.uri());
+        let limited = self
+            .agent
+            .configure_request(request)
+            .timeout_connect(Some(self.patience))
+            .timeout_send_request(Some(self.patience))
+            .timeout_send_body(Some(self.patience))
+            .timeout_recv_response(Some(self.patience))
+            .timeout_recv_body(Some(PATIENCE * 2));
+        let sent_us = self.record.now_us();
+        let response = self.agent.run(limited.build());
+        let during = sent_us..self.record.now_us();
+        let status = response.as_ref().ok().map(|response| response.status().as_u16());
+        self.record.count(self.node, during.clone(), status, &described);
+        let reply = match response {
+            Ok(response) => {
+                let ((head, stream), mut body) = (response.into_parts(), Vec::new());
+                let whole = stream.into_reader().read_to_end(&mut body).is_ok();
+                Ok(Reply { status: head.status.as_u16(), headers: head.headers, body, whole })
+            }
+            Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => Err(Silence::NeverConnected),
+            Err(_) => Err(Silence::Lost),
+        };
+        Exchange { during, reply, request: described }
+    }
+
+    fn add(&self, during: &Range<u64>, action: Action) {
+        self.record.add(Operation { client: self.id, sent_us: during.start, answered_us: during.end, action });
+    }
+
+    /// Records a write. `decided` reads the answers that only one of the APIs gives.
+    fn add_write(&self, change: &Change, sent: &Exchange, decided: impl Fn(&Reply) -> Option<Outcome>) -> Outcome {
+        let outcome = match &sent.reply {
+            Err(Silence::NeverConnected) => Outcome::Refused,
+            Err(Silence::Lost) => Outcome::Unknown,
+            Ok(reply) => match (reply.status, reply.etag(), change.value.is_some()) {
+                (200, Some(version), true) => Outcome::Stored { version },
+                (204, _, false) => Outcome::Deleted,
+                (429 | 503, _, _) | (507, _, true) => Outcome::Refused,
+                (504, _, _) => Outcome::Unknown,
+                _ => decided(reply).unwrap_or_else(|| {
+                    self.unexpected(sent);
+                    Outcome::Unknown
+                }),
+            },
+        };
+        let write = oncekv_history::Write {
+            key: change.key.clone(),
+            body: change.value.as_ref().map(|value| Body::of(value)),
+            condition: change.condition.clone(),
+            idempotency_key: change.idempotency_key.clone(),
+            outcome: outcome.clone(),
+        };
+        self.add(&sent.during, Action::Write(write));
+        outcome
+    }
+
+    /// Records a get. `None` if it failed, and `Some(None)` if the key is absent.
+    fn add_get(&self, key: &str, sent: Exchange) -> Option<Option<Found>> {
+        let reply = self.accepted(&sent, &[200, 404]).filter(|reply| reply.whole)?;
+        let found =
+            (reply.status == 200).then(|| Found { version: reply.etag().unwrap_or_default(), bytes: Vec::new() });
+        let seen = found.as_ref().map(|found| oncekv_history::Seen::with_bytes(found.version.clone(), &reply.body));
+        self.add(&sent.during, Action::Get { key: key.into(), found: seen });
+        let bytes = sent.reply.ok()?.body;
+        Some(found.map(|found| Found { bytes, ..found }))
+    }
+
+    /// The reply to a read, if it has one of these statuses. Any other must be a refusal.
+    fn accepted<'a>(&self, sent: &'a Exchange, statuses: &[u16]) -> Option<&'a Reply> {
+        let reply = sent.reply.as_ref().ok()?;
+        let accepted = statuses.contains(&reply.status);
+        if !accepted && !matches!(reply.status, 429 | 503) {
+            self.unexpected(sent);
+        }
+        accepted.then_some(reply)
+    }
+
+    fn unexpected(&self, sent: &Exchange) {
+        if let Ok(Reply { status, body, .. }) = &sent.reply {
+            let text = String::from_utf8_lossy(&body[..body.len().min(300)]);
+            self.record.wrong(format_args!("{} was answered {status}: {text:?}", sent.request));
+        }
+    }
+}
+
+pub struct Found {
+    pub version: String,
+    pub bytes: Vec<u8>,
+}
+
+fn agent() -> Agent {
+    Agent::config_builder().http_status_as_error(false).proxy(None).max_idle_connections(64).build().new_agent()
+}

@@ -1,0 +1,158 @@
+//! The links between nodes. Each node advertises a proxy, which can hold back, slow and count its peers' bytes.
+//!
+//! A cut link holds its bytes, and its end of stream, until it heals, as TCP would. The proxy knows nothing of the
+//! peer protocol: it asks the kernel which process a connection comes from.
+
+use parking_lot::{Condvar, Mutex};
+use procfs::process::{FDTarget, Process};
+use std::{
+    collections::BTreeMap,
+    io::{self, Read, Write},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
+    sync::{Arc, Weak},
+    thread,
+    time::{Duration, Instant},
+};
+
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// One direction between two nodes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Link {
+    cut: bool,
+    bits_per_s: Option<u64>,
+    busy_until: Option<Instant>,
+    carried_bytes: u64,
+}
+
+#[derive(Default)]
+struct State {
+    links: BTreeMap<(usize, usize), Link>,
+    pids: BTreeMap<usize, u32>,
+    connections: Vec<(usize, usize, Weak<TcpStream>)>,
+    proxies: Vec<SocketAddr>,
+    closed: bool,
+}
+
+#[derive(Default)]
+pub struct Network {
+    state: Mutex<State>,
+    healed: Condvar,
+}
+
+impl Network {
+    /// Passes the connections that reach `proxy` on to node `to`, which listens at `target`.
+    pub fn serve(self: &Arc<Self>, proxy: TcpListener, to: usize, target: SocketAddr) -> io::Result<()> {
+        self.state.lock().proxies.push(proxy.local_addr()?);
+        let network = self.clone();
+        thread::spawn(move || {
+            for inbound in proxy.incoming().flatten().take_while(|_| !network.state.lock().closed) {
+                let network = network.clone();
+                thread::spawn(move || network.connect(inbound, to, target));
+            }
+        });
+        Ok(())
+    }
+
+    pub fn set_pid(&self, node: usize, pid: u32) {
+        self.state.lock().pids.insert(node, pid);
+    }
+
+    pub fn cut(&self, from: usize, to: usize) {
+        self.state.lock().links.entry((from, to)).or_default().cut = true;
+    }
+
+    pub fn slow(&self, from: usize, to: usize, bits_per_s: u64) {
+        self.state.lock().links.entry((from, to)).or_default().bits_per_s = Some(bits_per_s);
+    }
+
+    /// Breaks a node's connections, and loses the bytes that are held in them.
+    pub fn reset(&self, node: usize) {
+        for (_, _, stream) in self.state.lock().connections.iter().filter(|(a, b, _)| *a == node || *b == node) {
+            stream.upgrade().map(|stream| stream.shutdown(Shutdown::Both));
+        }
+    }
+
+    pub fn heal(&self) {
+        for link in self.state.lock().links.values_mut() {
+            *link = Link { carried_bytes: link.carried_bytes, ..Link::default() };
+        }
+        self.healed.notify_all();
+    }
+
+    pub fn bytes_into(&self, node: usize) -> u64 {
+        self.state.lock().links.iter().filter(|((_, to), _)| *to == node).map(|(_, link)| link.carried_bytes).sum()
+    }
+
+    /// Ends the proxies' threads, once the nodes are gone.
+    pub fn close(&self) {
+        self.state.lock().closed = true;
+        self.heal();
+        let proxies = self.state.lock().proxies.clone();
+        proxies.iter().for_each(|proxy| drop(TcpStream::connect(proxy)));
+    }
+
+    fn connect(&self, inbound: TcpStream, to: usize, target: SocketAddr) -> Option<()> {
+        let from = self.caller(&inbound)?;
+        // Across a cut, not even a refusal comes back.
+        self.pass(from, to, 0);
+        self.pass(to, from, 0);
+        let ends = [inbound, TcpStream::connect(target).ok()?].map(Arc::new);
+        for end in &ends {
+            end.set_nodelay(true).ok()?;
+            let connections = &mut self.state.lock().connections;
+            connections.retain(|(_, _, stream)| stream.strong_count() > 0);
+            connections.push((from, to, Arc::downgrade(end)));
+        }
+        thread::scope(|scope| {
+            scope.spawn(|| self.pump(&ends[1], &ends[0], to, from));
+            self.pump(&ends[0], &ends[1], from, to);
+        });
+        Some(())
+    }
+
+    /// `None` if the connection is from none of the nodes, or its process has died.
+    fn caller(&self, inbound: &TcpStream) -> Option<usize> {
+        let ends = (inbound.peer_addr().ok()?, inbound.local_addr().ok()?);
+        // The kernel's table can skip a row that moves while it is read.
+        let mut rows = (0..3).filter_map(|_| procfs::net::tcp().ok()).flatten();
+        let socket = rows.find(|row| (row.local_address, row.remote_address) == ends)?.inode;
+        let holds = |pid: u32| {
+            let files = Process::new(pid as i32).and_then(|process| process.fd());
+            files
+                .into_iter()
+                .flatten()
+                .flatten()
+                .any(|file| matches!(file.target, FDTarget::Socket(it) if it == socket))
+        };
+        let pids = self.state.lock().pids.clone();
+        pids.into_iter().find(|&(_, pid)| holds(pid)).map(|(node, _)| node)
+    }
+
+    fn pump(&self, mut source: &TcpStream, mut sink: &TcpStream, from: usize, to: usize) {
+        let mut chunk = vec![0; CHUNK_BYTES];
+        loop {
+            let read = source.read(&mut chunk);
+            let len = *read.as_ref().unwrap_or(&0);
+            self.pass(from, to, len as u64);
+            if len == 0 || sink.write_all(&chunk[..len]).is_err() {
+                let _ = sink.shutdown(if matches!(read, Ok(0)) { Shutdown::Write } else { Shutdown::Both });
+                return;
+            }
+        }
+    }
+
+    /// Waits until the link would have carried this much.
+    fn pass(&self, from: usize, to: usize, bytes: u64) {
+        let mut state = self.state.lock();
+        self.healed.wait_while(&mut state, |state| state.links.get(&(from, to)).is_some_and(|link| link.cut));
+        let link = state.links.entry((from, to)).or_default();
+        link.carried_bytes += bytes;
+        let Some(bits_per_s) = link.bits_per_s else { return };
+        let now = Instant::now();
+        let arrival = link.busy_until.unwrap_or(now).max(now) + Duration::from_micros(bytes * 8_000_000 / bits_per_s);
+        link.busy_until = Some(arrival);
+        drop(state);
+        thread::sleep(arrival - now);
+    }
+}

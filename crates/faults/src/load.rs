@@ -1,0 +1,194 @@
+//! Clients that fight over a few hundred keys, with every kind of request, until they are stopped.
+//!
+//! Each stays with one node whatever it answers, so that a node that is cut off keeps being asked.
+
+use crate::client::{Change, Client, ScanPlan};
+use oncekv_history::{Condition, Outcome, Span};
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+const FOLDERS: usize = 10;
+const KEYS_IN_FOLDER: usize = 16;
+/// Well inside the five minutes for which an idempotency key is remembered.
+const REPLAY_WITHIN: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Pace {
+    /// Clients that run at once
+    #[arg(long, default_value_t = 12)]
+    pub clients: usize,
+    /// The mean time that each rests between two requests, in milliseconds
+    #[arg(long, default_value_t = 10)]
+    pub rest_ms: u64,
+}
+
+/// Threads that each repeat a step. They end with this.
+#[derive(Default)]
+pub struct Crowd {
+    stopping: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Crowd {
+    pub fn add(&mut self, mut step: impl FnMut() + Send + 'static) {
+        let stopping = self.stopping.clone();
+        self.threads.push(thread::spawn(move || {
+            while !stopping.load(Ordering::Relaxed) {
+                step();
+            }
+        }));
+    }
+
+    /// Uses keys under `prefix`: `http/` through HTTP and, if the nodes have it, `s3/` through S3.
+    pub fn mixed(client: &Client, prefix: &str, pace: Pace, seed: u64) -> Self {
+        let mut crowd = Self::default();
+        for id in 0..pace.clients {
+            // Among each node's clients, the second is impatient and the third speaks S3.
+            let (mut client, role) = (client.sibling(id), id / client.nodes() % 4);
+            if role == 1 {
+                client = client.giving_up_after(Duration::from_millis(700));
+            }
+            let s3 = role == 2 && client.endpoint().s3.is_some();
+            let prefix = format!("{prefix}{}/", if s3 { "s3" } else { "http" });
+            let rng = SmallRng::seed_from_u64(seed.wrapping_add(id as u64));
+            let mut user = User { client, prefix, s3, rng, versions: BTreeMap::new(), sent: Vec::new() };
+            crowd.add(move || {
+                let answered = user.step();
+                let rest_ms = if answered { user.rng.random_range(0..=pace.rest_ms * 2) } else { 50 };
+                thread::sleep(Duration::from_millis(rest_ms));
+            });
+        }
+        crowd
+    }
+}
+
+impl Drop for Crowd {
+    fn drop(&mut self) {
+        self.stopping.store(true, Ordering::Relaxed);
+        let panicked = self.threads.drain(..).filter_map(|thread| thread.join().err()).count();
+        assert!(panicked == 0 || thread::panicking(), "{panicked} clients panicked");
+    }
+}
+
+struct User {
+    client: Client,
+    prefix: String,
+    s3: bool,
+    rng: SmallRng,
+    /// The last version seen of each key.
+    versions: BTreeMap<String, String>,
+    /// Recent writes that had an idempotency key.
+    sent: Vec<(Instant, Change)>,
+}
+
+impl User {
+    /// Says whether the request got a definite answer.
+    fn step(&mut self) -> bool {
+        let key = self.key();
+        match self.rng.random_range(0..100) {
+            0..40 => self.write(key, true),
+            40..50 => self.write(key, false),
+            50..54 if !self.s3 => self.replay(),
+            50..88 => self.get(key),
+            _ => self.scan(),
+        }
+    }
+
+    fn folder(&mut self) -> String {
+        format!("{}f{}/", self.prefix, self.rng.random_range(0..FOLDERS))
+    }
+
+    /// The first key of each folder is hot, so that writes race on it and scans across folders meet writes.
+    fn key(&mut self) -> String {
+        let number = if self.rng.random_bool(0.4) { 0 } else { self.rng.random_range(0..KEYS_IN_FOLDER) };
+        format!("{}{}k{number:02}", self.folder(), if number % 4 == 3 { "sub/" } else { "" })
+    }
+
+    fn size_bytes(&mut self) -> usize {
+        let sizes = match self.rng.random_range(0..100) {
+            0..5 => 8..2_000,
+            5..75 => 8_000..64_000,
+            75..96 => 64_000..500_000,
+            _ => 500_000..2_000_000,
+        };
+        self.rng.random_range(sizes)
+    }
+
+    fn write(&mut self, key: String, put: bool) -> bool {
+        let mut change = if put { Change::put(&key, self.size_bytes()) } else { Change::delete(&key) };
+        change.condition = match (self.rng.random_range(0..10), self.versions.get(&key)) {
+            (0, _) if put => Condition::Absent,
+            (1 | 2, Some(version)) => Condition::Version(version.clone()),
+            _ => Condition::Always,
+        };
+        if self.s3 || self.rng.random_bool(0.6) {
+            return self.send(&self.client.clone(), &change);
+        }
+        change.idempotency_key = Some(format!("{:032x}", self.rng.random::<u128>()));
+        self.sent.push((Instant::now(), change.clone()));
+        if self.sent.len() > 32 {
+            self.sent.swap_remove(self.rng.random_range(0..32));
+        }
+        self.send(&self.client.clone(), &change) || self.send(&self.client.at_next(), &change)
+    }
+
+    /// Sends an earlier write again, to another node, and now and then with another body.
+    fn replay(&mut self) -> bool {
+        self.sent.retain(|(first_sent, _)| first_sent.elapsed() < REPLAY_WITHIN);
+        let Some((_, mut change)) = self.sent.choose(&mut self.rng).cloned() else { return true };
+        if self.rng.random_bool(0.2) {
+            change.value = Change::put(&change.key, self.size_bytes()).value;
+        }
+        self.send(&self.client.at_next(), &change)
+    }
+
+    fn send(&mut self, client: &Client, change: &Change) -> bool {
+        let outcome = if self.s3 { client.s3_write(change) } else { client.write(change) };
+        if let Outcome::Stored { version } | Outcome::ConditionFailed { current: Some(version) } = &outcome {
+            self.versions.insert(change.key.clone(), version.clone());
+        }
+        !matches!(outcome, Outcome::Refused | Outcome::Unknown)
+    }
+
+    fn get(&mut self, key: String) -> bool {
+        let Some(answer) = (if self.s3 { self.client.s3_get(&key) } else { self.client.get(&key) }) else {
+            return false;
+        };
+        if let Some(found) = answer {
+            if !self.s3 && !found.bytes.is_empty() && self.rng.random_bool(0.1) {
+                let start = self.rng.random_range(0..found.bytes.len());
+                self.client.get_part(&key, &found, start..self.rng.random_range(start..found.bytes.len()) + 1);
+            }
+            self.versions.insert(key, found.version);
+        }
+        true
+    }
+
+    fn scan(&mut self) -> bool {
+        let (wide, folders) = (self.rng.random_bool(0.5), self.rng.random_bool(0.15));
+        let prefix = if wide { self.prefix.clone() } else { self.folder() };
+        if self.s3 {
+            let page_size = *[1000, 1000, 20].choose(&mut self.rng).expect("there are three");
+            return self.client.s3_list(&prefix, folders, page_size).is_some();
+        }
+        let (start, end) = (self.key(), self.key());
+        let between = wide && !folders && start < end && self.rng.random();
+        let plan = ScanPlan {
+            span: if between { Span::Between { start, end } } else { Span::Prefix(prefix) },
+            folders,
+            values: self.rng.random_bool(if wide { 0.04 } else { 0.4 }),
+            page_size: self.rng.random_bool(0.3).then(|| self.rng.random_range(if wide { 15..80 } else { 1..10 })),
+            // A slow reader's values are overwritten, and due for cleanup, before it gets to them.
+            between_pages: Duration::from_millis(if self.rng.random_bool(0.05) { 300 } else { 0 }),
+        };
+        self.client.scan(&plan).is_some()
+    }
+}

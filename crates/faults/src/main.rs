@@ -1,0 +1,107 @@
+//! The command behind `docs/faults.md`.
+
+use anyhow::{Result, ensure};
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use oncekv_faults::{Bench, Endpoint, Fault, Pace, Scenario, Soak};
+use std::{env, path::PathBuf};
+
+/// Checks oncekv's promises on real processes
+#[derive(Parser)]
+struct Options {
+    /// The oncekv to test [default: the one beside this program]
+    #[arg(long, global = true)]
+    binary: Option<PathBuf>,
+    /// Where to keep the nodes' data, and what a failure leaves
+    #[arg(long, global = true, default_value = "target")]
+    dir: PathBuf,
+    /// Fixes the choice of faults and requests
+    #[arg(long, global = true, default_value_t = 1)]
+    seed: u64,
+    /// A line for each node's configuration, such as 'storage.reclaim = "punch"'
+    #[arg(long = "set", global = true, value_name = "TOML")]
+    settings: Vec<String>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a cluster, run clients against it under random faults, and check all that they saw
+    Soak {
+        #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..))]
+        nodes: u8,
+        #[arg(long, default_value = "5m")]
+        time: humantime::Duration,
+        /// Only these faults [default: all]
+        #[arg(long, value_delimiter = ',')]
+        faults: Vec<Fault>,
+        #[command(flatten)]
+        pace: Pace,
+    },
+    /// Run named scenarios [default: all]
+    Scenario { names: Vec<Scenario> },
+    /// Measure how soon writes resume after a leader is lost, and count elections under load
+    Timings,
+    /// Run and check clients against a cluster whose faults you make. Writes under `faults/`
+    Clients {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        pace: Pace,
+    },
+    /// Measure the longest gap in writes to a cluster whose faults you make. Writes under `probe/`
+    Probe(Target),
+}
+
+/// A running cluster that asks for neither credentials nor TLS.
+#[derive(Args)]
+struct Target {
+    /// The nodes' HTTP URLs
+    #[arg(long, required = true, value_delimiter = ',')]
+    http: Vec<String>,
+    /// Their S3 URLs, in the same order
+    #[arg(long, value_delimiter = ',')]
+    s3: Vec<String>,
+    #[arg(long, default_value = "1m")]
+    time: humantime::Duration,
+}
+
+impl Target {
+    fn endpoints(&self) -> Result<Vec<Endpoint>> {
+        ensure!(self.s3.is_empty() || self.s3.len() == self.http.len(), "give an S3 URL for every node, or for none");
+        for url in self.http.iter().chain(&self.s3) {
+            ensure!(url.starts_with("http://") && url.parse::<ureq::http::Uri>().is_ok(), "{url} is no http:// URL");
+        }
+        let endpoint = |(node, http): (usize, &String)| Endpoint { http: http.clone(), s3: self.s3.get(node).cloned() };
+        Ok(self.http.iter().enumerate().map(endpoint).collect())
+    }
+}
+
+/// What was named, or else everything.
+fn or_all<T: ValueEnum>(named: Vec<T>) -> Vec<T> {
+    if named.is_empty() { T::value_variants().into() } else { named }
+}
+
+fn main() -> Result<()> {
+    let Options { binary, dir, seed, settings, command } = Options::parse();
+    let binary = binary.unwrap_or(env::current_exe()?.with_file_name("oncekv"));
+    let bench = Bench { binary, folder: dir, seed, settings };
+    match command {
+        Command::Soak { nodes, time, faults, pace } => {
+            Soak { nodes: nodes.into(), time: time.into(), pace, faults: or_all(faults) }.run(&bench)?
+        }
+        Command::Scenario { names } => {
+            for scenario in or_all(names) {
+                println!("== {scenario:?}");
+                scenario.run(&bench)?;
+            }
+        }
+        Command::Timings => oncekv_faults::measure_timings(&bench)?,
+        Command::Clients { target, pace } => {
+            oncekv_faults::watch(&bench, &target.endpoints()?, target.time.into(), pace)?
+        }
+        Command::Probe(target) => oncekv_faults::probe(&target.endpoints()?, target.time.into())?,
+    }
+    println!("PASSED");
+    Ok(())
+}

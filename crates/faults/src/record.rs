@@ -1,0 +1,165 @@
+//! Everything that clients sent and got, on one clock, and the verdict on it.
+
+use anyhow::{Result, bail};
+use oncekv_history::{Action, Operation, Span};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    fmt::Display,
+    fs::File,
+    io::{BufWriter, Write},
+    ops::Range,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+/// Every answer must begin within this.
+const ANSWER_BOUND: Duration = Duration::from_secs(10);
+
+pub struct Record {
+    began: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    operations: Vec<Operation>,
+    tally: Tally,
+    wrong: Vec<String>,
+    late: Vec<(usize, Range<u64>, String)>,
+    frozen: Vec<(usize, Range<u64>)>,
+}
+
+/// Counts since the start.
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    /// By status. Requests with no answer are under `None`.
+    pub answers: BTreeMap<Option<u16>, u64>,
+    pub stored_bytes: u64,
+    pub scans: u64,
+    /// Of the answers that came from a node that was not frozen meanwhile.
+    pub slowest: Duration,
+}
+
+impl Tally {
+    pub fn count(&self, statuses: &[u16]) -> u64 {
+        statuses.iter().filter_map(|&status| self.answers.get(&Some(status))).sum()
+    }
+}
+
+impl Display for Tally {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { answers, stored_bytes, scans, slowest } = self;
+        let name = |status: Option<u16>| status.map_or("none".into(), |status| status.to_string());
+        let each: Vec<_> = answers.iter().map(|(&status, count)| format!("{}: {count}", name(status))).collect();
+        let (total, megabytes) = (answers.values().sum::<u64>(), stored_bytes / 1_000_000);
+        write!(f, "{total} requests ({}), {scans} scans, {megabytes} MB stored, ", each.join(", "))?;
+        write!(f, "slowest answer {slowest:.1?}")
+    }
+}
+
+impl Record {
+    pub fn new() -> Self {
+        Self { began: Instant::now(), state: Mutex::default() }
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.began.elapsed().as_micros() as u64
+    }
+
+    /// Prints a line of the run's story, with the record's time.
+    pub fn say(&self, line: impl Display) {
+        let wall = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+        println!("{wall} {:8.3} {line}", self.began.elapsed().as_secs_f64());
+    }
+
+    pub fn add(&self, operation: Operation) {
+        let mut state = self.state.lock();
+        match &operation.action {
+            Action::Write(oncekv_history::Write {
+                body: Some(body),
+                outcome: oncekv_history::Outcome::Stored { .. },
+                ..
+            }) => state.tally.stored_bytes += body.size_bytes,
+            Action::Scan(_) => state.tally.scans += 1,
+            _ => {}
+        }
+        state.operations.push(operation);
+    }
+
+    /// Counts a request, which waited `during` for its answer to begin or for its client to give up.
+    pub fn count(&self, node: usize, during: Range<u64>, status: Option<u16>, request: &str) {
+        let mut state = self.state.lock();
+        *state.tally.answers.entry(status).or_default() += 1;
+        let overlaps = |(frozen, pause): &(usize, Range<u64>)| {
+            *frozen == node && pause.start <= during.end && during.start <= pause.end
+        };
+        if state.frozen.iter().any(overlaps) {
+            return;
+        }
+        let waited = Duration::from_micros(during.end - during.start);
+        if status.is_some() {
+            state.tally.slowest = state.tally.slowest.max(waited);
+        }
+        if waited > ANSWER_BOUND {
+            state.late.push((node, during, format!("{request} (status {status:?})")));
+        }
+    }
+
+    /// A node that does not run can't answer in time.
+    pub fn freeze(&self, node: usize) {
+        self.state.lock().frozen.push((node, self.now_us()..u64::MAX));
+    }
+
+    pub fn thaw(&self, node: usize) {
+        for (_, pause) in self.state.lock().frozen.iter_mut().filter(|(frozen, _)| *frozen == node) {
+            pause.end = pause.end.min(self.now_us());
+        }
+    }
+
+    /// Notes an answer that is wrong whatever else happened.
+    pub fn wrong(&self, what: impl Display) {
+        self.state.lock().wrong.push(format!("at {} us, {what}", self.now_us()));
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.state.lock().tally.clone()
+    }
+
+    /// No write may be under way, or a read could have seen a value that is not in the record yet.
+    pub fn check(&self) -> Result<()> {
+        let state = self.state.lock();
+        oncekv_history::check(&state.operations)?;
+        if let Some(first) = state.wrong.first() {
+            bail!("{} wrong answers; the first: {first}", state.wrong.len());
+        }
+        if let Some((node, during, request)) = state.late.first() {
+            let (count, node) = (state.late.len(), node + 1);
+            bail!("{count} answers took over {ANSWER_BOUND:?}; the first: {request} to n{node}, during {during:?} us");
+        }
+        Ok(())
+    }
+
+    /// Drops what concerns keys that will not be used again, so that a run of any length fits in memory.
+    pub fn forget(&self, prefix: &str) {
+        self.state.lock().operations.retain(|operation| {
+            let subject = match &operation.action {
+                Action::Write(write) => &write.key,
+                Action::Get { key, .. } => key,
+                Action::Scan(scan) => match &scan.span {
+                    Span::Prefix(start) | Span::Between { start, .. } => start,
+                },
+            };
+            !subject.starts_with(prefix)
+        });
+    }
+
+    /// One JSON line for each operation.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let mut file = BufWriter::new(File::create(path)?);
+        for operation in &self.state.lock().operations {
+            writeln!(file, "{}", serde_json::to_string(operation)?)?;
+        }
+        Ok(file.flush()?)
+    }
+}

@@ -1,0 +1,68 @@
+//! Named stories, each of which puts one promise where it is most likely to break.
+
+mod capacity;
+mod quorum;
+mod repair;
+
+use crate::{Bench, Fault, Pace, Soak, client::Change};
+use anyhow::Result;
+use clap::ValueEnum;
+use std::time::Duration;
+
+/// Enough for two cores.
+const LIGHT: Pace = Pace { clients: 9, rest_ms: 20 };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Scenario {
+    /// kill -9 of the leader and of all nodes, under load and during cleanup, loses and revives nothing
+    Crashes,
+    /// Each kind of fault once, on four nodes under load
+    EveryFault,
+    /// After kill -9 of all nodes, any two of three serve again
+    AnyTwo,
+    /// A node that is cut off refuses reads, scans and writes, while the others serve
+    CutOff,
+    /// A node with an empty disk does not help a stale peer to a majority
+    EmptyDisk,
+    /// Nor does a node with an old copy of its disk, rebooted or not
+    OldDisk,
+    /// A node that missed changes to 1% of the data receives little more than those
+    CatchUp,
+    /// The scrub finds damage in cold data, and each kind of damage to each kind of file is repaired
+    Damage,
+    /// A full cluster answers puts with 507, serves reads and deletes, and recovers unaided
+    FullDisk,
+    /// Restarting each node in turn under load fails no request
+    RollingRestart,
+    /// Slow and greedy clients are refused or held back, within a node's memory
+    Overload,
+}
+
+impl Scenario {
+    pub fn run(self, bench: &Bench) -> Result<()> {
+        let soak = |nodes, seconds, faults: &[Fault]| {
+            Soak { nodes, time: Duration::from_secs(seconds), pace: LIGHT, faults: faults.into() }.run(bench)
+        };
+        match self {
+            Self::Crashes => soak(3, 15, &[Fault::KillLeader, Fault::KillAll]),
+            Self::EveryFault => soak(4, 0, Fault::value_variants()),
+            Self::AnyTwo => quorum::any_two(bench),
+            Self::CutOff => quorum::cut_off(bench),
+            Self::EmptyDisk => quorum::forgetful(bench, quorum::Loss::Empty),
+            Self::OldDisk => {
+                quorum::forgetful(bench, quorum::Loss::Old)?;
+                quorum::forgetful(bench, quorum::Loss::OldAndRebooted)
+            }
+            Self::CatchUp => repair::catch_up(bench),
+            Self::Damage => repair::damage(bench),
+            Self::FullDisk => capacity::full_disk(bench),
+            Self::RollingRestart => capacity::rolling_restart(bench),
+            Self::Overload => capacity::overload(bench),
+        }
+    }
+}
+
+/// Puts for `count` new values under `prefix`.
+fn puts(prefix: &str, count: usize, size_bytes: usize) -> Vec<Change> {
+    (0..count).map(|number| Change::put(&format!("{prefix}{number:04}"), size_bytes)).collect()
+}

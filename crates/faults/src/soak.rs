@@ -1,0 +1,134 @@
+//! Clients under faults for as long as is wanted, in rounds that are each checked in full.
+//!
+//! A round has keys of its own. They stay for one more round, cold, while cleanup and repair move them; then they are
+//! deleted, and must stay so. Every round ends by reading all of that back.
+
+use crate::{
+    DEADLINE,
+    client::{BUCKET, Client, Endpoint, ScanPlan},
+    cluster::Shape,
+    eventually,
+    load::{Crowd, Pace},
+    nemesis::{Fault, Nemesis},
+    record::Record,
+    trial::{Bench, Trial},
+};
+use anyhow::{Context, Result, ensure};
+use oncekv_history::Span;
+use oncekv_types::DiskMetrics;
+use rand::{RngExt, seq::SliceRandom};
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+const ROUND: Duration = Duration::from_secs(60);
+/// Long enough for a node to count its disk as idle, and start sorting.
+const LULL_MS: std::ops::Range<u64> = 3_000..4_500;
+
+pub struct Soak {
+    pub nodes: usize,
+    pub time: Duration,
+    pub pace: Pace,
+    /// Each is drawn once before any is drawn again, and the run lasts until each has been.
+    pub faults: Vec<Fault>,
+}
+
+fn round_prefix(round: u64) -> String {
+    format!("{BUCKET}/r{round:06}/")
+}
+
+impl Soak {
+    pub fn run(&self, bench: &Bench) -> Result<()> {
+        bench.trial(Shape::small(self.nodes), |trial| {
+            trial.client.must_make_bucket()?;
+            let (end, mut nemesis, mut deck) = (Instant::now() + self.time, Nemesis::default(), Vec::new());
+            let unfinished = |nemesis: &Nemesis| {
+                Instant::now() < end || self.faults.iter().any(|fault| !nemesis.drawn.contains_key(fault))
+            };
+            for round in 0.. {
+                let (prefix, began) = (round_prefix(round), Instant::now());
+                let crowd = Crowd::mixed(&trial.client, &prefix, self.pace, trial.rng.random());
+                trial.wait(Duration::from_secs(2))?;
+                while unfinished(&nemesis) && began.elapsed() < ROUND {
+                    if deck.is_empty() {
+                        deck.clone_from(&self.faults);
+                        deck.shuffle(&mut trial.rng);
+                    }
+                    nemesis.strike(trial, deck.pop().context("no faults were chosen")?, &prefix)?;
+                }
+                nemesis.cure(trial)?;
+                drop(crowd);
+                crash_in_a_lull(trial)?;
+                end_round(trial, round)?;
+                if !unfinished(&nemesis) {
+                    break;
+                }
+                trial.judge()?;
+            }
+            trial.say(format_args!("faults: {:?}", nemesis.drawn));
+            Ok(())
+        })
+    }
+}
+
+fn crash_in_a_lull(trial: &mut Trial) -> Result<()> {
+    let lull = Duration::from_millis(trial.rng.random_range(LULL_MS));
+    trial.wait(lull)?;
+    let status = trial.until(Client::status)?;
+    let total =
+        |figure: fn(&DiskMetrics) -> u64| status.nodes.iter().map(|node| figure(&node.metrics.disk)).sum::<u64>();
+    let (freed, rewritten) = (total(|disk| disk.freed_bytes_total), total(|disk| disk.rewritten_bytes_total));
+    let ranges = status.ranges;
+    trial.say(format_args!("kill all in a lull: {ranges} ranges; {freed} bytes freed, {rewritten} rewritten"));
+    trial.cluster.kill(trial.cluster.all())?;
+    trial.cluster.start_all()?;
+    trial.settle().map(drop)
+}
+
+fn end_round(trial: &mut Trial, round: u64) -> Result<()> {
+    let client = &trial.client;
+    (round.saturating_sub(2)..=round).try_for_each(|recent| client.read_back(&round_prefix(recent)))?;
+    if let Some(previous) = round.checked_sub(1) {
+        client.clear(&round_prefix(previous))?;
+    }
+    client.record.check()?;
+    if let Some(oldest) = round.checked_sub(2) {
+        // With nothing of these keys in the record, a scan that finds one is wrong.
+        let span = Span::Between { start: round_prefix(0), end: round_prefix(oldest + 1) };
+        let plan = ScanPlan { span, ..ScanPlan::whole("") };
+        let found = eventually(DEADLINE, || client.scan(&plan).context("deleted keys can't be scanned"))?;
+        ensure!(found.is_empty(), "deleted keys came back: {found:?}");
+        client.record.forget(&round_prefix(oldest));
+        client.record.forget(&round_prefix(0));
+    }
+    Ok(())
+}
+
+/// Runs clients against a cluster whose faults come from elsewhere. Those must end when `time` does, and must not freeze
+/// a node or cut it off from the clients, since its answers are still held to their bound.
+pub fn watch(bench: &Bench, endpoints: &[Endpoint], time: Duration, pace: Pace) -> Result<()> {
+    let (record, prefix) = (Arc::new(Record::new()), format!("{BUCKET}/{:016x}/", rand::random::<u64>()));
+    let client = Client::new(endpoints, record.clone());
+    eventually(DEADLINE, || client.healthy())?;
+    client.must_make_bucket()?;
+    let (crowd, began) = (Crowd::mixed(&client, &prefix, pace, bench.seed), Instant::now());
+    while let Some(left) = time.checked_sub(began.elapsed()) {
+        thread::sleep(left.min(Duration::from_secs(10)));
+        record.say(record.tally());
+    }
+    drop(crowd);
+    let audit = || {
+        eventually(DEADLINE, || client.healthy())?;
+        client.read_back(&prefix)?;
+        client.verify(&bench.binary)
+    };
+    let audited = audit();
+    let verdict = record.check().and(audited);
+    if verdict.is_err() {
+        record.save(&bench.folder.join("record.jsonl"))?;
+    }
+    record.say(format_args!("checked {}. {}", record.tally(), verdict?));
+    client.clear(&prefix)
+}

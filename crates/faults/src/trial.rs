@@ -1,0 +1,123 @@
+//! One cluster from its start to its verdict. A failed trial keeps its folder: data, logs and the record.
+
+use crate::{
+    DEADLINE,
+    client::Client,
+    cluster::{Cluster, Shape, name},
+    eventually,
+    record::Record,
+};
+use anyhow::{Context, Result};
+use oncekv_types::ClusterStatus;
+use rand::{SeedableRng, rngs::SmallRng};
+use std::{fmt::Display, path::PathBuf, sync::Arc, thread, time::Duration};
+
+/// What every trial needs.
+#[derive(Clone, Debug)]
+pub struct Bench {
+    /// The `oncekv` to test.
+    pub binary: PathBuf,
+    /// Each trial makes its folder in this one.
+    pub folder: PathBuf,
+    /// Fixes the choice of faults and requests. Real processes keep their own timing, so a run is not replayed exactly.
+    pub seed: u64,
+    /// Further lines for each node's configuration.
+    pub settings: Vec<String>,
+}
+
+pub(crate) struct Trial {
+    pub cluster: Cluster,
+    pub client: Client,
+    pub rng: SmallRng,
+    binary: PathBuf,
+}
+
+impl Shape {
+    /// So small that ranges split, and blocks are reused, within seconds.
+    pub(crate) fn small(nodes: usize) -> Self {
+        Self::sized(nodes, "384MiB", "4MiB")
+    }
+
+    pub(crate) fn sized(nodes: usize, capacity: &str, range_size: &str) -> Self {
+        let sizes = [format!("storage.capacity = {capacity:?}"), format!("range.max_size = {range_size:?}")];
+        Self { nodes, settings: sizes.into_iter().chain(["repair.after = \"4s\"".into()]).collect() }
+    }
+}
+
+impl Bench {
+    /// Runs `story` on a new, healthy cluster. That must then become healthy again, with a record that checks out.
+    pub(crate) fn trial(&self, mut shape: Shape, story: impl FnOnce(&mut Trial) -> Result<()>) -> Result<()> {
+        std::fs::create_dir_all(&self.folder)?;
+        let folder = tempfile::Builder::new().prefix("oncekv-faults-").tempdir_in(self.folder.canonicalize()?)?;
+        let record = Arc::new(Record::new());
+        shape.settings.extend(self.settings.iter().cloned());
+        let cluster = Cluster::launch(&self.binary, folder.path(), &shape, record.clone())?;
+        let client = Client::new(&cluster.endpoints(), record.clone());
+        let mut trial = Trial { cluster, client, rng: SmallRng::seed_from_u64(self.seed), binary: self.binary.clone() };
+        let run = || {
+            trial.settle()?;
+            story(&mut trial)?;
+            trial.judge()
+        };
+        let Err(mut error) = { run }() else { return Ok(()) };
+        // A dead node or a wrong answer is likelier to be the cause than the step that then failed.
+        for cause in [trial.cluster.check_running(), record.check()].into_iter().filter_map(Result::err) {
+            if cause.to_string() != error.root_cause().to_string() {
+                error = error.context(cause);
+            }
+        }
+        drop(trial);
+        let folder = folder.keep();
+        record.save(&folder.join("record.jsonl"))?;
+        Err(error.context(format!("failed with seed {}; see {}", self.seed, folder.display())))
+    }
+}
+
+impl Trial {
+    pub fn say(&self, line: impl Display) {
+        self.client.record.say(line);
+    }
+
+    pub fn wait(&mut self, time: Duration) -> Result<()> {
+        thread::sleep(time);
+        self.cluster.check_running()
+    }
+
+    /// Like [`eventually`], but gives up at once if a node dies.
+    pub fn until<T>(&mut self, mut attempt: impl FnMut(&Client) -> Result<T>) -> Result<T> {
+        eventually(DEADLINE, || match self.cluster.check_running() {
+            Ok(()) => attempt(&self.client).map(Ok),
+            Err(death) => Ok(Err(death)),
+        })?
+    }
+
+    /// Waits until the cluster is healthy.
+    pub fn settle(&mut self) -> Result<ClusterStatus> {
+        self.until(Client::healthy)
+    }
+
+    /// Waits until damage has been found and repaired.
+    pub fn mend(&mut self) -> Result<()> {
+        let binary = self.binary.clone();
+        self.until(|client| client.healthy().and_then(|_| client.verify(&binary))).map(drop)
+    }
+
+    /// The node that leads the most ranges.
+    pub fn leader(&mut self) -> Result<usize> {
+        let status = self.until(Client::status)?;
+        let leaders = |node: &usize| status.nodes.iter().find(|it| it.name == name(*node)).map(|it| it.leaders);
+        self.cluster.all().max_by_key(leaders).context("the cluster has no nodes")
+    }
+
+    /// Ends all faults, and checks the cluster and the record. No client may be running.
+    pub fn judge(&mut self) -> Result<()> {
+        self.cluster.network.heal();
+        self.cluster.start_all()?;
+        self.settle()?;
+        self.client.record.check()?;
+        let verified = self.client.verify(&self.binary)?;
+        self.cluster.check_running()?;
+        self.say(format_args!("checked {}. {verified}", self.client.record.tally()));
+        Ok(())
+    }
+}
