@@ -6,7 +6,7 @@
 use crate::{
     Settings,
     atlas::Atlas,
-    feed::Subject,
+    feed::{self, Subject},
     node::{Contact, Slot},
     plan::{Memory, Planner},
     shares::{self, Outlook},
@@ -85,6 +85,10 @@ impl Coordinator {
         let has_base = report.base.is_none_or(|(coordinator, serial)| {
             coordinator == self.id && last.is_some_and(|last| last.synced && last.serial >= serial)
         });
+        let ration = feed::ration(
+            last.map_or(Duration::from_secs(1), |_| now - self.atlas.nodes.all[slot].heard),
+            self.atlas.nodes.all.len(),
+        );
         let mut orders = Vec::new();
         if !overtaken {
             let changed = report.ranges.iter().map(|range| range.route.range.id).collect();
@@ -93,7 +97,7 @@ impl Coordinator {
         }
         let accepted = has_base && self.atlas.nodes.all[slot].is_synced();
 
-        let (subjects, cursor) = self.atlas.feed.read(cursor);
+        let (subjects, cursor) = self.atlas.feed.read(cursor, ration);
         let (routes, nodes, forgotten) = Default::default();
         let mut update = Update { routes, nodes, forgotten, orders, answers, accepted, cursor };
         for subject in subjects {

@@ -4,10 +4,19 @@
 //! changes first and the rest beside them, so news never waits behind the whole table.
 
 use oncekv_types::{FeedCursor, NodeId, RangeId, Unique};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// The most entries in one update. A route's bounds can take 2 KiB.
-const PIECE: usize = 512;
+pub const PIECE: usize = 512;
+/// What all readers together get. Every change goes to every node, so a large cluster could ask for far more than one
+/// thread can send. Routes then arrive late, which costs hops.
+const ENTRIES_PER_S: u128 = 200_000;
+const LEAST_PIECE: usize = 16;
+
+/// How many entries one of `readers` gets, after a `pause` since its last piece.
+pub fn ration(pause: Duration, readers: usize) -> usize {
+    ((pause.as_millis() * ENTRIES_PER_S / 1000 / readers as u128) as usize).clamp(LEAST_PIECE, PIECE)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Subject {
@@ -41,16 +50,16 @@ impl Feed {
     }
 
     /// The next piece for a reader, and its cursor once it has that.
-    pub fn read(&self, cursor: Option<FeedCursor>) -> (Vec<Subject>, FeedCursor) {
+    pub fn read(&self, cursor: Option<FeedCursor>, most: usize) -> (Vec<Subject>, FeedCursor) {
         let start = FeedCursor { coordinator: self.coordinator, news: self.next, backlog: self.next };
         let mut cursor = cursor.filter(|cursor| cursor.coordinator == self.coordinator).unwrap_or(start);
 
         let mut news = self.by_number.range(cursor.news..);
-        let mut piece: Vec<Subject> = news.by_ref().take(PIECE).map(|(_, &subject)| subject).collect();
+        let mut piece: Vec<Subject> = news.by_ref().take(most).map(|(_, &subject)| subject).collect();
         cursor.news = news.next().map_or(self.next, |(&number, _)| number);
 
         let mut backlog = self.by_number.range(..cursor.backlog).rev();
-        piece.extend(backlog.by_ref().take(PIECE - piece.len()).map(|(_, &subject)| subject));
+        piece.extend(backlog.by_ref().take(most - piece.len()).map(|(_, &subject)| subject));
         cursor.backlog = backlog.next().map_or(0, |(&number, _)| number + 1);
         (piece, cursor)
     }

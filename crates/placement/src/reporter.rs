@@ -3,7 +3,7 @@
 //! Invariant: a report lists everything that changed since the last report that its coordinator acknowledged.
 //! So any one report that arrives brings the coordinator up to date, whatever became of the others.
 
-use crate::range::load_of;
+use crate::{feed::PIECE, range::load_of};
 use oncekv_types::{
     BootId, Epoch, FeedCursor, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Tally, Unique, Update,
 };
@@ -28,6 +28,7 @@ pub struct Reporter {
     awaited: u64,
     base: Option<(Unique, u64)>,
     cursor: Option<FeedCursor>,
+    behind: bool,
     led: BTreeMap<RangeId, Led>,
     dropped_in: BTreeMap<RangeId, u64>,
 }
@@ -35,7 +36,7 @@ pub struct Reporter {
 impl Reporter {
     pub fn new(info: NodeInfo, boot: BootId, epoch: Epoch) -> Self {
         let (led, dropped_in) = Default::default();
-        Self { info, boot, epoch, next_serial: 1, awaited: 1, base: None, cursor: None, led, dropped_in }
+        Self { info, boot, epoch, next_serial: 1, awaited: 1, base: None, cursor: None, behind: false, led, dropped_in }
     }
 
     /// Call it for each range that the node leads, before each report.
@@ -104,12 +105,13 @@ impl Reporter {
             self.base = None;
             self.awaited = self.next_serial;
         }
+        self.behind = self.base.is_none() || update.routes.len() + update.nodes.len() >= PIECE;
     }
 
     /// Whether, going by the last update, placement lacks this node's ranges or this node lacks routes.
     /// The next report should then go soon.
     pub fn is_behind(&self) -> bool {
-        self.cursor.is_some_and(|cursor| self.base.is_none() || cursor.backlog > 0)
+        self.behind
     }
 }
 
