@@ -2,6 +2,8 @@
 
 pub mod keys;
 pub mod node;
+pub mod recover;
+mod salvage;
 pub mod status;
 pub mod verify;
 

@@ -1,0 +1,83 @@
+//! Chooses what to keep of ranges that have lost their majority: the whole copy with the most recent log.
+
+use oncekv_types::{Descriptor, Key, NodeId, RangeId, ReplicaState, Route, RouteTable, Span, checksum};
+use std::collections::BTreeSet;
+
+/// A replica without a leader, on a node that answers.
+pub struct Survivor {
+    pub node: NodeId,
+    pub state: ReplicaState,
+}
+
+/// The latest known bounds and members of every range, in key order.
+///
+/// With `fill_gaps`, keys of which no range is known get a new one. Ask for that only if every live range is in `routes`.
+pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<Descriptor> {
+    let mut table = RouteTable::default();
+    let held = survivors.iter().map(|it| Route { range: it.state.range.clone(), term: 0, leader: None });
+    for route in routes.iter().cloned().chain(held).filter(|route| !route.range.span.is_empty()) {
+        table.learn(&route);
+    }
+    let mut ranges: Vec<Descriptor> = table.iter().map(|route| route.range.clone()).collect();
+    let generation = ranges.iter().map(|range| range.generation).max().unwrap_or(0);
+    let uncovered = |key: &&Key| fill_gaps && table.find(key).is_none();
+    let (first, last) = (Key::default(), Key::END);
+    let gap_starts =
+        ranges.iter().map(|range| &range.span.end).chain(survivors.iter().map(|it| &it.state.range.span.start));
+    let starts = gap_starts.chain([&first]).filter(uncovered).chain(ranges.iter().map(|range| &range.span.start));
+    let bounds = Vec::from_iter(starts.chain([&last]).cloned().collect::<BTreeSet<_>>());
+    for gap in bounds.windows(2).filter(|pair| uncovered(&&pair[0])) {
+        let span = Span { start: gap[0].clone(), end: gap[1].clone() };
+        // A range keeps its start for life, so a survivor that starts here is this range before a split.
+        let earlier = survivors.iter().map(|it| &it.state.range).find(|range| range.span.start == span.start);
+        let fresh = RangeId(checksum(&[span.start.raw(), &generation.to_le_bytes()].concat()));
+        let (id, members) = earlier.map_or((fresh, Vec::new()), |range| (range.id, range.members.clone()));
+        ranges.push(Descriptor { id, span, generation, members });
+    }
+    ranges.sort_by(|a, b| a.span.start.cmp(&b.span.start));
+    ranges
+}
+
+pub fn best<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Survivor> {
+    let copies = survivors.iter().filter(|it| it.state.range.id == range.id && it.state.whole);
+    copies.max_by_key(|it| (it.state.last, it.state.range.generation, it.node))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_types::{Position, Tally};
+
+    fn range(id: u64, start: &[u8], end: &[u8], generation: u64) -> Descriptor {
+        let span = Span { start: Key::from_raw(start), end: Key::from_raw(end) };
+        Descriptor { id: RangeId(id), span, generation, members: Vec::new() }
+    }
+
+    fn survivor(node: u64, range: &Descriptor, (term, index): (u64, u64), whole: bool) -> Survivor {
+        let state =
+            ReplicaState { range: range.clone(), last: Position { term, index }, whole, tally: Tally::default() };
+        Survivor { node: NodeId(node), state }
+    }
+
+    #[test]
+    fn the_latest_whole_copy_is_kept() {
+        let all = range(2, b"", b"\xff", 1);
+        let survivors =
+            [survivor(1, &all, (1, 90), true), survivor(2, &all, (2, 50), true), survivor(3, &all, (3, 99), false)];
+        assert_eq!(best(&all, &survivors).unwrap().node, NodeId(2));
+        assert!(best(&all, &survivors[2..]).is_none());
+    }
+
+    #[test]
+    fn a_copy_from_before_a_split_serves_for_the_lower_half() {
+        let (parent, child) = (range(2, b"a", b"\xff", 1), range(3, b"m", b"\xff", 2));
+        let survivors = [survivor(1, &parent, (1, 9), true), survivor(2, &child, (1, 1), true)];
+        assert_eq!(ranges(&[], &survivors, false), std::slice::from_ref(&child));
+        let filled = ranges(&[], &survivors, true);
+        assert_eq!(filled[1..], [range(2, b"a", b"m", 2), child]);
+        assert_eq!(
+            filled.iter().map(|range| best(range, &survivors).map(|it| it.node.0)).collect::<Vec<_>>(),
+            [None, Some(1), Some(2)]
+        );
+    }
+}
