@@ -8,9 +8,10 @@ use crate::{
 };
 use oncekv_access::{Access, Role};
 use s3s::{
-    S3Result,
+    S3Request, S3Result,
     access::{S3Access, S3AccessContext},
     auth::{S3Auth, SecretKey},
+    dto::GetObjectInput,
     s3_error,
 };
 use std::sync::Arc;
@@ -50,6 +51,12 @@ impl S3Access for Admission {
             request.extensions_mut().insert(Arc::new(lease));
         }
         request.extensions_mut().insert(grant);
+        Ok(())
+    }
+
+    /// The library would refuse a file name that is not ASCII. We set the header from the query ourselves.
+    async fn get_object(&self, request: &mut S3Request<GetObjectInput>) -> S3Result {
+        request.input.response_content_disposition = None;
         Ok(())
     }
 }

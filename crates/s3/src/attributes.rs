@@ -58,7 +58,9 @@ fn within_limit(attributes: Attributes) -> S3Result<Attributes> {
 
 /// Leaves out any that is not a valid header. A restored archive can hold such.
 pub fn to_headers(attributes: &Attributes, wanted: impl Fn(&str) -> bool) -> HeaderMap {
-    let header = |(name, text)| HeaderName::try_from(name).ok().zip(HeaderValue::try_from(text).ok());
+    let header = |(name, text): (&String, &String)| {
+        HeaderName::try_from(name).ok().zip(HeaderValue::from_bytes(text.as_bytes()).ok())
+    };
     attributes.iter().filter(|(name, _)| wanted(name)).filter_map(header).collect()
 }
 

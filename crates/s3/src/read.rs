@@ -61,7 +61,8 @@ impl Call<'_> {
         headers.extend(validators(item));
         for name in DOWNLOAD_HEADERS {
             if let Some(text) = screen::parameter(&self.uri, &format!("response-{name}")) {
-                let value = text.parse().map_err(|_| s3_error!(InvalidArgument, "response-{name} is not a header"))?;
+                let value = HeaderValue::from_bytes(text.as_bytes())
+                    .map_err(|_| s3_error!(InvalidArgument, "response-{name} is not a header"))?;
                 headers.insert(name, value);
             }
         }

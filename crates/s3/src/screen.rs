@@ -143,7 +143,7 @@ fn lift_headers(uri: &Uri, headers: &mut HeaderMap) -> S3Result {
         if placeholder || SIGNATURE_PARAMETERS.contains(&&*name) {
             continue;
         }
-        let (Ok(name), Ok(value)) = (HeaderName::try_from(&*name), HeaderValue::try_from(&*value)) else {
+        let (Ok(name), Ok(value)) = (HeaderName::try_from(&*name), HeaderValue::from_bytes(value.as_bytes())) else {
             return Err(s3_error!(InvalidArgument, "the parameter {name:?} is not a valid header"));
         };
         // These decide how the body is read, and were checked above.

@@ -84,3 +84,13 @@ async fn a_listing_keeps_a_carriage_return() {
     server.put("/docs/a%0Db", "").await;
     assert_eq!(server.get("/docs").await.element("Key"), Some("a&#13;b"));
 }
+
+#[tokio::test]
+async fn metadata_and_file_names_may_be_any_utf8() {
+    let server = Server::open().await;
+    server.request("PUT", "/docs/a").header("x-amz-meta-title", "résumé").send().await;
+    let got = server.get("/docs/a?response-content-disposition=%C3%A9").await;
+    assert_eq!((got.header("x-amz-meta-title"), got.header("content-disposition")), (Some("résumé"), Some("é")));
+    let injected = server.get("/docs/a?response-content-disposition=a%0D%0Aset-cookie%3Ab").await;
+    assert_eq!(injected.outcome(), "400 InvalidArgument");
+}
