@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 /// With the nine seconds that the store may take, an answer still begins within ten.
 const LONGEST_WAIT: Duration = Duration::from_millis(900);
 const SLOW_AFTER: Duration = Duration::from_millis(300);
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// Twice the largest page of a scan, with room for its keys and attributes.
 const LEAST_BYTES: usize = 2 * (MAX_VALUE_BYTES + PageSize::VALUE_BYTES as usize + (10 << 20));
 
@@ -31,6 +32,7 @@ struct State {
     /// Leases that wait for a client, oldest first.
     transfers: BTreeMap<u64, Transfer>,
     next_transfer: u64,
+    last_cut: Option<Instant>,
 }
 
 struct Transfer {
@@ -66,7 +68,11 @@ impl Budget {
     }
 
     fn cut_off_slow_clients(&self) {
-        let (state, now, mut held_bytes) = (self.state(), Instant::now(), 0);
+        let (mut state, now, mut held_bytes) = (self.state(), Instant::now(), 0);
+        if state.last_cut.is_some_and(|last| now - last < LOOK_AGAIN) {
+            return;
+        }
+        state.last_cut = Some(now);
         for slow in state.transfers.values().take_while(|transfer| now - transfer.since >= SLOW_AFTER) {
             held_bytes += slow.bytes;
             if held_bytes > self.total_bytes / 2 {
@@ -93,29 +99,26 @@ impl Lease {
         }
         drop(state);
         if std::mem::replace(&mut self.bytes, bytes) > bytes {
-            self.budget.freed.notify_waiters();
+            self.budget.freed.notify_one();
         }
         true
     }
 
     pub(crate) async fn resize(&mut self, bytes: usize) -> Result<(), Error> {
-        let (budget, deadline) = (self.budget.clone(), Instant::now() + LONGEST_WAIT);
-        let mut next_cut = Instant::now();
-        loop {
-            let freed = budget.freed.notified();
+        if self.try_resize(bytes) {
+            return Ok(());
+        }
+        let (budget, deadline) = (self.budget.clone(), Instant::now() + LONGEST_WAIT - LOOK_AGAIN);
+        while Instant::now() < deadline {
+            budget.cut_off_slow_clients();
+            let _woken_or_timed_out = tokio::time::timeout(LOOK_AGAIN, budget.freed.notified()).await;
             if self.try_resize(bytes) {
+                // Waiters are woken one by one, for as long as they fit.
+                budget.freed.notify_one();
                 return Ok(());
             }
-            let now = Instant::now();
-            if now >= deadline {
-                return Err(Error::Overloaded);
-            }
-            if now >= next_cut {
-                budget.cut_off_slow_clients();
-                next_cut = now + SLOW_AFTER / 3;
-            }
-            let _woken_or_timed_out = tokio::time::timeout_at(next_cut.min(deadline), freed).await;
         }
+        Err(Error::Overloaded)
     }
 
     /// From now on it is up to a client how long the lease is held. `cut_off` must end that.
