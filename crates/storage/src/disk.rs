@@ -170,3 +170,13 @@ impl FileId {
         }
     }
 }
+
+impl Done {
+    /// For any job but a read.
+    pub fn into_result(self) -> Result<(), DiskError> {
+        match self {
+            Self::Failed(error) => Err(error),
+            Self::Ok | Self::Read(_) => Ok(()),
+        }
+    }
+}

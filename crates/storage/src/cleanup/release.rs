@@ -1,0 +1,113 @@
+//! Keeps enough free blocks ready for the log, and not many more.
+
+use crate::{
+    Reclaim, Result, Store,
+    disk::{DiskError, SegmentKind},
+    space::{self, Resize},
+    store::Task,
+};
+
+#[derive(Default)]
+pub struct Release {
+    growing_log: bool,
+    growing_sorted: bool,
+    shrinking: bool,
+    /// Shrinking may start. It is granted a tick at a time, unless puts are waiting for the space.
+    allowance: u32,
+    /// Once it starts, shedding goes on well below the level that started it.
+    shedding: bool,
+}
+
+impl Store {
+    /// What the log should have ready: enough for the time that a new file takes to make.
+    fn headroom_bytes(&self) -> i64 {
+        let settings = &self.settings;
+        let ahead =
+            (self.activity.bytes_per_s / 3).clamp(settings.min_segment_bytes / 2, 2 * settings.max_segment_bytes);
+        (ahead + self.log.queued_bytes + self.wanted_bytes) as i64
+    }
+
+    pub(crate) fn resize(&mut self) -> Result<()> {
+        let short_bytes = self.headroom_bytes() - self.space.totals().roomy;
+        if short_bytes > 0 && !self.release.growing_log {
+            let least_bytes = (short_bytes as u64).min(self.settings.max_segment_bytes);
+            match self.space.grow(SegmentKind::Log, least_bytes) {
+                Some((resize, job)) => {
+                    self.start(job, Task::Resize(resize));
+                    self.release.growing_log = true;
+                }
+                None if self.wanted_bytes > 0 && self.settings.reclaim != Reclaim::Copy => self.space.close_sorted(),
+                None => {}
+            }
+        }
+        let urgent = short_bytes > 0 && !self.release.growing_log;
+        if !self.release.shrinking
+            && (self.release.allowance > 0 || urgent)
+            && let Some((resize, job)) = self.space.shrink(self.index.view())?
+        {
+            self.start(job, Task::Resize(resize));
+            self.release.shrinking = true;
+            self.release.allowance = self.release.allowance.saturating_sub(1);
+        }
+        Ok(())
+    }
+
+    /// Whether the sorted file has room for `bytes`. If not, a new one is begun, provided the disk can spare it.
+    pub(crate) fn has_sorted_room(&mut self, bytes: u64) -> bool {
+        let has_room = space::bytes(self.space.sorted_room()) >= bytes;
+        if !has_room
+            && !self.release.growing_sorted
+            && let Some((resize, job)) = self.space.grow(SegmentKind::Sorted, bytes)
+        {
+            self.start(job, Task::Resize(resize));
+            self.release.growing_sorted = true;
+        }
+        has_room
+    }
+
+    pub(crate) fn is_growing_sorted(&self) -> bool {
+        self.release.growing_sorted
+    }
+
+    pub(crate) fn finish_resize(&mut self, resize: Resize, result: Result<()>) -> Result<()> {
+        *match resize {
+            Resize::Grow { id, .. } if id.kind == SegmentKind::Log => &mut self.release.growing_log,
+            Resize::Grow { .. } => &mut self.release.growing_sorted,
+            Resize::Punch { .. } | Resize::Remove(_) => &mut self.release.shrinking,
+        } = false;
+        match (resize, result) {
+            (_, Ok(())) => self.space.resized(resize),
+            (Resize::Grow { .. }, Err(DiskError::Full)) => self.space.usage.free_bytes = 0,
+            (Resize::Grow { .. }, Err(error)) => return Err(error),
+            // The blocks are dead either way, and the next start finds any that are still there.
+            (_, Err(error)) => {
+                tracing::warn!(?resize, %error, "space could not be given back");
+                self.space.resized(resize);
+            }
+        }
+        Ok(())
+    }
+
+    /// Retires segments while the node holds much more than it needs, or more than the file system can spare.
+    pub(crate) fn shed_surplus(&mut self) {
+        const JOBS_PER_TICK: u32 = 4;
+        let (totals, idle) = (self.space.totals(), self.activity.idle);
+        self.release.allowance = if idle { 4 * JOBS_PER_TICK } else { JOBS_PER_TICK };
+
+        let headroom = self.headroom_bytes();
+        // Under traffic, each checkpoint frees a lot at once, and the next puts will want it.
+        let (slack, start_above) = match idle {
+            true => (headroom, totals.live / 6),
+            false => (2 * (headroom + self.settings.checkpoint_dead_bytes as i64), totals.live / 5),
+        };
+        let squeezed = self.space.growable_bytes() < -(self.settings.index_reserve_bytes as i64) / 2;
+        let stop_below = if self.release.shedding { totals.live / 16 } else { start_above };
+        self.release.shedding = totals.free - slack > stop_below;
+        if (self.release.shedding || squeezed) && !self.space.is_shrinking() {
+            self.space.retire_emptiest(
+                if squeezed { 1 } else { 25 },
+                if squeezed { self.log.queued_bytes as i64 } else { headroom },
+            );
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The ordered index: changes in memory, over the tables of the last checkpoint.
+//!
+//! It has no recovery log of its own. What a crash takes from memory, the journal replays.
+
+use crate::{
+    Result,
+    disk::{Changes, Pair, Tables},
+    schema::{self, Shelf, Table},
+};
+use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{cmp::Ordering, sync::Arc};
+
+/// What one change takes in memory, beyond its bytes.
+const CHANGE_OVERHEAD_BYTES: u64 = 140;
+
+/// The index at one moment. A clone is a snapshot, and costs next to nothing.
+#[derive(Clone)]
+pub struct View {
+    fresh: Changes,
+    /// On their way into the tables.
+    frozen: Changes,
+    tables: Arc<dyn Tables>,
+}
+
+impl View {
+    pub(crate) fn get<T: DeserializeOwned>(&self, table: Table, key: &[u8]) -> Result<Option<T>> {
+        let key = table.key(key);
+        let found = match self.fresh.get(&key).or_else(|| self.frozen.get(&key)) {
+            Some(change) => change.clone(),
+            None => self.tables.get(&key)?,
+        };
+        found.map(|bytes| schema::decode(&bytes)).transpose()
+    }
+
+    /// From `start` to before `end`, or to the table's end. Keys come without their tag.
+    pub(crate) fn range<'a, T: DeserializeOwned>(
+        &'a self,
+        table: Table,
+        start: &[u8],
+        end: Option<&[u8]>,
+    ) -> impl Iterator<Item = Result<(Bytes, T)>> + use<'a, T> {
+        let start = table.key(start);
+        let end = end.map_or_else(|| vec![table as u8 + 1].into(), |end| table.key(end));
+        let merged = (start < end).then(|| {
+            let bounds = start.clone()..end.clone();
+            let older = overlay(&self.frozen, bounds.clone(), self.tables.range(&start, &end));
+            overlay(&self.fresh, bounds, older)
+        });
+        merged.into_iter().flatten().map(|pair| {
+            let (key, value) = pair?;
+            Ok((key.slice(1..), schema::decode(&value)?))
+        })
+    }
+
+    pub fn shelved<T: DeserializeOwned>(&self, shelf: Shelf, key: &[u8]) -> Result<Option<T>> {
+        self.get(shelf.into(), key)
+    }
+
+    /// From `start` to before `end`.
+    pub fn shelf<'a, T: DeserializeOwned>(
+        &'a self,
+        shelf: Shelf,
+        start: &[u8],
+        end: &[u8],
+    ) -> impl Iterator<Item = Result<(Bytes, T)>> + use<'a, T> {
+        self.range(shelf.into(), start, Some(end))
+    }
+}
+
+fn overlay<'a>(
+    changes: &'a Changes,
+    bounds: std::ops::Range<Bytes>,
+    older: impl Iterator<Item = Result<Pair>> + 'a,
+) -> impl Iterator<Item = Result<Pair>> + 'a {
+    older
+        .merge_join_by(changes.range(bounds), |old, new| old.as_ref().map_or(Ordering::Less, |old| old.0.cmp(new.0)))
+        .filter_map(|pair| match pair {
+            EitherOrBoth::Left(old) => Some(old),
+            EitherOrBoth::Right((key, new)) | EitherOrBoth::Both(_, (key, new)) => {
+                new.clone().map(|value| Ok((key.clone(), value)))
+            }
+        })
+}
+
+pub struct Index {
+    view: View,
+    fresh_bytes: u64,
+}
+
+impl Index {
+    pub fn new(tables: Arc<dyn Tables>) -> Self {
+        Self { view: View { fresh: Changes::new(), frozen: Changes::new(), tables }, fresh_bytes: 0 }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// The memory taken by changes that no checkpoint has picked up yet.
+    pub fn fresh_bytes(&self) -> u64 {
+        self.fresh_bytes
+    }
+
+    pub fn insert(&mut self, table: Table, key: &[u8], value: &impl Serialize) {
+        self.change(table.key(key), Some(schema::encode(value)));
+    }
+
+    pub fn remove(&mut self, table: Table, key: &[u8]) {
+        self.change(table.key(key), None);
+    }
+
+    fn change(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64;
+        self.view.fresh.insert(key, value);
+    }
+
+    /// Everything that the tables lack, for a commit. It includes the changes of a commit that failed.
+    pub fn freeze(&mut self) -> Changes {
+        let fresh = std::mem::take(&mut self.view.fresh);
+        match self.view.frozen.is_empty() {
+            true => self.view.frozen = fresh,
+            false => self.view.frozen.extend(fresh),
+        }
+        self.fresh_bytes = 0;
+        self.view.frozen.clone()
+    }
+
+    pub fn committed(&mut self, tables: Arc<dyn Tables>) {
+        self.view.frozen.clear();
+        self.refresh(tables);
+    }
+
+    /// Lets go of files that compaction has replaced.
+    pub fn refresh(&mut self, tables: Arc<dyn Tables>) {
+        self.view.tables = tables;
+    }
+}

@@ -1,0 +1,154 @@
+//! Turns the queue into batches, and synced batches into durable state.
+
+use super::{
+    InFlight, JournalPoint, Lsn,
+    batch::{Batch, Note},
+};
+use crate::{
+    Place, Result, Store,
+    disk::{BLOCK_BYTES, FileId, Job, Region, Run},
+    items::Site,
+    schema::Table,
+    space,
+    store::Task,
+};
+use oncekv_types::Moment;
+
+/// Batches overlap only when they are large: small ones would spend the disk's operations on syncs.
+const MAX_IN_FLIGHT: usize = 4;
+const OVERLAP_BYTES: u64 = 1 << 20;
+
+/// Below this size the index stays in memory, and warming it would be wasted work.
+const WARM_ABOVE_BYTES: u64 = 64 << 20;
+
+#[derive(Default)]
+pub struct Pace {
+    /// Since when the journal has had no room for a batch.
+    pub blocked_since: Option<Moment>,
+}
+
+impl Store {
+    pub(crate) fn start_batches(&mut self) -> Result<()> {
+        while !self.log.queue.is_empty() {
+            let overlaps = self.log.queued_bytes >= OVERLAP_BYTES && self.log.in_flight.len() < MAX_IN_FLIGHT;
+            if !(self.log.in_flight.is_empty() || overlaps) {
+                break;
+            }
+            // The largest header, wrapped, fits in the quarter that is left.
+            let journal_full = self.log.head.offset_bytes - self.log.tail_bytes > self.settings.journal_bytes / 4 * 3;
+            if journal_full || self.index.fresh_bytes() > 2 * self.settings.memtable_bytes {
+                self.log.pace.blocked_since.get_or_insert(self.now);
+                break;
+            }
+            self.log.pace.blocked_since = None;
+            self.start_batch()?;
+        }
+        Ok(())
+    }
+
+    /// How many queued records the next batch takes.
+    fn batch_length(&self) -> usize {
+        let (mut header_bytes, mut value_bytes) = (self.log.applied.len() as u64 * 20, 0);
+        let fitting = self.log.queue.iter().take_while(|queued| {
+            let fits = value_bytes < self.settings.batch_bytes;
+            let blocks = queued.value.as_ref().map_or(0, |value| space::blocks(value.size_bytes()));
+            value_bytes += space::bytes(blocks);
+            // At worst, each block is an extent of its own.
+            header_bytes +=
+                postcard::experimental::serialized_size(&queued.note).unwrap_or(0) as u64 + 12 * u64::from(blocks);
+            fits && header_bytes < self.settings.journal_bytes / 16
+        });
+        fitting.count().max(1)
+    }
+
+    fn start_batch(&mut self) -> Result<()> {
+        let first = self.log.appended.0 - self.log.queue.len() as u64 + 1;
+        let length = self.batch_length();
+        let mut queued: Vec<_> = self.log.queue.drain(..length).collect();
+
+        let values: Vec<_> = queued.iter().filter_map(|queued| queued.value.as_ref()).collect();
+        let lengths: Vec<u32> = values.iter().map(|value| space::blocks(value.size_bytes())).collect();
+        let places = self.space.allocate(self.index.view(), &lengths)?;
+        let mut runs = space::runs(values.iter().zip(&places).map(|(value, place)| (value.bytes(), &place[..])));
+        let value_bytes = space::bytes(lengths.iter().sum());
+        self.log.queued_bytes -= value_bytes;
+        for (queued, extents) in queued.iter_mut().filter(|queued| queued.value.is_some()).zip(places) {
+            if let Note::Entry { entry, .. } = &mut queued.note {
+                entry.value.as_mut().expect("it was queued with a value").place = Place(Site::Blocks(extents));
+            }
+        }
+
+        let number = self.log.head.batch + 1;
+        let mut jobs_left = 1;
+        if self.space.usage.index_bytes > WARM_ABOVE_BYTES {
+            let keys: Vec<_> =
+                queued.iter().filter_map(|queued| Some(Table::Items.key(queued.key.as_ref()?.raw()))).collect();
+            for keys in keys.chunks(keys.len().div_ceil(8).max(1)) {
+                self.start(Job::Warm(keys.to_vec()), Task::Batch(number));
+                jobs_left += 1;
+            }
+        }
+
+        let applied =
+            std::mem::take(&mut self.log.applied).into_iter().map(|(range, index)| Note::Applied { range, index });
+        let riders = applied.len();
+        let notes = applied.chain(queued.into_iter().map(|queued| queued.note)).collect();
+        let batch = Batch { number, synced: self.log.synced_point.batch, notes };
+        runs.push(self.journal_run(&batch));
+        self.start(Job::Write(runs), Task::Batch(number));
+
+        let numbered = (first..).map(Lsn).zip(batch.notes.into_iter().skip(riders));
+        self.log.in_flight.push_back(InFlight {
+            number,
+            end_bytes: self.log.head.offset_bytes,
+            last: Lsn(first + length as u64 - 1),
+            notes: numbered.collect(),
+            value_bytes,
+            started: self.now,
+            jobs_left,
+        });
+        self.metrics.batches_total += 1;
+        Ok(())
+    }
+
+    /// Puts the header at the journal's head, or at its front if it would not fit before the end.
+    fn journal_run(&mut self, batch: &Batch) -> Run {
+        let (header, journal_bytes) = (batch.encode(self.log.salt), self.settings.journal_bytes);
+        let len_bytes = (header.len() as u64).next_multiple_of(BLOCK_BYTES);
+        let mut at = self.log.head.offset_bytes;
+        if at % journal_bytes + len_bytes > journal_bytes {
+            at = at.next_multiple_of(journal_bytes);
+        }
+        self.log.head = JournalPoint { batch: batch.number, offset_bytes: at + len_bytes };
+        let used_bytes = self.log.head.offset_bytes - self.log.tail_bytes;
+        assert!(used_bytes <= journal_bytes, "a header of {len_bytes} bytes overran the journal");
+        Run {
+            region: Region { file: FileId::Journal, offset_bytes: at % journal_bytes, len_bytes },
+            parts: vec![header],
+        }
+    }
+
+    pub(crate) fn finish_batch(&mut self, number: u64) -> Result<()> {
+        let log = &mut self.log;
+        log.in_flight.iter_mut().find(|batch| batch.number == number).expect("it is in flight").jobs_left -= 1;
+        let before = log.synced;
+        while let Some(batch) = log.in_flight.pop_front_if(|batch| batch.jobs_left == 0) {
+            for (lsn, note) in batch.notes {
+                if let Some(placed) = note.value()
+                    && let Some(value) = log.unsynced_values.remove(&placed.version)
+                {
+                    self.cache.insert(placed.version, value);
+                }
+                match log.void_through.get(&note.range()).is_some_and(|&void| lsn <= void) {
+                    true => self.checkpoints.bury(note.value().map_or(&[], |value| value.place.extents())),
+                    false => self.checkpoints.bury(&log.groups.fold(note)),
+                }
+            }
+            log.synced = batch.last;
+            log.synced_point = JournalPoint { batch: batch.number, offset_bytes: batch.end_bytes };
+        }
+        let synced = log.synced;
+        log.void_through.retain(|_, void| *void > synced);
+        if synced > before { self.testify() } else { Ok(()) }
+    }
+}

@@ -1,0 +1,79 @@
+//! Keeps the values of a snapshot readable, within one span, after they have been overwritten or moved.
+
+use crate::{
+    Store, View,
+    space::{self, Extent},
+};
+use oncekv_types::{Key, Span};
+use std::{collections::BTreeMap, sync::Arc};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PinId(u64);
+
+struct Pin {
+    span: Span,
+    /// Only the first value to die under each key can be the snapshot's.
+    held: BTreeMap<Key, Arc<Vec<Extent>>>,
+    held_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct Pins {
+    pins: BTreeMap<PinId, Pin>,
+    next: u64,
+    held_keys: usize,
+}
+
+impl Pins {
+    /// What all pins together may remember, which bounds their memory.
+    const MAX_HELD_KEYS: usize = 200_000;
+
+    /// Returns whether any pin took the dead value.
+    pub fn hold(&mut self, key: &Key, extents: &[Extent]) -> bool {
+        let mut shared = None;
+        for pin in self.pins.values_mut() {
+            if !extents.is_empty() && pin.span.contains(key) && !pin.held.contains_key(key) {
+                pin.held.insert(key.clone(), Arc::clone(shared.get_or_insert_with(|| Arc::new(extents.to_vec()))));
+                pin.held_bytes += extents.iter().map(|extent| space::bytes(extent.blocks)).sum::<u64>();
+                self.held_keys += 1;
+            }
+        }
+        shared.is_some()
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = &Extent> {
+        self.pins.values().flat_map(|pin| pin.held.values()).flat_map(|extents| extents.iter())
+    }
+}
+
+impl Store {
+    /// A snapshot, whose values within `span` stay readable while [`Store::is_pinned`].
+    pub fn pin(&mut self, span: Span) -> (PinId, View) {
+        let id = PinId(self.pins.next);
+        self.pins.next += 1;
+        self.pins.pins.insert(id, Pin { span, held: BTreeMap::new(), held_bytes: 0 });
+        (id, self.view().clone())
+    }
+
+    pub fn is_pinned(&self, id: PinId) -> bool {
+        self.pins.pins.contains_key(&id)
+    }
+
+    pub fn unpin(&mut self, id: PinId) {
+        let Some(pin) = self.pins.pins.remove(&id) else { return };
+        self.pins.held_keys -= pin.held.len();
+        for extents in pin.held.into_values().filter_map(Arc::into_inner) {
+            self.checkpoints.bury(&extents);
+        }
+    }
+
+    /// Breaks the costliest pin before it can cost a put its space.
+    pub(crate) fn limit_pins(&mut self) {
+        let held_bytes: u64 = self.pins.pins.values().map(|pin| pin.held_bytes).sum();
+        let crowded = held_bytes + self.settings.log_reserve_bytes > self.space.available_bytes();
+        if self.pins.held_keys > Pins::MAX_HELD_KEYS || (held_bytes > 0 && crowded) {
+            let costliest = self.pins.pins.iter().max_by_key(|(_, pin)| pin.held_bytes).map(|(&id, _)| id);
+            self.unpin(costliest.expect("something is held"));
+        }
+    }
+}

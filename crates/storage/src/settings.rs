@@ -1,0 +1,85 @@
+//! Storage's sizes and paces. The defaults follow from the disk's capacity alone.
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
+
+/// How dead values' space comes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reclaim {
+    /// New values go into dead values' blocks. Only a surplus is punched out.
+    #[default]
+    Reuse,
+    /// New values go to fresh files, and dead values' blocks are punched out.
+    Punch,
+    /// New values go to fresh files, and the survivors of the emptiest files are copied out.
+    Copy,
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub capacity_bytes: u64,
+    pub reclaim: Reclaim,
+    /// A value up to this size would waste most of a block, so it lives in the journal and the index.
+    pub inline_bytes: u64,
+    pub journal_bytes: u64,
+    /// Files of values grow with the data, between these sizes.
+    pub min_segment_bytes: u64,
+    pub max_segment_bytes: u64,
+    /// A batch of the log ends with the value that brings it to this size.
+    pub batch_bytes: u64,
+    /// A checkpoint starts once this much is dead, or the index's changes take `memtable_bytes` of memory, or the
+    /// journal is half full.
+    pub checkpoint_dead_bytes: u64,
+    pub memtable_bytes: u64,
+    /// Recently written and read values.
+    pub cache_bytes: u64,
+    /// Left on the file system for the index to grow into.
+    pub index_reserve_bytes: u64,
+    /// Puts are refused with less than this left, so that those under way, and cleanup, still fit.
+    pub log_reserve_bytes: u64,
+    /// The disk is idle once clients have moved less than `idle_bytes_per_s` for `idle_after`.
+    pub idle_after: Duration,
+    pub idle_bytes_per_s: u64,
+    /// Neighbouring keys are rewritten side by side if a scan of them would get less than this from each read.
+    pub sort_below_bytes: u64,
+    /// The most that one step of cleanup reads and writes, unless a single value is larger.
+    pub step_bytes: u64,
+    pub scrub_bytes_per_s: u64,
+    /// The pause between two rounds of the scrub.
+    pub scrub_rest: Duration,
+    /// A batch that takes longer than this means that the disk has stalled.
+    pub stall_after: Duration,
+}
+
+impl Settings {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let share = |parts: u64, least: u64, most: u64| (capacity_bytes / parts).clamp(least, most) / MIB * MIB;
+        let roomy = capacity_bytes > 1024 * GIB;
+        Self {
+            capacity_bytes,
+            reclaim: Reclaim::default(),
+            inline_bytes: KIB,
+            journal_bytes: if roomy { 64 * MIB } else { share(256, 2 * MIB, 16 * MIB) },
+            min_segment_bytes: share(256, MIB, 4 * MIB),
+            max_segment_bytes: share(64, 4 * MIB, 256 * MIB),
+            batch_bytes: 4 * MIB,
+            checkpoint_dead_bytes: share(48, MIB, if roomy { 2 * GIB } else { 256 * MIB }),
+            memtable_bytes: 64 * MIB,
+            cache_bytes: 64 * MIB,
+            index_reserve_bytes: share(128, 4 * MIB, GIB),
+            log_reserve_bytes: share(48, 2 * MIB, GIB),
+            idle_after: Duration::from_secs(3),
+            idle_bytes_per_s: MIB,
+            sort_below_bytes: 48 * KIB,
+            step_bytes: 2 * MIB,
+            scrub_bytes_per_s: (capacity_bytes / (14 * 24 * 3600)).max(4 * MIB),
+            scrub_rest: Duration::from_secs(60),
+            stall_after: Duration::from_millis(1500),
+        }
+    }
+}

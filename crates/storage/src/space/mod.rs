@@ -1,0 +1,258 @@
+//! Accounts for every block of every segment, in memory that grows with segments and not with values.
+//!
+//! A block is *live* while the index points at it, and *busy* while something else holds it: a write, an unapplied
+//! entry, a scan, or the last checkpoint. Otherwise it is *free*, or spent if its segment is retired. Live extents
+//! are listed in the index, so a segment's holes are worked out only when it is opened for writing.
+
+mod allocate;
+mod holes;
+mod resize;
+
+use crate::{
+    Reclaim, Result, Settings,
+    disk::{BLOCK_BYTES, FileId, Region, SegmentId, Usage},
+    index::{Index, View},
+    schema::{self, Table},
+};
+pub use allocate::runs;
+use holes::Holes;
+use oncekv_types::Key;
+pub use resize::Resize;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Where this node keeps a value, or a piece of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Extent {
+    pub segment: SegmentId,
+    pub start: u32,
+    pub blocks: u32,
+}
+
+impl Extent {
+    pub fn region(&self) -> Region {
+        Region { file: FileId::Segment(self.segment), offset_bytes: bytes(self.start), len_bytes: bytes(self.blocks) }
+    }
+
+    pub fn adjoins(&self, next: &Extent) -> bool {
+        self.segment == next.segment && self.start + self.blocks == next.start
+    }
+}
+
+pub fn blocks(bytes: u64) -> u32 {
+    bytes.div_ceil(BLOCK_BYTES) as u32
+}
+
+pub fn bytes(blocks: u32) -> u64 {
+    u64::from(blocks) * BLOCK_BYTES
+}
+
+/// All counts are blocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Segment {
+    pub size: u32,
+    pub live: u32,
+    pub busy: u32,
+    pub free: u32,
+    /// Held on the file system.
+    pub backed: u32,
+    /// Its dead blocks are not written again, and it is removed once it is empty.
+    pub retired: bool,
+    /// Only key-sorted writes may take its free blocks.
+    pub reserved: bool,
+}
+
+impl Segment {
+    /// Free blocks lie in runs long enough to write to only where there are many of them.
+    fn is_roomy(&self) -> bool {
+        self.free >= self.size / 5 || self.retired
+    }
+}
+
+/// Sums over all segments, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub live: i64,
+    pub backed: i64,
+    /// Free for the log.
+    pub free: i64,
+    /// The part of `free` that is in roomy segments.
+    pub roomy: i64,
+}
+
+impl Totals {
+    fn add(&mut self, segment: &Segment, sign: i64) {
+        let free = if segment.reserved { 0 } else { sign * bytes(segment.free) as i64 };
+        self.live += sign * bytes(segment.live) as i64;
+        self.backed += sign * bytes(segment.backed) as i64;
+        self.free += free;
+        self.roomy += if segment.is_roomy() { free } else { 0 };
+    }
+}
+
+pub struct Space {
+    settings: Settings,
+    segments: BTreeMap<SegmentId, Segment>,
+    totals: Totals,
+    /// Segments whose live count has changed since the last checkpoint.
+    changed: BTreeSet<SegmentId>,
+    busy: BTreeSet<Extent>,
+    /// The segments that the log writes to, oldest first.
+    open: Vec<(SegmentId, Holes)>,
+    /// The sorted file being filled, from front to back.
+    sorted: Option<SegmentId>,
+    /// Spent blocks that the file system hasn't been given back yet.
+    unpunched: BTreeMap<SegmentId, Holes>,
+    /// Retired segments from before this start, which may hold spent blocks.
+    unsurveyed: Vec<SegmentId>,
+    emptied: BTreeSet<SegmentId>,
+    next_number: u32,
+    pub usage: Usage,
+}
+
+impl Space {
+    /// `files` gives each segment's size and backed blocks, and `held` the extents of unapplied entries.
+    pub fn open(settings: Settings, view: &View, files: &[(SegmentId, u32, u32)], held: &[Extent]) -> Result<Self> {
+        let mut segments = BTreeMap::<SegmentId, Segment>::new();
+        let mut recorded_sizes = BTreeMap::new();
+        for row in view.range::<(SegmentId, u32, u32)>(Table::Segments, &[], None) {
+            let (_, (id, size, live)) = row?;
+            segments.entry(id).or_default().live = live;
+            recorded_sizes.insert(id, size);
+        }
+        for &(id, size, backed) in files {
+            let segment = segments.entry(id).or_default();
+            (segment.size, segment.backed) = (size, backed.min(size));
+        }
+        for extent in held {
+            segments.entry(extent.segment).or_default().busy += extent.blocks;
+            let size = recorded_sizes.entry(extent.segment).or_default();
+            *size = (extent.start + extent.blocks).max(*size);
+        }
+        let (mut totals, mut unsurveyed, mut emptied) = (Totals::default(), Vec::new(), BTreeSet::new());
+        for (&id, segment) in &mut segments {
+            let truncated = recorded_sizes.get(&id).is_some_and(|&size| segment.size < size);
+            let whole = !truncated && segment.size > 0 && segment.backed == segment.size;
+            segment.retired = !whole || settings.reclaim != Reclaim::Reuse;
+            let taken = segment.live + segment.busy;
+            if !segment.retired {
+                segment.free = segment.size - taken;
+            } else if taken == 0 {
+                emptied.insert(id);
+            } else if segment.backed > taken && settings.reclaim != Reclaim::Copy {
+                unsurveyed.push(id);
+            }
+            // A truncated file must look truncated at the next start too.
+            segment.size = segment.size.max(recorded_sizes.get(&id).copied().unwrap_or(0));
+            totals.add(segment, 1);
+        }
+        Ok(Self {
+            settings,
+            next_number: segments.keys().next_back().map_or(1, |id| id.number + 1),
+            segments,
+            totals,
+            changed: BTreeSet::new(),
+            busy: held.iter().copied().collect(),
+            open: Vec::new(),
+            sorted: None,
+            unpunched: BTreeMap::new(),
+            unsurveyed,
+            emptied,
+            usage: Usage::default(),
+        })
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    pub fn segments(&self) -> &BTreeMap<SegmentId, Segment> {
+        &self.segments
+    }
+
+    pub fn busy(&self) -> &BTreeSet<Extent> {
+        &self.busy
+    }
+
+    fn update(&mut self, id: SegmentId, change: impl FnOnce(&mut Segment)) {
+        let segment = self.segments.get_mut(&id).unwrap_or_else(|| panic!("{id:?} is gone, yet still in use"));
+        self.totals.add(segment, -1);
+        change(segment);
+        self.totals.add(segment, 1);
+        if segment.retired && segment.live + segment.busy + segment.free == 0 {
+            self.emptied.insert(id);
+        }
+    }
+
+    /// Busy blocks become live.
+    pub fn attach(&mut self, index: &mut Index, extent: Extent, key: &Key) {
+        assert!(self.busy.remove(&extent), "{extent:?} was not held");
+        self.update(extent.segment, |segment| {
+            segment.busy -= extent.blocks;
+            segment.live += extent.blocks;
+        });
+        self.changed.insert(extent.segment);
+        index.insert(Table::Extents, &schema::extent_key(extent.segment.number, extent.start), &(extent.blocks, key));
+    }
+
+    /// Live blocks become busy.
+    pub fn detach(&mut self, index: &mut Index, extent: Extent) {
+        self.busy.insert(extent);
+        self.update(extent.segment, |segment| {
+            segment.live -= extent.blocks;
+            segment.busy += extent.blocks;
+        });
+        self.changed.insert(extent.segment);
+        index.remove(Table::Extents, &schema::extent_key(extent.segment.number, extent.start));
+    }
+
+    /// Busy blocks become free, or spent.
+    pub fn release(&mut self, extent: Extent) {
+        assert!(self.busy.remove(&extent), "{extent:?} was not held");
+        let retired = self.segments[&extent.segment].retired;
+        self.update(extent.segment, |segment| {
+            segment.busy -= extent.blocks;
+            segment.free += if retired { 0 } else { extent.blocks };
+        });
+        if retired {
+            self.spend(extent);
+        } else if let Some((_, holes)) = self.open.iter_mut().find(|(id, _)| *id == extent.segment) {
+            holes.add(extent.start, extent.blocks);
+        }
+    }
+
+    fn spend(&mut self, extent: Extent) {
+        let reused_once_closed = self.settings.reclaim == Reclaim::Reuse && self.sorted == Some(extent.segment);
+        if self.settings.reclaim != Reclaim::Copy && !reused_once_closed {
+            self.unpunched.entry(extent.segment).or_default().add(extent.start, extent.blocks);
+        }
+    }
+
+    /// Puts the live counts into the index, for a checkpoint.
+    pub fn save(&mut self, index: &mut Index) {
+        for id in std::mem::take(&mut self.changed) {
+            let key = id.number.to_be_bytes();
+            match self.segments.get(&id).filter(|segment| segment.live > 0) {
+                Some(segment) => index.insert(Table::Segments, &key, &(id, segment.size, segment.live)),
+                None => index.remove(Table::Segments, &key),
+            }
+        }
+    }
+
+    fn holes(&self, view: &View, id: SegmentId) -> Result<Holes> {
+        let live = live_extents(view, id).map(|row| row.map(|(extent, _)| extent));
+        let held = self.busy.range(Extent { segment: id, start: 0, blocks: 0 }..);
+        let held = held.take_while(|extent| extent.segment == id).map(|&extent| Ok(extent));
+        let taken = live.chain(held).map(|extent| extent.map(|extent| (extent.start, extent.blocks)));
+        Ok(Holes::around(taken.collect::<Result<_>>()?, self.segments[&id].size))
+    }
+}
+
+/// A segment's live extents and whose they are, without reading the segment.
+pub fn live_extents(view: &View, segment: SegmentId) -> impl Iterator<Item = Result<(Extent, Key)>> + '_ {
+    let (start, end) = (schema::extent_key(segment.number, 0), schema::extent_key(segment.number + 1, 0));
+    view.range(Table::Extents, &start, Some(&end)).map(move |row| {
+        let (at, (blocks, key)) = row?;
+        Ok((Extent { segment, start: schema::number(&at) as u32, blocks }, key))
+    })
+}
