@@ -131,6 +131,16 @@ impl Store {
         if self.checkpoints.has_failed() { 0 } else { spare }
     }
 
+    /// Whether the disk has room beyond what writes under way may need.
+    pub fn has_room_for_repairs(&self) -> bool {
+        self.space.available_bytes() > self.settings.log_reserve_bytes / 2
+    }
+
+    /// Whether the index's changes are piling up faster than checkpoints take them.
+    pub fn is_behind(&self) -> bool {
+        self.index.fresh_bytes() > 2 * self.settings.memtable_bytes
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.log.waiting_since().is_some_and(|since| self.now - since > self.settings.stall_after)
     }

@@ -36,7 +36,7 @@ impl Store {
             }
             // The largest header, wrapped, fits in the quarter that is left.
             let journal_full = self.log.head.offset_bytes - self.log.tail_bytes > self.settings.journal_bytes / 4 * 3;
-            if journal_full || self.index.fresh_bytes() > 2 * self.settings.memtable_bytes {
+            if journal_full || self.is_behind() {
                 self.log.pace.blocked_since.get_or_insert(self.now);
                 break;
             }

@@ -1,0 +1,84 @@
+//! What goes into a node, and what comes out.
+
+use oncekv_storage::disk::{Done, Job, JobId};
+use oncekv_types::{Answer, BootId, Moment, NodeId, NodeInfo, Request};
+use oncekv_wire::Message;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// How often a node expects [`Event::Tick`].
+pub const TICK: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    pub moment: Moment,
+    pub unix_ms: u64,
+}
+
+/// The nodes that founded a cluster, each with the run in which it confirmed that it had never been in one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    pub founders: Vec<(NodeInfo, BootId)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Start {
+    /// Random, and not zero. It also seeds the node's own randomness.
+    pub boot: BootId,
+    /// Any members that the node has heard of.
+    pub known: Vec<NodeInfo>,
+    /// Used only if the disk is empty, and the genesis names this run.
+    pub genesis: Option<Genesis>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+#[derive(Debug)]
+pub enum Event {
+    Request {
+        id: RequestId,
+        request: Request,
+    },
+    Message {
+        from: NodeId,
+        message: Message,
+    },
+    /// A message on the log lane has left for the network, or was dropped. `bytes` is its weight.
+    Drained {
+        peer: NodeId,
+        bytes: u64,
+    },
+    /// A connection to or from the peer broke, or was refused.
+    LinkDown(NodeId),
+    /// A peer has introduced itself.
+    Met(NodeInfo),
+    Disk {
+        id: JobId,
+        done: Done,
+    },
+    Tick,
+    /// Begins a clean stop: the node hands over its ranges, and finishes its requests.
+    Stop,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Reply {
+        id: RequestId,
+        answer: Answer,
+    },
+    /// May be lost.
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    Disk {
+        id: JobId,
+        job: Job,
+    },
+    /// A node's address, before the first message to it and when it changes.
+    Meet(NodeInfo),
+    /// The clean stop is finished.
+    Stopped,
+}

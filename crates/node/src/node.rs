@@ -1,0 +1,85 @@
+//! The node as the outside sees it: events in, effects out, and its tasks run in between.
+
+use crate::{
+    Effect, Event, Now, Settings, Start,
+    core::Core,
+    task::{Cx, Task},
+};
+use futures_util::{
+    StreamExt,
+    stream::FuturesUnordered,
+    task::{ArcWake, waker},
+};
+use oncekv_storage::{Result, disk::Disk};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::{Context, Poll},
+};
+
+/// Any error is fatal: drop the node. After `IndexDamaged`, it can be opened again on an empty index.
+pub struct Node {
+    cx: Cx,
+    tasks: FuturesUnordered<Task>,
+    woken: Arc<Woken>,
+}
+
+struct Woken(AtomicBool);
+
+impl ArcWake for Woken {
+    fn wake_by_ref(woken: &Arc<Self>) {
+        woken.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Node {
+    /// Blocks while it replays the log.
+    pub fn open(settings: Settings, disk: Arc<dyn Disk>, start: Start, now: Now) -> Result<Self> {
+        let cx = Cx::new(Core::open(settings, disk, start, now)?);
+        Ok(Self { cx, tasks: FuturesUnordered::new(), woken: Arc::new(Woken(AtomicBool::new(true))) })
+    }
+
+    /// Feed it every event that is waiting before calling [`Node::flush`], so that they share batches.
+    pub fn handle(&mut self, now: Now, event: Event) -> Result<()> {
+        self.cx.core().handle(now, event)
+    }
+
+    pub fn flush(&mut self, now: Now) -> Result<Vec<Effect>> {
+        let waker = waker(self.woken.clone());
+        loop {
+            let spawned = {
+                let mut core = self.cx.core();
+                core.now = now;
+                core.work()?;
+                std::mem::take(&mut core.spawned)
+            };
+            if !self.woken.0.swap(false, Ordering::Relaxed) && spawned.is_empty() {
+                return self.cx.core().take_effects();
+            }
+            self.tasks.extend(spawned.into_iter().map(|spawn| spawn(self.cx.clone())));
+            while let Poll::Ready(Some(ended)) = self.tasks.poll_next_unpin(&mut Context::from_waker(&waker)) {
+                ended?;
+            }
+        }
+    }
+
+    /// While false, the log lane should not be read, so that leaders feel this node's disk.
+    pub fn wants_log(&self) -> bool {
+        self.cx.core().inbox.is_empty()
+    }
+
+    pub fn metrics(&self) -> oncekv_types::NodeMetrics {
+        self.cx.core().node_metrics()
+    }
+
+    pub fn routes(&self) -> oncekv_types::RouteTable {
+        self.cx.core().routes.clone()
+    }
+
+    /// Checks the space accounts against the index. It reads every record.
+    pub fn audit(&self) -> std::result::Result<(), String> {
+        self.cx.core().store.audit()
+    }
+}

@@ -1,0 +1,34 @@
+//! How a replica gets what the log can't give it: a whole range's difference, or single values.
+
+mod catch_up;
+mod force;
+mod repair;
+mod source;
+
+pub use force::force;
+use oncekv_types::{Moment, RangeId, Unique};
+pub use repair::{lend, read_or_fetch, repair_forever};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Recovery {
+    /// Replicas that are copying the difference.
+    catching_up: BTreeSet<RangeId>,
+    /// Replicas, by their shape, that wait for a checkpoint.
+    pub sealing: BTreeMap<RangeId, (Unique, u64)>,
+    /// Ranges whose next replica starts in doubt.
+    pub distrusted: BTreeSet<RangeId>,
+    /// Snapshots that other nodes are comparing themselves with.
+    sources: BTreeMap<Unique, source::Source>,
+}
+
+impl Recovery {
+    pub fn tick(&mut self, now: Moment) {
+        self.sources.retain(|_, source| now < source.expires);
+    }
+
+    /// The entries after this one are what a follower will need once it has caught up.
+    pub fn needed_after(&self, range: RangeId) -> Option<u64> {
+        self.sources.values().filter(|source| source.range == range).map(|source| source.index).min()
+    }
+}

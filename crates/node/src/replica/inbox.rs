@@ -1,0 +1,79 @@
+//! Hands messages to their groups. Entries are taken only as fast as the disk takes them, and only if they fit.
+
+use crate::core::Core;
+use oncekv_replication::Proposal;
+use oncekv_storage::{Result, Room};
+use oncekv_types::{NodeId, Route};
+use oncekv_wire::{Body, Entry, GroupMessage, Message};
+
+impl Core {
+    pub fn take_inbox(&mut self) -> Result<()> {
+        while let Some((_, message)) = self.inbox.front_mut() {
+            if let Body::Append { after, commit, entries } = &mut message.body {
+                let bytes = |entry: &Entry| {
+                    entry.value.as_ref().map_or(0, |value| self.store.bytes_on_disk(value.fingerprint()))
+                };
+                let needed = entries.iter().map(bytes).sum();
+                let first_unfit =
+                    (after.index + 1..).zip(&*entries).position(|(index, entry)| index > *commit && bytes(entry) > 0);
+                if self.store.backlog_bytes() > self.settings.backlog_bytes {
+                    break;
+                }
+                match self.store.room(needed) {
+                    Room::Now => {}
+                    Room::Soon => break,
+                    // Committed values are safe elsewhere, and are fetched once there is room. The deletes that
+                    // will make the room must not be kept waiting behind them.
+                    Room::Never => {
+                        entries.truncate(first_unfit.unwrap_or(entries.len()));
+                        for entry in entries {
+                            entry.value.take_if(|value| self.store.bytes_on_disk(value.fingerprint()) > 0);
+                        }
+                    }
+                }
+            }
+            let (from, message) = self.inbox.pop_front().expect("it was just looked at");
+            self.on_group_message(from, message)?;
+        }
+        Ok(())
+    }
+
+    pub fn on_group_message(&mut self, from: NodeId, mut message: GroupMessage) -> Result<()> {
+        let id = message.range;
+        if let Some(range) = message.descriptor.as_deref() {
+            let leads = matches!(message.body, Body::Beat { .. });
+            self.learn(&Route {
+                range: range.clone(),
+                term: if leads { message.term } else { 0 },
+                leader: leads.then_some(from),
+            });
+            self.add_member(range)?;
+            if let Some(later) =
+                self.routes.find(&range.span.start).filter(|route| route.range.generation > range.generation)
+            {
+                self.send(from, Message::Route(later.clone()));
+            }
+        }
+        let Some(replica) = self.replicas.get_mut(&id).filter(|replica| replica.group.replica() == message.to) else {
+            return Ok(());
+        };
+        if let Body::Append { entries, .. } = &mut message.body {
+            let values = entries
+                .iter_mut()
+                .filter_map(|entry| Some((entry.value.take()?, Proposal::decode(&entry.command)?.id)));
+            self.staged.extend(values.map(|(value, version)| (version, value)));
+        }
+        let repairing = match message.body {
+            Body::Beat { .. } => !self.store.needing_repair(&replica.range().span, 1)?.is_empty(),
+            _ => false,
+        };
+        let behind = replica.group.receive(from, message, &self.peers, repairing);
+        self.persist(id);
+        self.staged.clear();
+        self.dirty.insert(id);
+        if behind {
+            self.begin_catch_up(id, from);
+        }
+        Ok(())
+    }
+}

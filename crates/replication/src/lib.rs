@@ -1,0 +1,26 @@
+//! One replica's part in its range's Raft group, on the `raft` crate.
+//!
+//! The crate supplies elections, log matching, commitment and joint consensus. This wrapper adds what a node with
+//! hundreds of groups and an untrustworthy disk needs:
+//!
+//! - **Quiet.** Raft is never ticked. Nodes watch each other, and a group acts only when it has work, or its
+//!   leader's node has gone.
+//! - **Ordering.** A message leaves only once what it claims is synced, and a leader commits nothing that its own
+//!   disk lacks.
+//! - **Doubt.** A replica whose disk may be old or empty takes no part until it has heard from every other member.
+//!
+//! Entries here are small commands. Their values are attached, and stored, by the node.
+
+mod command;
+mod convert;
+mod doubt;
+mod election;
+mod follower;
+mod group;
+mod leader;
+mod members;
+mod memory;
+
+pub use command::{Command, Proposal, Put, WriteCommand};
+pub use group::{Ballot, Durable, Group, Surroundings};
+pub use members::Step;

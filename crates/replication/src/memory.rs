@@ -1,0 +1,112 @@
+//! The recent entries of one group, in memory, as Raft reads them. They hold no values.
+
+use crate::Proposal;
+use bytes::Bytes;
+use oncekv_types::Position;
+use raft::{
+    Error, GetEntriesContext, RaftState, StorageError,
+    eraftpb::{Entry, EntryType, Snapshot},
+};
+use std::collections::VecDeque;
+
+/// What an entry takes in memory, beyond its command.
+const OVERHEAD_BYTES: u64 = 96;
+
+pub struct MemoryLog {
+    initial: RaftState,
+    /// The entry before the first.
+    pub trimmed: Position,
+    entries: VecDeque<(u64, Bytes)>,
+    pub bytes: u64,
+}
+
+pub fn raft_entry(position: Position, command: Bytes) -> Entry {
+    let entry_type =
+        if Proposal::reconfigures(&command) { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+    Entry { entry_type, term: position.term, index: position.index, data: command, ..Entry::default() }
+}
+
+impl MemoryLog {
+    pub fn new(initial: RaftState, trimmed: Position) -> Self {
+        Self { initial, trimmed, entries: VecDeque::new(), bytes: 0 }
+    }
+
+    pub fn get(&self, index: u64) -> Option<(Position, &Bytes)> {
+        let (term, command) = self.entries.get(index.checked_sub(self.trimmed.index + 1)? as usize)?;
+        Some((Position { term: *term, index }, command))
+    }
+
+    /// Replaces the entries from this one's index on.
+    pub fn append(&mut self, position: Position, command: Bytes) {
+        let kept = (position.index - self.trimmed.index - 1) as usize;
+        assert!(kept <= self.entries.len(), "entry {position:?} would leave a gap after {:?}", self.trimmed);
+        self.bytes -= self.entries.drain(kept..).map(|(_, old)| weight(&old)).sum::<u64>();
+        self.bytes += weight(&command);
+        self.entries.push_back((position.term, command));
+    }
+
+    /// Forgets entries up to `index` at most, until no more than `keep_bytes` are left.
+    pub fn trim(&mut self, index: u64, keep_bytes: u64) {
+        while self.trimmed.index < index && self.bytes > keep_bytes {
+            let (term, command) = self.entries.pop_front().expect("some bytes are left");
+            self.bytes -= weight(&command);
+            self.trimmed = Position { term, index: self.trimmed.index + 1 };
+        }
+        self.entries.shrink_to(2 * self.entries.len());
+    }
+}
+
+fn weight(command: &Bytes) -> u64 {
+    command.len() as u64 + OVERHEAD_BYTES
+}
+
+impl raft::Storage for MemoryLog {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.trimmed.index {
+            return Err(Error::Store(StorageError::Compacted));
+        }
+        let mut entries = Vec::new();
+        let (mut bytes, max_bytes) = (0, max_size.into().unwrap_or(u64::MAX));
+        for index in low..high {
+            let (position, command) = self.get(index).ok_or(Error::Store(StorageError::Unavailable))?;
+            bytes += weight(command);
+            if bytes > max_bytes && index > low {
+                break;
+            }
+            entries.push(raft_entry(position, command.clone()));
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.get(index) {
+            Some((position, _)) => Ok(position.term),
+            None if index == self.trimmed.index => Ok(self.trimmed.term),
+            None if index < self.trimmed.index => Err(Error::Store(StorageError::Compacted)),
+            None => Err(Error::Store(StorageError::Unavailable)),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.trimmed.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.trimmed.index + self.entries.len() as u64)
+    }
+
+    /// Never. A follower sees from a beat that it is too far behind, and fetches the difference itself.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(Error::Store(StorageError::SnapshotTemporarilyUnavailable))
+    }
+}

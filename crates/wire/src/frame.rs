@@ -1,0 +1,62 @@
+//! Messages to bytes, and back.
+
+use crate::Message;
+use bytes::Bytes;
+use oncekv_types::{MAX_VALUE_BYTES, Value};
+
+pub const MAX_HEAD_BYTES: usize = 64 << 20;
+
+/// The most that one message's values may add up to.
+pub const MAX_VALUES_BYTES: usize = 4 * MAX_VALUE_BYTES;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    #[error("a message can't be read: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("a message names values that are too large")]
+    TooLarge,
+    #[error("a value was damaged on its way")]
+    Damaged,
+}
+
+impl Message {
+    /// The head, and the values that follow it.
+    pub fn encode(mut self) -> (Vec<u8>, Vec<Bytes>) {
+        let head = postcard::to_extend(&self, Vec::with_capacity(256)).expect("messages always serialise");
+        (head, self.values_mut().into_iter().map(|value| value.bytes().clone()).collect())
+    }
+}
+
+/// A message whose values have yet to arrive.
+#[derive(Debug)]
+pub struct Partial {
+    message: Message,
+    value_sizes: Vec<usize>,
+}
+
+impl Partial {
+    pub fn decode(head: &[u8]) -> Result<Self, WireError> {
+        let mut message: Message = postcard::from_bytes(head)?;
+        let value_sizes: Vec<_> = message.values_mut().iter().map(|value| value.size_bytes() as usize).collect();
+        if value_sizes.iter().any(|&size| size > MAX_VALUE_BYTES)
+            || value_sizes.iter().sum::<usize>() > MAX_VALUES_BYTES
+        {
+            return Err(WireError::TooLarge);
+        }
+        Ok(Self { message, value_sizes })
+    }
+
+    pub fn value_sizes(&self) -> &[usize] {
+        &self.value_sizes
+    }
+
+    pub fn finish(mut self, values: Vec<Bytes>) -> Result<Message, WireError> {
+        if values.len() != self.value_sizes.len() {
+            return Err(WireError::Damaged);
+        }
+        for (slot, bytes) in self.message.values_mut().into_iter().zip(values) {
+            *slot = Value::checked(bytes, slot.fingerprint()).ok_or(WireError::Damaged)?;
+        }
+        Ok(self.message)
+    }
+}

@@ -1,0 +1,118 @@
+//! The messages that nodes send each other. Any may be lost, repeated or late.
+//!
+//! A message is a `postcard` head, followed by the bytes of the values that it names, so a value is never copied
+//! on its way out. Bytes after the head's last field are ignored, and enums grow only at their end.
+
+mod call;
+mod frame;
+mod group;
+
+pub use call::*;
+pub use frame::*;
+pub use group::*;
+use oncekv_types::{BootId, Change, Epoch, Request, Response, Route, ScanEntry, Unique, Value};
+use serde::{Deserialize, Serialize};
+
+/// The version of everything in this crate. Peers exchange it when they connect.
+pub const VERSION: u16 = 1;
+
+/// Each pair of nodes has one ordered connection for each lane, each way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small messages that never wait behind a value.
+    Control,
+    /// Entries. The receiver stops reading it while its disk is behind.
+    Log,
+    /// Forwarded requests, catch-up, and their answers.
+    Request,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Control, Self::Log, Self::Request];
+}
+
+/// What a node says of itself when it is pinged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vitals {
+    pub boot: BootId,
+    pub epoch: Epoch,
+    /// How much new puts may take on its disk.
+    pub spare_bytes: u64,
+    pub stalled: bool,
+    pub stopping: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    Ping {
+        id: Unique,
+    },
+    Pong {
+        id: Unique,
+        vitals: Vitals,
+    },
+    Group(GroupMessage),
+    Call {
+        id: Unique,
+        op: Op,
+    },
+    Return {
+        id: Unique,
+        result: Result<Reply, Refusal>,
+    },
+    /// Tells a node that acts on an old descriptor of a later one.
+    Route(Route),
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Group(message) if message.body.is_ordered() => Lane::Log,
+            Self::Ping { .. } | Self::Pong { .. } | Self::Group(_) | Self::Route(_) => Lane::Control,
+            Self::Call { op: Op::Sight(_) | Op::Locate(_) | Op::ConfirmPart(_), .. } => Lane::Control,
+            Self::Return {
+                result: Ok(Reply::Sight(_) | Reply::Client(Response::Written(_) | Response::Done)), ..
+            } => Lane::Control,
+            Self::Call { .. } | Self::Return { .. } => Lane::Request,
+        }
+    }
+
+    /// Roughly its size on the wire.
+    pub fn weight_bytes(&self) -> u64 {
+        let head_bytes = postcard::experimental::serialized_size(self).expect("messages always serialise");
+        values!(self, iter).into_iter().map(Value::size_bytes).sum::<u64>() + head_bytes as u64
+    }
+
+    fn values_mut(&mut self) -> Vec<&mut Value> {
+        values!(self, iter_mut)
+    }
+}
+
+/// The values that a message names, in order, by reference of either kind.
+macro_rules! values {
+    ($message:expr, $iter:ident) => {
+        match $message {
+            Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) => {
+                entries.$iter().flat_map(|entry| entry.value.$iter()).collect()
+            }
+            Message::Call { op: Op::Write { write, .. } | Op::Client(Request::Write(write)), .. } => match write {
+                oncekv_types::Write { change: Change::Put { value, .. }, .. } => vec![value],
+                _ => Vec::new(),
+            },
+            Message::Return { result: Ok(reply), .. } => match reply {
+                Reply::Client(Response::Found { value, .. }) => value.$iter().collect(),
+                Reply::Client(Response::Page(oncekv_types::Page { entries, .. })) | Reply::PartPage { entries, .. } => {
+                    let values = entries.$iter().filter_map(|entry| match entry {
+                        ScanEntry::Item { value, .. } => value.$iter().next(),
+                        ScanEntry::Folder(_) => None,
+                    });
+                    values.collect()
+                }
+                Reply::Values(values) => values.$iter().flatten().collect(),
+                _ => Vec::new(),
+            },
+            _ => Vec::new(),
+        }
+    };
+}
+use values;
