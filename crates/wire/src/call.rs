@@ -71,7 +71,7 @@ pub enum Reply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Refusal {
     /// Nothing was done, and another node or a later try may do better.
-    Elsewhere(Option<Route>),
+    Elsewhere(Option<Box<Route>>),
     Failed(Error),
 }
 

@@ -149,7 +149,7 @@ impl Core {
 
     /// A refusal that says where the key may be.
     pub fn elsewhere(&self, key: &Key) -> Fail {
-        Fail::Refused(Refusal::Elsewhere(self.routes.find(key).cloned()))
+        Fail::Refused(Refusal::Elsewhere(self.routes.find(key).cloned().map(Box::new)))
     }
 
     /// Proposes anything but a write. `None` if this node doesn't lead the range.
