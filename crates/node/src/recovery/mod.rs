@@ -3,7 +3,7 @@
 mod catch_up;
 mod force;
 mod repair;
-mod source;
+pub mod source;
 
 pub use force::force;
 use oncekv_types::{Moment, RangeId, Unique};

@@ -25,8 +25,10 @@ pub struct Source {
     view: View,
 }
 
-/// The first `limit` rows, and the key of the one after them.
-pub fn page<K, V>(rows: impl Iterator<Item = Result<(K, V)>>, limit: usize) -> Result<(Vec<(K, V)>, Option<K>)> {
+/// Some rows, and the key of the one after them.
+type Page<K, V> = (Vec<(K, V)>, Option<K>);
+
+pub fn page<K, V>(rows: impl Iterator<Item = Result<(K, V)>>, limit: usize) -> Result<Page<K, V>> {
     let mut rows = rows.take(limit + 1).collect::<Result<Vec<_>>>()?;
     let next = rows.drain(limit.min(rows.len())..).next().map(|(key, _)| key);
     Ok((rows, next))

@@ -6,6 +6,7 @@
 use super::Fate;
 use crate::{
     core::Core,
+    recovery::source::page,
     task::{Cx, Fail, Served},
 };
 use bytes::Bytes;
@@ -46,9 +47,7 @@ impl Core {
     pub(super) fn age_receipts(&mut self, range: RangeId, from: &[u8]) -> Result<Fate> {
         let replica = self.replicas.get_mut(&range).expect("it is applying");
         replica.aged_at = self.now.moment;
-        let mut receipts =
-            within(self.store.view(), &replica.range().span, from).take(PER_ENTRY + 1).collect::<Result<Vec<_>>>()?;
-        let next = receipts.drain(PER_ENTRY.min(receipts.len())..).next().map(|(key, _)| key);
+        let (receipts, next) = page(within(self.store.view(), &replica.range().span, from), PER_ENTRY)?;
         for (key, receipt) in receipts {
             match receipt.aged {
                 true => self.store.unshelve(Shelf::Receipts, &key),
