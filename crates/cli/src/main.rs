@@ -35,6 +35,8 @@ enum Command {
     Serve(run::serve::Options),
     /// Make a cluster's certificates and first admin key
     Secrets(run::secrets::Options),
+    /// Check a stopped node's data folder
+    Inspect(run::inspect::Options),
     /// Store a file, or standard input, under a key
     Put(data::single::Put),
     /// Write a key's value to a file, or to standard output
@@ -72,6 +74,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Dev(options) => options.run().await,
         Command::Serve(options) => options.run().await,
         Command::Secrets(options) => options.run(client.json),
+        Command::Inspect(options) => options.run(client.json),
         Command::Put(options) => options.run(&client.connect()?).await,
         Command::Get(options) => options.run(&client.connect()?).await,
         Command::Rm(options) => options.run(&client.connect()?).await,

@@ -1,8 +1,17 @@
 //! Everything real around a node: its settings, its disk and index, and its connections to its peers.
+//!
+//! [`start`] claims the data folder and the peer port. Then `founding` finds the cluster, `boot` opens the node on a
+//! [`disk`], and `driver` feeds it events from the disk, from `peers` and from the front ends.
 
+mod boot;
 pub mod config;
 pub mod disk;
+mod driver;
+mod folder;
+mod founding;
 mod index;
+mod inspect;
+mod peers;
 mod seal;
 mod secrets;
 mod threads;
@@ -10,40 +19,60 @@ mod tls;
 mod twin;
 
 pub use config::Config;
+pub use inspect::{FolderReport, inspect};
 pub use secrets::make_secrets;
 
-use oncekv_types::{Answer, Error, Request, Service};
-use std::{pin::Pin, sync::Arc};
+use anyhow::{Context, Result, anyhow};
+use boot::Site;
+use driver::Door;
+use folder::Folder;
+use oncekv_types::Service;
+use std::{sync::Arc, time::Instant};
+use tokio::{net::TcpListener, sync::SetOnce};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-/// A running node.
+/// A running node. Dropping it begins a clean stop.
 pub struct Host {
-    _peers: tokio::net::TcpListener,
+    door: Arc<Door>,
+    stop: DropGuard,
+    ended: Arc<SetOnce<Result<()>>>,
 }
 
-/// Binds the peer port and returns at once. Until the cluster is founded or joined, calls answer `Unavailable`.
-pub async fn start(config: &Config) -> anyhow::Result<Host> {
+/// Locks the folder, binds the peer port, and returns at once.
+/// Until the cluster has been founded or joined, calls are answered with `Unavailable`.
+pub async fn start(config: &Config) -> Result<Host> {
     config.validate()?;
-    Ok(Host { _peers: tokio::net::TcpListener::bind(config.peer.listen).await? })
-}
+    let tls = config.peer_tls()?;
+    let folder = Folder::claim(config)?;
+    let address = config.peer.listen;
+    let listener =
+        TcpListener::bind(address).await.with_context(|| format!("peer.listen: cannot listen on {address}"))?;
 
-struct Unfounded;
-
-impl Service for Unfounded {
-    fn call(&self, _: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        Box::pin(async { Err(Error::Unavailable) })
-    }
+    let (door, stop, ended) = (Arc::<Door>::default(), CancellationToken::new(), Arc::new(SetOnce::new()));
+    let host = Host { door: door.clone(), stop: stop.clone().drop_guard(), ended: ended.clone() };
+    let site =
+        Site { config: config.clone(), folder, listener: listener.into(), tls, door, stop, began: Instant::now() };
+    let life = tokio::spawn(Arc::new(site).live());
+    tokio::spawn(async move { ended.set(life.await.unwrap_or_else(|panic| Err(panic.into()))) });
+    Ok(host)
 }
 
 impl Host {
     pub fn service(&self) -> Arc<dyn Service> {
-        Arc::new(Unfounded)
+        self.door.clone()
     }
 
-    /// Waits until the node can't go on, and says why.
+    /// Waits until the node can't go on, and says why. The process should then exit.
     pub async fn failed(&self) -> anyhow::Error {
-        std::future::pending().await
+        match self.ended.wait().await {
+            Ok(()) => std::future::pending().await,
+            Err(error) => anyhow!("{error:#}"),
+        }
     }
 
-    /// Hands over leadership, and stops.
-    pub async fn stop(&self) {}
+    /// Hands over leadership, and lets go of the folder and the port.
+    pub async fn stop(&self) {
+        self.stop.token().cancel();
+        self.ended.wait().await;
+    }
 }

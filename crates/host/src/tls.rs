@@ -14,6 +14,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 const MISMATCH: &str = "tls.cert and tls.key can't be used together";
 
 /// Both ends of a peer connection show a certificate from the cluster's authority.
+#[derive(Clone)]
 pub struct PeerTls {
     pub acceptor: TlsAcceptor,
     pub connector: TlsConnector,

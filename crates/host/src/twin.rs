@@ -24,6 +24,10 @@ impl Twin {
         Self { folder: folder.into(), paths: ["a", "b"].map(|side| folder.join(format!("{name}.{side}"))) }
     }
 
+    pub fn owns(&self, path: &Path) -> bool {
+        self.paths.iter().any(|own| own == path)
+    }
+
     /// `None` if neither copy is whole. Write it back before acting on it, since the copies may differ.
     pub fn read<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
         Ok(self.read_copy(0)?.or(self.read_copy(1)?))

@@ -14,6 +14,7 @@ mod checkpoint;
 mod cleanup;
 pub mod disk;
 mod index;
+mod inspect;
 mod items;
 pub mod log;
 mod open;
@@ -26,6 +27,7 @@ mod space;
 mod store;
 
 pub use index::View;
+pub use inspect::Inspection;
 pub use items::{Place, Record};
 pub use pins::PinId;
 pub use read::{Located, Reading};

@@ -70,7 +70,7 @@ impl Store {
 }
 
 /// Every intact header with the checkpoint's salt, by number.
-fn find_batches(disk: &dyn Disk, last: &Checkpoint, len_bytes: u64) -> BTreeMap<u64, Batch> {
+pub(crate) fn find_batches(disk: &dyn Disk, last: &Checkpoint, len_bytes: u64) -> BTreeMap<u64, Batch> {
     let whole = Region { file: FileId::Journal, offset_bytes: 0, len_bytes: len_bytes / BLOCK_BYTES * BLOCK_BYTES };
     let journal = read_regions(disk, vec![whole]).map(|mut regions| regions.remove(0)).unwrap_or_default();
     let (mut found, mut at) = (BTreeMap::new(), 0);

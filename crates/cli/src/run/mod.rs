@@ -1,6 +1,7 @@
 //! The commands that start nodes.
 
 pub mod dev;
+pub mod inspect;
 mod layout;
 pub mod secrets;
 pub mod serve;

@@ -9,6 +9,7 @@ mod units;
 
 pub use units::{Address, Size};
 
+use oncekv_storage::Reclaim;
 use oncekv_types::NodeInfo;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -98,14 +99,6 @@ impl Default for Peer {
     fn default() -> Self {
         Self { listen: (Ipv4Addr::LOCALHOST, 9400).into(), advertise: None }
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Reclaim {
-    Reuse,
-    Punch,
-    Copy,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -20,13 +20,19 @@ const MAX_OPEN_FILES: NonZero<usize> = NonZero::new(1024).unwrap();
 
 pub struct Files {
     folder: PathBuf,
+    writable: bool,
     open: Mutex<LruCache<FileId, Arc<File>>>,
     buffers: Buffers,
 }
 
 impl Files {
-    pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), open: Mutex::new(LruCache::new(MAX_OPEN_FILES)), buffers: Buffers::default() }
+    pub fn new(folder: &Path, writable: bool) -> Self {
+        Self {
+            folder: folder.into(),
+            writable,
+            open: Mutex::new(LruCache::new(MAX_OPEN_FILES)),
+            buffers: Buffers::default(),
+        }
     }
 
     pub fn write(&self, run: &Run) -> Result<(), DiskError> {
@@ -111,7 +117,7 @@ impl Files {
 
     fn open(&self, id: FileId, create: bool) -> io::Result<Arc<File>> {
         let mut options = File::options();
-        options.read(true).write(true).create(create).mode(0o600).custom_flags(OFlags::DIRECT.bits() as i32);
+        options.read(true).write(self.writable).create(create).mode(0o600).custom_flags(OFlags::DIRECT.bits() as i32);
         let file = Arc::new(options.open(self.path(id))?);
         let _evicted = self.open.lock().push(id, file.clone());
         Ok(file)

@@ -6,8 +6,10 @@ mod ballast;
 mod buffers;
 mod files;
 mod pool;
+mod stopped;
 mod witness;
 
+pub(crate) use stopped::StoppedDisk;
 pub use witness::DiskId;
 
 use crate::{
@@ -56,7 +58,7 @@ impl RealDisk {
         }
         let disk = Self {
             folder: folder.into(),
-            files: Arc::new(Files::new(folder)),
+            files: Arc::new(Files::new(folder, true)),
             witness: WitnessFile::open(id)?,
             ballast: Ballast::open(folder).map_err(failed)?,
             index: Index::open(&folder.join(INDEX), cache_bytes)?,

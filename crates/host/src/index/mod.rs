@@ -92,6 +92,12 @@ impl Index {
         manifest::file(folder).remove()
     }
 
+    /// Reads a closed index without changing it.
+    pub fn read_only(folder: &Path, cache_bytes: u64) -> Result<Arc<dyn Tables>, DiskError> {
+        let shelf = Shelf::new(folder, cache_bytes, mpsc::channel().0);
+        Ok(snapshot(&manifest::load(folder, &shelf)?))
+    }
+
     pub fn open(folder: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
         let (chores, inbox) = mpsc::channel();
         let shelf = Shelf::new(folder, cache_bytes, chores.clone());

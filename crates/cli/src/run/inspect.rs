@@ -1,0 +1,36 @@
+//! Checks a stopped node's folder. It fails if anything there is damaged.
+
+use crate::output::{bytes, counted, printable, progress, say};
+use anyhow::{Result, ensure};
+use oncekv_host::FolderReport;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The node's data folder. Nothing in it is changed
+    dir: PathBuf,
+}
+
+impl Options {
+    pub fn run(self, json: bool) -> Result<()> {
+        let bar = progress("{spinner} checked {decimal_bytes}, at {decimal_bytes_per_sec}");
+        let report = oncekv_host::inspect(&self.dir, |checked| bar.set_position(checked))?;
+        drop(bar);
+        say(if json { serde_json::to_string(&report)? } else { describe(&report).join("\n") })?;
+        ensure!(report.found.faults == 0, "the folder is damaged. Start the node, and its peers will repair it");
+        Ok(())
+    }
+}
+
+fn describe(FolderReport { name, cluster, found }: &FolderReport) -> Vec<String> {
+    let verdict =
+        if found.faults == 0 { "INTACT".into() } else { format!("DAMAGED, {}", counted(found.faults, "fault")) };
+    let mut lines = vec![format!("{verdict}: node {} of cluster {}", printable(name), printable(cluster))];
+    lines.extend(found.examples.iter().map(|fault| format!("  {}", printable(fault))));
+    lines.extend([
+        format!("Checkpoint {}: {}, {}", found.checkpoint, counted(found.keys, "key"), bytes(found.live_bytes)),
+        format!("Batches in the journal since then: {}", found.batches_since),
+        format!("Values take {} in {}", bytes(found.value_file_bytes), counted(found.value_files, "file")),
+    ]);
+    lines
+}

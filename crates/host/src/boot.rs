@@ -1,0 +1,129 @@
+//! A node's life in one process: enter the cluster, open the disk, run, and begin again if the index is damaged.
+
+use crate::{
+    Config,
+    disk::{self, RealDisk},
+    driver::{self, Door, Driver},
+    folder::{Charter, Folder},
+    founding::{self, Admission},
+    peers::Peers,
+    tls::PeerTls,
+};
+use anyhow::{Context, Result};
+use oncekv_node::{Event, Node, Settings, Start};
+use oncekv_storage::disk::DiskError;
+use oncekv_types::BootId;
+use std::{future::pending, sync::Arc, time::Instant};
+use tokio::{net::TcpListener, task::spawn_blocking};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+pub struct Site {
+    pub config: Config,
+    pub folder: Folder,
+    pub listener: Arc<TcpListener>,
+    pub tls: Option<PeerTls>,
+    pub door: Arc<Door>,
+    pub stop: CancellationToken,
+    pub began: Instant,
+}
+
+impl Site {
+    /// Returns once the node has been stopped, or can't go on.
+    pub async fn live(self: Arc<Self>) -> Result<()> {
+        let (mut charter, mut damaged) = (self.folder.identity.charter.clone(), false);
+        loop {
+            let peers = Peers::new(&self.config, self.tls.clone(), self.began, charter.clone());
+            let listening = AbortOnDropHandle::new(tokio::spawn(peers.clone().listen(self.listener.clone())));
+            let result = self.boot(peers, &mut charter, damaged).await;
+            listening.abort();
+            let _ = listening.await;
+
+            let Err(error) = result else { return Ok(()) };
+            damaged = matches!(error.downcast_ref(), Some(DiskError::IndexDamaged(_)));
+            if !damaged {
+                return Err(error);
+            }
+            tracing::error!(%error, "once another member is running, this node's data will be fetched anew");
+        }
+    }
+
+    async fn boot(self: &Arc<Self>, peers: Arc<Peers>, charter: &mut Option<Charter>, damaged: bool) -> Result<()> {
+        // The only copy of the data is not thrown away: a damaged node first finds someone to fetch it from.
+        let admission = async {
+            match charter {
+                None => founding::enter(&self.config, &peers).await.map(Some),
+                Some(_) if damaged => founding::find_member(&self.config, &peers).await.map(Some),
+                Some(_) => Ok(None),
+            }
+        };
+        let admission = tokio::select! {
+            biased;
+            refusal = peers.ousted() => return Err(refusal.into()),
+            () = self.stop.cancelled() => return Ok(()),
+            admission = admission => admission?,
+        };
+        if let Some(admission) = &admission {
+            peers.enrol(charter.insert(admission.charter.clone()).clone());
+        }
+
+        let (site, boot) = (self.clone(), peers.boot);
+        let (node, disk) = spawn_blocking(move || site.open(boot, admission)).await??;
+        let result = self.run(Driver::new(node, disk.clone(), peers.clone(), self.began), &peers).await;
+        self.door.lead_to(None);
+        let closed = spawn_blocking(move || disk.close());
+        // A disk that has failed may never finish its jobs.
+        if result.as_ref().err().is_none_or(|error| !matches!(error.downcast_ref(), Some(DiskError::Io(_)))) {
+            closed.await?;
+        }
+        result
+    }
+
+    /// With an admission, the node starts empty.
+    fn open(&self, boot: BootId, admission: Option<Admission>) -> Result<(Node, Arc<RealDisk>)> {
+        let (path, disk_id) = (&self.folder.path, self.folder.identity.disk);
+        if admission.is_some() {
+            RealDisk::discard(path, disk_id)?;
+        }
+        let offered_bytes = disk::capacity_bytes(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let capacity_bytes = self.config.storage.capacity.map_or(offered_bytes, |size| size.0);
+        let cache_bytes =
+            self.config.storage.cache.map_or((capacity_bytes / 128).clamp(32 << 20, 128 << 20), |size| size.0);
+        let disk = RealDisk::open(path, disk_id, cache_bytes)?;
+
+        let (charter, known) = admission.map(|admission| (admission.charter, admission.known)).unzip();
+        let genesis = charter.as_ref().map(|charter| charter.genesis.clone());
+        let start = Start { boot, known: known.unwrap_or_default(), genesis };
+        let node = Node::open(self.settings(capacity_bytes), disk.clone(), start, driver::now(self.began));
+        let node = node.inspect_err(|_| disk.close())?;
+        charter.map(|charter| self.folder.enrol(charter)).transpose()?;
+        tracing::info!(name = self.config.name, capacity_bytes, "the node is running");
+        Ok((node, disk))
+    }
+
+    fn settings(&self, capacity_bytes: u64) -> Settings {
+        let (config, mut settings) = (&self.config, Settings::new(self.config.info(), capacity_bytes));
+        let storage = &mut settings.storage;
+        storage.reclaim = config.storage.reclaim.unwrap_or(storage.reclaim);
+        storage.scrub_bytes_per_s = config.storage.scrub.map_or(storage.scrub_bytes_per_s, |size| size.0);
+        settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);
+        settings.repair_after = config.repair.after.unwrap_or(settings.repair_after);
+        settings
+    }
+
+    async fn run(&self, driver: Driver, peers: &Peers) -> Result<()> {
+        let inbox = driver.inbox.clone();
+        peers.admit(inbox.clone());
+        self.door.lead_to(Some(inbox.clone()));
+        let introduce = async {
+            let mut member = founding::find_member(&self.config, peers).await?;
+            inbox.post(Event::Met(member.known.swap_remove(0)));
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            refusal = peers.ousted() => Err(refusal.into()),
+            stranded = introduce => stranded,
+            ended = AbortOnDropHandle::new(tokio::spawn(driver.run(self.stop.clone()))) => Ok(ended??),
+        }
+    }
+}

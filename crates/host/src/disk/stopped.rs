@@ -1,0 +1,55 @@
+//! A stopped node's disk, which can only be read.
+
+use super::{INDEX, files::Files, pool::Pool};
+use crate::index::Index;
+use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, Tables, Usage, Witness};
+use std::{path::Path, sync::Arc};
+
+const CACHE_BYTES: u64 = 128 << 20;
+
+pub(crate) struct StoppedDisk {
+    files: Arc<Files>,
+    tables: Arc<dyn Tables>,
+    reads: Pool,
+}
+
+impl StoppedDisk {
+    pub fn open(folder: &Path) -> Result<Self, DiskError> {
+        Ok(Self {
+            files: Arc::new(Files::new(folder, false)),
+            tables: Index::read_only(&folder.join(INDEX), CACHE_BYTES)?,
+            reads: Pool::new("disk-read", 16),
+        })
+    }
+}
+
+fn read_only() -> DiskError {
+    DiskError::Io("the folder is open only for reading".into())
+}
+
+impl Disk for StoppedDisk {
+    fn run(&self, job: Job) -> Done {
+        let (Job::Read(regions), files) = (job, self.files.clone()) else { return Done::Failed(read_only()) };
+        Done::Read(self.reads.map(regions, move |&region| files.read(region)))
+    }
+
+    fn files(&self) -> Result<Vec<FileInfo>, DiskError> {
+        self.files.list()
+    }
+
+    fn tables(&self) -> Arc<dyn Tables> {
+        self.tables.clone()
+    }
+
+    fn usage(&self) -> Usage {
+        Usage::default()
+    }
+
+    fn witness(&self) -> Option<Witness> {
+        None
+    }
+
+    fn set_witness(&self, _: Option<Witness>) -> Result<(), DiskError> {
+        Err(read_only())
+    }
+}

@@ -1,0 +1,117 @@
+//! A node's data folder: one process at a time, and only ever the node and the cluster that it was made for.
+
+use crate::{Config, disk::DiskId, twin::Twin, twin::sync_folder};
+use anyhow::{Context, Result, bail, ensure};
+use oncekv_node::Genesis;
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, DirBuilder, File, TryLockError},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+/// Of the folder's layout, the identity, and the index's files.
+const FORMAT: u16 = 1;
+
+/// Drawn at random when a cluster is founded, so that clusters with the same name stay apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(pub u128);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Charter {
+    pub id: ClusterId,
+    /// Kept for the founders that have yet to hear of it.
+    pub genesis: Genesis,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Identity {
+    format: u16,
+    pub cluster: String,
+    pub name: String,
+    pub disk: DiskId,
+    /// Stored before the node sends or answers anything, so without it the node has never run.
+    pub charter: Option<Charter>,
+}
+
+pub struct Folder {
+    pub path: PathBuf,
+    pub identity: Identity,
+    _lock: File,
+}
+
+impl Folder {
+    /// Makes the folder if need be.
+    pub fn claim(config: &Config) -> Result<Self> {
+        let path = &config.dir;
+        let shown = path.display();
+        DirBuilder::new().recursive(true).mode(0o700).create(path).with_context(|| format!("cannot make {shown}"))?;
+        let _lock = lock(path)?;
+        let found = read_identity(path)?;
+        if found.is_none() {
+            ensure_unused(path)?;
+            sync_folder(&path.join("..")).with_context(|| format!("cannot sync the folder that holds {shown}"))?;
+        }
+        let identity = found.filter(|identity| identity.charter.is_some()).unwrap_or_else(|| Identity {
+            format: FORMAT,
+            cluster: config.cluster.clone(),
+            name: config.name.clone(),
+            disk: DiskId(rand::random()),
+            charter: None,
+        });
+        for (what, stored, wanted) in
+            [("cluster", &identity.cluster, &config.cluster), ("node", &identity.name, &config.name)]
+        {
+            ensure!(stored == wanted, "{shown} belongs to {what} {stored:?}, not {wanted:?}; use an empty folder");
+        }
+        identity_file(path).mend(&identity).with_context(|| format!("cannot write to {shown}"))?;
+        Ok(Self { path: path.clone(), identity, _lock })
+    }
+
+    /// A stopped node's folder, left as it is.
+    pub fn visit(path: &Path) -> Result<Self> {
+        let _lock = lock(path)?;
+        let identity = read_identity(path)?.with_context(|| format!("{} is not a node's folder", path.display()))?;
+        Ok(Self { path: path.into(), identity, _lock })
+    }
+
+    pub fn enrol(&self, charter: Charter) -> Result<()> {
+        let identity = Identity { charter: Some(charter), ..self.identity.clone() };
+        identity_file(&self.path).write(&identity).with_context(|| format!("cannot write to {}", self.path.display()))
+    }
+}
+
+fn identity_file(path: &Path) -> Twin {
+    Twin::new(path, "identity")
+}
+
+fn lock(path: &Path) -> Result<File> {
+    let folder = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    match folder.try_lock() {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => bail!("{} is in use by another process", path.display()),
+        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
+    }
+}
+
+fn read_identity(path: &Path) -> Result<Option<Identity>> {
+    let (file, failed) = (identity_file(path), || format!("cannot read the identity in {}", path.display()));
+    if let Some(format) = file.read::<u16>().with_context(failed)?.filter(|&format| format != FORMAT) {
+        bail!("{} is in format {format}, and this release reads format {FORMAT}", path.display());
+    }
+    file.read().with_context(failed)
+}
+
+/// Storage removes files that it takes for its own, so it gets no folder that holds anyone else's.
+fn ensure_unused(path: &Path) -> Result<()> {
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        ensure!(
+            entry.file_name() == "lost+found" || identity_file(path).owns(&entry.path()),
+            "{} holds {:?} but no node's identity; use an empty folder, which the node's peers will refill",
+            path.display(),
+            entry.file_name(),
+        );
+    }
+    Ok(())
+}

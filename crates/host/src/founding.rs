@@ -1,0 +1,138 @@
+//! How a node with an empty folder finds its cluster.
+//!
+//! An emptied node looks just like a new one. So it joins if any node that it asks is in a cluster, and a cluster is
+//! founded only when every founder says, in one round, that it has never run. The founder whose name sorts first then
+//! fixes the [`Genesis`], and the others fetch it from there. It names each founder's boot, so a founder that has
+//! restarted since can't take itself for a first-time member, and comes in as an emptied node does.
+
+use crate::{
+    Config,
+    config::Address,
+    folder::{Charter, ClusterId},
+    peers::{Card, Peers, Refusal, Standing},
+};
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use itertools::Itertools;
+use oncekv_node::Genesis;
+use oncekv_types::NodeInfo;
+use std::{collections::BTreeSet, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const ROUND_PAUSE: Duration = Duration::from_millis(50);
+const REPORT_PAUSE: Duration = Duration::from_secs(5);
+/// Time for the members of its own cluster to call a node that has just started.
+const GRACE: Duration = Duration::from_secs(2);
+
+pub struct Admission {
+    pub charter: Charter,
+    /// The member that answered comes first.
+    pub known: Vec<NodeInfo>,
+}
+
+/// What one round of asking found, if it found no running member.
+#[derive(Default)]
+struct Survey {
+    /// The founders that have never run, this node too if it is one.
+    fresh: Vec<Card>,
+    strangers: Vec<String>,
+    /// What is wrong with each of the others, strangers included.
+    obstacles: Vec<String>,
+    others: usize,
+}
+
+impl Survey {
+    fn ensure_among_friends(&self, config: &Config) -> Result<()> {
+        if self.strangers.len() * 2 > self.others {
+            let (strangers, folder) = (self.strangers.join("; "), config.dir.display());
+            bail!("{strangers}. This node's settings, or the data in {folder}, belong to another cluster than theirs");
+        }
+        Ok(())
+    }
+}
+
+/// Joins or founds. Waits for as long as that takes.
+pub async fn enter(config: &Config, peers: &Peers) -> Result<Admission> {
+    let mut next_report = Instant::now() + GRACE;
+    loop {
+        let mut found = match survey(config, peers).await {
+            Ok(admission) => return Ok(admission),
+            Err(found) => found,
+        };
+        found.ensure_among_friends(config)?;
+        found.fresh.sort_by(|left, right| left.info.name.cmp(&right.info.name));
+        let all_fresh = found.obstacles.is_empty() && found.fresh.len() == config.founders.len();
+        if all_fresh && found.fresh.first().is_some_and(|first| first.boot == peers.boot) {
+            return found_cluster(found.fresh);
+        }
+        if Instant::now() >= next_report {
+            tracing::warn!(
+                obstacles = found.obstacles.join("; "),
+                "waiting for a running member, or for every founder"
+            );
+            next_report = Instant::now() + REPORT_PAUSE;
+        }
+        sleep(ROUND_PAUSE).await;
+    }
+}
+
+fn found_cluster(founders: Vec<Card>) -> Result<Admission> {
+    let known: Vec<_> = founders.iter().map(|card| card.info.clone()).collect();
+    ensure!(known.iter().map(|info| &info.name).all_unique(), "two of the founders' addresses lead to one node name");
+    let hosts = known.iter().map(|info| &info.host).unique().count();
+    ensure!(hosts >= known.len().min(3), "replicas never share a `host`, and the founders have only {hosts}");
+    tracing::info!(founders = known.iter().map(|info| &info.name).join(", "), "founding a new cluster");
+    let genesis = Genesis { founders: founders.into_iter().map(|card| (card.info, card.boot)).collect() };
+    Ok(Admission { charter: Charter { id: ClusterId(rand::random()), genesis }, known })
+}
+
+/// For a node that has a cluster: waits until another member of it is running. Fails if only strangers answer.
+pub async fn find_member(config: &Config, peers: &Peers) -> Result<Admission> {
+    let began = Instant::now();
+    loop {
+        match survey(config, peers).await {
+            Ok(admission) => return Ok(admission),
+            Err(found) if began.elapsed() > GRACE && peers.callers().is_empty() => {
+                found.ensure_among_friends(config)?
+            }
+            Err(_) => {}
+        }
+        sleep(began.elapsed().clamp(ROUND_PAUSE, GRACE)).await;
+    }
+}
+
+/// Asks the configured addresses, and whoever has called us a member: all the founders may have been emptied.
+async fn survey(config: &Config, peers: &Peers) -> Result<Admission, Survey> {
+    let callers = peers.callers().into_iter().filter_map(|caller| caller.peer_address.parse().ok());
+    let mut addresses: BTreeSet<Address> = config.founders.iter().chain(&config.join).cloned().chain(callers).collect();
+    let mut found = Survey::default();
+    if addresses.remove(&config.peer_address()) {
+        found.fresh.push(peers.card());
+    }
+    let ask = async |address| (address, peers.ask(address).await);
+    let mut answers: FuturesUnordered<_> = addresses.iter().map(ask).collect();
+    while let Some((address, answer)) = answers.next().await {
+        match answer {
+            Ok((card, _)) if card.boot == peers.boot => {
+                found.fresh.push(card);
+                continue;
+            }
+            Ok((card, Standing::Running { charter, members })) => {
+                return Ok(Admission { charter, known: [card.info].into_iter().chain(members).collect() });
+            }
+            Ok((card, Standing::Fresh { founders })) if founders == peers.founders() => found.fresh.push(card),
+            Ok((_, Standing::Fresh { .. })) => {
+                found.obstacles.push(format!("{address}: it is new, with other founders"))
+            }
+            Ok((_, Standing::Opening)) => found.obstacles.push(format!("{address}: it is starting")),
+            Err(error) => {
+                found.obstacles.push(format!("{address}: {error:#}"));
+                if let Some(Refusal::OtherCluster(_)) = error.downcast_ref() {
+                    found.strangers.push(format!("{address}: {error}"));
+                }
+            }
+        }
+        found.others += 1;
+    }
+    Err(found)
+}

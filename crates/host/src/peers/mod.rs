@@ -1,0 +1,149 @@
+//! Connections between nodes: one for each lane and direction, made when first needed.
+//!
+//! Messages on a lane arrive in order or not at all, and nothing is ever sent twice.
+
+mod frame;
+mod hello;
+mod inbound;
+mod outbound;
+mod socket;
+
+pub use hello::{Card, Refusal, Standing};
+pub use outbound::Link;
+
+use crate::{
+    Config,
+    config::Address,
+    driver::Inbox,
+    folder::{Charter, ClusterId},
+    tls::PeerTls,
+};
+use anyhow::{Context, Result};
+use hello::{Hello, Purpose, Reply, Welcome};
+use oncekv_types::{BootId, NodeId, NodeInfo};
+use oncekv_wire::Lane;
+use parking_lot::Mutex;
+use socket::Stream;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{sync::SetOnce, time::timeout};
+use tokio_util::sync::CancellationToken;
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// This node among its peers, for the length of one boot.
+pub struct Peers {
+    pub info: NodeInfo,
+    pub boot: BootId,
+    cluster: String,
+    founders: Vec<Address>,
+    began: Instant,
+    tls: Option<PeerTls>,
+    state: Mutex<State>,
+    /// Set once a peer says that another process has this node's name.
+    ousted: SetOnce<Refusal>,
+}
+
+#[derive(Default)]
+struct State {
+    charter: Option<Charter>,
+    /// Set while the node runs.
+    inbox: Option<Inbox>,
+    /// The addresses that the node has asked us to use.
+    members: BTreeMap<NodeId, NodeInfo>,
+    /// Members that have tried to link to this node.
+    callers: BTreeMap<NodeId, NodeInfo>,
+    /// Ends the connections that a peer has made since its last control connection began.
+    sessions: HashMap<NodeId, CancellationToken>,
+}
+
+impl State {
+    fn cluster_id(&self) -> Option<ClusterId> {
+        self.charter.as_ref().map(|charter| charter.id)
+    }
+}
+
+impl Peers {
+    /// `began` is when the process did.
+    pub fn new(config: &Config, tls: Option<PeerTls>, began: Instant, charter: Option<Charter>) -> Arc<Self> {
+        let mut founders = config.founders.clone();
+        founders.sort();
+        Arc::new(Self {
+            info: config.info(),
+            boot: BootId(rand::random_range(1..=u64::MAX)),
+            cluster: config.cluster.clone(),
+            founders,
+            began,
+            tls,
+            state: Mutex::new(State { charter, ..State::default() }),
+            ousted: SetOnce::new(),
+        })
+    }
+
+    pub fn card(&self) -> Card {
+        Card { info: self.info.clone(), boot: self.boot, uptime: self.began.elapsed() }
+    }
+
+    /// In sorted order.
+    pub fn founders(&self) -> &[Address] {
+        &self.founders
+    }
+
+    /// From now on this node no longer says that it has never run.
+    pub fn enrol(&self, charter: Charter) {
+        self.state.lock().charter = Some(charter);
+    }
+
+    /// From now on peers may link to this node.
+    pub fn admit(&self, inbox: Inbox) {
+        self.state.lock().inbox = Some(inbox);
+    }
+
+    pub fn meet(&self, member: NodeInfo) {
+        self.state.lock().members.insert(member.id(), member);
+    }
+
+    pub fn callers(&self) -> Vec<NodeInfo> {
+        self.state.lock().callers.values().cloned().collect()
+    }
+
+    pub async fn ousted(&self) -> Refusal {
+        self.ousted.wait().await.clone()
+    }
+
+    /// If the callee refuses, the error is a [`Refusal`].
+    pub async fn ask(&self, address: &Address) -> Result<(Card, Standing)> {
+        let (_, welcome) = self.dial(address, Purpose::Ask).await?;
+        Ok((welcome.from, welcome.standing.context("it did not say where it stands")?))
+    }
+
+    async fn dial(&self, address: &Address, purpose: Purpose) -> Result<(Stream, Welcome)> {
+        let lane = if let Purpose::Link { lane, .. } = purpose { lane } else { Lane::Control };
+        let greet = async {
+            let mut stream = socket::connect(address, lane, self.tls.as_ref()).await?;
+            let cluster_id = self.state.lock().cluster_id();
+            let greeting = Hello { cluster: self.cluster.clone(), cluster_id, from: self.card(), purpose };
+            hello::send(&mut stream, &greeting).await?;
+            let reply: Reply = hello::receive(&mut stream).await.context("it gave no greeting")?;
+            if let Err(refusal @ Refusal::NameTaken(_)) = &reply {
+                let _ = self.ousted.set(refusal.clone());
+            }
+            Ok((stream, reply?))
+        };
+        timeout(HELLO_TIMEOUT, greet).await.context("it did not greet us in time")?
+    }
+
+    fn standing(&self) -> Standing {
+        let state = self.state.lock();
+        match (&state.charter, &state.inbox) {
+            (None, _) => Standing::Fresh { founders: self.founders.clone() },
+            (Some(_), None) => Standing::Opening,
+            (Some(charter), Some(_)) => {
+                Standing::Running { charter: charter.clone(), members: state.members.values().cloned().collect() }
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Sends messages to one peer. If any lane breaks, all are closed, what waits is dropped, and the node is told.
+
+use super::{Peers, frame, hello::Purpose};
+use crate::driver::Inbox;
+use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
+use oncekv_node::Event;
+use oncekv_types::{NodeId, NodeInfo};
+use oncekv_wire::{Lane, Message};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    io::AsyncReadExt,
+    sync::{
+        SetOnce,
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    },
+    time::sleep,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// The node limits what it has under way. Should a lane hold this much all the same, further messages are dropped.
+const MAX_QUEUED_BYTES: u64 = 128 << 20;
+const BATCH_MESSAGES: usize = 128;
+const BATCH_BYTES: u64 = 1 << 20;
+
+/// Dropping it closes the connections at once.
+pub struct Link {
+    queues: [(UnboundedSender<(Message, Receipt)>, Arc<Backlog>); 3],
+    task: AbortOnDropHandle<()>,
+}
+
+struct Backlog {
+    lane: Lane,
+    peer: NodeId,
+    bytes: AtomicU64,
+    inbox: Inbox,
+}
+
+/// Dropped when its message has been written or given up, which is how the node hears of either exactly once.
+struct Receipt {
+    bytes: u64,
+    backlog: Arc<Backlog>,
+}
+
+impl Drop for Receipt {
+    fn drop(&mut self) {
+        self.backlog.bytes.fetch_sub(self.bytes, Relaxed);
+        if self.backlog.lane == Lane::Log {
+            self.backlog.inbox.post(Event::Drained { peer: self.backlog.peer, bytes: self.bytes });
+        }
+    }
+}
+
+struct Queue {
+    lane: Lane,
+    messages: UnboundedReceiver<(Message, Receipt)>,
+}
+
+impl Link {
+    pub fn new(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox) -> Self {
+        let mut receivers = Vec::new();
+        let queues = Lane::ALL.map(|lane| {
+            let (sender, messages) = unbounded_channel();
+            receivers.push(Queue { lane, messages });
+            (sender, Arc::new(Backlog { lane, peer: to.id(), bytes: AtomicU64::new(0), inbox: inbox.clone() }))
+        });
+        Self { queues, task: AbortOnDropHandle::new(tokio::spawn(run(peers, to, inbox, receivers))) }
+    }
+
+    pub fn send(&self, message: Message) {
+        let lane = message.lane();
+        let (queue, backlog) = self.queues.iter().find(|(_, backlog)| backlog.lane == lane).expect("each lane has one");
+        let receipt = Receipt { bytes: message.weight_bytes(), backlog: backlog.clone() };
+        if backlog.bytes.fetch_add(receipt.bytes, Relaxed) < MAX_QUEUED_BYTES {
+            let _ = queue.send((message, receipt));
+        }
+    }
+
+    /// Sends what waits, and closes.
+    pub async fn finish(self) {
+        drop(self.queues);
+        let _ = self.task.await;
+    }
+}
+
+async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queue>) {
+    let mut last_error = String::new();
+    loop {
+        let session = Session { peers: &peers, to: &to, wanted: SetOnce::new(), control_up: SetOnce::new() };
+        let Err(error) = try_join_all(queues.iter_mut().map(|queue| session.pump(queue))).await else { return };
+        let error = format!("{error:#}");
+        if session.control_up.initialized() || error != last_error {
+            tracing::info!(peer = to.name, address = to.peer_address, error, "no link to a peer");
+        }
+        last_error = error;
+        for queue in &mut queues {
+            while queue.messages.try_recv().is_ok() {}
+        }
+        inbox.post(Event::LinkDown(to.id()));
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// The lanes from one attempt to connect until the first failure.
+struct Session<'a> {
+    peers: &'a Peers,
+    to: &'a NodeInfo,
+    wanted: SetOnce<()>,
+    control_up: SetOnce<()>,
+}
+
+impl Session<'_> {
+    /// Returns once the queue is closed and empty. The control lane opens first, whichever lane is wanted.
+    async fn pump(&self, queue: &mut Queue) -> Result<()> {
+        let is_control = queue.lane == Lane::Control;
+        let mut next = tokio::select! {
+            biased;
+            Some(first) = queue.messages.recv() => Some(first),
+            _ = self.wanted.wait(), if is_control => None,
+            else => return Ok(()),
+        };
+        if !is_control {
+            let _ = self.wanted.set(());
+            self.control_up.wait().await;
+        }
+        let purpose = Purpose::Link { to: self.to.id(), lane: queue.lane };
+        let (mut stream, _) = self.peers.dial(&self.to.peer_address.parse()?, purpose).await?;
+        let _ = self.control_up.set(());
+
+        loop {
+            let (mut messages, mut receipts, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while let Some((message, receipt)) = next.take() {
+                bytes += receipt.bytes;
+                messages.push(message);
+                receipts.push(receipt);
+                if bytes < BATCH_BYTES && messages.len() < BATCH_MESSAGES {
+                    next = queue.messages.try_recv().ok();
+                }
+            }
+            frame::write_messages(&mut stream, messages).await?;
+            drop(receipts);
+            next = tokio::select! {
+                biased;
+                // The peer never writes, so this ends only with the connection.
+                ended = stream.read_u8() => match ended {
+                    Err(error) if error.kind() != std::io::ErrorKind::UnexpectedEof => bail!(error),
+                    _ => bail!("it closed the connection"),
+                },
+                more = queue.messages.recv() => more,
+            };
+            if next.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
