@@ -43,6 +43,11 @@ pub enum Order {
         generation: u64,
         right: Descriptor,
     },
+    /// Splits in the middle of the range's bytes.
+    Halve {
+        range: RangeId,
+        generation: u64,
+    },
 }
 
 impl Order {
@@ -50,7 +55,8 @@ impl Order {
         let (Self::Move { range, .. }
         | Self::Lead { range, .. }
         | Self::Split { range, .. }
-        | Self::Merge { range, .. }) = self;
+        | Self::Merge { range, .. }
+        | Self::Halve { range, .. }) = self;
         *range
     }
 }

@@ -58,11 +58,11 @@ impl Core {
             self.cluster.reporter.set_range(RangeReport {
                 route: group.route(),
                 tally: replica.count.tally(),
-                write_bytes_per_s: traffic.write_bytes,
-                writes_per_s: traffic.writes,
-                reads_per_s: traffic.reads,
+                write_bytes_per_s: traffic.write_bytes as u64,
+                writes_per_s: traffic.writes.round() as u64,
+                reads_per_s: traffic.reads.round() as u64,
                 lagging: replica.range().nodes().filter(|&node| !group.keeps_up(node, &self.peers)).collect(),
-                splittable: traffic.writes > 0 && replica.meter.middle().is_some(),
+                splittable: replica.meter.middle().is_some(),
                 merging: replica.merge != oncekv_wire::Merge::None,
             });
         }

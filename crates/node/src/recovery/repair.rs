@@ -104,7 +104,7 @@ pub async fn copy_values(cx: &Cx, from: NodeId, mut wanted: Vec<Located>, pace: 
         let mut values = vec![None; chunk.len()];
         fetch(cx, from, &chunk, &mut values).await?;
         store(cx, chunk, values).await?;
-        if cx.with(|core| core.replicas.values().any(|replica| replica.meter.per_second.writes > 1)) {
+        if cx.with(|core| core.replicas.values().any(|replica| replica.meter.per_second.writes > 1.0)) {
             pace.owed += cx.now() - began;
         }
         while pace.owed >= TICK {

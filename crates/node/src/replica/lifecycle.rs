@@ -102,6 +102,7 @@ impl Core {
             announced: (0, 0, None),
             progress: (0, self.now.moment),
             steered_at: None,
+            halve_at: None,
         };
         self.replicas.insert(id, replica);
         self.dirty.insert(id);

@@ -99,6 +99,8 @@ pub struct Replica {
     progress: (u64, Moment),
     /// When it last proposed a change of bounds or members.
     steered_at: Option<Moment>,
+    /// The generation at which placement found it too large to balance.
+    halve_at: Option<u64>,
 }
 
 impl Replica {

@@ -28,7 +28,7 @@ impl Core {
             self.metrics.elections_total += u64::from(replica.group.tick(&self.peers, may_stand, &mut self.rng));
             replica.watchers.retain(|_, watcher| now < watcher.deadline);
             if each_second {
-                replica.meter.roll();
+                replica.meter.roll(replica.group.is_whole());
                 partners.extend(replica.group.partners());
             }
             let group = &replica.group;
@@ -165,6 +165,9 @@ impl Core {
             }
             Order::Split { generation, .. } if generation == descriptor.generation => {
                 replica.meter.middle().into_iter().for_each(|at| self.propose_split(range, at));
+            }
+            Order::Halve { generation, .. } if generation == descriptor.generation => {
+                self.replicas.get_mut(&range).expect("it was just looked at").halve_at = Some(generation);
             }
             Order::Merge { generation, right, .. }
                 if generation == descriptor.generation && range != RangeId::SYSTEM =>

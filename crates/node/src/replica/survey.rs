@@ -48,7 +48,8 @@ impl Core {
         self.replicas.get(&range).is_some_and(|replica| {
             let tally = replica.count.tally();
             let large = tally.bytes > self.settings.range_max_bytes || tally.keys > self.settings.range_max_keys;
-            large && tally.keys > 1 && !replica.count.estimated && self.may_reshape(range)
+            let ordered = replica.halve_at == Some(replica.range().generation);
+            (large || ordered) && tally.keys > 1 && !replica.count.estimated && self.may_reshape(range)
         })
     }
 }
@@ -109,7 +110,7 @@ impl Surveyor {
     /// Splits in the middle fifth, where neighbouring keys differ soonest.
     async fn split(&mut self, range: RangeId) -> Served<()> {
         let Some((view, span, count, shape)) = self.snapshot(range) else { return Ok(()) };
-        let by_bytes = self.cx.with(|core| count.tally().bytes > core.settings.range_max_bytes);
+        let by_bytes = self.cx.with(|core| count.tally().keys <= core.settings.range_max_keys);
         let total = if by_bytes { count.bytes } else { count.keys };
         let (mut passed, mut previous, mut best) = (0, None, None::<Key>);
         let consider = |key: Key, item: &Item| {

@@ -42,7 +42,7 @@ impl Core {
         if replica.group.unapplied(commit.index).any(touches) {
             return Err(refusal);
         }
-        replica.meter.note_read();
+        replica.meter.note_read(&span.start);
         Ok(span.intersection(&replica.range().span))
     }
 }

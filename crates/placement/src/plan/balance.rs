@@ -44,7 +44,7 @@ impl Planner<'_> {
             && self.now >= self.memory.evacuating_until
     }
 
-    fn bytes_tolerance(&self, node: &Node) -> f64 {
+    pub(super) fn bytes_tolerance(&self, node: &Node) -> f64 {
         (node.fair_bytes * self.settings.bytes_tolerance).max(self.settings.trifle_bytes() as f64)
     }
 

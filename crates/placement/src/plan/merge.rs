@@ -1,6 +1,6 @@
 //! Merges small, cold neighbours, after moving the smaller onto the other's nodes.
 //!
-//! What a merge makes has at most a quarter of the size or load that would split it again.
+//! What a merge makes has at most half of the size or load that would split it again.
 
 use super::{Planner, target::Haste};
 use crate::{
@@ -12,7 +12,7 @@ use oncekv_types::{Order, REPLICAS, RangeId};
 /// The most ranges whose neighbours are looked up, for one report.
 const LOOK_UPS: usize = 64;
 /// A merged range stays below this part of a node's bytes, or the bytes could no longer be balanced.
-const PARTS_OF_A_NODE: u64 = 32;
+const PARTS_OF_A_NODE: u64 = 48;
 
 impl Planner<'_> {
     pub(super) fn is_cold(&self, range: &Range) -> bool {

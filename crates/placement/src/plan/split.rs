@@ -1,12 +1,19 @@
-//! Splits ranges that carry too much of the load to be balanced whole. Leaders split by size on their own.
+//! Splits ranges that carry too much of the load or the bytes to be balanced whole.
+//!
+//! Leaders keep to the size limits on their own.
 
 use super::Planner;
-use crate::range::{Lineage, Range};
+use crate::{
+    node::Node,
+    range::{Lineage, Range},
+};
 use oncekv_types::{Order, RangeId};
 
 /// How many ranges' worth of load each node should lead: enough to even out leaders, or to even out replicas too.
 const PARTS_FOR_LEADERS: u64 = 2;
 const PARTS_FOR_REPLICAS: u64 = 4;
+/// While bytes are out of balance, no range should be more than this part of a node's.
+const PARTS_FOR_BYTES: f64 = 16.0;
 /// A split was futile if one side still has this much of its parent's load.
 const FUTILE: f64 = 0.85;
 /// After futile splits, the pause before the next doubles up to this many times.
@@ -27,6 +34,22 @@ impl Planner<'_> {
     }
 
     pub(super) fn should_split(&self, range: &Range) -> bool {
+        self.is_too_busy(range) || self.is_too_large(range)
+    }
+
+    fn is_too_large(&self, range: &Range) -> bool {
+        let too_large_for = |node: &Node| {
+            let uneven = node.excess_bytes().abs().max(-self.outlook.least_excess_bytes) > self.bytes_tolerance(node);
+            uneven && node.fair_bytes > 0.0 && range.tally.bytes as f64 > node.fair_bytes / PARTS_FOR_BYTES
+        };
+        range.tally.keys > 1
+            && range.tally.bytes > self.settings.trifle_bytes() * 8
+            && self.now - range.resized >= self.settings.load_settles_after
+            && self.may_balance()
+            && range.footprint.homes.iter().any(|&slot| too_large_for(self.node(slot)))
+    }
+
+    fn is_too_busy(&self, range: &Range) -> bool {
         let pause = || match self.lineage(range).futile_splits {
             // Halves that are far too busy need no exact figures.
             0 if range.load > self.split_load() * 2 => self.settings.load_settles_after / 4,
@@ -45,10 +68,14 @@ impl Planner<'_> {
     pub(super) fn split(&mut self, ids: Vec<RangeId>) {
         for id in ids {
             let range = self.range(id);
-            if range.is_free() {
-                let (lineage, generation) = (self.lineage(range), range.route.range.generation);
-                self.atlas.edit(self.now, id, |range| range.lineage = lineage);
-                self.order(Order::Split { range: id, generation });
+            let (lineage, generation) = (self.lineage(range), range.route.range.generation);
+            match (range.is_free(), self.is_too_busy(range)) {
+                (true, true) => {
+                    self.atlas.edit(self.now, id, |range| range.lineage = lineage);
+                    self.order(Order::Split { range: id, generation });
+                }
+                (true, false) => self.order(Order::Halve { range: id, generation }),
+                (false, _) => {}
             }
         }
     }

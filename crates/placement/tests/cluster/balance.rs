@@ -14,7 +14,7 @@ fn double(cluster: &mut Cluster) -> f64 {
 #[test]
 fn six_nodes_grow_to_twelve_and_move_little_more_than_they_must() {
     for seed in 0..20 {
-        let mut cluster = Layout { seed, ..Layout::new(6, 50 + seed * 15) }.build();
+        let mut cluster = Layout { seed, ..Layout::new(6, 1 + seed * seed) }.build();
         let moved = double(&mut cluster);
         assert!(moved <= 1.2 && cluster.bytes_spread() <= 0.1, "seed {seed} moved {moved}: {}", cluster.summary());
         assert_eq!(cluster.status().health, Health::Healthy);

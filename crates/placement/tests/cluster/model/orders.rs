@@ -20,7 +20,8 @@ impl Cluster {
                 self.costs.hand_overs += 1;
                 self.set_leader(range.id, Some(to));
             }
-            Order::Split { generation, .. } if generation == range.generation => self.split(range.id),
+            Order::Split { generation, .. } if generation == range.generation => self.split(range.id, true),
+            Order::Halve { generation, .. } if generation == range.generation => self.split(range.id, false),
             Order::Merge { generation, right, .. } if generation == range.generation => self.merge(&range, &right),
             _ => {}
         }
@@ -92,13 +93,17 @@ impl Cluster {
         winners.into_iter().for_each(|(id, winner)| self.set_leader(id, winner));
     }
 
-    pub(super) fn split(&mut self, id: RangeId) {
+    pub(super) fn split(&mut self, id: RangeId, by_load: bool) {
         assert_ne!(id, RangeId::SYSTEM);
         let keys = self.ranges[&id].keys.clone();
         if keys.end - keys.start < 2 {
             return;
         }
-        let median = self.traffic.as_ref().map_or(keys.start, |traffic| traffic.median(&keys));
+        let median = self
+            .traffic
+            .as_ref()
+            .filter(|_| by_load)
+            .map_or(keys.start.midpoint(keys.end), |traffic| traffic.median(&keys));
         let middle = median.clamp(keys.start + 1, keys.end - 1);
         self.change(id, |range| range.span = span(&(keys.start..middle)));
         let right = RangeId(self.fresh());

@@ -66,6 +66,6 @@ impl Cluster {
                 oversized.push(id);
             }
         }
-        oversized.into_iter().for_each(|id| self.split(id));
+        oversized.into_iter().for_each(|id| self.split(id, false));
     }
 }
