@@ -6,6 +6,10 @@ use crate::{
     space::{self, Resize},
     store::Task,
 };
+use oncekv_types::Moment;
+use std::time::Duration;
+
+const KEPT_FOR_WAITERS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Release {
@@ -16,6 +20,8 @@ pub struct Release {
     allowance: u32,
     /// Once it starts, shedding goes on well below the level that started it.
     shedding: bool,
+    /// When someone was last told to wait for room. What was made for them is no surplus until they have asked again.
+    wanted_at: Option<Moment>,
 }
 
 impl Store {
@@ -28,6 +34,9 @@ impl Store {
     }
 
     pub(crate) fn resize(&mut self) -> Result<()> {
+        if self.wanted_bytes > 0 {
+            self.release.wanted_at = Some(self.now);
+        }
         let short_bytes = self.headroom_bytes() - self.space.totals().roomy;
         if short_bytes > 0 && !self.release.growing_log {
             let least_bytes = (short_bytes as u64).min(self.settings.max_segment_bytes);
@@ -102,7 +111,8 @@ impl Store {
         };
         let squeezed = self.space.growable_bytes() < -(self.settings.index_reserve_bytes as i64) / 2;
         let stop_below = if self.release.shedding { totals.live / 16 } else { start_above };
-        self.release.shedding = totals.free - slack > stop_below;
+        let awaited = self.release.wanted_at.is_some_and(|at| self.now - at < KEPT_FOR_WAITERS);
+        self.release.shedding = !awaited && totals.free - slack > stop_below;
         if (self.release.shedding || squeezed) && !self.space.is_shrinking() {
             self.space.retire_emptiest(
                 if squeezed { 1 } else { 25 },
