@@ -113,21 +113,18 @@ impl Core {
     fn load(&mut self, parcel: &mut Parcel) -> Result<()> {
         let Body::Append { after, entries, .. } = &mut parcel.message.body else { return Ok(()) };
         let (mut wanted, mut unread) = (Vec::new(), Vec::new());
+        let range = parcel.message.range;
+        let applied = self.replicas.get(&range).map_or(0, |replica| replica.group.applied().index);
         for (at, key, version) in parcel.puts.drain(..) {
-            entries[at].value = self.store.recent(version).cloned();
-            if entries[at].value.is_some() {
-                continue;
-            }
-            let located =
-                match self.store.locate_entry(parcel.message.range, after.index + 1 + at as u64, &key, version) {
-                    None => self
-                        .store
-                        .view()
-                        .item(&key)?
-                        .filter(|record| record.item.version == version)
-                        .map(|record| record.locate(&key)),
-                    unapplied => unapplied,
-                };
+            let index = after.index + 1 + at as u64;
+            // Once an entry has been applied, the index decides: memory also holds values that are dead.
+            let located = if index <= applied {
+                let record = self.store.view().item(&key)?.filter(|record| record.item.version == version);
+                record.map(|record| record.locate(&key))
+            } else {
+                entries[at].value = self.store.recent(version).cloned();
+                self.store.locate_entry(range, index, &key, version).filter(|_| entries[at].value.is_none())
+            };
             if let Some(located) = located {
                 wanted.push(located);
                 unread.push((at, key, version));
