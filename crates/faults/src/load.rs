@@ -126,7 +126,8 @@ impl User {
         let mut change = if put { Change::put(&key, self.size_bytes()) } else { Change::delete(&key) };
         change.condition = match (self.rng.random_range(0..10), self.versions.get(&key)) {
             (0, _) if put => Condition::Absent,
-            (1 | 2, Some(version)) => Condition::Version(version.clone()),
+            // In S3, a conditional delete of an absent key succeeds, so its answer would prove nothing.
+            (1 | 2, Some(version)) if put || !self.s3 => Condition::Version(version.clone()),
             _ => Condition::Always,
         };
         if self.s3 || self.rng.random_bool(0.6) {
