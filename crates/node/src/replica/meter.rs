@@ -14,6 +14,9 @@ const WINDOW_REQUESTS: f64 = 1000.0;
 const WINDOW_SECONDS: (f64, f64) = (3.0, 30.0);
 /// A count that is this many standard deviations from the average is a change.
 const SURPRISE: f64 = 4.0;
+/// So is a silence in which this many requests were expected, or which lasts this long.
+const SILENCE_REQUESTS: f64 = 7.0;
+const SILENCE_SECONDS: f64 = 8.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
@@ -76,9 +79,10 @@ impl Meter {
         let (fresh, seconds) = (std::mem::take(&mut self.fresh), std::mem::take(&mut self.fresh_seconds));
         let (rate, count) = (self.per_second.requests(), fresh.requests());
         self.silent_seconds = if count == 0.0 { self.silent_seconds + seconds } else { 0.0 };
-        let expected = rate * seconds.max(self.silent_seconds);
+        let stopped = self.silent_seconds >= SILENCE_SECONDS || rate * self.silent_seconds > SILENCE_REQUESTS;
+let expected = rate * seconds;
         let changed = (count - expected).abs() > SURPRISE * expected.max(1.0).sqrt();
-        let past_seconds = if changed || self.silent_seconds >= WINDOW_SECONDS.1 {
+        let past_seconds = if changed || stopped {
             0.0
         } else {
             self.averaged_seconds.min((WINDOW_REQUESTS / rate).clamp(WINDOW_SECONDS.0, WINDOW_SECONDS.1))
@@ -107,7 +111,7 @@ impl Meter {
 
     /// Where to split so that each side gets about half of the requests. `None` if one key gets nearly all.
     pub fn middle(&self) -> Option<Key> {
-        if self.recent.len() < KEYS_TO_SPLIT || self.per_second.requests() == 0.0 {
+        if self.recent.len() < KEYS_TO_SPLIT || self.silent_seconds > 1.0 {
             return None;
         }
         let mut keys: Vec<_> = self.recent.iter().collect();
