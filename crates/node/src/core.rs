@@ -99,6 +99,9 @@ impl Core {
         core.load_replicas()?;
         if let Some(genesis) = start.genesis {
             core.found(&genesis);
+            // Once this returns the node counts as having run, and founders that all forgot would have no ranges.
+            core.shelve_replicas();
+            core.store.checkpoint_now()?;
         }
         core.spawn(crate::cluster::report_forever);
         core.spawn(replica::survey_forever);

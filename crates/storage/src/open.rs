@@ -60,12 +60,17 @@ impl Store {
         let mut store = Store::assemble(settings, disk, index, space, log, epoch, last, now);
 
         // The new salt voids the whole journal, so what was replayed goes into a checkpoint before any batch.
-        let changes = store.freeze();
-        store.disk.run(Job::Commit(changes)).into_result()?;
-        store.finish_checkpoint(Ok(()))?;
+        store.checkpoint_now()?;
         store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
         store.space.usage = store.disk.usage();
         Ok(store)
+    }
+
+    /// Blocks, so it is only for a node that is opening.
+    pub fn checkpoint_now(&mut self) -> Result<()> {
+        let changes = self.freeze();
+        self.disk.run(Job::Commit(changes)).into_result()?;
+        self.finish_checkpoint(Ok(()))
     }
 }
 

@@ -47,6 +47,8 @@ pub struct Requests {
     located: BTreeSet<RangeId>,
     forwarded: BTreeMap<NodeId, Vec<(BootId, BTreeSet<u64>)>>,
     stop_by: Option<Moment>,
+    /// Taken at the end of a clean stop, so that the index of a stopped node has all that it applied.
+    last_checkpoint: Option<u64>,
 }
 
 impl Core {
@@ -118,7 +120,10 @@ impl Core {
         let Some(stop_by) = self.requests.stop_by else { return };
         let leading =
             self.replicas.values().any(|replica| replica.group.is_leader() && self.successor(replica).is_some());
-        if now >= stop_by || !(leading || self.requests.serving > 0 || !self.requests.open.is_empty()) {
+        let busy = leading || self.requests.serving > 0 || !self.requests.open.is_empty();
+        let needed =
+            (!busy).then(|| *self.requests.last_checkpoint.get_or_insert_with(|| self.store.request_checkpoint()));
+        if now >= stop_by || needed.is_some_and(|needed| needed <= self.store.checkpointed()) {
             self.requests.stop_by = None;
             self.effects.push(Effect::Stopped);
         }
