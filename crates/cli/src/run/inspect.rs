@@ -29,7 +29,7 @@ fn describe(FolderReport { name, cluster, found }: &FolderReport) -> Vec<String>
     lines.extend(found.examples.iter().map(|fault| format!("  {}", printable(fault))));
     lines.extend([
         format!("Checkpoint {}: {}, {}", found.checkpoint, counted(found.keys, "key"), bytes(found.live_bytes)),
-        format!("Batches in the journal since then: {}", found.batches_since),
+        format!("Batches in the journal since then, whose values are not checked: {}", found.batches_since),
         format!("Values take {} in {}", bytes(found.value_file_bytes), counted(found.value_files, "file")),
     ]);
     lines

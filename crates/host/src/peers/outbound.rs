@@ -30,9 +30,11 @@ const MAX_QUEUED_BYTES: u64 = 128 << 20;
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: u64 = 1 << 20;
 
+type Queued = (Message, Receipt);
+
 /// Dropping it closes the connections at once.
 pub struct Link {
-    queues: [(UnboundedSender<(Message, Receipt)>, Arc<Backlog>); 3],
+    queues: [(UnboundedSender<Queued>, Arc<Backlog>); 3],
     task: AbortOnDropHandle<()>,
 }
 
@@ -60,7 +62,7 @@ impl Drop for Receipt {
 
 struct Queue {
     lane: Lane,
-    messages: UnboundedReceiver<(Message, Receipt)>,
+    messages: UnboundedReceiver<Queued>,
 }
 
 impl Link {

@@ -1,0 +1,297 @@
+//! Nodes in one process, on real folders and sockets: how they found, join, refuse each other and recover.
+
+use oncekv_host::{Config, Host, inspect, make_secrets, start};
+use oncekv_types::*;
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// On an IP address of its own, so that no other test takes the port while its node is down.
+fn free_address() -> SocketAddr {
+    let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+    TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap()
+}
+
+struct Plan {
+    root: TempDir,
+    nodes: Vec<Config>,
+}
+
+impl Plan {
+    fn new(founders: usize) -> Self {
+        let mut plan = Self { root: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), nodes: Vec::new() };
+        plan.nodes = (1..=founders).map(|number| plan.config(&format!("n{number}"))).collect();
+        let addresses: Vec<_> = plan.nodes.iter().map(Config::peer_address).collect();
+        plan.nodes.iter_mut().for_each(|config| config.founders = addresses.clone());
+        plan
+    }
+
+    fn config(&self, name: &str) -> Config {
+        let address = free_address();
+        let mut config = Config::new(name, "test", self.root.path().join(address.ip().to_string()));
+        config.peer.listen = address;
+        config.set("storage.capacity=512MiB").unwrap();
+        config
+    }
+
+    fn joiner(&self, name: &str) -> Config {
+        Config { join: vec![self.nodes[1].peer_address()], ..self.config(name) }
+    }
+
+    async fn start(&self) -> Vec<Host> {
+        let hosts = futures_util::future::try_join_all(self.nodes.iter().map(start)).await.unwrap();
+        healthy(&hosts[0], hosts.len()).await;
+        hosts
+    }
+
+    fn secure(&self, config: &mut Config, authority: &str) {
+        let names = [config.peer.listen.ip().to_string()];
+        let folder = make_secrets(&self.root.path().join(authority), &names, "token").unwrap().remove(0);
+        let file = |name| Some(folder.join(name));
+        (config.tls.ca, config.tls.cert, config.tls.key) = (file("ca.crt"), file("node.crt"), file("node.key"));
+    }
+}
+
+/// Asks until `accept` likes the answer.
+async fn until<T>(host: &Host, request: Request, accept: impl Fn(Response) -> Option<T>) -> T {
+    let asking = async {
+        loop {
+            if let Some(found) = host.service().call(request.clone()).await.ok().and_then(&accept) {
+                return found;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, asking).await.unwrap_or_else(|_| panic!("no good answer to {request:?}"))
+}
+
+async fn healthy(host: &Host, nodes: usize) {
+    let is_healthy = |status: &ClusterStatus| {
+        (status.health == Health::Healthy || nodes < 3) && status.nodes.iter().filter(|node| node.up).count() == nodes
+    };
+    until(host, Request::Status, |answer| matches!(answer, Response::Status(it) if is_healthy(&it)).then_some(())).await
+}
+
+fn document(size_bytes: usize) -> (Key, Value) {
+    let bytes: Vec<_> = (0..size_bytes).map(|at| (at % 251) as u8).collect();
+    (Key::user(&format!("doc/{size_bytes}")).unwrap(), Value::new(bytes.into()))
+}
+
+const SIZES: [usize; 5] = [0, 100, 5000, 150_000, MAX_VALUE_BYTES];
+
+async fn save(host: &Host) {
+    for (key, value) in SIZES.map(document) {
+        let change = Change::Put { value, attributes: Attributes::new() };
+        let write = Write { key, change, condition: Condition::default(), idempotency_key: None };
+        until(host, Request::Write(write), Some).await;
+    }
+}
+
+async fn assert_saved(host: &Host) {
+    for (key, expected) in SIZES.map(document) {
+        let found = until(host, Request::Get { key, value: true }, Some).await;
+        assert!(matches!(&found, Response::Found { value: Some(value), .. } if *value == expected), "{found:?}");
+    }
+}
+
+async fn stop_all(hosts: &[Host]) {
+    futures_util::future::join_all(hosts.iter().map(Host::stop)).await;
+}
+
+async fn assert_stays_out(host: &Host) {
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(host.service().call(Request::Metrics).await, Err(Error::Unavailable));
+}
+
+/// Why the node would not start, or gave up.
+async fn failure(config: &Config) -> String {
+    match start(config).await {
+        Ok(host) => timeout(PATIENCE, host.failed()).await.expect("the node goes on").to_string(),
+        Err(error) => format!("{error:#}"),
+    }
+}
+
+#[track_caller]
+fn assert_says(text: &str, expected: &str) {
+    assert!(text.contains(expected), "{text}");
+}
+
+fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension() == Some(extension.as_ref())).collect()
+}
+
+fn tables(config: &Config) -> Vec<PathBuf> {
+    files(&config.dir.join("index"), "table")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_is_founded_only_with_every_founder_and_only_once() {
+    let plan = Plan::new(3);
+    let early = [start(&plan.nodes[0]).await.unwrap(), start(&plan.nodes[1]).await.unwrap()];
+    assert_stays_out(&early[0]).await;
+    stop_all(&early).await;
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    stop_all(&hosts).await;
+
+    fs::remove_dir_all(&plan.nodes[0].dir).unwrap();
+    fs::create_dir_all(plan.nodes[0].dir.join("lost+found")).unwrap();
+    let hosts = plan.start().await;
+    assert_saved(&hosts[0]).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_joins_through_any_member_and_may_move_but_not_take_a_live_name() {
+    let plan = Plan::new(3);
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    let mut fourth = plan.joiner("n4");
+    let joined = start(&fourth).await.unwrap();
+    assert_saved(&joined).await;
+
+    for name in ["n1", "n2"] {
+        assert_says(&failure(&plan.joiner(name)).await, &format!("a node named {name:?} is running already"));
+    }
+    joined.stop().await;
+    fourth.peer.listen = free_address();
+    let moved = start(&fourth).await.unwrap();
+    assert_saved(&moved).await;
+    healthy(&hosts[0], 4).await;
+    moved.stop().await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_and_ports_that_are_not_the_nodes_own_are_refused() {
+    let (plan, other) = (Plan::new(3), Plan::new(1));
+    let (hosts, first) = (plan.start().await, &plan.nodes[0]);
+    assert_says(&failure(first).await, "is in use by another process");
+    assert_says(&failure(&Config { dir: plan.root.path().join("x"), ..first.clone() }).await, "cannot listen on");
+    assert_says(&failure(&Config { cluster: "other".into(), ..plan.joiner("n4") }).await, "another cluster");
+
+    hosts[0].stop().await;
+    assert_says(&failure(&Config { name: "n9".into(), ..first.clone() }).await, "belongs to node \"n1\"");
+    assert_says(&failure(&Config { cluster: "x".into(), ..first.clone() }).await, "belongs to cluster \"test\"");
+    assert_says(&failure(&Config { dir: plan.root.path().into(), ..first.clone() }).await, "no node's identity");
+    stop_all(&other.start().await).await;
+    assert_says(&failure(&Config { dir: other.nodes[0].dir.clone(), ..first.clone() }).await, "another cluster");
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_index_is_kept_until_a_peer_can_refill_the_node() {
+    let plan = Plan::new(3);
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    stop_all(&hosts).await;
+
+    let victim = &plan.nodes[2];
+    fs::write(victim.dir.join("identity.a"), "damaged").unwrap();
+    tables(victim).iter().for_each(|table| fs::write(table, "damaged").unwrap());
+    let alone = start(victim).await.unwrap();
+    assert_stays_out(&alone).await;
+    alone.stop().await;
+    assert!(victim.dir.join("journal").exists() && !tables(victim).is_empty());
+
+    let hosts = plan.start().await;
+    hosts[0].stop().await;
+    assert_saved(&hosts[2]).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_nodes_folder_can_be_checked() {
+    let plan = Plan::new(1);
+    let (hosts, dir) = (plan.start().await, &plan.nodes[0].dir);
+    save(&hosts[0]).await;
+    assert_says(&inspect(dir, drop).unwrap_err().to_string(), "in use");
+    stop_all(&hosts).await;
+    let found = inspect(dir, drop).unwrap().found;
+    assert!(found.faults == 0 && found.live_bytes >= SIZES.iter().sum::<usize>() as u64, "{found:?}");
+
+    files(dir, "log").iter().for_each(|segment| fs::write(segment, vec![1; 1 << 20]).unwrap());
+    let found = inspect(dir, drop).unwrap().found;
+    assert!(found.faults == 3 && found.examples[0].starts_with("\"doc/150000\": "), "{found:?}");
+    tables(&plan.nodes[0]).iter().for_each(|table| fs::remove_file(table).unwrap());
+    assert_says(&inspect(dir, drop).unwrap().found.examples[0], "the index is damaged");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_mutual_tls_only_the_clusters_own_certificates_get_in() {
+    let mut plan = Plan::new(3);
+    let mut nodes = plan.nodes.clone();
+    nodes.iter_mut().for_each(|config| plan.secure(config, "ours"));
+    plan.nodes = nodes;
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    assert_saved(&hosts[2]).await;
+
+    let (plain, mut foreign, mut later) = (plan.joiner("plain"), plan.joiner("foreign"), plan.joiner("later"));
+    plan.secure(&mut foreign, "theirs");
+    foreign.tls.ca = plan.nodes[0].tls.ca.clone();
+    for config in [plain, foreign] {
+        assert_stays_out(&start(&config).await.unwrap()).await;
+    }
+    plan.secure(&mut later, "ours");
+    let joined = start(&later).await.unwrap();
+    assert_saved(&joined).await;
+    joined.stop().await;
+    stop_all(&hosts).await;
+}
+
+/// Passes bytes on in small pieces, and flips a bit in each of the first three connections that carry a megabyte.
+async fn faulty_proxy(listener: tokio::net::TcpListener, target: SocketAddr, flips: Arc<Semaphore>) {
+    while let Ok((caller, _)) = listener.accept().await {
+        let flips = flips.clone();
+        tokio::spawn(async move {
+            let (mut from_callee, mut to_callee) = TcpStream::connect(target).await?.into_split();
+            let (mut from_caller, mut to_caller) = caller.into_split();
+            let forward = async {
+                let (mut piece, mut passed) = ([0; 3001], 0);
+                while let count @ 1.. = from_caller.read(&mut piece).await? {
+                    if (passed..passed + count).contains(&(1 << 20)) && flips.forget_permits(1) == 1 {
+                        piece[0] ^= 1;
+                    }
+                    passed += count;
+                    to_callee.write_all(&piece[..count]).await?;
+                }
+                std::io::Result::Ok(0)
+            };
+            tokio::select! { ended = forward => ended, ended = tokio::io::copy(&mut from_callee, &mut to_caller) => ended }
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn links_recover_from_damage_on_the_way() {
+    let (mut plan, flips) = (Plan::new(3), Arc::new(Semaphore::new(3)));
+    let proxies = [free_address(), free_address(), free_address()];
+    for (config, proxy) in plan.nodes.iter_mut().zip(proxies) {
+        (config.peer.advertise, config.founders) = (Some(proxy.into()), proxies.map(Into::into).into());
+        let listener = tokio::net::TcpListener::bind(proxy).await.unwrap();
+        tokio::spawn(faulty_proxy(listener, config.peer.listen, flips.clone()));
+    }
+    let hosts = plan.start().await;
+    for host in &hosts {
+        save(host).await;
+        assert_saved(host).await;
+    }
+    assert_eq!(flips.available_permits(), 0);
+    healthy(&hosts[0], 3).await;
+    stop_all(&hosts).await;
+}
