@@ -18,7 +18,7 @@ use std::{
 };
 use tokio::{
     sync::Semaphore,
-    time::{Instant, interval_at, sleep_until},
+    time::{Instant, interval_at, sleep, sleep_until},
 };
 
 /// In an open loop, further operations wait in the driver, which counts as latency.
@@ -115,6 +115,20 @@ impl Driver {
         self.cluster.report(&figures, &figures)?;
         ensure!(tally.wrong == 0, "the store gave wrong answers");
         ensure!(tally.errors == 0, "some operations failed");
+        Ok(())
+    }
+
+    /// Until cleanup has rewritten nothing on any node for `quiet`.
+    pub async fn until_settled(&self, quiet: Duration) -> Result<()> {
+        let (mut rewritten_bytes, mut since) = (0, Instant::now());
+        while since.elapsed() < quiet {
+            sleep(SECOND).await;
+            let nodes = self.cluster.client.status().await?.nodes;
+            let latest: u64 = nodes.iter().map(|node| node.metrics.disk.rewritten_bytes_total).sum();
+            if std::mem::replace(&mut rewritten_bytes, latest) != latest {
+                since = Instant::now();
+            }
+        }
         Ok(())
     }
 

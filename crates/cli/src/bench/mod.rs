@@ -34,6 +34,9 @@ pub struct Options {
     /// Open loop: in the steady phase, start this many operations a second, and time each from when it was due
     #[arg(long, value_name = "PER_SECOND", value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// At the end, once cleanup has rewritten nothing for this long, scan every folder once, with its values
+    #[arg(long, value_name = "TIME")]
+    read_back: Option<humantime::Duration>,
     /// Give every write an idempotency key
     #[arg(long)]
     exactly_once: bool,
@@ -83,17 +86,15 @@ impl Options {
         driver.phase("load", driver.workload.load(), closed, Duration::MAX).await?;
         let by_default = if self.duration.is_some() { u64::MAX } else { self.load.0.saturating_mul(3) };
         let steady_bytes = self.steady.map_or(by_default, |size| size.0);
-        if steady_bytes == 0 {
-            return Ok(());
+        if steady_bytes > 0 {
+            let pace = self.rate.map_or(closed, |per_second| Pace::Open { per_second });
+            let limit = self.duration.map_or(Duration::MAX, Into::into);
+            driver.phase("steady", driver.workload.steady(steady_bytes), pace, limit).await?;
         }
-        let pace = self.rate.map_or(closed, |per_second| Pace::Open { per_second });
-        driver
-            .phase(
-                "steady",
-                driver.workload.steady(steady_bytes),
-                pace,
-                self.duration.map_or(Duration::MAX, Into::into),
-            )
-            .await
+        if let Some(quiet) = self.read_back {
+            driver.until_settled(*quiet).await?;
+            driver.phase("read", driver.workload.read_back(), closed, Duration::MAX).await?;
+        }
+        Ok(())
     }
 }

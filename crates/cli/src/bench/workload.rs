@@ -199,6 +199,13 @@ impl Workload {
         })
     }
 
+    /// A scan of each folder, in random order.
+    pub fn read_back(&self) -> impl Iterator<Item = Op> {
+        let documents = (0..self.documents).map(|index| self.shuffle(index, self.seed.wrapping_add(1)));
+        let firsts = documents.filter(|document| document % DOCUMENTS_PER_FOLDER == 0);
+        firsts.map(|document| Op { kind: Kind::Scan, document, size: 0, loads: false })
+    }
+
     pub fn steady(&self, put_bytes: u64) -> impl Iterator<Item = Op> {
         let (mut rng, mut left_bytes) = (SmallRng::seed_from_u64(!self.seed), put_bytes);
         std::iter::from_fn(move || {
@@ -233,6 +240,7 @@ mod tests {
             assert_eq!(loaded.is_sorted(), documents == 1);
             loaded.sort();
             assert!(loaded.into_iter().eq(0..documents));
+            assert_eq!(workload.read_back().count() as u64, documents.div_ceil(DOCUMENTS_PER_FOLDER));
             let puts: Vec<_> = workload.steady(50_000 * mean).filter(|op| op.kind == Kind::Put).collect();
             assert!((48_500..51_500).contains(&puts.len()), "{} puts", puts.len());
             assert!(puts.iter().all(|op| (8_000..=2_000_000).contains(&op.size)));
