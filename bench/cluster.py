@@ -1,0 +1,90 @@
+"""Nodes on fresh disks, and `oncekv bench` against them. Whatever is started here is stopped here."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from argparse import Namespace
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from disk import make_disk, run
+
+Figures = dict[str, Any]
+
+
+class Cluster(ExitStack):
+    def __init__(self, options: Namespace) -> None:
+        super().__init__()
+        self.options = options
+        self.endpoint = ""
+        self.pids: list[int] = []
+
+    def make_disks(self, nodes: int = 3, capped: bool = True) -> None:
+        self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="oncekv-", dir=self.options.dir)))
+        size_bytes = int(self.options.disk_gib * 1024) << 20
+        made = (make_disk(self.dir / f"n{n + 1}", size_bytes, self.options.fs, capped) for n in range(nodes))
+        self.disks = [self.enter_context(disk) for disk in made]
+
+    def start(self, nodes: int = 3, capped: bool = True) -> None:
+        self.make_disks(nodes, capped)
+        settings = [f"--set={setting}" for setting in self.options.set]
+        dev = self.spawn("dev", f"--nodes={nodes}", f"--dir={self.dir}", f"--port={self.options.port}", *settings)
+        if not dev.stdout or not dev.stdout.readline().startswith("ready"):
+            raise RuntimeError("the cluster did not start")
+        self.endpoint = ",".join(f"http://127.0.0.1:{self.options.port + n}" for n in range(nodes))
+        self.pids = [int(disk.path.with_suffix(".pid").read_text()) for disk in self.disks]
+
+    def spawn(self, *words: str, client: bool = False) -> subprocess.Popen[str]:
+        binary = self.options.binary if client else self.options.node_binary or self.options.binary
+        process = self.enter_context(subprocess.Popen([binary, *words], stdout=subprocess.PIPE, text=True))
+        self.callback(process.terminate)
+        return process
+
+    def kill_first(self) -> None:
+        os.kill(self.pids[0], signal.SIGKILL)
+
+    def restart_first(self) -> None:
+        self.pids[0] = self.spawn("serve", f"--config={self.dir}/n1.toml").pid
+
+    def command(self, *words: str) -> str:
+        return run(self.options.binary, *words, f"--endpoint={self.endpoint}", "--json")
+
+    def status(self) -> Figures:
+        status: Figures = json.loads(self.command("status"))
+        return status
+
+    def until_healthy(self, limit_s: float = 60) -> float | None:
+        """The seconds until every replica had caught up."""
+        began = time.monotonic()
+        while time.monotonic() - began < limit_s:
+            if self.status()["health"] == "healthy":
+                return round(time.monotonic() - began, 1)
+            time.sleep(0.2)
+        return None
+
+    def gigabytes(self, on_reference_disk: float) -> str:
+        """A size that fills the same share of these disks."""
+        return f"{round(on_reference_disk * 1e9 * self.options.disk_gib / 4)}"
+
+    def bench(self, arguments: str, each_second: Callable[[Figures], None] = lambda _: None) -> dict[str, Figures]:
+        """Each phase's figures. Its `series` has those of each second, and its `counts` each disk's."""
+        probes = [f"--disk={disk.path}" for disk in self.disks] + [f"--pid={pid}" for pid in self.pids]
+        words = ["bench", "--keep", "--json", f"--endpoint={self.endpoint}", *probes, *arguments.split()]
+        process = self.spawn(*words, client=True)
+        phases: dict[str, Figures] = {}
+        series: list[Figures] = []
+        for line in process.stdout or []:
+            figures = json.loads(line) | {"counts": [disk.counts() for disk in self.disks]}
+            if "second" in figures:
+                series.append(figures)
+                each_second(figures)
+            else:
+                phases[figures["phase"]], series = figures | {"series": series}, []
+        if process.wait() != 0:
+            phases["FAILED"] = {"arguments": arguments}
+        return phases
