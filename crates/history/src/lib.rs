@@ -10,6 +10,7 @@ mod facts;
 mod linearizable;
 mod record;
 mod scans;
+mod search;
 mod timeline;
 mod writes;
 

@@ -1,72 +1,14 @@
-//! Has Porcupine search for an order of one key's steps that a single register could have taken.
+//! Checks that one key is linearizable, in pieces that are small enough to search.
 
 use crate::{
     Rule, Violation,
-    facts::{Facts, Kind, State, Step},
+    facts::{Facts, Kind, Step},
+    search::{self, Register},
 };
-use porcupine_rs::{Model, Operation};
-use std::{collections::BTreeMap, marker::PhantomData};
+use std::collections::BTreeMap;
 
 /// Porcupine's memory grows with the square of a history's length, so longer ones are cut at a step that ran alone.
 const PIECE_STEPS: usize = 300;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Register<'a> {
-    state: State<'a>,
-    /// Unconditional deletes in doubt that have not been used to explain an absence.
-    permits: u32,
-    /// A delete in doubt names the current version.
-    doomed: bool,
-}
-
-impl<'a> Register<'a> {
-    /// A delete in doubt takes effect only when an answer needs it to, which loses no order.
-    fn showing(self, state: State<'a>) -> Option<Self> {
-        match state {
-            _ if state == self.state => Some(self),
-            None => Some(Self { state, permits: self.permits.checked_sub((!self.doomed).into())?, doomed: false }),
-            Some(_) => None,
-        }
-    }
-
-    fn after(self, kind: Kind<'a>) -> Option<Self> {
-        match kind {
-            Kind::Read(state) => self.showing(state),
-            Kind::Write { needs, leaves } => {
-                Some(Self { state: leaves, doomed: false, ..self.showing(needs.unwrap_or(self.state))? })
-            }
-            Kind::Permit { version: None } => Some(Self { permits: self.permits + 1, ..self }),
-            Kind::Permit { version } => Some(Self { doomed: self.doomed || version == self.state, ..self }),
-        }
-    }
-}
-
-#[derive(Clone, Debug)]
-enum Move<'a> {
-    Resume(Register<'a>),
-    Take(Kind<'a>),
-}
-
-#[derive(Clone)]
-struct OneKey<'a>(PhantomData<&'a str>);
-
-impl<'a> Model for OneKey<'a> {
-    type State = Register<'a>;
-    type Op = Move<'a>;
-    type Metadata = ();
-
-    fn init() -> Register<'a> {
-        Register::default()
-    }
-
-    fn step(register: &Register<'a>, next: &Move<'a>) -> (bool, Register<'a>) {
-        let after = match *next {
-            Move::Resume(register) => Some(register),
-            Move::Take(kind) => register.after(kind),
-        };
-        (after.is_some(), after.unwrap_or(*register))
-    }
-}
 
 /// Nothing comes between a put and the first step to see it, so a put that was seen may as well come just before that.
 fn tighten<'a>(facts: &Facts<'a>) -> Result<Vec<Step<'a>>, Violation> {
@@ -113,17 +55,7 @@ pub(crate) fn check(facts: &Facts) -> Result<(), Violation> {
 }
 
 fn check_piece<'a>(start: Register<'a>, steps: &[Step<'a>]) -> Result<(), Violation> {
-    let operation = |call_time, return_time, op| Operation::<OneKey> {
-        client_id: None,
-        call_time,
-        return_time,
-        op,
-        metadata: None,
-    };
-    let time = |us: u64| i64::try_from(us).unwrap_or(i64::MAX);
-    let mut piece = vec![operation(-2, -1, Move::Resume(start))];
-    piece.extend(steps.iter().map(|step| operation(time(step.from_us), time(step.to_us), Move::Take(step.kind))));
-    if porcupine_rs::check_operations(&piece) {
+    if search::finds_order(start, steps) {
         return Ok(());
     }
     let lines: Vec<_> =

@@ -34,7 +34,7 @@ fn scan(store: &BTreeMap<&str, Seen>) -> Action {
     Action::Scan(Scan { span: Span::Prefix(String::new()), delimiter: Some("/".into()), entries, complete: true })
 }
 
-fn history(seed: u64, length: u64) -> Vec<Operation> {
+fn history(seed: u64, length: u64, slack_us: u64) -> Vec<Operation> {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let mut store = BTreeMap::new();
     let operation = |serial| {
@@ -44,11 +44,11 @@ fn history(seed: u64, length: u64) -> Vec<Operation> {
             5..9 => Action::Get { key: key.into(), found: store.get(key).cloned() },
             _ => scan(&store),
         };
-        let now = 100 + serial * 10;
+        let now = slack_us + serial * 10;
         Operation {
             client: 0,
-            sent_us: now - rng.random_range(0..80),
-            answered_us: now + rng.random_range(0..80),
+            sent_us: now - rng.random_range(0..slack_us),
+            answered_us: now + rng.random_range(0..slack_us),
             action,
         }
     };
@@ -58,6 +58,13 @@ fn history(seed: u64, length: u64) -> Vec<Operation> {
 #[test]
 fn correct_histories_pass() {
     for (seed, length) in (0..300).map(|seed| (seed, 300)).chain([(300, 50_000)]) {
-        check(&history(seed, length)).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        check(&history(seed, length, 80)).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
+fn a_hundred_requests_at_once_are_no_obstacle() {
+    for seed in 0..20 {
+        check(&history(seed, 400, 1000)).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
