@@ -2,7 +2,8 @@
 
 use crate::{Settings, atlas::Atlas, node::Node};
 use oncekv_types::{
-    ClusterStatus, Descriptor, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, REPLICAS, Route, RouteTable, Tally,
+    ClusterStatus, Descriptor, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, REPLICAS, RangeId, Route, RouteTable,
+    Tally,
 };
 use std::collections::BTreeSet;
 
@@ -39,6 +40,8 @@ impl Census {
 
     fn count(&mut self, route: &Route, vouched: bool, tally: Tally, lagging: &[NodeId]) {
         let (range, status) = (&route.range, &mut self.status);
+        // The cluster's own records are not the users' data.
+        let tally = if range.id == RangeId::SYSTEM { Tally::default() } else { tally };
         let (mut sound, mut leader_up) = (Vec::with_capacity(range.members.len()), false);
         for member in &range.members {
             let Ok(at) = self.ids.binary_search(&member.node) else { continue };
