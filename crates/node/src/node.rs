@@ -83,3 +83,15 @@ impl Node {
         self.cx.core().store.audit()
     }
 }
+
+impl std::fmt::Debug for Node {
+    /// What each replica is doing, for finding out why a node is stuck.
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let core = self.cx.core();
+        write!(f, "{:?}, {:?}", core.peers.own, core.store.metrics())?;
+        for replica in core.replicas.values() {
+            write!(f, "\n  {:?}, {:?}, {:?}", replica.holding, replica.merge, replica.group)?;
+        }
+        core.routes.iter().try_for_each(|route| write!(f, "\n  {route:?}"))
+    }
+}

@@ -24,3 +24,20 @@ mod memory;
 pub use command::{Command, Proposal, Put, WriteCommand};
 pub use group::{Ballot, Durable, Group, Surroundings};
 pub use members::Step;
+
+impl std::fmt::Debug for Group {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let matched: Vec<_> = self.range().nodes().map(|node| self.matched(node)).collect();
+        let (applied, committed, last) = (self.applied().index, self.committed(), self.last());
+        write!(
+            f,
+            "{:?} under {:?}, whole {}, in doubt {}",
+            self.raft.state,
+            self.leader(),
+            self.whole,
+            self.is_in_doubt()
+        )?;
+        write!(f, ", applied {applied}, committed {committed}, last {last:?}, matched {matched:?}")?;
+        write!(f, ", {:?}, {:?}", self.ballot(), self.range())
+    }
+}

@@ -16,7 +16,6 @@ use oncekv_types::Moment;
 
 /// Batches overlap only when they are large: small ones would spend the disk's operations on syncs.
 const MAX_IN_FLIGHT: usize = 4;
-const OVERLAP_BYTES: u64 = 1 << 20;
 
 /// Below this size the index stays in memory, and warming it would be wasted work.
 const WARM_ABOVE_BYTES: u64 = 64 << 20;
@@ -30,7 +29,8 @@ pub struct Pace {
 impl Store {
     pub(crate) fn start_batches(&mut self) -> Result<()> {
         while !self.log.queue.is_empty() {
-            let overlaps = self.log.queued_bytes >= OVERLAP_BYTES && self.log.in_flight.len() < MAX_IN_FLIGHT;
+            let overlaps =
+                self.log.queued_bytes >= self.settings.batch_bytes / 4 && self.log.in_flight.len() < MAX_IN_FLIGHT;
             if !(self.log.in_flight.is_empty() || overlaps) {
                 break;
             }
