@@ -23,7 +23,7 @@ fn id(node: usize) -> NodeId {
 fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
     let member =
         |&node: &usize| Member { node: id(node), replica: ReplicaId(node as u64), role: Role::Voter, born: Epoch(1) };
-    let range = Descriptor { id: RangeId(number), span, generation: 1, members: nodes.iter().map(member).collect() };
+    let range = Descriptor { id: RangeId(100 + number), span, generation: 1, members: nodes.iter().map(member).collect() };
     RangeReport {
         route: Route { range, term, leader: Some(id(nodes[0])) },
         tally: Tally { keys: 10, bytes: 1 << 30 },
@@ -120,7 +120,7 @@ fn a_deposed_leader_does_not_win() {
     assert_eq!(story.exchange(0).routes, [successor.route]);
     story.reporters[0].set_range(RangeReport { lagging: vec![id(1)], ..everything() });
     story.exchange(0);
-    story.reporters[0].drop_range(RangeId(1));
+    story.reporters[0].drop_range(RangeId(101));
     story.exchange(0);
     let status = story.status();
     assert_eq!((status.keys, status.nodes[1].leaders, status.health), (11, 1, Health::Healthy));
@@ -145,7 +145,7 @@ fn repair_waits_for_the_leader_to_miss_the_node_too_and_repeats_a_lost_order() {
     assert!((0..20).all(|_| story.second(&[1, 3, 0]).is_empty()));
 
     story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..everything() });
-    let order = || Order::Move { range: RangeId(1), generation: 1, add: Some((id(3), Epoch(7))), remove: Some(id(2)) };
+    let order = || Order::Move { range: RangeId(101), generation: 1, add: Some((id(3), Epoch(7))), remove: Some(id(2)) };
     let orders: Vec<_> = (0..4).map(|_| story.second(&[1, 3, 0])).collect();
     assert_eq!(orders, [vec![order()], vec![], vec![], vec![order()]]);
 }
@@ -157,7 +157,7 @@ fn the_range_with_one_copy_is_repaired_before_the_range_with_two() {
     story.reporters[0].set_range(range(1, Span { start: Key::default(), end: middle.clone() }, 1, &[0, 1]));
     story.reporters[0].set_range(range(2, Span::all().from(&middle), 1, &[0]));
     assert_eq!(story.second(&[0, 1, 2]), []);
-    assert_eq!(story.second(&[0]).iter().map(Order::range).collect::<Vec<_>>(), [RangeId(2), RangeId(1)]);
+    assert_eq!(story.second(&[0]).iter().map(Order::range).collect::<Vec<_>>(), [RangeId(102), RangeId(101)]);
 }
 
 #[test]
