@@ -4,18 +4,31 @@
 //! those entries does know. So it takes no part until every other member of the newest configuration that it has
 //! seen has told it, afresh and durably, its term and the end of its log. It then gives no vote in the highest of
 //! those terms, and supports no candidate whose log is behind the best of those logs.
+//!
+//! The best log may end with entries that never committed, and that every voter has lost since. So a replica that
+//! stays below its floor with no leader asks everyone again. That is as safe as the first time, since a committed
+//! entry never leaves a log. The floor never sinks below an entry that anyone has reported as committed.
 
-use crate::{Group, Surroundings};
+use crate::{Group, Proposal, Surroundings};
 use oncekv_types::{BootId, Descriptor, Position, ReplicaId};
 use oncekv_wire::Body;
 use raft::INVALID_ID;
 use std::collections::BTreeMap;
 
 const INQUIRE_EVERY_TICKS: u64 = 3;
+/// Long enough for whoever has the best log to be elected.
+const REVIEW_AFTER_TICKS: u64 = 20;
 
+pub struct Testimony {
+    pub term: u64,
+    pub last: Position,
+    pub commit: Position,
+}
+
+/// One round of asking every other member.
 pub struct Doubt {
     range: Descriptor,
-    heard: BTreeMap<ReplicaId, (u64, Position)>,
+    heard: BTreeMap<ReplicaId, Testimony>,
     inquire_at: u64,
 }
 
@@ -27,39 +40,59 @@ impl Doubt {
     pub fn range(&self) -> &Descriptor {
         &self.range
     }
-
-    pub fn learn(&mut self, range: Descriptor) {
-        if range.generation > self.range.generation {
-            self.range = range;
-        }
-    }
 }
 
 impl Group {
-    pub(crate) fn testify(&mut self, to: ReplicaId, boot: BootId) {
-        self.forget_progress(to);
-        self.say(to, Body::Testify { boot, last: self.last().max(self.ballot.floor) });
+    fn inquiry(&mut self) -> Option<&mut Doubt> {
+        self.doubt.as_mut().or(self.review.as_mut())
     }
 
-    pub(crate) fn hear(&mut self, from: ReplicaId, boot: BootId, said: (u64, Position), around: &impl Surroundings) {
-        if let Some(doubt) = self.doubt.as_mut().filter(|_| boot == around.boot()) {
-            doubt.heard.insert(from, said);
+    /// Takes note of a descriptor of its range, so that it asks the right members.
+    pub fn learn_members(&mut self, range: &Descriptor) {
+        if let Some(inquiry) = self.inquiry().filter(|inquiry| inquiry.range.generation < range.generation) {
+            inquiry.range = range.clone();
+        }
+    }
+
+    pub(crate) fn testify(&mut self, to: ReplicaId, boot: BootId) {
+        self.forget_progress(to);
+        // Nothing commits on a learner's word, and it can't be elected to hand on what only it holds.
+        let votes = self.range.member(self.node).is_some_and(|me| me.role.votes());
+        let counts = votes || self.unapplied(self.committed()).any(|command| Proposal::reconfigures(command));
+        let commit = self.commit_position().max(self.ballot.proven);
+        self.say(to, Body::Testify { boot, last: if counts { self.last().max(commit) } else { commit }, commit });
+    }
+
+    pub(crate) fn hear(&mut self, from: ReplicaId, boot: BootId, testimony: Testimony, around: &impl Surroundings) {
+        if let Some(inquiry) = self.inquiry().filter(|_| boot == around.boot()) {
+            inquiry.heard.insert(from, testimony);
             self.inquire(around);
         }
     }
 
-    /// Asks those that it has not heard from, or ends the doubt if there are none.
+    /// Call each tick while it is not in doubt.
+    pub(crate) fn review_floor(&mut self, around: &impl Surroundings) {
+        if self.last() >= self.ballot.floor || self.has_able_leader(around) {
+            self.review = None;
+            return;
+        }
+        let inquire_at = around.tick() + REVIEW_AFTER_TICKS;
+        self.review.get_or_insert_with(|| Doubt { inquire_at, ..Doubt::new(self.range.clone()) });
+        self.inquire(around);
+    }
+
+    /// Asks those that it has not heard from, or ends the round if there are none.
     pub(crate) fn inquire(&mut self, around: &impl Surroundings) {
-        let me = self.replica();
-        let Some(doubt) = &mut self.doubt else { return };
-        let members = doubt.range.members.iter();
+        let (me, own_term, own_proven) = (self.replica(), self.term(), self.ballot.proven);
+        let Some(inquiry) = self.inquiry() else { return };
+        let members = inquiry.range.members.iter();
         let unheard: Vec<_> = members
-            .filter(|member| member.replica != me && !doubt.heard.contains_key(&member.replica))
+            .filter(|member| member.replica != me && !inquiry.heard.contains_key(&member.replica))
             .copied()
             .collect();
         if !unheard.is_empty() {
-            if around.tick() >= doubt.inquire_at {
-                doubt.inquire_at = around.tick() + INQUIRE_EVERY_TICKS;
+            if around.tick() >= inquiry.inquire_at {
+                inquiry.inquire_at = around.tick() + INQUIRE_EVERY_TICKS;
                 for member in unheard {
                     self.addresses.insert(member.replica, member.node);
                     self.say(member.replica, Body::Inquire { boot: around.boot() });
@@ -68,14 +101,18 @@ impl Group {
             return;
         }
 
-        let term = doubt.heard.values().map(|&(term, _)| term).fold(self.raft.term, u64::max);
-        self.ballot.floor = doubt.heard.values().map(|&(_, last)| last).fold(self.ballot.floor, Position::max);
-        self.raft.become_follower(term, INVALID_ID);
-        if self.raft.vote == INVALID_ID {
-            self.raft.vote = me.0;
+        let term = inquiry.heard.values().map(|said| said.term).fold(own_term, u64::max);
+        let proven = inquiry.heard.values().map(|said| said.commit).fold(own_proven, Position::max);
+        self.ballot.floor = inquiry.heard.values().map(|said| said.last).fold(proven, Position::max);
+        self.ballot.proven = proven;
+        self.review = None;
+        if self.doubt.take().is_some() {
+            self.raft.become_follower(term, INVALID_ID);
+            if self.raft.vote == INVALID_ID {
+                self.raft.vote = me.0;
+            }
+            // The ballot is written before any message that follows from this leaves.
+            self.ballot.cleared = around.epoch();
         }
-        // The ballot is written before any message that follows from this leaves.
-        self.ballot.cleared = around.epoch();
-        self.doubt = None;
     }
 }

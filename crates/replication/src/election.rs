@@ -27,6 +27,7 @@ impl Group {
             self.inquire(around);
             return false;
         }
+        self.review_floor(around);
         if self.is_leader() {
             self.tick_leader(around);
         }

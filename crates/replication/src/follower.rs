@@ -1,6 +1,6 @@
 //! Where messages come in, and what a follower does with its leader's.
 
-use crate::{Group, Surroundings};
+use crate::{Group, Surroundings, doubt::Testimony};
 use oncekv_types::{NodeId, Position, ReplicaId};
 use oncekv_wire::{Body, GroupMessage, Standing};
 
@@ -16,12 +16,10 @@ impl Group {
     ) -> bool {
         let GroupMessage { from, term, descriptor, body, .. } = message;
         self.addresses.insert(from, node);
-        if let (Some(doubt), Some(range)) = (&mut self.doubt, descriptor) {
-            doubt.learn(*range);
-        }
+        descriptor.iter().for_each(|range| self.learn_members(range));
         match body {
             Body::Inquire { boot } => self.testify(from, boot),
-            Body::Testify { boot, last } => self.hear(from, boot, (term, last), around),
+            Body::Testify { boot, last, commit } => self.hear(from, boot, Testimony { term, last, commit }, around),
             Body::Beat { .. } if self.is_in_doubt() => {
                 self.said.push((from, term, Body::BeatReply { standing: Standing::InDoubt, applied: 0, lacks: None }));
             }

@@ -29,6 +29,8 @@ pub struct Ballot {
     pub vote: u64,
     /// It supports no candidate whose log ends before this, itself included.
     pub floor: Position,
+    /// The latest entry that a peer has reported as committed. The floor is never below it.
+    pub proven: Position,
     /// It is in doubt unless its node is still in this epoch.
     pub cleared: Epoch,
 }
@@ -48,6 +50,8 @@ pub struct Group {
     pub(crate) ballot: Ballot,
     written_ballot: Ballot,
     pub(crate) doubt: Option<Doubt>,
+    /// Asks again, to see whether the floor is still needed.
+    pub(crate) review: Option<Doubt>,
     /// While false, it only votes.
     pub(crate) whole: bool,
     /// Where replicas are, including any that the descriptor doesn't have yet.
@@ -86,6 +90,7 @@ impl Group {
             ballot,
             written_ballot: if stored { ballot } else { Ballot::default() },
             doubt: (ballot.cleared != epoch).then(|| Doubt::new(range.clone())),
+            review: None,
             whole: false,
             addresses: range.members.iter().map(|member| (member.replica, member.node)).collect(),
             range,
@@ -239,6 +244,7 @@ impl Group {
     /// For a change of bounds, or while it is not whole. Members change through [`Group::reconfigure`].
     pub fn set_range(&mut self, range: Descriptor) {
         self.addresses.extend(range.members.iter().map(|member| (member.replica, member.node)));
+        self.learn_members(&range);
         self.range = range;
     }
 

@@ -79,6 +79,7 @@ pub enum Body {
     Testify {
         boot: BootId,
         last: Position,
+        commit: Position,
     },
 }
 

@@ -30,6 +30,8 @@ impl Core {
             if each_second {
                 replica.meter.roll(replica.group.is_whole());
                 partners.extend(replica.group.partners());
+                let route = self.routes.find(&replica.range().span.start).filter(|route| route.range.id == id);
+                route.into_iter().for_each(|route| replica.group.learn_members(&route.range));
             }
             let group = &replica.group;
             if group.committed() == group.last().index || group.committed() != replica.progress.0 {
