@@ -115,7 +115,9 @@ impl Group {
             }
             _ => None,
         })?;
-        if is_gone(learner) {
+        // This move would keep a dead voter, so it gives way to the repair.
+        let misdirected = replaces.is_some_and(|node| !is_gone(node)) && self.range.voters().any(&is_gone);
+        if is_gone(learner) || misdirected {
             Some(without(learner))
         } else if self.keeps_up(learner, around) {
             self.swap(Some(learner), replaces, around)
