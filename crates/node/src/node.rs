@@ -88,7 +88,7 @@ impl std::fmt::Debug for Node {
     /// What each replica is doing, for finding out why a node is stuck.
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let core = self.cx.core();
-        write!(f, "{:?}, {:?}", core.peers.own, core.store.metrics())?;
+        write!(f, "{:?}, {:?}, {:?}", core.peers.own, core.store.metrics(), core.store)?;
         for replica in core.replicas.values() {
             write!(f, "\n  {:?}, {:?}, {:?}", replica.holding, replica.merge, replica.group)?;
         }

@@ -62,3 +62,11 @@ impl Store {
             .map_or(Ok(()), |(extent, key)| Err(format!("{key:?} points at {extent:?}, which is not listed")))
     }
 }
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let (space, failed) = (&self.space, self.checkpoints.has_failed());
+        write!(f, "{:?}, {} bytes growable, checkpoint failed {failed}", space.totals(), space.growable_bytes())?;
+        space.segments().iter().try_for_each(|(id, segment)| write!(f, "\n  {}: {segment:?}", id.number))
+    }
+}

@@ -86,7 +86,8 @@ impl Store {
         let needed = self.wanted_bytes > 0 || checkpoints.dead_bytes as i64 > within_reach || waited >= LINGER;
         checkpoints.wanted > checkpoints.last.number
             || self.log.synced_point.offset_bytes - self.log.tail_bytes > settings.journal_bytes / 2
-            || self.index.fresh_bytes() > settings.memtable_bytes
+            // It must start while the file system still has room for it.
+            || self.index.fresh_bytes() > settings.memtable_bytes.min(self.space.usage.free_bytes / 4)
             || checkpoints.dead_bytes >= settings.checkpoint_dead_bytes
             || (checkpoints.dead_bytes > 0 && needed)
     }

@@ -58,6 +58,8 @@ pub struct Store {
     pub(crate) scrub: Scrub,
     /// The most that anyone was told to ask again for, since the last flush.
     pub(crate) wanted_bytes: u64,
+    /// When someone was first told that, since more blocks last became free.
+    short_since: Option<Moment>,
     pub(crate) metrics: DiskMetrics,
     pub(crate) tasks: BTreeMap<JobId, Task>,
     pub(crate) last_job: JobId,
@@ -93,6 +95,7 @@ impl Store {
             release: Release::default(),
             sorter: Sorter::default(),
             wanted_bytes: 0,
+            short_since: None,
             tasks: BTreeMap::new(),
             last_job: JobId(0),
             jobs: Vec::new(),
@@ -121,14 +124,29 @@ impl Store {
             return Room::Never;
         }
         self.wanted_bytes = self.wanted_bytes.max(bytes);
-        Room::Soon
+        self.short_since.get_or_insert(self.now);
+        if self.is_starved() { Room::Never } else { Room::Soon }
+    }
+
+    /// Space that counts as available may be out of reach: unapplied entries hold it, or it is too little for a file.
+    fn is_starved(&self) -> bool {
+        let frees_space = |task: &Task| matches!(task, Task::Resize(_) | Task::Checkpoint | Task::Sort(_));
+        self.short_since.is_some_and(|since| self.now - since > self.settings.stall_after)
+            && !self.tasks.values().any(frees_space)
     }
 
     /// How much new puts may take.
     pub fn spare_bytes(&self) -> u64 {
         let spare =
             self.space.available_bytes().saturating_sub(self.log.queued_bytes + self.settings.log_reserve_bytes);
-        if self.checkpoints.has_failed() { 0 } else { spare }
+        let at_hand = (self.space.totals().free as u64).saturating_sub(self.log.queued_bytes);
+        if self.checkpoints.has_failed() {
+            0
+        } else if self.is_starved() {
+            spare.min(at_hand)
+        } else {
+            spare
+        }
     }
 
     /// Whether the disk has room beyond what writes under way may need.
@@ -198,11 +216,12 @@ impl Store {
     /// An error is fatal. In particular, a failed sync is never tried again as if it might have worked.
     pub fn on_done(&mut self, now: Moment, job: JobId, done: Done) -> Result<Option<Finished>> {
         self.now = now;
-        let finished = self.finish(job, done);
+        let (free_before, finished) = (self.space.totals().free, self.finish(job, done));
         if finished.is_err() {
             self.disk.set_witness(None)?;
         }
         self.release_unread();
+        self.short_since.take_if(|_| self.space.totals().free > free_before);
         finished
     }
 

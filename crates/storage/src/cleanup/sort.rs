@@ -53,6 +53,7 @@ impl Store {
             }
             return Ok(());
         }
+        self.fit_step(&mut values);
         let bytes = values.iter().map(|value| value.place.disk_bytes()).sum();
         if self.has_sorted_room(bytes) || (self.sorter.emptying.is_some() && self.room(bytes) == crate::Room::Now) {
             self.sorter.step = self.read_for_cleanup(values).map(|_| self.now);
@@ -62,6 +63,19 @@ impl Store {
             self.sorter.walk = Some(values[0].key.clone());
         }
         Ok(())
+    }
+
+    /// Shortens a step that empties a file to what the disk can take, as it may be the only way to get more room.
+    fn fit_step(&mut self, values: &mut Vec<Located>) {
+        let Some((_, keys)) = &mut self.sorter.emptying else { return };
+        let in_log = self.space.totals().free - self.log.queued_bytes as i64;
+        let mut room_bytes = in_log.max(self.space.growable_bytes()).max(space::bytes(self.space.sorted_room()) as i64);
+        let fits = |value: &&Located| {
+            room_bytes -= value.place.disk_bytes() as i64;
+            room_bytes >= 0
+        };
+        let fitting = values.iter().take_while(fits).count().max(1);
+        keys.extend(values.drain(fitting..).map(|value| value.key));
     }
 
     /// Sorting needs fresh files, so on a disk with no room for one, free blocks go back to the file system.

@@ -43,7 +43,11 @@ impl Space {
         let settings = &self.settings;
         let usual = (self.totals.backed as u64 / 32).clamp(settings.min_segment_bytes, settings.max_segment_bytes);
         let wanted = usual.max(least_bytes.next_multiple_of(BLOCK_BYTES));
-        let len_bytes = wanted.min(self.growable_bytes().max(0) as u64) / BLOCK_BYTES * BLOCK_BYTES;
+        // Where only copying frees space, the log must leave cleanup somewhere to copy to.
+        let copies = settings.reclaim == Reclaim::Copy && kind == SegmentKind::Log;
+        let kept_bytes = if copies { settings.log_reserve_bytes / 2 } else { 0 };
+        let len_bytes =
+            wanted.min((self.growable_bytes().max(0) as u64).saturating_sub(kept_bytes)) / BLOCK_BYTES * BLOCK_BYTES;
         let enough = if kind == SegmentKind::Sorted { least_bytes } else { settings.min_segment_bytes / 4 };
         if len_bytes < enough.max(BLOCK_BYTES) {
             return None;
