@@ -23,7 +23,8 @@ fn id(node: usize) -> NodeId {
 fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
     let member =
         |&node: &usize| Member { node: id(node), replica: ReplicaId(node as u64), role: Role::Voter, born: Epoch(1) };
-    let range = Descriptor { id: RangeId(100 + number), span, generation: 1, members: nodes.iter().map(member).collect() };
+    let range =
+        Descriptor { id: RangeId(100 + number), span, generation: 1, members: nodes.iter().map(member).collect() };
     RangeReport {
         route: Route { range, term, leader: Some(id(nodes[0])) },
         tally: Tally { keys: 10, bytes: 1 << 30 },
@@ -145,7 +146,8 @@ fn repair_waits_for_the_leader_to_miss_the_node_too_and_repeats_a_lost_order() {
     assert!((0..20).all(|_| story.second(&[1, 3, 0]).is_empty()));
 
     story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..everything() });
-    let order = || Order::Move { range: RangeId(101), generation: 1, add: Some((id(3), Epoch(7))), remove: Some(id(2)) };
+    let order =
+        || Order::Move { range: RangeId(101), generation: 1, add: Some((id(3), Epoch(7))), remove: Some(id(2)) };
     let orders: Vec<_> = (0..4).map(|_| story.second(&[1, 3, 0])).collect();
     assert_eq!(orders, [vec![order()], vec![], vec![], vec![order()]]);
 }

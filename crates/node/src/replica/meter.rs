@@ -80,7 +80,7 @@ impl Meter {
         let (rate, count) = (self.per_second.requests(), fresh.requests());
         self.silent_seconds = if count == 0.0 { self.silent_seconds + seconds } else { 0.0 };
         let stopped = self.silent_seconds >= SILENCE_SECONDS || rate * self.silent_seconds > SILENCE_REQUESTS;
-let expected = rate * seconds;
+        let expected = rate * seconds;
         let changed = (count - expected).abs() > SURPRISE * expected.max(1.0).sqrt();
         let past_seconds = if changed || stopped {
             0.0

@@ -1,0 +1,104 @@
+//! Shows that the simulator's checks can fail: plants each known bug in a scratch copy of the source, and runs seeds.
+
+mod bugs;
+
+use anyhow::{Context, Result, ensure};
+use bugs::{BUGS, Bug};
+use clap::Parser;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+
+/// Plants bugs one at a time in a copy of the source under target/planted, and fails unless each is caught.
+#[derive(Parser)]
+struct Options {
+    /// [default: all]
+    #[arg(value_parser = BUGS.map(|bug| bug.name))]
+    bugs: Vec<String>,
+    /// The most seeds to try on each
+    #[arg(long, default_value_t = 20_000)]
+    seeds: u64,
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
+}
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+/// Leaves files that are the same alone, so that only what changed is built again.
+fn mirror(from: &Path, to: &Path) -> Result<()> {
+    if from.is_dir() {
+        fs::create_dir_all(to)?;
+        let wanted = |entry: &fs::DirEntry| !["target", ".git"].iter().any(|name| entry.file_name() == *name);
+        for entry in fs::read_dir(from)?.filter(|entry| entry.as_ref().map_or(true, wanted)) {
+            let name = entry?.file_name();
+            mirror(&from.join(&name), &to.join(&name))?;
+        }
+    } else if fs::read(to).ok() != Some(fs::read(from)?) {
+        fs::write(to, fs::read(from)?)?;
+    }
+    Ok(())
+}
+
+fn substitute(root: &Path, (file, right, wrong): (&str, &str, &str)) -> Result<String> {
+    let source = fs::read_to_string(root.join(file)).with_context(|| file.to_owned())?;
+    ensure!(
+        source.matches(right).count() == 1,
+        "{file} should have `{right}` once; update crates/sim/src/bin/plant/bugs.rs"
+    );
+    Ok(source.replace(right, wrong))
+}
+
+/// The first failure's first line, if there is one.
+fn hunt(bug: &Bug, options: &Options) -> Result<Option<String>> {
+    let (scratch, source) = (root().join("target/planted"), root().join("target/planted/source"));
+    fs::create_dir_all(&source)?;
+    for part in ["Cargo.toml", "Cargo.lock", "crates", "xtask"] {
+        mirror(&root().join(part), &source.join(part))?;
+    }
+    fs::write(source.join(bug.edit.0), substitute(&source, bug.edit)?)?;
+    let (seeds, threads) = (options.seeds.to_string(), options.threads.to_string());
+    let cargo = |verb| {
+        let mut command = Command::new(env!("CARGO"));
+        command.args([
+            verb,
+            "--quiet",
+            "--release",
+            "--package",
+            "oncekv-sim",
+            "--bin",
+            "oncekv-sim",
+            "--jobs",
+            &threads,
+        ]);
+        command.current_dir(&source).env("CARGO_TARGET_DIR", scratch.join("target")).stdin(Stdio::null());
+        command
+    };
+    let built = cargo("build").output()?;
+    ensure!(built.status.success(), "{} doesn't build:\n{}", bug.name, String::from_utf8_lossy(&built.stderr));
+    let ran = cargo("run").args(["--", "--max-failures", "1", "--seeds", &seeds, "--threads", &threads]).output()?;
+    let report = String::from_utf8_lossy(&ran.stdout);
+    Ok(report.lines().find(|line| line.starts_with("seed ")).map(|line| line.chars().take(140).collect()))
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let mut missed = Vec::new();
+    for bug in BUGS.iter().filter(|bug| options.bugs.is_empty() || options.bugs.iter().any(|name| name == bug.name)) {
+        let caught = hunt(bug, &options)?;
+        println!("{:<28}{}", bug.name, caught.as_deref().unwrap_or("NOT CAUGHT"));
+        missed.extend(caught.is_none().then_some(bug.name));
+    }
+    ensure!(missed.is_empty(), "{} seeds did not catch {missed:?}", options.seeds);
+    Ok(())
+}
+
+#[test]
+fn every_bug_can_still_be_planted() {
+    for bug in BUGS {
+        substitute(&root(), bug.edit).unwrap();
+    }
+}

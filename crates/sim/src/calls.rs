@@ -1,0 +1,164 @@
+//! Requests from outside. Each must be answered exactly once, and in time.
+
+use crate::{Cluster, cluster::Life, secs};
+use oncekv_node::{Event, RequestId};
+use oncekv_types::{
+    Answer, Attributes, Change, ClusterStatus, Condition, Error, Key, NodeMetrics, Request, Response, Route, Space,
+    Span, Value, Write, drain_key,
+};
+use std::{collections::BTreeMap, time::Duration};
+
+/// [`oncekv_types::Service`] promises this.
+const ANSWER_WITHIN: Duration = secs(9);
+
+pub(crate) struct Call {
+    life: Life,
+    pub request: Request,
+    pub sent: Duration,
+    /// How long its node had been paused for by then.
+    paused_for: Duration,
+    /// The simulated client that made it. Without one, the answer is kept for [`Cluster::wait`].
+    pub client: Option<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Calls {
+    made: u64,
+    open: BTreeMap<u64, Call>,
+    answers: BTreeMap<u64, Answer>,
+}
+
+impl Cluster {
+    pub(crate) fn submit_as(&mut self, client: Option<u32>, node: usize, request: Request) -> RequestId {
+        self.calls.made += 1;
+        let id = self.calls.made;
+        tracing::debug!("request {id} to n{node}: {request:?}");
+        match self.life(node) {
+            Some(life) => {
+                let now = self.now;
+                let paused_for = self.process(life).expect("it is alive").paused_by(now);
+                self.calls.open.insert(id, Call { life, request: request.clone(), sent: self.now, paused_for, client });
+                self.tell(life, Event::Request { id: RequestId(id), request });
+            }
+            None => self.calls.answers.extend(client.is_none().then_some((id, Err(Error::Unavailable)))),
+        }
+        RequestId(id)
+    }
+
+    /// A node that is down gives `Unavailable`, and one that ends before it answers gives `OutcomeUnknown`.
+    pub fn submit(&mut self, node: usize, request: Request) -> RequestId {
+        self.submit_as(None, node, request)
+    }
+
+    pub fn answer(&self, id: RequestId) -> Option<&Answer> {
+        self.calls.answers.get(&id.0)
+    }
+
+    pub fn wait(&mut self, id: RequestId) -> Answer {
+        while !self.run_until(secs(1), |cluster| cluster.calls.answers.contains_key(&id.0)) {
+            self.check_deadlines();
+        }
+        self.calls.answers.remove(&id.0).expect("it has just come")
+    }
+
+    pub fn call(&mut self, node: usize, request: Request) -> Answer {
+        let id = self.submit(node, request);
+        self.wait(id)
+    }
+
+    pub(crate) fn wait_for_all_calls(&mut self) {
+        while !self.run_until(secs(1), |cluster| cluster.calls.open.is_empty()) {
+            self.check_deadlines();
+        }
+    }
+
+    pub(crate) fn check_deadlines(&self) {
+        self.calls.open.iter().for_each(|(id, call)| self.check_deadline(*id, call));
+    }
+
+    fn check_deadline(&self, id: u64, call: &Call) {
+        let Some(process) = &self.machines[call.life.node].process else { return };
+        let excused = process.paused_by(self.now) - call.paused_for;
+        let (waited, request) = ((self.now - call.sent).saturating_sub(excused), &call.request);
+        assert!(
+            waited <= ANSWER_WITHIN,
+            "late answer: request {id} has waited {waited:?} at {:?}: {request:?}",
+            call.life
+        );
+    }
+
+    pub(crate) fn on_answer(&mut self, id: RequestId, answer: Option<Answer>) {
+        tracing::debug!("answer {}: {answer:?}", id.0);
+        let call =
+            self.calls.open.remove(&id.0).unwrap_or_else(|| panic!("contract: request {} was answered twice", id.0));
+        self.check_deadline(id.0, &call);
+        let answer = answer.unwrap_or(Err(Error::OutcomeUnknown));
+        self.coverage.add_answer(&call.request, &answer);
+        self.record.add(&call, &answer, self.now);
+        match call.client {
+            Some(client) => self.follow_up(client, call.request, answer),
+            None => drop(self.calls.answers.insert(id.0, answer)),
+        }
+    }
+
+    pub(crate) fn abandon_calls(&mut self, node: usize) {
+        let open: Vec<_> =
+            self.calls.open.iter().filter(|(_, call)| call.life.node == node).map(|(&id, _)| id).collect();
+        open.into_iter().for_each(|id| self.on_answer(RequestId(id), None));
+    }
+
+    /// Node 0 if none is up.
+    pub fn any_node(&mut self) -> usize {
+        self.dice.pick_any(self.nodes().filter(|&node| self.machines[node].is_up())).unwrap_or(0)
+    }
+
+    /// An unconditional write. Its value, if it has a size, is like no other.
+    pub fn write(&mut self, key: &str, size_bytes: Option<usize>) -> Write {
+        let change = size_bytes.map_or(Change::Delete, |size_bytes| {
+            let value = Value::new(self.clients.fresh_bytes(size_bytes));
+            let attributes = Attributes::from([("sum".into(), value.fingerprint().checksum.to_string())]);
+            Change::Put { value, attributes }
+        });
+        Write { key: Key::new(Space::User, key), change, condition: Condition::default(), idempotency_key: None }
+    }
+
+    pub fn put(&mut self, node: usize, key: &str, size_bytes: usize) -> Answer {
+        let write = self.write(key, Some(size_bytes));
+        self.call(node, Request::Write(write))
+    }
+
+    pub fn delete(&mut self, node: usize, key: &str) -> Answer {
+        let write = self.write(key, None);
+        self.call(node, Request::Write(write))
+    }
+
+    pub fn get(&mut self, node: usize, key: &str) -> Answer {
+        self.call(node, Request::Get { key: Key::new(Space::User, key), value: true })
+    }
+
+    /// Asks once, and doesn't wait for the answer.
+    pub fn set_draining(&mut self, node: usize, draining: bool) {
+        let key = drain_key(&self.machines[node].settings.info.name);
+        let (write, via) = (Write { key, ..self.write("", draining.then_some(0)) }, self.any_node());
+        self.submit(via, Request::Write(write));
+    }
+
+    /// `None` unless placement answered.
+    pub fn status(&mut self, node: usize) -> Option<ClusterStatus> {
+        let Ok(Response::Status(status)) = self.call(node, Request::Status) else { return None };
+        status.complete.then_some(*status)
+    }
+
+    /// As that node knows them.
+    pub fn routes(&mut self, node: usize) -> Vec<Route> {
+        let Ok(Response::Routes { routes, .. }) = self.call(node, Request::Routes(Span::all())) else {
+            return Vec::new();
+        };
+        routes
+    }
+
+    /// Panics if it is down.
+    pub fn metrics(&self, node: usize) -> NodeMetrics {
+        self.machines[node].process.as_ref().expect("the node is up").node.metrics()
+    }
+}

@@ -1,0 +1,185 @@
+//! What must be true once the faults have ended.
+
+use crate::{Cluster, ms, secs};
+use oncekv_history::Action;
+use oncekv_types::{
+    CheckProgress, ClusterStatus, Health, Key, PageSize, Request, Response, Scan, ScanEntry, Space, Span, Tally,
+};
+use std::{collections::BTreeSet, time::Duration};
+
+/// How long a cluster may take to get over anything.
+const RECOVERY: Duration = secs(90);
+
+fn user_keys() -> Span {
+    Span::prefix(Key::new(Space::User, ""))
+}
+
+impl Cluster {
+    /// Tries until it works, and fails the run with the last excuse if it doesn't in time.
+    pub fn eventually<T>(&mut self, check: &str, mut attempt: impl FnMut(&mut Self) -> Result<T, String>) -> T {
+        let deadline = self.now + RECOVERY;
+        loop {
+            match attempt(self) {
+                Ok(result) => return result,
+                Err(excuse) if self.now > deadline => {
+                    self.describe_nodes();
+                    panic!("{check}: after {RECOVERY:?}, {excuse}")
+                }
+                Err(_) => self.sleep(ms(300)),
+            }
+        }
+    }
+
+    fn describe_nodes(&self) {
+        for (node, machine) in self.machines.iter().enumerate() {
+            machine.process.iter().for_each(|process| tracing::info!("n{node}: {:?}", process.node));
+        }
+    }
+
+    fn healthy_status(&mut self) -> Result<ClusterStatus, String> {
+        let node = self.any_node();
+        let status = self.status(node).ok_or("placement can't be reached")?;
+        if status.health == Health::Healthy && status.ranges_moving == 0 {
+            return Ok(status);
+        }
+        let nodes = status.nodes.iter().map(|node| {
+            let (metrics, name) = (&node.metrics, &node.name);
+            format!(
+                " {name}: up {}, {}/{} replicas, {} recovering, {} missing, full {};",
+                node.up,
+                metrics.replicas,
+                node.replicas,
+                metrics.replicas_recovering,
+                metrics.disk.missing_values,
+                metrics.disk.full
+            )
+        });
+        let ClusterStatus { health, ranges, ranges_at_risk, ranges_unavailable, ranges_moving, .. } = status;
+        let nodes: String = nodes.collect();
+        Err(format!(
+            "{health:?}: of {ranges} ranges {ranges_at_risk} at risk, {ranges_unavailable} unavailable, {ranges_moving} moving;{nodes}"
+        ))
+    }
+
+    pub fn wait_until_healthy(&mut self) -> ClusterStatus {
+        self.eventually("not healthy", Self::healthy_status)
+    }
+
+    /// Has every replica read all that it holds. Fails the run if two disagree; an error means "try again".
+    pub fn verify(&mut self) -> Result<Tally, String> {
+        let (node, mut rest, mut tally) = (self.any_node(), Span::all(), Tally::default());
+        while !rest.is_empty() {
+            let (check, range) = match self.call(node, Request::StartCheck(rest.clone())) {
+                Ok(Response::CheckStarted { check, range }) => (check, range),
+                other => return Err(format!("a check of {rest:?} got {other:?}")),
+            };
+            let mut readings: Vec<CheckProgress> = Vec::new();
+            for member in range.voters() {
+                let deadline = self.now + secs(5);
+                readings.push(loop {
+                    match self.call(node, Request::PollCheck { node: member, check }) {
+                        Ok(Response::Check(progress)) if progress.finished && progress.damaged == 0 => break progress,
+                        Ok(Response::Check(progress)) if !progress.finished && self.now < deadline => {
+                            self.sleep(ms(20))
+                        }
+                        other => return Err(format!("n{}'s check of {range:?} got {other:?}", self.number(member))),
+                    }
+                });
+            }
+            assert!(readings.iter().all(|reading| *reading == readings[0]), "replicas differ: {range:?}: {readings:?}");
+            if range.span.overlaps(&user_keys()) {
+                tally = Tally { keys: tally.keys + readings[0].read.keys, bytes: tally.bytes + readings[0].read.bytes };
+            }
+            rest = rest.from(&range.span.end);
+        }
+        Ok(tally)
+    }
+
+    /// Whether every range has all its copies intact, so that the promises allow the loss of a disk.
+    pub(crate) fn is_whole(&mut self) -> bool {
+        self.healthy_status().and_then(|_| self.verify()).and_then(|_| self.healthy_status()).is_ok()
+    }
+
+    /// Reads all users' keys and values at one point in time.
+    pub fn scan_all(&mut self, node: usize) -> Result<Vec<ScanEntry>, String> {
+        let page = PageSize { entries: PageSize::MAX_ENTRIES, values: true };
+        let (mut next, mut entries) =
+            (Some(Request::Scan { scan: Scan { span: user_keys(), folders: None }, page }), Vec::new());
+        while let Some(request) = next {
+            let answer = self.call(node, request);
+            let Ok(Response::Page(got)) = answer else { return Err(format!("a scan got {answer:?}")) };
+            entries.extend(got.entries);
+            next = got.cursor.map(|cursor| Request::NextPage { cursor, page });
+        }
+        Ok(entries)
+    }
+
+    pub fn audit(&self) {
+        for (node, machine) in self.machines.iter().enumerate() {
+            if let Some(process) = machine.process.as_ref().filter(|_| !machine.media().has_damaged_index()) {
+                process.node.audit().unwrap_or_else(|error| panic!("audit: n{node}: {error}"));
+            }
+        }
+    }
+
+    pub fn check_history(&self) {
+        oncekv_history::check(&self.record.operations).unwrap_or_else(|violation| panic!("{violation}"));
+    }
+
+    /// Stops the load, and checks everything. Faults must have been ended.
+    pub fn finish(&mut self) {
+        tracing::info!("finish");
+        self.set_load(None);
+        self.wait_for_all_calls();
+        self.check_history();
+        self.wait_until_healthy();
+
+        let entries = self.eventually("no progress", |cluster| {
+            let node = cluster.any_node();
+            cluster.scan_all(node)
+        });
+        self.check_history();
+        let size = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.size_bytes() } else { 0 };
+        let scanned = Tally { keys: entries.len() as u64, bytes: entries.iter().map(size).sum() };
+        let verified = self.eventually("not verified", Self::verify);
+        assert_eq!(verified, scanned, "wrong count: the replicas read one thing, and a scan another");
+        self.eventually("wrong count", |cluster| {
+            let status = cluster.healthy_status()?;
+            let counted = Tally { keys: status.keys, bytes: status.live_bytes };
+            (counted == scanned).then_some(()).ok_or(format!("status has {counted:?}, and a scan {scanned:?}"))
+        });
+        self.check_writes_flow();
+        self.check_history();
+        self.audit();
+        self.nodes().for_each(|node| self.count_figures(node));
+    }
+
+    /// For a process at its end. Repair from peers would hide a node that loses values by itself, but for this.
+    pub(crate) fn count_figures(&mut self, node: usize) {
+        let machine = &self.machines[node];
+        let Some(metrics) = machine.process.as_ref().map(|process| process.node.metrics()) else { return };
+        let damaged = metrics.disk.damaged_values_total;
+        assert!(damaged == 0 || machine.media().spoiled, "own damage: n{node} lost {damaged} values on a sound disk");
+        self.coverage.add_metrics(&metrics);
+    }
+
+    /// Deletes come first, as the disks may be full.
+    fn check_writes_flow(&mut self) {
+        let written = self.record.operations.iter().filter_map(|operation| match &operation.action {
+            Action::Write(write) => Some(write.key.clone()),
+            Action::Get { .. } | Action::Scan(_) => None,
+        });
+        let keys = Vec::from_iter(written.collect::<BTreeSet<_>>());
+        let full =
+            self.nodes().any(|node| self.machines[node].is_up() && self.metrics(node).disk.available_bytes < 64 << 10);
+        let few = || keys.iter().step_by(keys.len().div_ceil(6).max(1));
+        let deletes = if full { keys.iter().collect() } else { Vec::from_iter(few()) };
+        for (key, size_bytes) in deletes.into_iter().map(|key| (key, None)).chain(few().map(|key| (key, Some(5000)))) {
+            self.eventually("no progress", |cluster| {
+                let (node, write) = (cluster.any_node(), cluster.write(key, size_bytes));
+                let answer = cluster.call(node, Request::Write(write)).and_then(|_| cluster.get(node, key));
+                answer.map_err(|error| format!("a write of {size_bytes:?} bytes to {key} got {error:?}"))
+            });
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The load. Clients arrive at random, whether or not earlier ones have been answered, and some go on from an answer.
+
+use crate::{Cluster, Dice, ms, secs, us};
+use bytes::Bytes;
+use oncekv_types::{
+    Answer, Change, Condition, Error, Folders, Key, Outcome, Page, PageSize, Request, Response, Scan, Space, Span,
+    Version, Write,
+};
+use std::{collections::BTreeMap, ops::Range, sync::LazyLock, time::Duration};
+
+/// Every value is a slice of this, each from another offset.
+static NOISE: LazyLock<Bytes> = LazyLock::new(|| {
+    let mut dice = Dice::new(0);
+    (0..(3 << 20) / 8).flat_map(|_| dice.within(0..=u64::MAX).to_le_bytes()).collect()
+});
+
+#[derive(Clone, Debug)]
+pub struct Load {
+    /// Between two arrivals.
+    pub gap: Range<Duration>,
+    /// The keys in use, by number: see [`Load::key`].
+    pub keys: Range<usize>,
+    pub write_percent: u32,
+    /// Of the writes.
+    pub delete_percent: u32,
+    /// Of the reads.
+    pub scan_percent: u32,
+    /// At least 8, so that values differ.
+    pub value_bytes: Range<usize>,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            gap: ms(10)..ms(80),
+            keys: 0..48,
+            write_percent: 60,
+            delete_percent: 15,
+            scan_percent: 35,
+            value_bytes: 8..20_000,
+        }
+    }
+}
+
+impl Load {
+    /// Keys rise with their numbers. Each folder holds eight, half of them in a subfolder.
+    pub fn key(number: usize) -> String {
+        format!("{:03}/{}{}", number / 8, if number % 8 < 4 { "" } else { "sub/" }, number % 8)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    load: Option<Load>,
+    /// Counts changes of load, so that the arrivals of an earlier one end.
+    phase: u64,
+    arrived: u32,
+    values_made: usize,
+    last_seen: BTreeMap<Key, Version>,
+}
+
+impl Clients {
+    pub fn fresh_bytes(&mut self, size_bytes: usize) -> Bytes {
+        self.values_made += 1;
+        NOISE.slice(self.values_made..self.values_made + size_bytes)
+    }
+}
+
+impl Cluster {
+    pub fn set_load(&mut self, load: Option<Load>) {
+        tracing::info!("load: {load:?}");
+        self.clients.load = load;
+        self.clients.phase += 1;
+        self.arrive_client(self.clients.phase);
+    }
+
+    fn arrive_client(&mut self, phase: u64) {
+        let Some(load) = self.clients.load.as_ref().filter(|_| self.clients.phase == phase) else { return };
+        let gap = self.dice.spread(load.gap.clone());
+        self.after(gap, move |cluster| cluster.arrive_client(phase));
+        self.clients.arrived += 1;
+        self.act(self.clients.arrived, None);
+    }
+
+    fn ask(&mut self, client: u32, request: Request) {
+        let node = self.any_node();
+        self.submit_as(Some(client), node, request);
+    }
+
+    fn act(&mut self, client: u32, key: Option<Key>) {
+        let Some(load) = self.clients.load.clone() else { return };
+        let number = self.dice.within(load.keys.clone());
+        let key = key.unwrap_or_else(|| Key::new(Space::User, &Load::key(number)));
+        let request = if self.dice.chance(load.write_percent) {
+            Request::Write(self.draw_write(&key, &load))
+        } else if self.dice.chance(load.scan_percent) {
+            Request::Scan { scan: self.draw_scan(number), page: self.draw_page() }
+        } else {
+            Request::Get { key, value: self.dice.chance(80) }
+        };
+        self.ask(client, request);
+    }
+
+    fn draw_write(&mut self, key: &Key, load: &Load) -> Write {
+        let Range { start, end } = load.value_bytes;
+        let below = self.dice.pick(&[start + (end - start) / 40 + 1, start + (end - start) / 3 + 1, end]);
+        let size_bytes = (!self.dice.chance(load.delete_percent)).then(|| self.dice.within(start..below));
+        let condition = match (self.dice.within(0..10), self.clients.last_seen.get(key)) {
+            (0, _) => Condition::absent(),
+            (1 | 2, Some(&version)) => Condition::version(version),
+            _ => Condition::default(),
+        };
+        // A delete in doubt excuses an absence for ever, so most deletes are retried until their outcome is known.
+        let named = self.dice.chance(if size_bytes.is_some() { 35 } else { 85 });
+        let idempotency_key = named.then(|| format!("{:x}", self.dice.within(0..u64::MAX)));
+        Write { condition, idempotency_key, ..self.write(&key.name(), size_bytes) }
+    }
+
+    fn draw_scan(&mut self, number: usize) -> Scan {
+        let user = |name: &str| Key::new(Space::User, name);
+        if self.dice.chance(40) {
+            let [start, end] = [number.saturating_sub(self.dice.within(0..12)), number + self.dice.within(1..12)];
+            return Scan { span: Span { start: user(&Load::key(start)), end: user(&Load::key(end)) }, folders: None };
+        }
+        let prefix = &Load::key(number)[..self.dice.pick(&[0, 4, 4])];
+        let folders =
+            self.dice.chance(40).then(|| Folders { prefix_bytes: prefix.len() as u32, delimiter: "/".into() });
+        Scan { span: Span::prefix(user(prefix)), folders }
+    }
+
+    fn draw_page(&mut self) -> PageSize {
+        PageSize { entries: self.dice.pick(&[2, 7, 20, 1000, 1000]), values: self.dice.chance(25) }
+    }
+
+    pub(crate) fn follow_up(&mut self, client: u32, request: Request, answer: Answer) {
+        let think = self.dice.spread(us(20)..ms(5));
+        match (request, answer) {
+            (Request::Write(write), answer) => self.after_write(client, write, &answer, think),
+            (Request::Get { key, .. }, Ok(Response::Found { item, .. })) => {
+                _ = self.clients.last_seen.insert(key, item.version)
+            }
+            (_, Ok(Response::Page(Page { cursor: Some(cursor), .. }))) if self.clients.load.is_some() => {
+                let (think, request) = match self.dice.within(0..20) {
+                    0 => return,
+                    1 => (think, Request::CloseScan(cursor)),
+                    2..5 => (self.dice.spread(ms(50)..secs(4)), Request::NextPage { cursor, page: self.draw_page() }),
+                    _ => (think, Request::NextPage { cursor, page: self.draw_page() }),
+                };
+                self.after(think, move |cluster| cluster.ask_if_loaded(client, request));
+            }
+            _ => {}
+        }
+    }
+
+    fn ask_if_loaded(&mut self, client: u32, request: Request) {
+        if self.clients.load.is_some() {
+            self.ask(client, request);
+        }
+    }
+
+    fn after_write(&mut self, client: u32, mut write: Write, answer: &Answer, think: Duration) {
+        if let Ok(Response::Written(Outcome::Stored { version, .. })) = answer {
+            self.clients.last_seen.insert(write.key.clone(), *version);
+        }
+        let retry_percent = match answer {
+            Err(Error::OutcomeUnknown) => 95,
+            Err(_) => 40,
+            Ok(_) => 15,
+        };
+        // Some runs have receipts age within seconds, and a retry could then outlive its receipt.
+        let remembered = write.idempotency_key.is_some() && self.shape.settings.receipt_life >= secs(300);
+        if remembered && self.dice.chance(retry_percent) {
+            if matches!(write.change, Change::Put { .. }) && self.dice.chance(15) {
+                write.change = self.write("", Some(100)).change;
+            }
+            let wait = self.dice.spread(ms(1)..secs(3));
+            self.after(wait, move |cluster| cluster.ask_if_loaded(client, Request::Write(write)));
+        } else if answer.is_ok() && self.dice.chance(40) {
+            let key = self.dice.chance(50).then_some(write.key);
+            self.after(think, move |cluster| cluster.act(client, key));
+        }
+    }
+}

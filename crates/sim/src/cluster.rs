@@ -1,0 +1,149 @@
+//! The simulated world: machines, the network between them, clients, and one agenda of what happens next.
+
+use crate::{
+    Coverage, Dice, Machine, Shape,
+    calls::Calls,
+    clients::Clients,
+    network::{Network, Packet},
+    record::Record,
+};
+use oncekv_node::{Event, Genesis};
+use oncekv_storage::disk::JobId;
+use oncekv_types::{BootId, NodeId};
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    time::Duration,
+};
+
+/// One run of one machine's process. What was meant for it is void once it has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Life {
+    pub node: usize,
+    pub boot: BootId,
+}
+
+pub(crate) enum Happening {
+    Tick(Life),
+    Wake(Life),
+    Perform(Life, JobId),
+    Tell(Life, Box<Event>),
+    Arrive(Box<Packet>),
+    Action(Box<dyn FnOnce(&mut Cluster)>),
+}
+
+/// Nodes are numbered from 0, and named `n0` and so on.
+pub struct Cluster {
+    pub now: Duration,
+    pub dice: Dice,
+    pub shape: Shape,
+    pub machines: Vec<Machine>,
+    pub coverage: Coverage,
+    /// While this is set, it collects every message that is sent, encoded.
+    pub overheard: Option<Vec<(Vec<u8>, Vec<bytes::Bytes>)>>,
+    /// How often a node has lost the proof that its disk is current, while keeping the disk.
+    pub(crate) reboots: u64,
+    /// The random faults have been ended.
+    pub(crate) calm: bool,
+    pub(crate) network: Network,
+    pub(crate) calls: Calls,
+    pub(crate) clients: Clients,
+    pub(crate) record: Record,
+    agenda: BTreeMap<(Duration, u64), Happening>,
+    planned: u64,
+    digest: DefaultHasher,
+}
+
+impl Cluster {
+    /// Starts the founders.
+    pub fn new(seed: u64, shape: Shape) -> Self {
+        let mut cluster = Self {
+            now: Duration::ZERO,
+            dice: Dice::new(seed).fork(),
+            machines: Vec::new(),
+            coverage: Coverage::default(),
+            overheard: None,
+            reboots: 0,
+            calm: false,
+            network: Network::default(),
+            calls: Calls::default(),
+            clients: Clients::default(),
+            record: Record::default(),
+            agenda: BTreeMap::new(),
+            planned: 0,
+            digest: DefaultHasher::new(),
+            shape,
+        };
+        let founders: Vec<_> =
+            (0..cluster.shape.founders).map(|_| (cluster.add_machine(), cluster.draw_boot())).collect();
+        let described = founders.iter().map(|&(node, boot)| (cluster.machines[node].settings.info.clone(), boot));
+        let genesis = Genesis { founders: described.collect() };
+        for (node, boot) in founders {
+            cluster.launch(node, boot, Some(genesis.clone()));
+        }
+        while cluster.machines.len() < cluster.shape.nodes {
+            cluster.join();
+        }
+        cluster
+    }
+
+    pub fn nodes(&self) -> std::ops::Range<usize> {
+        0..self.machines.len()
+    }
+
+    pub fn id(&self, node: usize) -> NodeId {
+        self.machines[node].id
+    }
+
+    pub fn number(&self, id: NodeId) -> usize {
+        self.machines.iter().position(|machine| machine.id == id).unwrap_or_else(|| panic!("contract: no node is {id}"))
+    }
+
+    pub(crate) fn plan(&mut self, at: Duration, happening: Happening) {
+        self.planned += 1;
+        self.agenda.insert((at.max(self.now), self.planned), happening);
+    }
+
+    pub fn after(&mut self, delay: Duration, action: impl FnOnce(&mut Cluster) + 'static) {
+        self.plan(self.now + delay, Happening::Action(Box::new(action)));
+    }
+
+    pub fn sleep(&mut self, time: Duration) {
+        self.run_until(time, |_| false);
+    }
+
+    /// Returns whether `done` came true within the limit.
+    pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&Cluster) -> bool) -> bool {
+        let deadline = self.now + limit;
+        while !done(self) {
+            let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= deadline) else {
+                self.now = deadline;
+                return false;
+            };
+            let ((at, serial), happening) = next.remove_entry();
+            self.now = at;
+            self.digest.write_u64(at.as_nanos() as u64 ^ serial.rotate_left(40));
+            crate::seeds::NOW.set(at);
+            match happening {
+                Happening::Tick(life) => self.tick(life),
+                Happening::Wake(life) => self.wake(life),
+                Happening::Perform(life, job) => self.perform(life, job),
+                Happening::Tell(life, event) => self.tell(life, *event),
+                Happening::Arrive(packet) => self.arrive(*packet),
+                Happening::Action(action) => action(self),
+            }
+        }
+        true
+    }
+
+    pub(crate) fn witness_bytes(&mut self, bytes: &[u8]) {
+        self.digest.write_u64(oncekv_types::checksum(bytes));
+    }
+
+    /// Of when everything happened, every message, and every answer.
+    pub fn digest(&self) -> u64 {
+        let mut digest = self.digest.clone();
+        self.record.operations.hash(&mut digest);
+        digest.finish()
+    }
+}

@@ -1,0 +1,85 @@
+//! Counts what runs actually did, so that a passing run is known to have tried something.
+
+use oncekv_storage::disk::{FileId, Job, SegmentKind};
+use oncekv_types::{Answer, Error, NodeMetrics, Outcome, Request, Response};
+use std::{collections::BTreeMap, fmt};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage {
+    /// For each kind of event: how many runs had it, and how often it happened in all.
+    counts: BTreeMap<&'static str, (u64, u64)>,
+}
+
+impl Coverage {
+    pub fn hit(&mut self, name: &'static str) {
+        self.add(name, 1);
+    }
+
+    pub fn add(&mut self, name: &'static str, times: u64) {
+        if times > 0 {
+            self.counts.entry(name).or_insert((1, 0)).1 += times;
+        }
+    }
+
+    pub fn runs(&self, name: &str) -> u64 {
+        self.counts.get(name).map_or(0, |&(runs, _)| runs)
+    }
+
+    pub fn times(&self, name: &str) -> u64 {
+        self.counts.get(name).map_or(0, |&(_, times)| times)
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (name, (runs, times)) in &other.counts {
+            let sum = self.counts.entry(name).or_default();
+            *sum = (sum.0 + runs, sum.1 + times);
+        }
+    }
+
+    pub(crate) fn add_job(&mut self, job: &Job) {
+        self.hit(match job {
+            Job::Write(_) => "disk: write",
+            Job::Read(_) | Job::Warm(_) => "disk: read",
+            Job::Create { file: FileId::Segment(id), .. } if id.kind == SegmentKind::Sorted => "disk: new sorted file",
+            Job::Create { .. } => "disk: new log file",
+            Job::Punch(_) => "disk: punch",
+            Job::Remove(_) => "disk: remove a file",
+            Job::Commit(_) => "disk: checkpoint",
+        });
+    }
+
+    /// Takes a process's last figures.
+    pub(crate) fn add_metrics(&mut self, metrics: &NodeMetrics) {
+        self.add("node: election", metrics.elections_total);
+        self.add("node: KiB caught up or repaired", metrics.catch_up_bytes_total >> 10);
+        self.add("node: KiB freed", metrics.disk.freed_bytes_total >> 10);
+        self.add("node: KiB rewritten by cleanup", metrics.disk.rewritten_bytes_total >> 10);
+        self.add("node: damaged value found", metrics.disk.damaged_values_total);
+    }
+
+    pub(crate) fn add_answer(&mut self, request: &Request, answer: &Answer) {
+        self.hit(match (request, answer) {
+            (_, Ok(Response::Written(Outcome::Stored { .. }))) => "answer: stored",
+            (_, Ok(Response::Written(Outcome::Deleted))) => "answer: deleted",
+            (_, Ok(Response::Written(Outcome::ConditionFailed { .. }))) => "answer: condition failed",
+            (_, Ok(Response::Written(Outcome::IdempotencyMismatch))) => "answer: idempotency mismatch",
+            (_, Ok(Response::Found { .. } | Response::Absent)) => "answer: get",
+            (Request::Scan { .. }, Ok(_)) => "answer: first page",
+            (Request::NextPage { .. }, Ok(_)) => "answer: later page",
+            (_, Ok(_)) => return,
+            (_, Err(Error::Overloaded)) => "answer: overloaded",
+            (_, Err(Error::Unavailable)) => "answer: unavailable",
+            (_, Err(Error::OutcomeUnknown)) => "answer: unknown",
+            (_, Err(Error::NoSpace)) => "answer: no space",
+            (_, Err(Error::ScanGone)) => "answer: scan gone",
+            (_, Err(Error::Unreadable)) => "answer: unreadable",
+        });
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{:<44}{:>10}{:>14}", "", "runs", "times")?;
+        self.counts.iter().try_for_each(|(name, (runs, times))| writeln!(f, "{name:<44}{runs:>10}{times:>14}"))
+    }
+}

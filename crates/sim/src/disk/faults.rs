@@ -1,0 +1,135 @@
+//! What crashes and decay do to a disk.
+
+use super::{
+    Media,
+    index::Index,
+    media::{BLOCK, Block, pieces},
+};
+use crate::Dice;
+use bytes::Bytes;
+use oncekv_storage::disk::{FileId, Job};
+use std::sync::Arc;
+
+const SECTOR: usize = 512;
+
+/// Harm to data that had been synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    FlipValueBits,
+    TruncateSegment,
+    RemoveSegment,
+    FlipJournalBit,
+    TruncateJournal,
+    RemoveJournal,
+    Index,
+}
+
+impl Damage {
+    pub const ALL: [Self; 7] = [
+        Self::FlipValueBits,
+        Self::TruncateSegment,
+        Self::RemoveSegment,
+        Self::FlipJournalBit,
+        Self::TruncateJournal,
+        Self::RemoveJournal,
+        Self::Index,
+    ];
+
+    pub fn is_to_journal(self) -> bool {
+        matches!(self, Self::FlipJournalBit | Self::TruncateJournal | Self::RemoveJournal)
+    }
+}
+
+/// A mixture of sectors from two blocks, and perhaps one of noise.
+fn tear(dice: &mut Dice, one: &Block, other: &Block) -> Block {
+    let [mut torn, other] = [one, other].map(|block| block.as_deref().unwrap_or_default().to_vec());
+    torn.resize(BLOCK, 0);
+    for (at, sector) in torn.chunks_mut(SECTOR).enumerate() {
+        match dice.within(0..8) {
+            0 => sector.fill_with(|| dice.within(0..=u8::MAX)),
+            1..4 => sector.iter_mut().zip(at * SECTOR..).for_each(|(byte, i)| *byte = *other.get(i).unwrap_or(&0)),
+            _ => {}
+        }
+    }
+    Some(torn.into())
+}
+
+fn flip(dice: &mut Dice, bytes: &mut Bytes) {
+    let mut flipped = bytes.to_vec();
+    flipped[dice.within(0..bytes.len())] ^= 1 << dice.within(0..8);
+    *bytes = flipped.into();
+}
+
+impl Media {
+    /// Does none, some or all of a job, and syncs none of its writes.
+    pub fn interrupt(&mut self, dice: &mut Dice, job: Job) {
+        let percent = dice.pick(&[0, 50, 90, 100, 100]);
+        match job {
+            Job::Write(runs) => {
+                for run in &runs {
+                    let Some(file) = self.files.get_mut(&run.region.file) else { continue };
+                    pieces(run).filter(|_| dice.chance(percent)).for_each(|(at, bytes)| file.set(at, Some(bytes)));
+                }
+            }
+            Job::Create { file, len_bytes } if percent == 50 => {
+                self.perform(Job::Create { file, len_bytes: dice.within(0..=len_bytes) });
+            }
+            job if dice.chance(percent) => drop(self.perform(job)),
+            _ => {}
+        }
+    }
+
+    /// Keeps, loses or tears each block that was not synced, and may bring back files whose removal was not.
+    pub fn lose_power(&mut self, dice: &mut Dice) {
+        let kept_percent = dice.pick(&[0, 50, 90]);
+        self.files.extend(std::mem::take(&mut self.removed).into_iter().filter(|_| !dice.chance(kept_percent)));
+        for file in self.files.values_mut() {
+            for (at, old) in std::mem::take(&mut file.unsynced) {
+                if let Some(block) = file.blocks.get_mut(at).filter(|_| !dice.chance(kept_percent)) {
+                    *block = if block.is_some() && dice.chance(40) { tear(dice, block, &old) } else { old };
+                }
+            }
+        }
+    }
+
+    pub fn damage(&mut self, dice: &mut Dice, damage: Damage) {
+        self.spoiled |= damage != Damage::Index;
+        let target = match damage.is_to_journal() {
+            true => Some(FileId::Journal),
+            false => dice.pick_any(self.files.keys().copied().filter(|&file| file != FileId::Journal)),
+        };
+        match (damage, target.and_then(|id| self.files.get_mut(&id))) {
+            (Damage::Index, _) => Arc::make_mut(&mut self.index).damaged = true,
+            (_, None) => {}
+            (Damage::FlipValueBits | Damage::FlipJournalBit, Some(file)) => {
+                let percent = dice.pick(&[10, 30, 100]);
+                for bytes in file.blocks.iter_mut().flatten().filter(|bytes| !bytes.is_empty()) {
+                    if dice.chance(percent) {
+                        flip(dice, bytes);
+                    }
+                }
+            }
+            (Damage::TruncateSegment | Damage::TruncateJournal, Some(file)) => {
+                file.blocks.truncate(dice.within(0..file.blocks.len().max(1)));
+            }
+            (Damage::RemoveSegment | Damage::RemoveJournal, Some(_)) => self.files.retain(|&id, _| Some(id) != target),
+        }
+    }
+
+    /// Flips a bit in every copy of the value that starts with these bytes. Returns how many there were.
+    pub fn damage_value(&mut self, dice: &mut Dice, value: &[u8]) -> usize {
+        self.spoiled = true;
+        let blocks = self.files.values_mut().flat_map(|file| file.blocks.iter_mut().flatten());
+        blocks.filter(|bytes| !bytes.is_empty() && value.starts_with(bytes)).map(|bytes| flip(dice, bytes)).count()
+    }
+
+    pub fn has_damaged_index(&self) -> bool {
+        self.index.damaged
+    }
+
+    /// What a host does once the index has proved damaged.
+    pub fn discard_index(&mut self) {
+        self.index = Arc::new(Index::default());
+        self.files.remove(&FileId::Journal);
+    }
+}

@@ -1,0 +1,163 @@
+//! What a disk holds, and what each job does to it. A clone is an image of the disk.
+
+use super::index::Index;
+use bytes::Bytes;
+use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Job, Region, Run, Usage};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+pub(super) const BLOCK: usize = BLOCK_BYTES as usize;
+
+/// A block's bytes, less any zeros at its end, or `None` for a hole.
+pub(super) type Block = Option<Bytes>;
+
+#[derive(Clone, Default)]
+pub(super) struct File {
+    pub blocks: Vec<Block>,
+    /// What the blocks that were changed since the last sync held before.
+    pub unsynced: BTreeMap<usize, Block>,
+}
+
+impl File {
+    fn backed_bytes(&self) -> u64 {
+        self.blocks.iter().flatten().count() as u64 * BLOCK_BYTES
+    }
+
+    pub fn set(&mut self, at: usize, block: Block) {
+        self.blocks.resize(self.blocks.len().max(at + 1), None);
+        let old = std::mem::replace(&mut self.blocks[at], block);
+        self.unsynced.entry(at).or_insert(old);
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Media {
+    pub(super) files: BTreeMap<FileId, File>,
+    /// Removed since the folder was last synced.
+    pub(super) removed: BTreeMap<FileId, File>,
+    pub(super) index: Arc<Index>,
+    /// Synced data has been harmed at some time.
+    pub spoiled: bool,
+    /// What the file system lets the node have. Others may take some of it.
+    pub room_bytes: u64,
+}
+
+pub(super) fn blocks_of(region: &Region) -> Range<usize> {
+    let aligned = (region.offset_bytes | region.len_bytes).is_multiple_of(BLOCK_BYTES);
+    assert!(aligned, "{region:?} is not aligned");
+    region.offset_bytes as usize / BLOCK..(region.offset_bytes + region.len_bytes) as usize / BLOCK
+}
+
+/// Each block that a run writes, and where.
+pub(super) fn pieces(run: &Run) -> impl Iterator<Item = (usize, Bytes)> + '_ {
+    let (blocks, needed) = (blocks_of(&run.region), run.parts.iter().map(|part| part.len().div_ceil(BLOCK)));
+    assert_eq!(needed.sum::<usize>(), blocks.len(), "the parts don't fill {:?}", run.region);
+    blocks.zip(run.parts.iter().flat_map(|part| part.chunks(BLOCK).map(|chunk| part.slice_ref(chunk))))
+}
+
+fn missing(file: FileId) -> DiskError {
+    DiskError::Io(format!("{file} is missing, or too short"))
+}
+
+impl Media {
+    pub fn new(room_bytes: u64) -> Self {
+        Self { room_bytes, ..Self::default() }
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.files.values().map(File::backed_bytes).sum::<u64>() + self.index.size_bytes
+    }
+
+    pub fn journal_blocks(&self) -> Vec<Bytes> {
+        self.files.get(&FileId::Journal).into_iter().flat_map(|file| file.blocks.iter().flatten().cloned()).collect()
+    }
+
+    pub fn index_rows(&self) -> Vec<(Bytes, Bytes)> {
+        self.index.rows.clone().into_iter().collect()
+    }
+
+    pub(super) fn usage(&self) -> Usage {
+        Usage { free_bytes: self.room_bytes.saturating_sub(self.used_bytes()), index_bytes: self.index.size_bytes }
+    }
+
+    pub(super) fn list(&self) -> Vec<FileInfo> {
+        let info = |(&file, content): (&FileId, &File)| FileInfo {
+            file,
+            len_bytes: (content.blocks.len() * BLOCK) as u64,
+            backed_bytes: content.backed_bytes(),
+        };
+        self.files.iter().map(info).collect()
+    }
+
+    pub fn perform(&mut self, job: Job) -> Done {
+        let result = match job {
+            Job::Read(regions) => return Done::Read(regions.iter().map(|region| self.read(region)).collect()),
+            Job::Write(runs) => runs.iter().try_for_each(|run| self.write(run)),
+            Job::Create { file, len_bytes } => self.create(file, len_bytes as usize / BLOCK),
+            Job::Punch(regions) => regions.iter().try_for_each(|region| self.punch(region)),
+            Job::Remove(file) => {
+                self.removed.extend(self.files.remove_entry(&file));
+                Ok(())
+            }
+            Job::Commit(changes) => {
+                let needed = changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+                self.claim(needed.sum::<usize>() as u64).map(|()| {
+                    self.index = Arc::new(self.index.with(&changes));
+                    self.sync_metadata();
+                })
+            }
+            Job::Warm(_) => Ok(()),
+        };
+        result.map_or_else(Done::Failed, |()| Done::Ok)
+    }
+
+    /// A file system gives out space again only once its release is durable.
+    fn sync_metadata(&mut self) {
+        self.removed.clear();
+        for File { blocks, unsynced } in self.files.values_mut() {
+            unsynced.retain(|&at, _| blocks.get(at).is_some_and(Option::is_some));
+        }
+    }
+
+    fn claim(&self, bytes: u64) -> Result<(), DiskError> {
+        if bytes > 0 && bytes > self.usage().free_bytes { Err(DiskError::Full) } else { Ok(()) }
+    }
+
+    fn read(&self, region: &Region) -> Result<Bytes, DiskError> {
+        let blocks = self.files.get(&region.file).and_then(|file| file.blocks.get(blocks_of(region)));
+        let mut bytes = Vec::with_capacity(region.len_bytes as usize);
+        for block in blocks.ok_or_else(|| missing(region.file))? {
+            let end = bytes.len() + BLOCK;
+            bytes.extend_from_slice(block.as_deref().unwrap_or_default());
+            bytes.resize(end, 0);
+        }
+        Ok(bytes.into())
+    }
+
+    fn write(&mut self, run: &Run) -> Result<(), DiskError> {
+        let id = run.region.file;
+        let file = self.files.get(&id).ok_or_else(|| missing(id))?;
+        let holes = blocks_of(&run.region).filter(|&at| file.blocks.get(at).is_none_or(Option::is_none)).count();
+        self.claim((holes * BLOCK) as u64)?;
+        let file = self.files.entry(id).or_default();
+        pieces(run).for_each(|(at, bytes)| file.set(at, Some(bytes)));
+        file.unsynced.clear();
+        Ok(())
+    }
+
+    fn create(&mut self, id: FileId, blocks: usize) -> Result<(), DiskError> {
+        self.claim(((blocks * BLOCK) as u64).saturating_sub(self.files.get(&id).map_or(0, File::backed_bytes)))?;
+        let file = self.files.entry(id).or_default();
+        file.blocks.resize(file.blocks.len().max(blocks), None);
+        file.blocks[..blocks].iter_mut().for_each(|block| _ = block.get_or_insert_default());
+        file.unsynced.clear();
+        self.sync_metadata();
+        Ok(())
+    }
+
+    fn punch(&mut self, region: &Region) -> Result<(), DiskError> {
+        let file = self.files.get_mut(&region.file).ok_or_else(|| missing(region.file))?;
+        let len = file.blocks.len();
+        blocks_of(region).filter(|&at| at < len).for_each(|at| file.set(at, None));
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! A disk that keeps the contract of [`Disk`] and nothing more.
+//!
+//! A job changes nothing until the cluster performs it, or a crash catches it half way: see [`faults`].
+
+mod faults;
+mod index;
+mod media;
+
+pub use faults::Damage;
+pub use media::Media;
+
+use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, Tables, Usage, Witness};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+#[derive(Default)]
+pub struct SimDisk {
+    media: Mutex<Media>,
+    memory: Mutex<Memory>,
+}
+
+#[derive(Default)]
+struct Memory {
+    witness: Option<Witness>,
+    /// How many more changes an opening node may make before its process counts as dead.
+    fuse: Option<u32>,
+}
+
+impl Memory {
+    fn burn(&mut self) -> Result<(), DiskError> {
+        let Some(left) = &mut self.fuse else { return Ok(()) };
+        left.checked_sub(1).map(|fewer| *left = fewer).ok_or(DiskError::Io("the process was killed".into()))
+    }
+}
+
+impl SimDisk {
+    pub fn new(media: Media) -> Arc<Self> {
+        Arc::new(Self { media: Mutex::new(media), memory: Mutex::default() })
+    }
+
+    pub fn media(&self) -> MutexGuard<'_, Media> {
+        self.media.lock().expect("a panic ends the run")
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("a panic ends the run")
+    }
+
+    pub fn drop_witness(&self) {
+        self.memory().witness = None;
+    }
+
+    pub fn set_fuse(&self, changes: Option<u32>) {
+        self.memory().fuse = changes;
+    }
+}
+
+impl Disk for SimDisk {
+    fn run(&self, job: Job) -> Done {
+        let alive = if matches!(job, Job::Read(_)) { Ok(()) } else { self.memory().burn() };
+        alive.map_or_else(Done::Failed, |()| self.media().perform(job))
+    }
+
+    fn files(&self) -> Result<Vec<FileInfo>, DiskError> {
+        Ok(self.media().list())
+    }
+
+    fn tables(&self) -> Arc<dyn Tables> {
+        self.media().index.clone()
+    }
+
+    fn usage(&self) -> Usage {
+        self.media().usage()
+    }
+
+    fn witness(&self) -> Option<Witness> {
+        self.memory().witness
+    }
+
+    fn set_witness(&self, witness: Option<Witness>) -> Result<(), DiskError> {
+        let mut memory = self.memory();
+        memory.burn().map(|()| memory.witness = witness)
+    }
+}

@@ -1,0 +1,29 @@
+//! Runs whole clusters of the real [`oncekv_node::Node`] on simulated disks, networks and clocks.
+//!
+//! Invariant: a run depends on nothing but its seed. [`run`] draws a cluster, a load and a series of faults from one;
+//! tests that tell a particular story drive a [`Cluster`] themselves. A check that fails panics, with its name first.
+
+mod calls;
+mod checks;
+mod clients;
+mod cluster;
+mod coverage;
+mod dice;
+mod disk;
+mod machine;
+mod nemesis;
+mod network;
+mod process;
+mod record;
+mod seeds;
+mod shape;
+
+pub use clients::Load;
+pub use cluster::Cluster;
+pub use coverage::Coverage;
+pub use dice::{Dice, ms, secs, us};
+pub use disk::{Damage, Media};
+pub use machine::Machine;
+pub use network::{Conditions, Cut};
+pub use seeds::{Failure, Summary, logger, run, run_many};
+pub use shape::Shape;

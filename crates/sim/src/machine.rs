@@ -1,0 +1,210 @@
+//! A machine: its disk and clock, and the ways in which its process starts and ends.
+
+use crate::{
+    Cluster, Media,
+    cluster::{Happening, Life},
+    disk::SimDisk,
+    ms,
+    process::Process,
+    secs,
+};
+use oncekv_node::{Event, Genesis, Node, Now, Settings, Start};
+use oncekv_storage::disk::{DiskError, Job};
+use oncekv_types::{BootId, Moment, NodeId};
+use std::{ops::Range, sync::Arc, time::Duration};
+
+/// Where the wall clocks start.
+const UNIX_MS: u64 = 1_800_000_000_000;
+
+pub struct Machine {
+    pub settings: Settings,
+    /// How long a job takes.
+    pub disk_time: Range<Duration>,
+    /// No job ends before then.
+    pub stalled_until: Duration,
+    /// The next write or commit fails, and part of it is lost for good.
+    pub fail_next_sync: bool,
+    /// Its disk has been tampered with, so its node may end with an error.
+    pub may_fail: bool,
+    /// The next start is killed after this many changes to the disk.
+    pub fuse: Option<u32>,
+    pub wall_skew_ms: i64,
+    /// It is meant to be down, so nothing restarts it.
+    pub held_down: bool,
+    /// It is down for good.
+    pub destroyed: bool,
+    pub(crate) id: NodeId,
+    pub(crate) disk: Arc<SimDisk>,
+    pub(crate) powered: bool,
+    pub(crate) process: Option<Process>,
+}
+
+impl Machine {
+    pub fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Whether a change to its disk is under way.
+    pub fn is_busy(&self) -> bool {
+        self.process.iter().flat_map(|process| process.jobs.values()).any(|job| !matches!(job, Job::Read(_)))
+    }
+
+    pub fn restore_room(&self) {
+        self.media().room_bytes = self.settings.storage.capacity_bytes;
+    }
+
+    pub fn media(&self) -> std::sync::MutexGuard<'_, Media> {
+        self.disk.media()
+    }
+
+    pub(crate) fn clocks(&self, now: Duration, since_start: Duration) -> Now {
+        let unix_ms = (UNIX_MS + now.as_millis() as u64).saturating_add_signed(self.wall_skew_ms);
+        Now { moment: Moment(since_start), unix_ms }
+    }
+}
+
+impl Cluster {
+    pub(crate) fn add_machine(&mut self) -> usize {
+        let node = self.machines.len();
+        let settings = self.shape.settings(node);
+        self.machines.push(Machine {
+            id: settings.info.id(),
+            disk: SimDisk::new(Media::new(settings.storage.capacity_bytes)),
+            disk_time: self.shape.disk_time.clone(),
+            stalled_until: Duration::ZERO,
+            fail_next_sync: false,
+            may_fail: false,
+            fuse: None,
+            wall_skew_ms: 0,
+            held_down: false,
+            destroyed: false,
+            powered: true,
+            process: None,
+            settings,
+        });
+        self.network.add_node(&self.shape.conditions);
+        node
+    }
+
+    pub(crate) fn draw_boot(&mut self) -> BootId {
+        BootId(self.dice.within(1..u64::MAX))
+    }
+
+    /// Starts a new, empty node.
+    pub fn join(&mut self) -> usize {
+        let node = self.add_machine();
+        self.start(node);
+        node
+    }
+
+    /// Does nothing if it is up.
+    pub fn start(&mut self, node: usize) {
+        self.machines[node].held_down = false;
+        if !self.machines[node].is_up() {
+            let boot = self.draw_boot();
+            self.launch(node, boot, None);
+        }
+    }
+
+    pub(crate) fn launch(&mut self, node: usize, boot: BootId, genesis: Option<Genesis>) {
+        tracing::info!("start n{node} ({}) as {boot}", self.id(node));
+        let _span = tracing::error_span!("n", node).entered();
+        let others = self.nodes().filter(|&other| other != node);
+        let known = others.map(|other| self.machines[other].settings.info.clone()).collect();
+        let machine = &mut self.machines[node];
+        let fuse = machine.fuse.take();
+        machine.powered = true;
+        machine.disk.set_fuse(fuse);
+        let now = machine.clocks(self.now, Duration::ZERO);
+        let opened = Node::open(machine.settings.clone(), machine.disk.clone(), Start { boot, known, genesis }, now);
+        machine.disk.set_fuse(None);
+        match opened {
+            _ if fuse.is_some() => self.restart_soon(node),
+            Err(error) => self.on_fatal(node, &error),
+            Ok(opened) => {
+                machine.process = Some(Process::new(opened, boot, self.now, self.dice.within(970..=1030)));
+                let first_tick = self.now + self.dice.spread(ms(1)..ms(100));
+                self.plan(first_tick, Happening::Tick(Life { node, boot }));
+                self.wake(Life { node, boot });
+            }
+        }
+    }
+
+    /// Does what the host and its supervisor would.
+    pub(crate) fn on_fatal(&mut self, node: usize, error: &DiskError) {
+        tracing::info!("n{node} fails: {error}");
+        assert!(self.machines[node].may_fail, "unprovoked exit: n{node} ended with \"{error}\" on a sound disk");
+        self.coverage.hit("node: exit on a disk error");
+        self.reboots += 1;
+        self.end_process(node);
+        if let DiskError::IndexDamaged(_) = error {
+            self.machines[node].media().discard_index();
+            self.machines[node].disk.drop_witness();
+        }
+        self.restart_soon(node);
+    }
+
+    fn restart_soon(&mut self, node: usize) {
+        let delay = self.dice.spread(ms(10)..secs(1));
+        self.after(delay, move |cluster| {
+            if !cluster.machines[node].held_down {
+                cluster.start(node);
+            }
+        });
+    }
+
+    pub(crate) fn end_process(&mut self, node: usize) {
+        self.count_figures(node);
+        let machine = &mut self.machines[node];
+        let Some(process) = machine.process.take() else { return };
+        for job in process.jobs.into_values() {
+            machine.media().interrupt(&mut self.dice, job);
+        }
+        process.unread.into_iter().for_each(|packet| self.drain(&packet));
+        self.abandon_calls(node);
+        self.close_links(node);
+    }
+
+    /// `kill -9`. It stays down until it is started.
+    pub fn kill(&mut self, node: usize) {
+        tracing::info!("kill n{node}");
+        self.machines[node].held_down = true;
+        self.end_process(node);
+    }
+
+    /// Like [`Cluster::kill`], but its peers hear nothing, and it loses its witness and what it had not synced.
+    pub fn cut_power(&mut self, node: usize) {
+        tracing::info!("cut n{node}'s power");
+        self.machines[node].powered = false;
+        self.reboots += 1;
+        self.kill(node);
+        self.machines[node].media().lose_power(&mut self.dice);
+        self.machines[node].disk.drop_witness();
+    }
+
+    /// Begins a clean stop.
+    pub fn stop(&mut self, node: usize) {
+        tracing::info!("stop n{node}");
+        self.machines[node].held_down = true;
+        if let Some(life) = self.life(node) {
+            self.tell(life, Event::Stop);
+        }
+    }
+
+    /// The disk as a snapshot of its volume would hold it.
+    pub fn image(&mut self, node: usize) -> Media {
+        let mut image = self.machines[node].media().clone();
+        image.lose_power(&mut self.dice);
+        image
+    }
+
+    /// Kills the node, and gives it another disk: an old image, or an empty one. The witness stays.
+    pub fn swap_disk(&mut self, node: usize, image: Option<Media>) {
+        tracing::info!("give n{node} an {} disk", if image.is_some() { "old" } else { "empty" });
+        self.kill(node);
+        let mut media = self.machines[node].media();
+        let room_bytes = media.room_bytes;
+        *media = image.unwrap_or_default();
+        media.room_bytes = room_bytes;
+    }
+}

@@ -1,0 +1,48 @@
+//! Runs seeds, prints what they covered, and says how to replay each that failed.
+
+use clap::Parser;
+use oncekv_sim::{logger, run_many, secs};
+use std::{num::NonZero, process::ExitCode, thread, time::Instant};
+
+/// Runs simulated oncekv clusters under random faults, one from each seed.
+#[derive(Parser)]
+struct Options {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Stop once this many seeds have failed
+    #[arg(long, default_value_t = 10)]
+    max_failures: usize,
+    /// A seed that runs for this long counts as hung
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    hung_after: u64,
+    /// Print faults and the nodes' logs (info), with requests (debug) and messages (trace)
+    #[arg(long, value_name = "LEVEL")]
+    log: Option<tracing::Level>,
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    match options.log {
+        Some(level) => logger(level).init(),
+        None => std::panic::set_hook(Box::new(|_| {})),
+    }
+    let threads = options.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let began = Instant::now();
+    let summary = run_many(
+        options.first..options.first.saturating_add(options.seeds),
+        threads,
+        options.max_failures,
+        secs(options.hung_after),
+    );
+    println!("{}", summary.coverage);
+    summary.failures.iter().for_each(|failure| println!("{failure}"));
+    println!("{} seeds passed and {} failed, in {:.1?}", summary.passed, summary.failures.len(), began.elapsed());
+    if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

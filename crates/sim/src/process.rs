@@ -1,0 +1,200 @@
+//! Drives one node as the host does: feeds it all that waits, flushes it, and carries out its effects.
+
+use crate::{
+    Cluster,
+    cluster::{Happening, Life},
+    network::Packet,
+    us,
+};
+use oncekv_node::{Effect, Event, Node, TICK};
+use oncekv_storage::disk::{DiskError, Done, Job, JobId};
+use oncekv_types::{BootId, NodeId};
+use oncekv_wire::Lane;
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+pub(crate) struct Process {
+    pub node: Node,
+    pub boot: BootId,
+    /// When its clock read zero, and how fast that runs.
+    started: Duration,
+    pace_permille: u32,
+    paused_until: Duration,
+    paused_for: Duration,
+    inbox: Vec<Event>,
+    /// Messages that have reached the machine.
+    pub unread: VecDeque<Packet>,
+    waking: bool,
+    /// Those that the disk has not performed yet.
+    pub jobs: BTreeMap<JobId, Job>,
+    addresses: BTreeSet<NodeId>,
+    callers: BTreeSet<BootId>,
+}
+
+impl Process {
+    pub fn new(node: Node, boot: BootId, started: Duration, pace_permille: u32) -> Self {
+        Self {
+            node,
+            boot,
+            started,
+            pace_permille,
+            paused_until: Duration::ZERO,
+            paused_for: Duration::ZERO,
+            inbox: Vec::new(),
+            unread: VecDeque::new(),
+            waking: false,
+            jobs: BTreeMap::new(),
+            addresses: BTreeSet::new(),
+            callers: BTreeSet::new(),
+        }
+    }
+
+    /// How long it has been paused for, in all.
+    pub fn paused_by(&self, now: Duration) -> Duration {
+        self.paused_for - self.paused_until.saturating_sub(now)
+    }
+}
+
+impl Cluster {
+    pub(crate) fn life(&self, node: usize) -> Option<Life> {
+        self.machines[node].process.as_ref().map(|process| Life { node, boot: process.boot })
+    }
+
+    pub(crate) fn process(&mut self, life: Life) -> Option<&mut Process> {
+        self.machines[life.node].process.as_mut().filter(|process| process.boot == life.boot)
+    }
+
+    /// Freezes the process, and its clock too if that is how the machine pauses.
+    pub fn pause(&mut self, node: usize, time: Duration, clock_stops: bool) {
+        tracing::info!("pause n{node} for {time:?}");
+        let Some(process) = &mut self.machines[node].process else { return };
+        let longer = (self.now + time).saturating_sub(process.paused_until.max(self.now));
+        process.paused_until = process.paused_until.max(self.now + time);
+        process.paused_for += longer;
+        if clock_stops {
+            process.started += longer;
+        }
+    }
+
+    pub(crate) fn tell(&mut self, life: Life, event: Event) {
+        let Some(process) = self.process(life) else { return };
+        process.inbox.push(event);
+        self.rouse(life);
+    }
+
+    pub(crate) fn rouse(&mut self, life: Life) {
+        if self.process(life).is_some_and(|process| !std::mem::replace(&mut process.waking, true)) {
+            let at = self.now + self.dice.spread(us(5)..self.shape.scheduling_time);
+            self.plan(at, Happening::Wake(life));
+        }
+    }
+
+    pub(crate) fn tick(&mut self, life: Life) {
+        let now = self.now;
+        let Some(process) = self.process(life) else { return };
+        let next = process.paused_until.max(now + TICK * 1000 / process.pace_permille);
+        self.tell(life, Event::Tick);
+        self.plan(next, Happening::Tick(life));
+    }
+
+    pub(crate) fn wake(&mut self, life: Life) {
+        let Some(paused_until) = self.process(life).map(|process| process.paused_until) else { return };
+        if paused_until > self.now {
+            return self.plan(paused_until, Happening::Wake(life));
+        }
+        let span = tracing::error_span!("n", node = life.node).entered();
+        let effects = self.turn(life);
+        drop(span);
+        match effects {
+            Ok(effects) => effects.into_iter().for_each(|effect| self.carry_out(life, effect)),
+            Err(error) => self.on_fatal(life.node, &error),
+        }
+    }
+
+    fn turn(&mut self, life: Life) -> Result<Vec<Effect>, DiskError> {
+        let machine = &self.machines[life.node];
+        let process = machine.process.as_ref().expect("it was just woken");
+        let now = machine.clocks(self.now, (self.now - process.started) * process.pace_permille / 1000);
+        let process = self.process(life).expect("it was just woken");
+        process.waking = false;
+        for event in std::mem::take(&mut process.inbox) {
+            process.node.handle(now, event)?;
+        }
+        let mut next = 0;
+        loop {
+            let process = self.process(life).expect("it was just woken");
+            let Some(lane) = process.unread.get(next).map(|packet| packet.lane) else { break };
+            if lane == Lane::Log && (next > 0 || !process.node.wants_log()) {
+                next += 1;
+                continue;
+            }
+            let packet = process.unread.remove(next).expect("it was just looked at");
+            let (introduces, sender) = (process.callers.insert(packet.from.boot), packet.from.node);
+            self.drain(&packet);
+            let (from, info) = (self.id(sender), introduces.then(|| self.machines[sender].settings.info.clone()));
+            let message = packet.open();
+            tracing::trace!("from n{sender}: {message:?}");
+            let node = &mut self.process(life).expect("it was just woken").node;
+            info.map_or(Ok(()), |info| node.handle(now, Event::Met(info)))?;
+            node.handle(now, Event::Message { from, message })?;
+        }
+        let process = self.process(life).expect("it was just woken");
+        let effects = process.node.flush(now)?;
+        if !process.unread.is_empty() && process.node.wants_log() {
+            self.rouse(life);
+        }
+        Ok(effects)
+    }
+
+    fn carry_out(&mut self, life: Life, effect: Effect) {
+        let Some(process) = self.process(life) else { return };
+        match effect {
+            Effect::Reply { id, answer } => self.on_answer(id, Some(answer)),
+            Effect::Meet(info) => drop(process.addresses.insert(info.id())),
+            Effect::Send { to, message } => {
+                // The host drops a message for which it has no address.
+                let known = process.addresses.contains(&to);
+                let to = self.number(to);
+                assert_ne!(to, life.node, "contract: a node sent itself {message:?}");
+                self.send(life, to, message, known);
+            }
+            Effect::Disk { id, job } => {
+                let commits = |job: &Job| matches!(job, Job::Commit(_));
+                assert!(!(commits(&job) && process.jobs.values().any(commits)), "contract: two commits at once");
+                let slowness = if commits(&job) { 4 } else { 1 };
+                process.jobs.insert(id, job);
+                let time = self.dice.spread(self.machines[life.node].disk_time.clone()) * slowness;
+                self.plan(self.now + time, Happening::Perform(life, id));
+            }
+            Effect::Stopped => {
+                self.coverage.hit("node: clean stop finished");
+                self.end_process(life.node);
+            }
+        }
+    }
+
+    pub(crate) fn perform(&mut self, life: Life, id: JobId) {
+        let stalled_until = self.machines[life.node].stalled_until;
+        if stalled_until > self.now {
+            let at = stalled_until + self.dice.spread(self.shape.disk_time.clone());
+            return self.plan(at, Happening::Perform(life, id));
+        }
+        let Some(job) = self.process(life).and_then(|process| process.jobs.remove(&id)) else { return };
+        self.coverage.add_job(&job);
+        let machine = &mut self.machines[life.node];
+        let done = if matches!(job, Job::Write(_) | Job::Commit(_)) && std::mem::take(&mut machine.fail_next_sync) {
+            machine.media().interrupt(&mut self.dice, job);
+            machine.media().lose_power(&mut self.dice);
+            Done::Failed(DiskError::Io("a simulated sync failed".into()))
+        } else {
+            machine.media().perform(job)
+        };
+        if let Done::Failed(DiskError::Full) = done {
+            self.coverage.hit("disk: job refused for lack of space");
+        }
+        let at = self.now + self.dice.spread(us(5)..self.shape.scheduling_time);
+        self.plan(at, Happening::Tell(life, Box::new(Event::Disk { id, done })));
+    }
+}

@@ -1,0 +1,113 @@
+//! Writes down every answer about a user's key, in the form that [`oncekv_history`] checks.
+
+use crate::calls::Call;
+use oncekv_history::{self as history, Action, Body, Entry, Operation, Seen};
+use oncekv_types::{
+    Answer, Change, Error, Item, Key, Outcome, Page, Request, Response, Scan, ScanEntry, Space, Span, Unique, Value,
+    Versions, Write,
+};
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(Default)]
+pub(crate) struct Record {
+    pub operations: Vec<Operation>,
+    /// Each open scan's place among the operations, and the key that its next page starts at.
+    scans: BTreeMap<Unique, (usize, Key)>,
+}
+
+fn name(key: &Key) -> String {
+    key.name().into_owned()
+}
+
+fn seen(item: &Item, value: Option<&Value>, wanted: bool) -> Seen {
+    assert_eq!(value.is_some(), wanted, "wrong answer: {item:?} came with the value {value:?}");
+    let Body { size_bytes, checksum } = Body { size_bytes: item.size_bytes(), checksum: item.fingerprint.checksum };
+    let matches = value.is_none_or(|value| Body::of(value.bytes()) == Body { size_bytes, checksum });
+    assert!(matches, "wrong answer: {item:?} came with other bytes");
+    assert_eq!(item.attributes.get("sum"), Some(&checksum.to_string()), "wrong answer: {item:?} has other attributes");
+    Seen { version: item.version.to_string(), size_bytes, checksum: Some(checksum) }
+}
+
+fn write(write: &Write, answer: &Answer) -> history::Write {
+    let outcome = match answer {
+        Ok(Response::Written(outcome)) => match outcome {
+            Outcome::Stored { version, .. } => history::Outcome::Stored { version: version.to_string() },
+            Outcome::Deleted => history::Outcome::Deleted,
+            Outcome::ConditionFailed { current } => {
+                history::Outcome::ConditionFailed { current: current.map(|version| version.to_string()) }
+            }
+            Outcome::IdempotencyMismatch => history::Outcome::IdempotencyMismatch,
+        },
+        Err(Error::Overloaded | Error::Unavailable | Error::NoSpace) => history::Outcome::Refused,
+        Err(Error::OutcomeUnknown) => history::Outcome::Unknown,
+        other => panic!("wrong answer: a write got {other:?}"),
+    };
+    let condition = match (&write.condition.if_match, &write.condition.if_none_match) {
+        (None, None) => history::Condition::Always,
+        (None, Some(Versions::Any)) => history::Condition::Absent,
+        (Some(Versions::OneOf(one)), None) if one.len() == 1 => history::Condition::Version(one[0].to_string()),
+        other => panic!("the checker has no model of the condition {other:?}"),
+    };
+    let body = match &write.change {
+        Change::Put { value, .. } => {
+            Some(Body { size_bytes: value.size_bytes(), checksum: value.fingerprint().checksum })
+        }
+        Change::Delete => None,
+    };
+    history::Write { key: name(&write.key), body, condition, idempotency_key: write.idempotency_key.clone(), outcome }
+}
+
+fn empty_scan(Scan { span, folders }: &Scan) -> history::Scan {
+    let span = match *span == Span::prefix(span.start.clone()) {
+        true => history::Span::Prefix(name(&span.start)),
+        false => history::Span::Between { start: name(&span.start), end: name(&span.end) },
+    };
+    let delimiter = folders.as_ref().map(|folders| folders.delimiter.clone());
+    history::Scan { span, delimiter, entries: Vec::new(), complete: false }
+}
+
+impl Record {
+    pub fn add(&mut self, call: &Call, answer: &Answer, now: Duration) {
+        let (sent_us, answered_us) = (call.sent.as_micros() as u64, now.as_micros() as u64);
+        let mut push = |action| {
+            self.operations.push(Operation { client: call.client.unwrap_or(0), sent_us, answered_us, action });
+            self.operations.len() - 1
+        };
+        match (&call.request, answer) {
+            (Request::Write(sent), _) if sent.key.raw()[0] == Space::User as u8 => {
+                _ = push(Action::Write(write(sent, answer)))
+            }
+            (Request::Get { key, .. }, Ok(Response::Absent)) => _ = push(Action::Get { key: name(key), found: None }),
+            (Request::Get { key, value: wanted }, Ok(Response::Found { item, value })) => {
+                push(Action::Get { key: name(key), found: Some(seen(item, value.as_ref(), *wanted)) });
+            }
+            (Request::Scan { scan, page: size }, Ok(Response::Page(page))) => {
+                let at = push(Action::Scan(empty_scan(scan)));
+                self.extend(at, page, size.values);
+            }
+            (Request::NextPage { cursor, page: size }, Ok(Response::Page(page))) => {
+                // Only the first answer for each cursor continues the record.
+                if let Some(&(at, _)) = self.scans.get(&cursor.scan).filter(|(_, next)| *next == cursor.next) {
+                    self.scans.remove(&cursor.scan);
+                    self.extend(at, page, size.values);
+                }
+            }
+            (Request::Get { .. } | Request::Scan { .. } | Request::NextPage { .. }, Ok(other)) => {
+                panic!("wrong answer: {:?} got {other:?}", call.request)
+            }
+            _ => {}
+        }
+    }
+
+    fn extend(&mut self, at: usize, page: &Page, values: bool) {
+        let Action::Scan(scan) = &mut self.operations[at].action else { unreachable!("only scans have pages") };
+        scan.entries.extend(page.entries.iter().map(|entry| match entry {
+            ScanEntry::Item { key, item, value } => {
+                Entry::Item { key: name(key), seen: seen(item, value.as_ref(), values) }
+            }
+            ScanEntry::Folder(key) => Entry::Folder(name(key)),
+        }));
+        scan.complete = page.cursor.is_none();
+        self.scans.extend(page.cursor.iter().map(|cursor| (cursor.scan, (at, cursor.next.clone()))));
+    }
+}

@@ -1,0 +1,102 @@
+//! Random runs: one from each seed.
+
+use crate::{Cluster, Coverage, Dice, Shape, nemesis::Nemesis};
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    fmt,
+    ops::Range,
+    panic::catch_unwind,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+use tracing_subscriber::fmt::{
+    SubscriberBuilder,
+    format::{DefaultFields, Format, Full, Writer},
+};
+
+thread_local! {
+    /// The simulated time on this thread, for log lines.
+    pub(crate) static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+type Timer = fn(&mut Writer) -> fmt::Result;
+
+/// Prints the faults and the nodes' logs with the simulated time.
+pub fn logger(level: tracing::Level) -> SubscriberBuilder<DefaultFields, Format<Full, Timer>> {
+    let timer: Timer = |out| write!(out, "{:10.6}", NOW.get().as_secs_f64());
+    tracing_subscriber::fmt().with_max_level(level).with_timer(timer).with_target(false).with_ansi(false)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    pub seed: u64,
+    pub at: Duration,
+    pub message: String,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { seed, at, message } = self;
+        writeln!(f, "seed {seed} failed at {at:.3?}: {message}")?;
+        write!(f, "  replay: cargo run --release -p oncekv-sim -- --first {seed} --seeds 1 --log debug")
+    }
+}
+
+/// Returns the run's digest, and what it covered.
+pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
+    let outcome = catch_unwind(|| {
+        let shape = Shape::draw(&mut Dice::new(seed));
+        tracing::info!("{shape:?}");
+        let mut cluster = Cluster::new(seed, shape);
+        Nemesis::default().rampage(&mut cluster);
+        cluster.finish();
+        cluster.coverage.add("simulated seconds", cluster.now.as_secs());
+        (cluster.digest(), cluster.coverage)
+    });
+    outcome.map_err(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Failure { seed, at: NOW.get(), message: text.unwrap_or("a panic").into() }
+    })
+}
+
+#[derive(Default)]
+pub struct Summary {
+    pub passed: u64,
+    /// In the order of their seeds.
+    pub failures: Vec<Failure>,
+    /// Of the runs that passed.
+    pub coverage: Coverage,
+}
+
+/// Starts no more seeds once `max_failures` have failed or hung. The thread of a hung one is left running.
+pub fn run_many(mut seeds: Range<u64>, threads: usize, max_failures: usize, hung_after: Duration) -> Summary {
+    let (sender, outcomes) = mpsc::channel();
+    let (mut summary, mut running) = (Summary::default(), BTreeMap::new());
+    loop {
+        while running.len() < threads
+            && summary.failures.len() < max_failures
+            && let Some(seed) = seeds.next()
+        {
+            let sender = sender.clone();
+            thread::spawn(move || sender.send((seed, run(seed))).ok());
+            running.insert(seed, Instant::now());
+        }
+        let Some((&oldest, began)) = running.first_key_value() else { break };
+        let hung =
+            Failure { seed: oldest, at: Duration::ZERO, message: format!("hung: for {hung_after:?} of real time") };
+        let (seed, outcome) =
+            outcomes.recv_timeout(hung_after.saturating_sub(began.elapsed())).unwrap_or((oldest, Err(hung)));
+        match outcome {
+            _ if running.remove(&seed).is_none() => {}
+            Ok((_, coverage)) => {
+                summary.passed += 1;
+                summary.coverage.merge(&coverage);
+            }
+            Err(failure) => summary.failures.push(failure),
+        }
+    }
+    summary.failures.sort_by_key(|failure| failure.seed);
+    summary
+}

@@ -1,0 +1,123 @@
+//! What a cluster looks like before anything happens to it.
+
+use crate::{Conditions, Dice, ms, secs, us};
+use oncekv_node::Settings;
+use oncekv_storage::Reclaim;
+use oncekv_types::NodeInfo;
+use std::{ops::Range, time::Duration};
+
+const KIB: u64 = 1 << 10;
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// Those beyond the founders join.
+    pub nodes: usize,
+    pub founders: usize,
+    /// Every node's, but for its name.
+    pub settings: Settings,
+    pub conditions: Conditions,
+    pub disk_time: Range<Duration>,
+    /// The longest that a process takes to notice an event.
+    pub scheduling_time: Duration,
+    /// For a random run: how many keys its clients use, and how long its faults go on.
+    pub keys: usize,
+    pub fault_time: Duration,
+}
+
+impl Default for Shape {
+    /// Three nodes with the product's own defaults for a 256 MiB disk, except that ranges don't split.
+    fn default() -> Self {
+        let mut settings = Settings::new(NodeInfo::default(), 256 << 20);
+        (settings.range_max_bytes, settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
+        Self {
+            nodes: 3,
+            founders: 3,
+            settings,
+            conditions: Conditions::default(),
+            disk_time: us(200)..ms(4),
+            scheduling_time: us(100),
+            keys: 48,
+            fault_time: secs(20),
+        }
+    }
+}
+
+impl Shape {
+    /// Sizes and paces so small that a few hundred writes set everything in motion.
+    pub fn tiny() -> Self {
+        let mut settings = Settings::new(NodeInfo::default(), 4096 * KIB);
+        settings.storage = oncekv_storage::Settings {
+            journal_bytes: 128 * KIB,
+            min_segment_bytes: 64 * KIB,
+            max_segment_bytes: 128 * KIB,
+            batch_bytes: 48 * KIB,
+            checkpoint_dead_bytes: 64 * KIB,
+            memtable_bytes: 48 * KIB,
+            cache_bytes: 32 * KIB,
+            index_reserve_bytes: 128 * KIB,
+            log_reserve_bytes: 128 * KIB,
+            idle_after: ms(500),
+            idle_bytes_per_s: 30 * KIB,
+            step_bytes: 64 * KIB,
+            scrub_bytes_per_s: 256 * KIB,
+            scrub_rest: secs(10),
+            ..settings.storage
+        };
+        settings.placement = oncekv_placement::Settings {
+            patience: secs(2),
+            load_window: secs(3),
+            move_rest: secs(5),
+            merge_after: secs(2),
+            ..settings.placement
+        };
+        let settings = Settings {
+            range_max_bytes: 64 * KIB,
+            repair_after: secs(4),
+            retained_log_bytes: 8 * KIB,
+            backlog_bytes: 128 * KIB,
+            follower_lag_bytes: 128 * KIB,
+            waiting_bytes: 512 * KIB,
+            message_bytes: 16 * KIB,
+            step_keys: 5,
+            ..settings
+        };
+        Self { settings, ..Self::default() }
+    }
+
+    pub fn draw(dice: &mut Dice) -> Self {
+        let mut settings = Self::tiny().settings;
+        let storage = &mut settings.storage;
+        storage.capacity_bytes = dice.pick(&[900, 1400, 4096, 4096]) * KIB;
+        storage.reclaim = dice.pick(&[Reclaim::Reuse, Reclaim::Reuse, Reclaim::Punch, Reclaim::Copy]);
+        storage.journal_bytes = dice.pick(&[64, 128, 256]) * KIB;
+        storage.checkpoint_dead_bytes = dice.pick(&[16, 64, 256]) * KIB;
+        storage.cache_bytes = dice.pick(&[0, 32, 512]) * KIB;
+        storage.idle_bytes_per_s = dice.pick(&[30 * KIB, u64::MAX]);
+        storage.batch_bytes = dice.pick(&[16, 48, 1024]) * KIB;
+        settings.range_max_bytes = dice.pick(&[32, 64, 64, 512]) * KIB;
+        settings.range_max_keys = dice.pick(&[10, 1000, 1000]);
+        settings.repair_after = secs(dice.pick(&[2, 4, 10]));
+        settings.retained_log_bytes = dice.pick(&[1, 8, 256]) * KIB;
+        settings.step_keys = dice.pick(&[2, 5, 100]);
+        settings.receipt_life = dice.pick(&[secs(3), settings.receipt_life, settings.receipt_life]);
+        settings.scan_life = secs(dice.pick(&[3, 60]));
+        settings.placement.heavy_load_bytes_per_s = dice.pick(&[64, 1024]) * KIB;
+        let nodes = dice.pick(&[3, 3, 4, 4, 5]);
+        Self {
+            nodes,
+            founders: dice.within(3..=nodes),
+            settings,
+            conditions: Conditions { delay: us(50)..dice.pick(&[us(400), ms(4), ms(25)]), ..Conditions::default() },
+            disk_time: us(100)..dice.pick(&[ms(1), ms(12), ms(50)]),
+            scheduling_time: dice.pick(&[us(50), ms(2)]),
+            keys: dice.pick(&[8, 24, 48, 96]),
+            fault_time: secs(dice.pick(&[6, 12, 24])),
+        }
+    }
+
+    pub(crate) fn settings(&self, node: usize) -> Settings {
+        let name = format!("n{node}");
+        let info = NodeInfo { peer_address: format!("{name}:1"), host: name.clone(), name, ..NodeInfo::default() };
+        Settings { info, ..self.settings.clone() }
+    }
+}

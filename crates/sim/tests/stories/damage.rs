@@ -1,0 +1,89 @@
+//! Flipped bits, lost files and failed syncs.
+
+use crate::{fill, members, tell, time_to_write, version};
+use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, secs};
+use oncekv_types::{Error, Response};
+
+fn uncached() -> Shape {
+    let mut shape = Shape::default();
+    shape.settings.storage.cache_bytes = 0;
+    shape
+}
+
+fn spoil(cluster: &mut Cluster, key: &str, nodes: &[usize]) {
+    let Ok(Response::Found { value: Some(value), .. }) = cluster.get(0, key) else { panic!("{key} is absent") };
+    for &node in nodes {
+        assert!(cluster.machines[node].media().damage_value(&mut cluster.dice, value.bytes()) > 0);
+    }
+}
+
+#[test]
+fn reads_are_served_from_whichever_replica_is_intact() {
+    tell(uncached(), |cluster| {
+        fill(cluster, 0, 0..3, 9000);
+        cluster.sleep(secs(1));
+        (0..3).for_each(|intact| spoil(cluster, &Load::key(intact), &[(intact + 1) % 3, (intact + 2) % 3]));
+        for node in cluster.nodes() {
+            assert_eq!(cluster.scan_all(node).unwrap().len(), 3);
+            (0..3).for_each(|number| _ = version(cluster.get(node, &Load::key(number))));
+        }
+    });
+}
+
+#[test]
+fn a_value_with_no_intact_copy_is_an_error_and_can_be_overwritten() {
+    tell(uncached(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        spoil(cluster, "k", &[0, 1, 2]);
+        assert_eq!(cluster.get(1, "k"), Err(Error::Unreadable));
+        version(cluster.put(2, "k", 9000));
+    });
+}
+
+#[test]
+fn the_scrub_finds_and_repairs_damage_that_nobody_reads() {
+    tell(uncached(), |cluster| {
+        fill(cluster, 0, 0..30, 300_000);
+        cluster.sleep(secs(1));
+        spoil(cluster, &Load::key(17), &[1]);
+        cluster.sleep(cluster.shape.settings.storage.scrub_rest + secs(15));
+        let disk = cluster.metrics(1).disk;
+        assert_eq!((disk.damaged_values_total, disk.missing_values), (1, 0));
+    });
+}
+
+#[test]
+fn a_damaged_node_that_has_to_lead_loses_nothing() {
+    for damage in Damage::ALL {
+        println!("{damage:?}");
+        tell(uncached(), |cluster| {
+            let [a, b, c] = members(cluster, "k");
+            cluster.isolate(c, Cut::Drop);
+            fill(cluster, a, 0..20, 9000);
+            cluster.kill(b);
+            cluster.machines[b].may_fail = true;
+            cluster.machines[b].media().damage(&mut cluster.dice, damage);
+            cluster.heal_network();
+            cluster.isolate(a, Cut::Drop);
+            cluster.start(b);
+            cluster.sleep(secs(5));
+            (0..20).step_by(6).for_each(|number| assert_ne!(cluster.get(c, &Load::key(number)), Ok(Response::Absent)));
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_sync_fails_acknowledges_nothing_more() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        cluster.sleep(secs(10));
+        cluster.isolate(c, Cut::Drop);
+        let machine = &mut cluster.machines[b];
+        (machine.fail_next_sync, machine.may_fail, machine.held_down) = (true, true, true);
+        assert!(cluster.put(a, "k", 9000).is_err());
+        assert!(!cluster.machines[b].is_up());
+        cluster.end_faults();
+        time_to_write(cluster, b, "k");
+    });
+}

@@ -1,0 +1,115 @@
+//! Leaders that crash, go silent or stall, and leaders that only seem to.
+
+use crate::{elections, members, tell, time_to_write, version};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
+use oncekv_types::{Error, Key, Request, Space};
+use std::time::Duration;
+
+fn fail_over(within: Duration, fault: impl Fn(&mut Cluster, usize)) {
+    tell(Shape::default(), |cluster| {
+        cluster.sleep(secs(3));
+        let [leader, follower, _] = members(cluster, "k");
+        version(cluster.put(follower, "k", 2000));
+        fault(cluster, leader);
+        let time = time_to_write(cluster, follower, "k");
+        assert!(time <= within, "writes stopped for {time:?}");
+    });
+}
+
+#[test]
+fn writes_resume_within_a_second_and_a_half_of_a_crash() {
+    fail_over(ms(1500), Cluster::kill);
+}
+
+#[test]
+fn writes_resume_within_three_seconds_of_silence() {
+    fail_over(secs(3), Cluster::cut_power);
+    fail_over(secs(3), |cluster, leader| cluster.isolate(leader, Cut::Hold));
+    fail_over(secs(3), |cluster, leader| cluster.pause(leader, secs(6), false));
+}
+
+#[test]
+fn writes_resume_within_three_seconds_of_a_one_way_partition() {
+    fail_over(secs(3), |cluster, leader| {
+        cluster.nodes().for_each(|other| cluster.set_cut(leader, other, Some(Cut::Drop)))
+    });
+    fail_over(secs(6), |cluster, leader| {
+        cluster.nodes().for_each(|other| cluster.set_cut(other, leader, Some(Cut::Drop)))
+    });
+}
+
+#[test]
+fn writes_resume_within_three_seconds_of_a_stalled_disk() {
+    fail_over(secs(3), |cluster, leader| cluster.machines[leader].stalled_until = cluster.now + secs(20));
+}
+
+#[test]
+fn a_clean_stop_hands_over_at_once() {
+    fail_over(ms(300), Cluster::stop);
+}
+
+#[test]
+fn a_leader_cut_off_refuses_reads_and_writes() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        version(cluster.put(leader, "k", 2000));
+        cluster.isolate(leader, Cut::Drop);
+        assert_eq!(cluster.get(leader, "k"), Err(Error::Unavailable));
+        assert_eq!(cluster.put(leader, "k", 2000), Err(Error::Unavailable));
+        assert!(cluster.scan_all(leader).is_err());
+    });
+}
+
+#[test]
+fn a_thawed_leader_gives_no_stale_read_on_the_strength_of_old_replies() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        let get = || Request::Get { key: Key::new(Space::User, "k"), value: true };
+        version(cluster.put(leader, "k", 2000));
+        for (from, to) in cluster.pairs() {
+            cluster.conditions(from, to).duplicate_percent = 100;
+        }
+        cluster.nodes().for_each(|other| cluster.set_cut(other, leader, Some(Cut::Hold)));
+        cluster.submit(leader, get());
+        cluster.sleep(ms(5));
+        cluster.pause(leader, secs(6), true);
+        time_to_write(cluster, follower, "other");
+        let written = version(cluster.put(follower, "k", 2000));
+
+        let late = cluster.submit(leader, get());
+        cluster.heal_network();
+        assert_eq!(version(cluster.wait(late)), written);
+    });
+}
+
+#[test]
+fn large_values_on_slow_links_cause_no_election() {
+    tell(Shape::default(), |cluster| {
+        cluster.sleep(secs(3));
+        for (from, to) in cluster.pairs() {
+            cluster.conditions(from, to).bytes_per_s = 50_000_000 / 8;
+        }
+        let ([leader, ..], before) = (members(cluster, "k"), elections(cluster));
+        for _ in 0..3 {
+            let writes: Vec<_> = (0..6).map(|number| cluster.write(&Load::key(number), Some(2 << 20))).collect();
+            let sent: Vec<_> = writes.into_iter().map(|write| cluster.submit(leader, Request::Write(write))).collect();
+            sent.into_iter().for_each(|id| _ = version(cluster.wait(id)));
+        }
+        assert_eq!(elections(cluster), before);
+    });
+}
+
+#[test]
+fn a_follower_that_comes_and_goes_disturbs_nobody() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        for _ in 0..3 {
+            cluster.isolate(follower, Cut::Drop);
+            cluster.sleep(secs(3));
+            assert!(time_to_write(cluster, leader, "k") < ms(100));
+            cluster.heal_network();
+            cluster.sleep(ms(300));
+            assert!(time_to_write(cluster, leader, "k") < ms(100));
+        }
+    });
+}

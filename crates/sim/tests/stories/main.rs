@@ -1,0 +1,85 @@
+//! Particular faults, each told as a story on the simulator and run from several seeds.
+//!
+//! Every story ends with the checks of a random run: the history, health, replicas that agree, and no leaked blocks.
+
+mod catch_up;
+mod cleanup;
+mod damage;
+mod failover;
+mod lost_disks;
+mod placement;
+mod requests;
+
+use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_types::{Answer, Key, Outcome, Response, Route, Space, Version};
+use std::{ops::Range, time::Duration};
+
+/// Tells the story on a healthy cluster. Set `STORY_SEEDS` to tell it more often.
+fn tell(shape: Shape, story: impl Fn(&mut Cluster)) {
+    for seed in 0..std::env::var("STORY_SEEDS").map_or(4, |seeds| seeds.parse().unwrap()) {
+        let _log =
+            tracing::subscriber::set_default(oncekv_sim::logger(tracing::Level::INFO).with_test_writer().finish());
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed, shape.clone());
+        cluster.wait_until_healthy();
+        story(&mut cluster);
+        cluster.end_faults();
+        cluster.finish();
+    }
+}
+
+fn route(cluster: &mut Cluster, key: &Key) -> Route {
+    cluster.eventually("no leader", |cluster| {
+        let node = cluster.any_node();
+        let route = cluster.routes(node).into_iter().find(|route| route.range.span.contains(key));
+        let led = route.filter(|route| route.leader == Some(cluster.id(node)));
+        led.ok_or("none is known".into())
+    })
+}
+
+/// The voters of the key's range, the leader first.
+fn members_of(cluster: &mut Cluster, key: &Key) -> [usize; 3] {
+    let route = route(cluster, key);
+    let mut nodes: Vec<_> = route.range.voters().collect();
+    nodes.sort_by_key(|&node| Some(node) != route.leader);
+    nodes.into_iter().map(|node| cluster.number(node)).collect::<Vec<_>>().try_into().unwrap()
+}
+
+fn members(cluster: &mut Cluster, key: &str) -> [usize; 3] {
+    members_of(cluster, &Key::new(Space::User, key))
+}
+
+/// The version that a put stored, or a get found.
+#[track_caller]
+fn version(answer: Answer) -> Version {
+    match answer {
+        Ok(Response::Written(Outcome::Stored { version, .. })) => version,
+        Ok(Response::Found { item, .. }) => item.version,
+        other => panic!("no version in {other:?}"),
+    }
+}
+
+/// Each put must succeed at the first try.
+#[track_caller]
+fn fill(cluster: &mut Cluster, node: usize, keys: Range<usize>, size_bytes: usize) {
+    for number in keys {
+        version(cluster.put(node, &Load::key(number), size_bytes));
+    }
+}
+
+/// How long it is until a put to the key succeeds, for a client that sends one every 50 ms.
+fn time_to_write(cluster: &mut Cluster, node: usize, key: &str) -> Duration {
+    let (began, mut sent) = (cluster.now, Vec::new());
+    loop {
+        assert!(cluster.now - began < secs(30), "no put succeeded");
+        let write = cluster.write(key, Some(2000));
+        sent.push(cluster.submit(node, oncekv_types::Request::Write(write)));
+        if cluster.run_until(ms(50), |cluster| sent.iter().any(|&id| cluster.answer(id).is_some_and(Result::is_ok))) {
+            return cluster.now - began;
+        }
+    }
+}
+
+fn elections(cluster: &Cluster) -> u64 {
+    cluster.nodes().map(|node| cluster.metrics(node).elections_total).sum()
+}

@@ -1,0 +1,80 @@
+//! Nodes that join, leave and die, and placement itself going down.
+
+use crate::{fill, members, members_of, tell, time_to_write, version};
+use oncekv_sim::{Cluster, Cut, Load, Shape, secs};
+use oncekv_types::{Key, NodeStatus, Space};
+
+fn wait_for(cluster: &mut Cluster, node: usize, wanted: impl Fn(&NodeStatus) -> bool) {
+    cluster.eventually("placement", |cluster| {
+        let nodes = cluster.wait_until_healthy().nodes;
+        let status = nodes.iter().find(|status| status.name == format!("n{node}"));
+        status.filter(|status| wanted(status)).map(drop).ok_or(format!("{status:?}"))
+    });
+}
+
+#[test]
+fn a_new_node_takes_its_share_and_a_drained_one_gives_up_all() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..64, 12_000);
+        cluster.set_load(Some(Load { keys: 0..64, delete_percent: 0, ..Load::default() }));
+        let new = cluster.join();
+        wait_for(cluster, new, |status| status.replicas > 1);
+        cluster.set_draining(0, true);
+        wait_for(cluster, 0, |status| status.replicas == 0 && status.metrics.replicas == 0);
+    });
+}
+
+#[test]
+fn a_dead_node_s_replicas_are_rebuilt_and_it_serves_nothing_old_when_it_returns() {
+    tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
+        fill(cluster, 0, 0..64, 12_000);
+        cluster.wait_until_healthy();
+        let [leader, other, _] = members(cluster, &Load::key(0));
+        cluster.isolate(leader, Cut::Drop);
+        cluster.sleep(secs(5));
+        wait_for(cluster, leader, |status| status.replicas == 0);
+        let written = version(cluster.put(other, &Load::key(0), 5000));
+        cluster.heal_network();
+        assert_eq!(version(cluster.get(leader, &Load::key(0))), written);
+        wait_for(cluster, leader, |status| status.up && status.metrics.replicas == status.replicas);
+    });
+}
+
+#[test]
+fn reads_and_writes_go_on_while_placement_has_no_majority() {
+    let mut shape = Shape { nodes: 6, ..Shape::tiny() };
+    shape.settings.repair_after = secs(600);
+    tell(shape, |cluster| {
+        fill(cluster, 0, 0..128, 12_000);
+        cluster.sleep(secs(30));
+        cluster.wait_until_healthy();
+        let placement = members_of(cluster, &Key::new(Space::System, ""));
+        let down = &placement[..2];
+        let keys = (0..128).map(Load::key).map(|key| (members(cluster, &key), key));
+        let served: Vec<_> =
+            keys.filter(|(nodes, _)| nodes.iter().filter(|node| down.contains(node)).count() < 2).collect();
+        assert!(!served.is_empty());
+
+        down.iter().for_each(|&node| cluster.kill(node));
+        cluster.sleep(secs(3));
+        for (_, key) in served {
+            let node = cluster.any_node();
+            assert!(time_to_write(cluster, node, &key) < secs(1));
+            version(cluster.get(node, &key));
+        }
+        assert!(cluster.status(placement[2]).is_none());
+    });
+}
+
+#[test]
+fn an_idle_cluster_writes_nothing_to_its_disks() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..64, 12_000);
+        cluster.sleep(secs(60));
+        let writes =
+            |cluster: &Cluster| cluster.coverage.times("disk: write") + cluster.coverage.times("disk: checkpoint");
+        let before = writes(cluster);
+        cluster.sleep(secs(60));
+        assert_eq!(writes(cluster), before);
+    });
+}

@@ -1,0 +1,78 @@
+//! Retries, races and scans, across changes of leader.
+
+use crate::{members, tell, time_to_write, version};
+use oncekv_sim::{Cut, Load, Shape, ms, secs, us};
+use oncekv_types::{Condition, Outcome, Request, Response, Write};
+
+#[test]
+fn a_retry_under_a_new_leader_gets_the_first_answer_and_overwrites_nothing() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, other] = members(cluster, "k");
+        let named = |write| Request::Write(Write { idempotency_key: Some("once".into()), ..write });
+        let request = named(cluster.write("k", Some(5000)));
+        let first = version(cluster.call(leader, request.clone()));
+        let overwritten = version(cluster.put(other, "k", 5000));
+        cluster.kill(leader);
+        cluster.machines[follower].wall_skew_ms = 86_400_000;
+        cluster.machines[other].wall_skew_ms = 86_400_000;
+        time_to_write(cluster, follower, "other");
+        cluster.sleep(secs(280));
+
+        assert_eq!(version(cluster.call(follower, request)), first);
+        assert_eq!(version(cluster.get(other, "k")), overwritten);
+        let different = named(cluster.write("k", Some(5000)));
+        assert_eq!(cluster.call(other, different), Ok(Response::Written(Outcome::IdempotencyMismatch)));
+    });
+}
+
+#[test]
+fn a_forwarded_write_that_the_network_repeats_is_applied_once() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        cluster.conditions(follower, leader).duplicate_percent = 100;
+        for _ in 0..10 {
+            version(cluster.put(follower, "k", 5000));
+            let last = version(cluster.put(leader, "k", 5000));
+            cluster.sleep(secs(2));
+            assert_eq!(version(cluster.get(leader, "k")), last);
+        }
+    });
+}
+
+#[test]
+fn at_most_one_of_fifty_creators_wins_during_a_failover() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        cluster.after(ms(1), move |cluster| cluster.isolate(leader, Cut::Hold));
+        cluster.after(secs(3), |cluster| cluster.heal_network());
+        let create = |number: usize| {
+            let write = Write { condition: Condition::absent(), ..cluster.write("k", Some(3000)) };
+            cluster.sleep(us(30) * number.pow(2) as u32 * 2);
+            cluster.submit(number % 3, Request::Write(write))
+        };
+        let sent: Vec<_> = (0..50).map(create).collect();
+        let answers = sent.into_iter().map(|id| cluster.wait(id));
+        assert!(answers.filter(|answer| matches!(answer, Ok(Response::Written(Outcome::Stored { .. })))).count() <= 1);
+        version(cluster.get(leader, "k"));
+    });
+}
+
+#[test]
+fn scans_stay_one_point_in_time_while_ranges_split_move_and_merge() {
+    tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
+        let load = Load { gap: ms(1)..ms(16), keys: 0..64, scan_percent: 100, ..Load::default() };
+        let mut ranges = Vec::new();
+        for delete_percent in [0, 100] {
+            cluster.set_load(Some(Load { delete_percent, ..load.clone() }));
+            for node in 0..3 {
+                cluster.sleep(secs(1));
+                cluster.pause(node, secs(2), true);
+            }
+            cluster.set_load(Some(Load { delete_percent, gap: ms(40)..ms(160), ..load.clone() }));
+            cluster.sleep(secs(20));
+            ranges.push(cluster.wait_until_healthy().ranges);
+        }
+        assert!(ranges[0] > 3 && ranges[1] < ranges[0], "{ranges:?}");
+        assert!(cluster.coverage.times("answer: first page") > 300);
+    });
+}
