@@ -64,7 +64,9 @@ impl Census {
         self.flawless &= sound.len() == range.members.len();
         status.ranges += 1;
         status.ranges_unavailable += u64::from(!serves);
-        status.ranges_at_risk += u64::from(serves && missing > 0);
+        // While a third voter is joining two, the range still needs both of those.
+        let needs_all = |voter| self.voters_wanted == REPLICAS && !range.has_quorum(|node| node != voter);
+        status.ranges_at_risk += u64::from(serves && (missing > 0 || range.voters().any(needs_all)));
         status.ranges_moving += u64::from(!range.is_settled());
         status.keys += tally.keys;
         status.live_bytes += tally.bytes;
