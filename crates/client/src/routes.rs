@@ -60,8 +60,9 @@ impl Routes {
         route.end.as_deref().is_none_or(|end| key < end).then_some(route)
     }
 
+    /// `None` also if it has just failed us.
     pub fn leader(&mut self, key: &str) -> Option<Url> {
-        self.find(key.as_bytes())?.replicas.first().cloned()
+        self.find(key.as_bytes())?.replicas.first().cloned().filter(|url| self.is_well(url))
     }
 
     /// A write goes to the leader. So does a read, unless others are under way: then the replicas take turns.

@@ -5,16 +5,19 @@ use crate::{
     connect::Cluster,
     output::{bytes, counted, progress, say},
 };
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
-use oncekv_types::{CheckProgress, Key, NodeId, RangeId, Request, Response, Space, Span, Unique};
+use oncekv_types::{
+    CheckProgress, ClusterStatus, Health, Key, NodeId, RangeId, Request, Response, Space, Span, Unique,
+};
 use serde::Serialize;
 use std::time::{Duration, Instant};
 
 /// Enough to keep each disk busy, and few enough to leave room for clients.
 const RANGES_PER_NODE: usize = 2;
-/// A check is void if a replica was replaced or restarted meanwhile.
-const ATTEMPTS: usize = 3;
+/// A check is void if a replica is catching up, or was replaced or restarted meanwhile.
+const ATTEMPTS: usize = 6;
+const PAUSE: Duration = Duration::from_secs(1);
 const STUCK_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -48,8 +51,14 @@ struct Check {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
+        let status = settled_status(cluster).await?;
+        let hopeless = status.health == Health::Unavailable && self.prefix.is_none();
+        ensure!(
+            !hopeless,
+            "some ranges have no majority, so they can't be checked; see `oncekv status`, or give --prefix"
+        );
         let span = self.prefix.map_or(Span::all(), |prefix| Span::prefix(Key::new(Space::User, &prefix)));
-        let (status, map) = (cluster.client.status().await?, Map::fetch(cluster, span.clone()).await?);
+        let map = Map::fetch(cluster, span.clone()).await?;
         let down = status.nodes.iter().filter(|node| !node.up).map(|node| NodeId::of(&node.name)).collect();
         // The routes only share out the work. The pieces cover the whole span even if the routes are stale.
         let cuts = map.routes.iter().map(|route| &route.range.span.start).filter(|&start| *start > span.start);
@@ -86,6 +95,18 @@ impl Options {
     }
 }
 
+/// An election, or a node that has only just started, is no reason to fail.
+async fn settled_status(cluster: &Cluster) -> Result<ClusterStatus> {
+    for _ in 1..ATTEMPTS {
+        let status = cluster.client.status().await?;
+        if status.health != Health::Unavailable && status.nodes.iter().all(|node| node.up || node.replicas == 0) {
+            return Ok(status);
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+    Ok(cluster.client.status().await?)
+}
+
 impl Verifier<'_> {
     async fn piece(&self, mut rest: Span) -> Findings {
         let mut found = Findings::default();
@@ -95,6 +116,7 @@ impl Verifier<'_> {
                 if check.as_ref().is_ok_and(|check| self.is_whole(check)) {
                     break;
                 }
+                tokio::time::sleep(PAUSE).await;
                 check = self.check(&rest).await;
             }
             match check {
@@ -126,14 +148,14 @@ impl Verifier<'_> {
 
     async fn reading(&self, node: NodeId, check: Unique) -> Result<CheckProgress> {
         ensure!(!self.down.contains(&node), "it is down");
-        let (began, mut last, mut changed) = (Instant::now(), CheckProgress::default(), Instant::now());
+        let (mut last, mut changed) = (CheckProgress::default(), Instant::now());
         while !last.finished {
             ensure!(changed.elapsed() < STUCK_AFTER, "it makes no progress");
-            tokio::time::sleep((began.elapsed() / 16).clamp(Duration::from_millis(2), Duration::from_secs(1))).await;
+            // The node holds this for a few seconds, unless the check finishes.
             match self.cluster.maintain(Request::PollCheck { node, check }).await? {
                 Response::Check(progress) if progress == last => {}
                 Response::Check(progress) => (last, changed) = (progress, Instant::now()),
-                other => return Err(anyhow!("expected its progress, and got {other:?}")),
+                other => bail!("expected its progress, and got {other:?}"),
             }
         }
         Ok(last)

@@ -1,0 +1,86 @@
+//! Bad input gets a clear error, and changes nothing.
+
+use crate::{harness::Cluster, http::kv};
+
+const OVER_LIMIT: usize = (16 << 20) + 1;
+
+#[test]
+fn bad_requests_are_refused() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, etag) = (cluster.node(1), cluster.node(1).put("k", "kept"));
+    let refusal = |method, path: &str, headers: &[_], body: &[u8]| {
+        let answer = node.send(method, path, headers, body);
+        format!("{} {}", answer.status, answer.json()["error"].as_str().unwrap())
+    };
+    for path in [&kv(""), &kv(&"x".repeat(1025)), "/v1/kv/%ff", "/v1/kv/%2", "/v1/kv/%zz"] {
+        assert_eq!(refusal("PUT", path, &[], b"x"), "400 bad_key", "{path}");
+    }
+    for query in ["prefx=a", "prefix=a&prefix=b", "limit=0", "limit=-1", "values=yes", "prefix=%ff"] {
+        assert_eq!(refusal("GET", &format!("/v1/scan?{query}"), &[], b""), "400 bad_query", "{query}");
+    }
+    let long = "x".repeat(9000);
+    let headers = [
+        ("If-None-Match", "any"),
+        ("Idempotency-Key", &long),
+        ("Content-Type", &long),
+        ("Content-Range", "bytes 0-0/9"),
+    ];
+    for header in headers {
+        assert_eq!(refusal("PUT", &kv("k"), &[header], b"x"), "400 bad_header", "{}", header.0);
+    }
+    assert_eq!(refusal("DELETE", "/v1/kv/k?recursive=true", &[], b""), "400 bad_query");
+    assert_eq!(refusal("GET", "/v1/scan?cursor=AAAA", &[], b""), "400 bad_cursor");
+    assert_eq!(refusal("POST", &kv("k"), &[], b"x"), "405 method_not_allowed");
+    assert_eq!(refusal("GET", "/v1/nothing", &[], b""), "404 no_such_path");
+    assert_eq!(refusal("POST", "/v1/maintenance", &[], br#"{"Get":{"key":[0],"value":true}}"#), "400 bad_body");
+    assert_eq!(refusal("PUT", &kv("k"), &[], &vec![0; OVER_LIMIT]), "413 too_large");
+
+    let put = |rest: &str| node.raw(format!("PUT /v1/kv/k HTTP/1.1\r\n{rest}"));
+    assert_eq!(put("Content-Length: 99999999999\r\nExpect: 100-continue\r\n\r\n"), 413);
+    assert_eq!(put(&format!("Transfer-Encoding: chunked\r\n\r\n{OVER_LIMIT:x}\r\n{}", "x".repeat(OVER_LIMIT))), 413);
+    assert_eq!(put("Content-Length: 10\r\n\r\nshort"), 400);
+    assert_eq!(put("Transfer-Encoding: chunked\r\n\r\n5\r\nshort\r\n"), 400);
+    assert_eq!(put(&format!("Padding: {}\r\n\r\n", "x".repeat(200_000))), 431);
+    assert_eq!(node.raw("not HTTP at all\r\n\r\n"), 400);
+
+    assert_eq!(node.get(&kv("k")).header("etag"), etag);
+    assert_eq!(node.get("/v1/scan").lines().len(), 2);
+}
+
+#[test]
+fn commands_say_what_is_wrong() {
+    let mut cluster = Cluster::start("--nodes 1");
+    cluster.run("get nothing out").fails_with("not found");
+    assert!(!cluster.path("out").exists());
+    cluster.run("put k missing.txt").fails_with("missing.txt");
+    cluster.pipe(&vec![0; OVER_LIMIT], "put k").fails_with("16 MiB");
+    cluster.run(&format!("put {}", "k".repeat(1025))).fails_with("1024");
+    cluster.run("rm -r ''").fails_with("empty");
+    cluster.run("node drain n9").fails_with("no node");
+    cluster.run("node drain n1").fails_with("add a node");
+    cluster.run("node forget n1").fails_with("stopped");
+    cluster.run("ls --endpoint nowhere").fails_with("http://HOST:PORT");
+    cluster.pipe(b"no archive", "restore").fails_with("archive");
+    assert_eq!(cluster.run("ls").text(), "");
+    cluster.stop();
+    cluster.run("status --json").fails_with("\"message\":\"can't reach");
+}
+
+#[test]
+fn a_node_does_not_start_on_what_is_not_its_own() {
+    let (cluster, mut other) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
+    cluster.run("dev --dir data").fails_with("in use");
+    cluster.run("serve --config data/n1.toml").fails_with("can't listen");
+    cluster.run(&format!("dev --dir second --port {}", cluster.port)).fails_with("port is taken");
+    cluster.run("dev --dir second --set storage.capacty=1GiB").fails_with("capacty");
+    assert!(!cluster.path("second/n1.toml").exists());
+
+    other.stop();
+    let config = other.read("data/n1.toml");
+    let borrow = |cluster: &Cluster| config.replace("dir = \"n1\"", &format!("dir = {:?}", cluster.path("data/n1")));
+    other.write("borrowed.toml", borrow(&cluster));
+    other.run("serve --config borrowed.toml").fails_with("in use");
+    let mut cluster = cluster;
+    cluster.stop();
+    other.run("serve --config borrowed.toml").fails_with("cluster");
+}

@@ -1,0 +1,120 @@
+//! The client commands.
+
+use crate::{
+    harness::{Cluster, awkward_keys},
+    http::kv,
+};
+use std::{fs, os::unix::fs::symlink};
+
+#[test]
+fn put_get_ls_and_rm() {
+    let cluster = Cluster::start("");
+    cluster.write("note.txt", "from a file");
+    let version = cluster.run("put a/note note.txt").text().trim().to_string();
+    for key in ["a", "a/b/c", "ab"] {
+        assert_eq!(cluster.pipe(b"\xff\0", &format!("put {key} --json")).json()["size"], 2);
+    }
+    cluster.node(1).put("z\x1b[2J", "");
+    assert_eq!((cluster.run("get a/note").text(), &cluster.run("get ab").out[..]), ("from a file", &b"\xff\0"[..]));
+    assert_eq!(cluster.run("get a/note out --json").json()["attributes"]["content-type"], "text/plain");
+    assert_eq!(cluster.read("out"), "from a file");
+    assert_eq!(cluster.run("ls a/").text(), "a/b/c\na/note\n");
+    assert_eq!(cluster.run("ls -d").text(), "a\na/\nab\n\"z\\u{1b}[2J\"\n");
+    assert_eq!(cluster.run("ls a/n --json").json()["version"], version);
+
+    cluster.run("put a/note --if-absent").fails_with("condition");
+    cluster.run(&format!("put a/note --if-version {version}")).text();
+    cluster.run(&format!("rm a/note --if-version {version}")).fails_with("condition");
+    assert_eq!(cluster.run("rm -r a").text(), "Deleted 3 keys\n");
+    assert_eq!(cluster.run("ls a").text(), "ab\n");
+    assert_eq!([cluster.run("rm ab").text(), cluster.run("rm ab").text(), cluster.run("ls a").text()], [""; 3]);
+}
+
+#[test]
+fn a_copied_folder_comes_back_and_no_key_escapes() {
+    let cluster = Cluster::start("--nodes 1");
+    let files = ["empty", "é ?#%.txt", "sub/deep/x"];
+    files.iter().for_each(|name| cluster.write(&format!("in/{name}"), name.trim_start_matches("empty")));
+    assert_eq!(cluster.run("cp -r in kv:ada --json").json()["keys"], 3);
+    assert_eq!(cluster.run("cp -r kv:ada back").text(), "Copied 3 keys (20 B)\n");
+    files
+        .iter()
+        .for_each(|name| assert_eq!(cluster.read(&format!("back/{name}")), cluster.read(&format!("in/{name}"))));
+
+    cluster.write("outside/kept", "kept");
+    symlink(cluster.path("outside"), cluster.path("back/link")).unwrap();
+    symlink(cluster.path("outside/kept"), cluster.path("back/file-link")).unwrap();
+    for name in ["../outside/new", "link/new", "file-link", cluster.path("outside/new").to_str().unwrap()] {
+        cluster.node(1).put(&format!("ada/{name}"), "escaped");
+    }
+    let download = cluster.run("cp -r kv:ada/ back");
+    download.fails_with("not everything");
+    assert_eq!(download.err.matches("skipped").count(), 4);
+    assert_eq!(
+        (fs::read_dir(cluster.path("outside")).unwrap().count(), &cluster.read("outside/kept")[..]),
+        (1, "kept")
+    );
+}
+
+#[test]
+fn a_backup_restores_keys_values_and_attributes() {
+    let (cluster, keys) = (Cluster::start("--nodes 1"), awkward_keys());
+    let (node, headers) = (cluster.node(1), [("Content-Type", "a/b"), ("Oncekv-Attributes", "owner=%C3%A9")]);
+    for key in &keys {
+        node.send("PUT", &kv(key), &headers, key.repeat(300).as_bytes());
+    }
+    assert_eq!(cluster.run("backup '' all.tar --json").json()["keys"], keys.len());
+    cluster.run("rm --prefix ''").text();
+
+    let archive = fs::read(cluster.path("all.tar")).unwrap();
+    cluster.write("cut.tar", &archive[..archive.len() / 2]);
+    cluster.run("restore cut.tar").fails_with("nothing was restored");
+    assert_eq!(cluster.run("ls").text(), "");
+
+    assert_eq!(cluster.run("restore all.tar --json").json()["keys"], keys.len());
+    for key in &keys {
+        let answer = node.get(&kv(key));
+        assert!(answer.text() == key.repeat(300) && headers.iter().all(|(name, text)| answer.header(name) == *text));
+    }
+    node.put("copy/b", "newer");
+    let copied =
+        cluster.pipe(&cluster.run("backup a/").out, "restore --prefix a/ --into copy/ --keep-existing --json").json();
+    assert!(copied["keys"] == 2 && copied["skipped"] == 1 && node.get(&kv("copy/b")).text() == "newer");
+}
+
+#[test]
+fn bench_checks_its_answers_and_verify_agrees() {
+    let cluster = Cluster::start("--set range.max_size=4MiB");
+    let mix = "--mix put=50,get=25,delete=10,list=10,scan=5";
+    let steady = cluster.run(&format!("bench --workload drafts --load 12MB {mix} --prefix b/ --keep --json")).json();
+    assert!(steady["phase"] == "steady" && steady["acked_bytes"].as_u64() >= Some(36_000_000), "{steady}");
+    assert_eq!(steady["latency"].as_object().unwrap().len(), 5);
+    cluster.run("bench --prefix b/").fails_with("already");
+
+    let keys = cluster.run("ls").text().lines().count();
+    assert!(cluster.run("bench --size 100B --load 10KB --rate 100 --duration 1s").text().contains("0 wrong answers"));
+    assert_eq!(cluster.run("verify --json").json()["keys"], keys);
+    assert_eq!(cluster.run("verify --prefix none/").text(), "OK: all replicas agree on 1 range, 0 keys, 0 B\n");
+}
+
+#[test]
+fn status_and_verify_notice_a_dead_node() {
+    let cluster = Cluster::start("");
+    assert!(cluster.run("status --check").text().starts_with("HEALTHY"));
+    assert!(cluster.run("node can-stop n2 --wait 1m").text().starts_with("YES"));
+    cluster.kill(3);
+    cluster.until_status("two nodes serve", |status| status["health"] == "degraded" && status["complete"] == true);
+    let status = cluster.run("status");
+    assert!(["DEGRADED", "n3 unreachable", "Next: restart n3"].iter().all(|words| status.text().contains(words)));
+    cluster.run("status --check").fails_with("degraded");
+    assert!(!cluster.run("node can-stop n2").ok);
+    let verify = cluster.run("verify");
+    assert!(!verify.ok && String::from_utf8_lossy(&verify.out).contains("n3 was not checked"));
+}
+
+#[test]
+fn completions_know_the_commands() {
+    for shell in ["bash", "zsh", "fish"] {
+        assert!(Cluster::unstarted().run(&format!("completions {shell}")).text().contains("can-stop"));
+    }
+}

@@ -1,0 +1,110 @@
+//! A cluster's life: reopening, growing, shrinking, and restarting under load.
+
+use crate::{
+    harness::{Cluster, until},
+    http::kv,
+};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use std::process::{Child, Stdio};
+
+/// A node started by hand.
+struct Served(Child);
+
+impl Served {
+    fn start(cluster: &Cluster, node: u16) -> Self {
+        Self(cluster.command(&format!("serve --config data/n{node}.toml")).stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Served {
+    fn drop(&mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::KILL).unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+#[test]
+fn dev_stops_its_nodes_and_reopens_with_more() {
+    let mut cluster = Cluster::start("--nodes 1");
+    let (etag, pid) = (cluster.node(1).put("k", "kept"), cluster.pid(1));
+    assert!(cluster.stop() && test_kill_process(pid).is_err());
+
+    cluster.try_start("--nodes 3").unwrap();
+    assert!(cluster.read("data/n1.toml").contains("founders") && cluster.read("data/n3.toml").contains("join"));
+    assert!(cluster.read("data/n3.toml").contains("1GiB"));
+    assert_eq!(cluster.node(3).get(&kv("k")).header("etag"), etag);
+    cluster.until_status("every range has three replicas", |it| {
+        it["health"] == "healthy" && it["nodes"][2]["replicas"] == it["ranges"]
+    });
+
+    cluster.kill(1);
+    assert_eq!(cluster.node(2).get(&kv("k")).text(), "kept");
+    assert!(cluster.stop());
+}
+
+#[test]
+fn a_drained_node_can_be_stopped_and_forgotten() {
+    let cluster = Cluster::start("--nodes 4 --set range.max_size=1MiB");
+    for number in 0..40 {
+        cluster.node(1).put(&number.to_string(), [1; 100_000]);
+    }
+    cluster.until_status("n2 has data", |status| status["nodes"][1]["live_bytes"].as_u64() > Some(0));
+    assert!(cluster.run("node drain n2 --dry-run").text().contains("would move"));
+    assert_eq!(cluster.run("status --json").json()["nodes"][1]["draining"], false);
+    assert!(cluster.run("node drain n2").text().contains("n2 is drained"));
+    cluster.kill(2);
+    until("n2 is forgotten", || cluster.run("node forget n2").ok);
+    cluster.until_status("three nodes are left", |it| {
+        it["health"] == "healthy" && it["nodes"].as_array().unwrap().len() == 3
+    });
+    assert_eq!(cluster.run("verify --json").json()["keys"], 40);
+}
+
+#[test]
+fn a_rolling_restart_fails_no_request() {
+    let cluster = Cluster::start("");
+    let mut bench = cluster.command("bench --size 8KB --load 1MB --rate 100 --duration 10m --json");
+    let mut bench = Served(bench.stdout(std::fs::File::create(cluster.path("bench.json")).unwrap()).spawn().unwrap());
+    let seconds = || cluster.read("bench.json").matches("steady").count();
+    let mut served = Vec::new();
+    for node in 1..=3 {
+        let before = seconds();
+        until("the benchmark runs", || seconds() > before);
+        cluster.run(&format!("node can-stop n{node} --wait 1m")).text();
+        kill_process(cluster.pid(node), Signal::TERM).unwrap();
+        until("it has stopped", || cluster.read("dev.log").contains(&format!("n{node} ended (exit status: 0)")));
+        served.push(Served::start(&cluster, node));
+        until("it is back", || cluster.run("status --check").ok);
+    }
+    let before = seconds();
+    until("the benchmark has gone on", || seconds() > before + 1);
+    assert!(bench.0.try_wait().unwrap().is_none());
+    let report = cluster.read("bench.json");
+    assert_eq!(report.matches("\"errors\":").count(), report.matches("\"errors\":0,\"wrong\":0").count(), "{report}");
+}
+
+#[test]
+fn recovery_needs_its_code_and_keeps_what_is_left() {
+    let cluster = Cluster::start("--set repair.after=1s");
+    assert!(cluster.run("recover").text().starts_with("Nothing"));
+    let etag = cluster.node(1).put("k", "kept");
+    cluster.run("verify").text();
+    for node in [2, 3] {
+        cluster.kill(node);
+        std::fs::remove_dir_all(cluster.path(&format!("data/n{node}"))).unwrap();
+    }
+    cluster.until_status("the loss shows", |status| status["health"] == "unavailable");
+    let preview = cluster.run("recover --timeout 1s --json").json();
+    assert_eq!(preview["plan"]["unreachable"], serde_json::json!(["n2", "n3"]));
+    cluster.run("recover --timeout 1s --accept-data-loss yes").fails_with("not the code");
+    assert_eq!(cluster.node(1).get(&kv("k")).status, 503);
+
+    cluster.run(&format!("recover --timeout 1s --accept-data-loss {}", preview["code"].as_str().unwrap())).text();
+    assert_eq!(cluster.node(1).get(&kv("k")).header("etag"), etag);
+    cluster.node(1).put("later", "");
+    let _replacements = [2, 3].map(|node| Served::start(&cluster, node));
+    cluster.until_status("it is whole again", |it| {
+        it["health"] == "healthy" && it["nodes"][2]["replicas"] == it["ranges"]
+    });
+    assert_eq!(cluster.run("verify --json").json()["keys"], 2);
+}

@@ -1,0 +1,114 @@
+//! Plain HTTP calls, through a client that is not ours. Every answer is checked against the OpenAPI description.
+
+use serde_json::{Value, json};
+use std::{
+    io::{Read, Write},
+    net::{Shutdown, TcpStream},
+    sync::LazyLock,
+};
+use ureq::http::{HeaderMap, Request};
+
+pub static SPEC: LazyLock<Value> =
+    LazyLock::new(|| serde_json::from_str(include_str!("../../../http/assets/openapi.json")).unwrap());
+
+#[derive(Clone, Copy)]
+pub struct Node {
+    pub port: u16,
+}
+
+#[derive(Debug)]
+pub struct Answer {
+    pub status: u16,
+    headers: HeaderMap,
+    pub body: Vec<u8>,
+}
+
+impl Answer {
+    pub fn header(&self, name: &str) -> &str {
+        self.headers.get(name).map_or("", |text| text.to_str().unwrap())
+    }
+
+    pub fn text(&self) -> &str {
+        str::from_utf8(&self.body).unwrap()
+    }
+
+    pub fn json(&self) -> Value {
+        serde_json::from_slice(&self.body).unwrap()
+    }
+
+    pub fn lines(&self) -> Vec<Value> {
+        self.text().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+}
+
+pub fn kv(key: &str) -> String {
+    format!("/v1/kv/{}", oncekv_api::encode(key))
+}
+
+impl Node {
+    pub fn send(&self, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
+        let request = Request::builder().method(method).uri(format!("http://127.0.0.1:{}{path}", self.port));
+        let request = headers.iter().fold(request, |request, (name, text)| request.header(*name, *text));
+        let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();
+        let response = match method {
+            "PUT" | "POST" => agent.run(request.body(body).unwrap()),
+            _ => agent.run(request.body(()).unwrap()),
+        };
+        let (head, mut body) = response.unwrap().into_parts();
+        let answer = Answer {
+            status: head.status.as_u16(),
+            headers: head.headers,
+            body: body.with_config().read_to_vec().unwrap(),
+        };
+        check_described(method, path, &answer);
+        answer
+    }
+
+    pub fn get(&self, path: &str) -> Answer {
+        self.send("GET", path, &[], b"")
+    }
+
+    /// Returns the `ETag`.
+    #[track_caller]
+    pub fn put(&self, key: &str, value: impl AsRef<[u8]>) -> String {
+        let answer = self.send("PUT", &kv(key), &[], value.as_ref());
+        assert_eq!(answer.status, 200, "{}", answer.text());
+        answer.header("etag").into()
+    }
+
+    /// Sends these bytes and nothing more, and returns the status of the answer.
+    pub fn raw(&self, request: impl AsRef<[u8]>) -> u16 {
+        let (mut socket, mut answer) = (TcpStream::connect(("127.0.0.1", self.port)).unwrap(), String::new());
+        socket.write_all(request.as_ref()).unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+        socket.read_to_string(&mut answer).unwrap();
+        answer[9..12].parse().unwrap()
+    }
+}
+
+fn resolve(value: &Value) -> &Value {
+    value["$ref"].as_str().map_or(value, |name| SPEC.pointer(&name[1..]).unwrap())
+}
+
+fn check_described(method: &str, path: &str, answer: &Answer) {
+    let path = path.split('?').next().unwrap();
+    let fits = |template: &str| template.split_once('{').map_or(template == path, |(fixed, _)| path.starts_with(fixed));
+    let item = SPEC["paths"].as_object().unwrap().iter().find(|(template, _)| fits(template));
+    let Some(operation) = item.and_then(|(_, item)| item.get(method.to_lowercase())) else {
+        return assert!(
+            !path.starts_with("/v1/") || [404, 405].contains(&answer.status),
+            "{method} {path} is not described"
+        );
+    };
+    let response = resolve(&operation["responses"][answer.status.to_string()]);
+    assert!(response.is_object(), "{method} {path} gave {}, which is not described", answer.status);
+    for (name, header) in response["headers"].as_object().into_iter().flatten() {
+        assert!(header["required"] != true || answer.headers.contains_key(name), "{method} {path} lacks {name}");
+    }
+    let content = &response["content"][answer.header("content-type")];
+    if let Some(schema) = content.get("schema").or(content.get("x-line-schema")) {
+        let validator =
+            jsonschema::validator_for(&json!({ "allOf": [schema], "components": SPEC["components"] })).unwrap();
+        answer.lines().iter().for_each(|line| validator.validate(line).unwrap());
+    }
+}

@@ -1,0 +1,10 @@
+//! The binary as its users meet it: each test starts a real `oncekv dev` cluster, and uses the API or the commands.
+
+mod access;
+mod api;
+mod bad_input;
+mod commands;
+mod dev;
+mod harness;
+mod http;
+mod scans;

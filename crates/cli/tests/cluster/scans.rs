@@ -1,0 +1,73 @@
+//! Scans through the HTTP API.
+
+use crate::{harness::Cluster, http::kv};
+use serde_json::{Value, json};
+
+fn names(lines: &[Value]) -> Vec<&str> {
+    lines.iter().filter_map(|line| line["key"].as_str().or(line["prefix"].as_str())).collect()
+}
+
+#[test]
+fn a_scan_takes_a_prefix_bounds_and_a_delimiter() {
+    let cluster = Cluster::start("");
+    for key in ["a", "a/", "a/1", "a/b/1", "a/b/2", "a/c d/1", "ab"] {
+        cluster.node(1).put(key, key);
+    }
+    let cases: [(_, &[&str]); 8] = [
+        ("prefix=a/b", &["a/b/1", "a/b/2"]),
+        ("prefix=a/&delimiter=/", &["a/", "a/1", "a/b/", "a/c d/"]),
+        ("delimiter=/", &["a", "a/", "ab"]),
+        ("start=a/1&end=a/b/2", &["a/1", "a/b/1"]),
+        ("start=a/c+d", &["a/c d/1", "ab"]),
+        ("start=b&end=a", &[]),
+        ("prefix=none", &[]),
+        ("prefix=a/&delimiter=/&limit=4", &["a/", "a/1", "a/b/", "a/c d/"]),
+    ];
+    for (query, expected) in cases {
+        let lines = cluster.node(2).get(&format!("/v1/scan?{query}")).lines();
+        assert_eq!(names(&lines), expected, "{query}");
+        assert_eq!(lines.last().unwrap(), &json!({ "done": true, "count": expected.len() }), "{query}");
+    }
+    let answer = cluster.node(3).get("/v1/scan?prefix=a/b/&values=true");
+    let lines: Vec<&str> = answer.text().lines().collect();
+    assert_eq!([lines[1], lines[3], lines[4]], ["a/b/1", "a/b/2", r#"{"done":true,"count":2}"#]);
+}
+
+#[test]
+fn pages_stay_at_one_point_in_time_across_ranges_and_nodes() {
+    let cluster = Cluster::start("--set range.max_size=1MiB");
+    let keys: Vec<String> = (100..160).map(|number| format!("f{}/{number}", number / 10)).collect();
+    let etags: Vec<String> = keys.iter().map(|key| cluster.node(1).put(key, [0; 100_000])).collect();
+    cluster.until_status("the range has split", |status| status["ranges"].as_u64().unwrap() >= 6);
+
+    let (mut records, mut query, mut node) = (Vec::new(), "prefix=f".to_string(), 1);
+    loop {
+        let mut lines = cluster.node(node).get(&format!("/v1/scan?limit=7&{query}")).lines();
+        if !records.is_empty() {
+            assert_eq!(names(&cluster.node(1).get(&format!("/v1/scan?limit=7&{query}")).lines()), names(&lines));
+        }
+        let end = lines.pop().unwrap();
+        records.extend(lines);
+        let Some(cursor) = end["cursor"].as_str() else { break };
+        (query, node) = (format!("cursor={cursor}"), node % 3 + 1);
+        cluster.node(node).put(&keys[records.len()], "changed");
+        cluster.node(node).put("f15/new", "added");
+        cluster.node(node).send("DELETE", &kv(&keys[59]), &[], b"");
+    }
+    assert_eq!(names(&records), keys);
+    assert_eq!(records.iter().map(|record| record["version"].to_string()).collect::<Vec<_>>(), etags);
+}
+
+#[test]
+fn a_cursor_works_for_the_last_key_and_is_gone_after_a_restart() {
+    let mut cluster = Cluster::start("--nodes 1");
+    for key in ["a", "b"] {
+        cluster.node(1).put(key, "");
+    }
+    let first = cluster.node(1).get("/v1/scan?limit=1").lines();
+    let rest = format!("/v1/scan?cursor={}", first[1]["cursor"].as_str().unwrap());
+    assert_eq!(names(&cluster.node(1).get(&rest).lines()), ["b"]);
+    cluster.stop();
+    cluster.try_start("").unwrap();
+    assert_eq!(cluster.node(1).get(&rest).status, 410);
+}
