@@ -1,10 +1,10 @@
 //! Request bodies: gathered with one copy, within the memory budget, from clients that keep sending.
 
 use crate::{Gate, Lease};
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use futures_util::{Stream, StreamExt};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
-use oncekv_types::MAX_VALUE_BYTES;
+use oncekv_types::{MAX_VALUE_BYTES, ValueBuffer};
 use std::{
     io,
     pin::{Pin, pin},
@@ -91,7 +91,7 @@ impl Gate {
         let value = read.ok_or(UploadError::Overloaded)??;
         lease.end_transfer();
         lease.try_resize(value.len());
-        Ok((value.into(), lease))
+        Ok((value, lease))
     }
 }
 
@@ -99,23 +99,22 @@ async fn read_all<E>(
     chunks: impl Stream<Item = Result<Bytes, E>>,
     declared_bytes: Option<usize>,
     lease: &mut Lease,
-) -> Result<Box<[u8]>, UploadError<E>> {
-    let (mut chunks, mut value) = (pin!(chunks), Vec::with_capacity(lease.bytes()));
+) -> Result<Bytes, UploadError<E>> {
+    let (mut chunks, mut value) = (pin!(chunks), ValueBuffer::with_capacity(lease.bytes()));
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(UploadError::Broken)?;
-        let length = value.len() + chunk.len();
+        let length = value.filled_bytes() + chunk.len();
         if length > lease.bytes() {
             match declared_bytes {
                 Some(_) => return Err(UploadError::WrongLength),
                 None if length > MAX_VALUE_BYTES => return Err(UploadError::TooLarge),
                 None => lease.resize(length.next_power_of_two()).await.map_err(|_| UploadError::Overloaded)?,
             }
-            value.reserve_exact(lease.bytes() - value.len());
         }
-        value.extend_from_slice(&chunk);
+        value.end().put_slice(&chunk);
     }
     match declared_bytes {
-        Some(declared) if declared != value.len() => Err(UploadError::WrongLength),
-        _ => Ok(value.into_boxed_slice()),
+        Some(declared) if declared != value.filled_bytes() => Err(UploadError::WrongLength),
+        _ => Ok(value.finish()),
     }
 }

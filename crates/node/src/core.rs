@@ -5,7 +5,7 @@ use crate::{
     cluster::Cluster,
     peers::Peers,
     recovery::{self, Recovery},
-    replica::{self, Feed, Replica},
+    replica::{self, Feed, Kept, Replica},
     request::{Admission, Checks, Requests, Scans},
     task::{Spawn, Waiters},
 };
@@ -43,6 +43,7 @@ pub struct Core {
     /// Entries and beats that wait for the disk to catch up.
     pub inbox: VecDeque<(NodeId, GroupMessage)>,
     pub feeds: BTreeMap<NodeId, Feed>,
+    pub kept: Kept,
 
     pub requests: Requests,
     pub admission: Admission,
@@ -81,6 +82,7 @@ impl Core {
             staged: HashMap::new(),
             inbox: VecDeque::new(),
             feeds: BTreeMap::new(),
+            kept: Kept::default(),
             requests: Requests::default(),
             admission: Admission::default(),
             scans: Scans::default(),
@@ -170,6 +172,7 @@ impl Core {
         self.tick_peers();
         self.tick_replicas()?;
         self.tick_feeds();
+        self.kept.tick(now);
         self.tick_scans();
         self.tick_requests();
         self.recovery.tick(now);

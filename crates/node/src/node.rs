@@ -65,6 +65,11 @@ impl Node {
         }
     }
 
+    /// When to flush again if no event has come by then. It is never more than a few milliseconds away.
+    pub fn wake_at(&self) -> Option<oncekv_types::Moment> {
+        self.cx.core().store.wake_at()
+    }
+
     /// While false, the log lane should not be read, so that leaders feel this node's disk.
     pub fn wants_log(&self) -> bool {
         self.cx.core().inbox.is_empty()

@@ -50,8 +50,12 @@ pub fn from_raft(message: Message) -> Option<Body> {
     let commit = Position { term: message.commit_term, index: message.commit };
     Some(match message.msg_type {
         MsgAppend => {
-            let entries =
-                message.entries.into_iter().map(|entry| Entry { term: entry.term, command: entry.data, value: None });
+            let entries = message.entries.into_iter().map(|entry| Entry {
+                term: entry.term,
+                command: entry.data,
+                value: None,
+                kept: false,
+            });
             Body::Append { after: position, commit: message.commit, entries: entries.collect() }
         }
         MsgAppendResponse => {

@@ -195,6 +195,7 @@ impl Store {
         self.space.usage = self.disk.usage();
         self.index.refresh(self.disk.tables());
         self.activity.tick(now, &self.settings);
+        self.log.pace.on_tick();
         self.limit_pins();
         if tidy {
             self.shed_surplus();

@@ -3,6 +3,7 @@
 //! Everything here means the same on every node. Disk locations don't, so they live in the storage crate.
 //! These types are stored and sent with `postcard`, which encodes by position: add enum variants at the end only.
 
+mod buffer;
 mod cluster;
 mod ids;
 mod item;
@@ -14,6 +15,7 @@ mod routes;
 mod scan;
 mod time;
 
+pub use buffer::*;
 pub use cluster::*;
 pub use ids::*;
 pub use item::*;

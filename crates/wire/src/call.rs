@@ -13,7 +13,8 @@ pub enum Op {
     /// `Client`. Served by the callee itself, or refused.
     Client(Request),
     /// `Client`. Proposed at most once, and only by this run of the callee while it leads in `term`.
-    Write { callee: BootId, range: RangeId, term: u64, version: Version, write: Write },
+    /// With `kept`, the caller needs the entry but not its value.
+    Write { callee: BootId, range: RangeId, term: u64, version: Version, write: Write, kept: bool },
     /// Always refused, with the routes that the callee knows.
     Locate(Key),
     /// `Sight`: the callee's part in confirming a read.

@@ -21,6 +21,8 @@ pub struct Entry {
     pub command: Bytes,
     /// A committed put comes without its value if that has since been overwritten.
     pub value: Option<Value>,
+    /// The value is left out because the receiver forwarded it, and said that it would keep it.
+    pub kept: bool,
 }
 
 /// How far a replica can be relied on.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use std::{
     fs::{self, File},
-    io,
+    io::{self, IoSlice},
     num::NonZero,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
@@ -17,6 +17,9 @@ use std::{
 };
 
 const MAX_OPEN_FILES: NonZero<usize> = NonZero::new(1024).unwrap();
+
+/// Under what one vectored write takes.
+const MAX_SLICES: usize = 1000;
 
 pub struct Files {
     folder: PathBuf,
@@ -35,17 +38,38 @@ impl Files {
         }
     }
 
+    /// Whole blocks that are aligned in memory go to the device from where they are. The rest are copied and padded.
     pub fn write(&self, run: &Run) -> Result<(), DiskError> {
-        let mut buffer = self.buffers.take(run.region.len_bytes as usize);
-        let mut rest = buffer.as_mut();
+        const BLOCK: usize = BLOCK_BYTES as usize;
+        let aligned = |part: &Bytes| part.as_ptr().align_offset(BLOCK) == 0 && run.parts.len() <= MAX_SLICES / 2;
+        let in_place = |part: &Bytes| if aligned(part) { part.len() / BLOCK * BLOCK } else { 0 };
+        let mut buffer =
+            self.buffers.take(run.region.len_bytes as usize - run.parts.iter().map(in_place).sum::<usize>());
+        let (mut rest, mut gathered, mut slices) = (buffer.as_mut(), 0, Vec::new());
         for part in &run.parts {
-            let blocks;
-            (blocks, rest) = rest.split_at_mut(part.len().next_multiple_of(BLOCK_BYTES as usize));
-            blocks[..part.len()].copy_from_slice(part);
-            blocks[part.len()..].fill(0);
+            let (whole, end) = part.split_at(in_place(part));
+            if !whole.is_empty() {
+                let copied;
+                (copied, rest) = rest.split_at_mut(std::mem::take(&mut gathered));
+                slices.extend([IoSlice::new(copied), IoSlice::new(whole)]);
+            }
+            let blocks = &mut rest[gathered..][..end.len().next_multiple_of(BLOCK)];
+            blocks[..end.len()].copy_from_slice(end);
+            blocks[end.len()..].fill(0);
+            gathered += blocks.len();
         }
-        rest.fill(0);
-        self.at(run.region, |file| file.write_all_at(buffer.as_ref(), run.region.offset_bytes))
+        rest[gathered..].fill(0);
+        slices.push(IoSlice::new(rest));
+        slices.retain(|slice| !slice.is_empty());
+        self.at(run.region, |file| {
+            let (mut unwritten, mut offset_bytes) = (&mut slices[..], run.region.offset_bytes);
+            while !unwritten.is_empty() {
+                let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, unwritten, offset_bytes))?;
+                IoSlice::advance_slices(&mut unwritten, written);
+                offset_bytes += written as u64;
+            }
+            Ok(())
+        })
     }
 
     pub fn sync(&self, id: FileId) -> Result<(), DiskError> {

@@ -63,10 +63,12 @@ impl Driver {
         let (mut inputs, mut tick) = (Vec::new(), pin!(sleep(Duration::ZERO)));
         let mut stop_began = None;
         while !self.stopped {
+            let wake_at = self.node.wake_at().map(|moment| self.began + moment.0);
             tokio::select! {
                 biased;
                 _ = self.inputs.recv_many(&mut inputs, INPUTS_PER_FLUSH) => {}
                 () = &mut tick => {}
+                () = tokio::time::sleep_until(wake_at.unwrap_or(self.began).into()), if wake_at.is_some() => {}
             }
             let now = now(self.began);
             inputs.drain(..).try_for_each(|input| self.feed(now, input))?;

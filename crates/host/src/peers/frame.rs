@@ -30,12 +30,12 @@ pub async fn read_message(stream: &mut (impl AsyncRead + Unpin)) -> Result<Messa
     let partial = Partial::decode(&read_sealed(stream, MAX_HEAD_BYTES).await?)?;
     let mut values = Vec::with_capacity(partial.value_sizes().len());
     for &size in partial.value_sizes() {
-        values.push(read_bytes(stream, size).await?.into());
+        values.push(read_bytes(stream, size).await?);
     }
     Ok(partial.finish(values)?)
 }
 
-pub async fn read_sealed(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> Result<Vec<u8>> {
+pub async fn read_sealed(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> Result<Bytes> {
     let mut prefix = [0; PREFIX_BYTES];
     stream.read_exact(&mut prefix).await?;
     let len = seal::body_len(&prefix);
@@ -45,12 +45,13 @@ pub async fn read_sealed(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize
     Ok(body)
 }
 
-async fn read_bytes(stream: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Vec<u8>> {
-    let mut room = Vec::with_capacity(len).limit(len);
+async fn read_bytes(stream: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Bytes> {
+    let mut buffer = oncekv_types::ValueBuffer::with_capacity(len);
+    let mut room = buffer.end().limit(len);
     while room.has_remaining_mut() {
         if stream.read_buf(&mut room).await? == 0 {
             return Err(ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok(room.into_inner())
+    Ok(buffer.finish())
 }

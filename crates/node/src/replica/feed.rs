@@ -31,6 +31,8 @@ pub struct Feed {
     /// Ranges with a beat in `waiting`.
     beats: BTreeSet<RangeId>,
     loading: VecDeque<Parcel>,
+    /// Values that the follower has kept. Each is left out once.
+    kept: BTreeSet<Version>,
     sent_bytes: u64,
     /// Writes wait for this follower while it is above zero. A follower earns it by keeping up.
     patience: i32,
@@ -40,6 +42,15 @@ pub struct Feed {
 impl Feed {
     pub fn holds_writes_up(&self, lag_bytes: u64) -> bool {
         self.patience > 0 && (lag_bytes..2 * lag_bytes).contains(&self.waiting_bytes)
+    }
+
+    pub fn note_kept(&mut self, version: Version) {
+        /// Those of writes that were refused are never used.
+        const MAX_KEPT: usize = 4096;
+        if self.kept.len() == MAX_KEPT {
+            self.kept.pop_first();
+        }
+        self.kept.insert(version);
     }
 
     fn push(&mut self, parcel: Parcel) {
@@ -63,11 +74,12 @@ impl Core {
         let (mut after, commit, mut rest) = (*after, *commit, std::mem::take(entries).into_iter().peekable());
         loop {
             let (mut entries, mut puts, mut bytes) = (Vec::new(), Vec::new(), 0);
-            while let Some(entry) = rest.next_if(|_| bytes < self.settings.message_bytes) {
+            while let Some(mut entry) = rest.next_if(|_| bytes < self.settings.message_bytes) {
                 if let Some(Proposal { command: Command::Write(WriteCommand { key, put: Some(put), .. }), id }) =
                     Proposal::decode(&entry.command)
                 {
-                    puts.push((entries.len(), key, id));
+                    entry.kept = feed.kept.remove(&id);
+                    puts.extend((!entry.kept).then_some((entries.len(), key, id)));
                     bytes += u64::from(put.fingerprint.size_bytes);
                 }
                 bytes += entry.command.len() as u64;

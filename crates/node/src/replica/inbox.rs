@@ -10,6 +10,7 @@ impl Core {
     pub fn take_inbox(&mut self) -> Result<()> {
         while let Some((_, message)) = self.inbox.front_mut() {
             if let Body::Append { after, commit, entries } = &mut message.body {
+                self.kept.restore(entries);
                 let bytes = |entry: &Entry| {
                     entry.value.as_ref().map_or(0, |value| self.store.bytes_on_disk(value.fingerprint()))
                 };

@@ -3,6 +3,7 @@
 mod apply;
 mod feed;
 mod inbox;
+mod kept;
 mod lifecycle;
 mod meter;
 mod orphans;
@@ -15,6 +16,7 @@ mod survey;
 use crate::{core::Core, task::Fail};
 pub use feed::Feed;
 use futures_channel::oneshot;
+pub use kept::Kept;
 pub use lifecycle::NEVER_AGAIN;
 use meter::Meter;
 use oncekv_replication::{Command, Durable, Group, Proposal};

@@ -175,9 +175,14 @@ pub fn serve(cx: Cx, from: NodeId, op: Op) -> BoxFuture<'static, Served<Reply>> 
     async move {
         match op {
             Op::Client(request) => serve_client(&cx, request).await.map(Reply::Client),
-            Op::Write { range, term, version, write, .. } => write::lead(&cx, range, term, version, write)
-                .await
-                .map(|outcome| Reply::Client(Response::Written(outcome))),
+            Op::Write { range, term, version, write, kept, .. } => {
+                if kept {
+                    cx.core().feeds.entry(from).or_default().note_kept(version);
+                }
+                write::lead(&cx, range, term, version, write)
+                    .await
+                    .map(|outcome| Reply::Client(Response::Written(outcome)))
+            }
             Op::Locate(key) => Err(cx.core().elsewhere(&key)),
             Op::Sight(range) => cx.core().sight(range).map_err(Fail::Refused),
             Op::Fetch(wanted) => recovery::lend(&cx, wanted).await,

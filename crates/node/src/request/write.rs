@@ -8,7 +8,7 @@ use crate::{
     replica::Fate,
     task::{Cx, Fail, Served},
 };
-use oncekv_types::{Error, Outcome, RangeId, Response, Version, Write};
+use oncekv_types::{Change, Error, Outcome, RangeId, Response, Version, Write};
 use oncekv_wire::{Op, Refusal, Reply};
 
 pub async fn write(cx: &Cx, write: Write) -> Served<Outcome> {
@@ -16,7 +16,7 @@ pub async fn write(cx: &Cx, write: Write) -> Served<Outcome> {
     loop {
         let (route, leader) = route::find_leader(cx, &write.key, find_by).await?;
         let (range, term) = (route.range.id, route.term);
-        let (version, callee, own_view) = cx.with(|core| {
+        let (version, callee, own_view, kept) = cx.with(|core| {
             let (version, remote) = (core.unique(), leader != core.id);
             // If the leader's answer is lost, a replica here still sees what became of the write.
             let own = core
@@ -24,10 +24,15 @@ pub async fn write(cx: &Cx, write: Write) -> Served<Outcome> {
                 .get_mut(&range)
                 .filter(|own| remote && own.group.is_whole() && own.group.applied().term <= term);
             let own_view = own.map(|own| own.watch(version, term, answer_by));
-            (version, core.peers.vitals(leader).expect("it was just found up").boot, own_view)
+            let kept = match &write.change {
+                Change::Put { value, .. } => own_view.is_some() && core.kept.keep(version, value, core.now.moment),
+                Change::Delete => false,
+            };
+            (version, core.peers.vitals(leader).expect("it was just found up").boot, own_view, kept)
         });
 
-        let result = cx.call(leader, Op::Write { callee, range, term, version, write: write.clone() }, answer_by).await;
+        let result =
+            cx.call(leader, Op::Write { callee, range, term, version, write: write.clone(), kept }, answer_by).await;
         let fate = match (result, own_view) {
             (Err(Fail::Lost | Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), Some(own_view)) => {
                 own_view.await.ok()

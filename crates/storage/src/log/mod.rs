@@ -78,7 +78,7 @@ pub struct Log {
     pub(crate) synced_point: JournalPoint,
     /// Where replay would start: the journal is in use from here to the head.
     pub(crate) tail_bytes: u64,
-    pace: write::Pace,
+    pub(crate) pace: write::Pace,
 }
 
 impl Log {

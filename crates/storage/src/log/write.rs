@@ -13,6 +13,7 @@ use crate::{
     store::Task,
 };
 use oncekv_types::Moment;
+use std::time::Duration;
 
 /// Batches overlap only when they are large: small ones would spend the disk's operations on syncs.
 const MAX_IN_FLIGHT: usize = 4;
@@ -24,14 +25,44 @@ const WARM_ABOVE_BYTES: u64 = 64 << 20;
 pub struct Pace {
     /// Since when the journal has had no room for a batch.
     pub blocked_since: Option<Moment>,
+    /// The least time from one batch to the next.
+    ///
+    /// A disk with a cap on operations answers at once until the cap is spent, and then stalls. Batches that follow
+    /// each other at once then spend the cap on syncs. So each stall spaces them further apart, and calm undoes it.
+    spacing: Duration,
+    next_at: Moment,
+    last_length: usize,
+}
+
+impl Pace {
+    const STALL: Duration = Duration::from_millis(12);
+    const STEP: Duration = Duration::from_micros(500);
+    const MAX_SPACING: Duration = Duration::from_millis(5);
+
+    fn on_batch(&mut self, took: Duration) {
+        if took > Self::STALL {
+            self.spacing = (self.spacing + Self::STEP).min(Self::MAX_SPACING);
+        }
+    }
+
+    pub fn on_tick(&mut self) {
+        self.spacing = self.spacing.mul_f32(0.97);
+    }
 }
 
 impl Store {
+    /// When to flush again, even if nothing has happened by then.
+    pub fn wake_at(&self) -> Option<Moment> {
+        Some(self.log.pace.next_at)
+            .filter(|&at| at > self.now && !self.log.queue.is_empty() && self.log.in_flight.is_empty())
+    }
+
     pub(crate) fn start_batches(&mut self) -> Result<()> {
         while !self.log.queue.is_empty() {
             let overlaps =
                 self.log.queued_bytes >= self.settings.batch_bytes / 4 && self.log.in_flight.len() < MAX_IN_FLIGHT;
-            if !(self.log.in_flight.is_empty() || overlaps) {
+            let due = self.log.in_flight.is_empty() && self.now >= self.log.pace.next_at;
+            if !(due || overlaps) {
                 break;
             }
             // The largest header, wrapped, fits in the quarter that is left.
@@ -64,6 +95,10 @@ impl Store {
     fn start_batch(&mut self) -> Result<()> {
         let first = self.log.appended.0 - self.log.queue.len() as u64 + 1;
         let length = self.batch_length();
+        // A lone writer would wait for company that never comes.
+        let lone = length == 1 && self.log.pace.last_length == 1;
+        self.log.pace.last_length = length;
+        self.log.pace.next_at = if lone { self.now } else { self.now + self.log.pace.spacing };
         let mut queued: Vec<_> = self.log.queue.drain(..length).collect();
 
         let values: Vec<_> = queued.iter().filter_map(|queued| queued.value.as_ref()).collect();
@@ -144,6 +179,7 @@ impl Store {
                     false => self.checkpoints.bury(&log.groups.fold(note)),
                 }
             }
+            log.pace.on_batch(self.now - batch.started);
             log.synced = batch.last;
             log.synced_point = JournalPoint { batch: batch.number, offset_bytes: batch.end_bytes };
         }

@@ -1,0 +1,40 @@
+//! Memory for a value that is arriving. A large one starts on a page boundary, so the disk can take it uncopied.
+
+use bytes::{BufMut, Bytes};
+
+pub const PAGE_BYTES: usize = 4096;
+
+/// Below this, the copy that alignment saves costs less than the memory that it wastes.
+const ALIGN_FROM_BYTES: usize = 4 * PAGE_BYTES;
+
+pub struct ValueBuffer {
+    memory: Vec<u8>,
+    start: usize,
+}
+
+impl ValueBuffer {
+    /// It may grow past `len_bytes`, at the cost of its alignment.
+    pub fn with_capacity(len_bytes: usize) -> Self {
+        let slack = if len_bytes < ALIGN_FROM_BYTES { 0 } else { PAGE_BYTES };
+        let mut memory = Vec::<u8>::with_capacity(len_bytes + slack);
+        let start = memory.as_ptr().align_offset(PAGE_BYTES).min(slack) % PAGE_BYTES;
+        memory.resize(start, 0);
+        Self { memory, start }
+    }
+
+    pub fn filled_bytes(&self) -> usize {
+        self.memory.len() - self.start
+    }
+
+    /// Where the next bytes go.
+    pub fn end(&mut self) -> &mut impl BufMut {
+        &mut self.memory
+    }
+
+    pub fn finish(mut self) -> Bytes {
+        if self.memory.capacity() - self.memory.len() > PAGE_BYTES {
+            self.memory.shrink_to_fit();
+        }
+        Bytes::from(self.memory).slice(self.start..)
+    }
+}
