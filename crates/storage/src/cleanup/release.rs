@@ -40,7 +40,8 @@ impl Store {
         let short_bytes = self.headroom_bytes() - self.space.totals().roomy;
         if short_bytes > 0 && !self.release.growing_log {
             let least_bytes = (short_bytes as u64).min(self.settings.max_segment_bytes);
-            match self.space.grow(SegmentKind::Log, least_bytes) {
+            let revived = if self.release.shrinking { None } else { self.space.revive() };
+            match revived.or_else(|| self.space.grow(SegmentKind::Log, least_bytes)) {
                 Some((resize, job)) => {
                     self.start(job, Task::Resize(resize));
                     self.release.growing_log = true;
@@ -81,13 +82,18 @@ impl Store {
     pub(crate) fn finish_resize(&mut self, resize: Resize, result: Result<()>) -> Result<()> {
         *match resize {
             Resize::Grow { id, .. } if id.kind == SegmentKind::Log => &mut self.release.growing_log,
+            Resize::Revive(_) => &mut self.release.growing_log,
             Resize::Grow { .. } => &mut self.release.growing_sorted,
             Resize::Punch { .. } | Resize::Remove(_) => &mut self.release.shrinking,
         } = false;
         match (resize, result) {
             (_, Ok(())) => self.space.resized(resize),
             (Resize::Grow { .. }, Err(DiskError::Full)) => self.space.usage.free_bytes = 0,
-            (Resize::Grow { .. }, Err(error)) => return Err(error),
+            (Resize::Revive(id), Err(DiskError::Full)) => {
+                self.space.retire(id);
+                self.space.usage.free_bytes = 0;
+            }
+            (Resize::Grow { .. } | Resize::Revive(_), Err(error)) => return Err(error),
             // The blocks are dead either way, and the next start finds any that are still there.
             (_, Err(error)) => {
                 tracing::warn!(?resize, %error, "space could not be given back");

@@ -16,8 +16,16 @@ const HOLES_PER_JOB: usize = 64;
 /// A change of size that is under way.
 #[derive(Clone, Copy, Debug)]
 pub enum Resize {
-    Grow { id: SegmentId, blocks: u32 },
-    Punch { id: SegmentId, blocks: u32 },
+    Grow {
+        id: SegmentId,
+        blocks: u32,
+    },
+    /// A retired segment has its holes filled in again.
+    Revive(SegmentId),
+    Punch {
+        id: SegmentId,
+        blocks: u32,
+    },
     Remove(SegmentId),
 }
 
@@ -55,6 +63,28 @@ impl Space {
         let id = SegmentId { number: self.next_number, kind };
         self.next_number += 1;
         Some((Resize::Grow { id, blocks: blocks(len_bytes) }, Job::Create { file: FileId::Segment(id), len_bytes }))
+    }
+
+    /// Takes back the retired segment with the most holes, if it would be roomy. That is what keeps the number of
+    /// files in proportion to the data, however often space has been given back. No punch may be under way.
+    pub fn revive(&mut self) -> Option<(Resize, Job)> {
+        if self.settings.reclaim != Reclaim::Reuse || self.is_shrinking() {
+            return None;
+        }
+        let holes = |segment: &Segment| segment.size - segment.backed.min(segment.size);
+        let growable_bytes = self.growable_bytes();
+        let candidates = self.segments.iter().filter(|(_, segment)| {
+            segment.retired
+                && !segment.reserved
+                && holes(segment) > segment.size / 4
+                && bytes(holes(segment)) as i64 <= growable_bytes
+        });
+        let (&id, &Segment { size, .. }) = candidates.max_by_key(|(_, segment)| holes(segment))?;
+        // From now on its dead blocks are not punched, but neither are they used yet.
+        self.update(id, |segment| {
+            (segment.retired, segment.reserved, segment.free) = (false, true, size - segment.live - segment.busy)
+        });
+        Some((Resize::Revive(id), Job::Create { file: FileId::Segment(id), len_bytes: bytes(size) }))
     }
 
     /// Removes an empty file, or punches some holes.
@@ -101,6 +131,11 @@ impl Space {
                 });
                 self.usage.free_bytes = self.usage.free_bytes.saturating_sub(bytes(blocks));
             }
+            Resize::Revive(id) => {
+                let Segment { size, backed, .. } = self.segments[&id];
+                self.update(id, |segment| (segment.reserved, segment.backed) = (false, size));
+                self.usage.free_bytes = self.usage.free_bytes.saturating_sub(bytes(size.saturating_sub(backed)));
+            }
             Resize::Punch { id, blocks } => {
                 self.update(id, |segment| segment.backed = segment.backed.saturating_sub(blocks))
             }
@@ -131,15 +166,20 @@ impl Space {
     /// `keep_bytes` in roomy segments. Returns whether there was one.
     pub fn retire_emptiest(&mut self, least_percent: u64, keep_bytes: i64) -> bool {
         let percent = |segment: &Segment| u64::from(segment.free) * 100 / u64::from(segment.size);
-        let candidates = self.segments.iter().filter(|(_, segment)| !segment.retired && segment.free > 0);
+        let candidates =
+            self.segments.iter().filter(|(_, segment)| !segment.retired && !segment.reserved && segment.free > 0);
         let emptiest = candidates
             .filter(|(_, segment)| percent(segment) >= least_percent)
             .filter(|(_, segment)| self.totals.roomy - bytes(segment.free) as i64 >= keep_bytes)
             .max_by_key(|(_, segment)| percent(segment));
         let Some((&id, _)) = emptiest else { return false };
+        self.retire(id);
+        true
+    }
+
+    pub fn retire(&mut self, id: SegmentId) {
         self.open.retain(|(open, _)| *open != id);
         self.unsurveyed.push(id);
-        self.update(id, |segment| (segment.retired, segment.free) = (true, 0));
-        true
+        self.update(id, |segment| (segment.retired, segment.reserved, segment.free) = (true, false, 0));
     }
 }
