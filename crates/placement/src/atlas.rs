@@ -115,6 +115,7 @@ impl Atlas {
         let claimant = range.claimant;
         change(range);
         if claimant != range.claimant {
+            range.unclaimed = Some(now);
             claimant.map(|slot| self.nodes.all[slot].claims.remove(&id));
             range.claimant.map(|slot| self.nodes.all[slot].claims.insert(id));
         }

@@ -53,6 +53,8 @@ pub struct Range {
     pub route: Route,
     /// The leader that vouches for the figures below. They outlast it, as estimates.
     pub claimant: Option<Slot>,
+    /// When it last lost its claimant.
+    pub unclaimed: Option<Moment>,
     /// Whether there have ever been figures.
     pub measured: bool,
     pub tally: Tally,
@@ -78,6 +80,7 @@ impl Range {
         Self {
             route,
             claimant: None,
+            unclaimed: None,
             measured: false,
             tally: Tally::default(),
             load: 0,

@@ -5,7 +5,20 @@ use oncekv_types::{
     ClusterStatus, Descriptor, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, REPLICAS, RangeId, Route, RouteTable,
     Tally,
 };
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
+
+/// How long a range may be between two leaders' reports, with its majority up, before it counts as unavailable.
+const HAND_OVER_GRACE: Duration = Duration::from_secs(2);
+
+/// How we know that a range has a leader.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Word {
+    /// The leader has said so.
+    Fresh,
+    /// One said so a moment ago, and the next is expected to.
+    Awaited,
+    None,
+}
 
 /// Adds up a status, one range at a time.
 struct Census {
@@ -38,7 +51,7 @@ impl Census {
         Self { status, ids, voters_wanted, flawless: complete }
     }
 
-    fn count(&mut self, route: &Route, vouched: bool, tally: Tally, lagging: &[NodeId]) {
+    fn count(&mut self, route: &Route, word: Word, tally: Tally, lagging: &[NodeId]) {
         let (range, status) = (&route.range, &mut self.status);
         // The cluster's own records are not the users' data.
         let tally = if range.id == RangeId::SYSTEM { Tally::default() } else { tally };
@@ -48,7 +61,7 @@ impl Census {
             let (node, leads) = (&mut status.nodes[at], route.leader == Some(member.node));
             node.replicas += 1;
             node.live_bytes += tally.bytes;
-            node.leaders += u64::from(leads && node.up && vouched);
+            node.leaders += u64::from(leads && node.up && word == Word::Fresh);
             leader_up |= leads && node.up;
             if node.up && !lagging.contains(&member.node) {
                 sound.push((member.node, at));
@@ -56,12 +69,13 @@ impl Census {
         }
         let is_sound = |node| sound.iter().any(|&(sound, _)| sound == node);
         let is_up = |node| self.ids.binary_search(&node).is_ok_and(|at| status.nodes[at].up);
-        let serves = vouched && leader_up && (sound.len() == range.members.len() || range.has_quorum(is_up));
+        let led = word == Word::Fresh && leader_up;
+        let serves = (led || word == Word::Awaited) && (sound.len() == range.members.len() || range.has_quorum(is_up));
         for &(stopped, at) in &sound {
-            status.nodes[at].safe_to_stop &= serves && range.has_quorum(|node| node != stopped && is_sound(node));
+            status.nodes[at].safe_to_stop &= led && range.has_quorum(|node| node != stopped && is_sound(node));
         }
         let missing = self.voters_wanted.saturating_sub(range.voters().filter(|&node| is_sound(node)).count());
-        self.flawless &= sound.len() == range.members.len();
+        self.flawless &= led && sound.len() == range.members.len();
         status.ranges += 1;
         status.ranges_unavailable += u64::from(!serves);
         // While a third voter is joining two, the range still needs both of those.
@@ -149,7 +163,12 @@ pub(crate) fn of_atlas(
     for range in atlas.ranges.values() {
         let doubted = range.route.range.nodes().filter(|node| short.contains(node));
         let lagging: Vec<NodeId> = range.lagging.iter().copied().chain(doubted).collect();
-        census.count(&range.route, range.claimant.is_some(), range.tally, &lagging);
+        let word = match (range.claimant, range.unclaimed) {
+            (Some(_), _) => Word::Fresh,
+            (None, Some(since)) if now - since < HAND_OVER_GRACE => Word::Awaited,
+            (None, _) => Word::None,
+        };
+        census.count(&range.route, word, range.tally, &lagging);
     }
     census.count_gaps(&atlas.routes, atlas.last_split.is_some_and(|split| now - split < settings.down_after));
     let mut status = census.finish();
@@ -163,7 +182,7 @@ pub(crate) fn of_atlas(
 pub fn local_status(routes: &RouteTable, nodes: &[(NodeInfo, bool)]) -> ClusterStatus {
     let mut census = Census::new(false, nodes.iter().map(|(info, up)| (info.id(), describe(info, *up))).collect());
     for route in routes.iter() {
-        census.count(route, true, Tally::default(), &[]);
+        census.count(route, Word::Fresh, Tally::default(), &[]);
     }
     census.count_gaps(routes, false);
     census.finish()

@@ -27,7 +27,7 @@ fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
         Descriptor { id: RangeId(100 + number), span, generation: 1, members: nodes.iter().map(member).collect() };
     RangeReport {
         route: Route { range, term, leader: Some(id(nodes[0])) },
-        tally: Tally { keys: 10, bytes: 1 << 30 },
+        tally: Tally { keys: 1, bytes: 1 << 30 },
         write_bytes_per_s: 0,
         writes_per_s: 0,
         reads_per_s: 0,
@@ -104,6 +104,17 @@ fn a_node_that_returns_empty_is_not_healthy_even_before_its_leader_notices() {
         let metrics = &mut story.metrics[2];
         (metrics.replicas, metrics.replicas_recovering, metrics.disk.missing_values) = (1, recovering, missing);
         story.exchange(2);
+        assert_eq!(story.status().health, health);
+    }
+}
+
+#[test]
+fn a_hand_over_is_no_outage_unless_no_new_leader_follows() {
+    let mut story = Story::new(3);
+    story.second(&[0, 1, 2]);
+    story.reporters[0].drop_range(RangeId(101));
+    for health in [Health::Degraded, Health::Degraded, Health::Unavailable] {
+        story.second(&[0, 1, 2]);
         assert_eq!(story.status().health, health);
     }
 }

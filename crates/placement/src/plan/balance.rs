@@ -48,9 +48,10 @@ impl Planner<'_> {
         (node.fair_bytes * self.settings.bytes_tolerance).max(self.settings.trifle_bytes() as f64)
     }
 
-    /// Without heavy load, any difference is tolerable.
+    /// Without heavy load, any difference is tolerable. The noise in a rate grows with its square root.
     fn load_tolerance(&self, node: &Node) -> f64 {
-        let tolerance = (node.fair_load * self.settings.load_tolerance).max(self.settings.trifle_load() as f64 / 4.0);
+        let noise = (node.fair_load.max(1.0) * self.settings.trifle_load() as f64).sqrt();
+        let tolerance = (node.fair_load * self.settings.load_tolerance).max(noise);
         if self.outlook.heavy { tolerance } else { f64::INFINITY }
     }
 
@@ -80,10 +81,11 @@ impl Planner<'_> {
         self.slope(node, range, -1.0, node.excess_bytes(), node.excess_load())
     }
 
-    /// Whether one of two nodes is outside its tolerance, and the other on the opposite side of its share.
+    /// Whether two nodes are on opposite sides of their shares, and one is outside its tolerance. Too little load
+    /// harms nobody.
     fn is_lopsided(from: Excess, to: Excess, range: &Range) -> bool {
-        let lopsided = |from: f64, to: f64| from > 0.0 && to < 0.0 && (from > 1.0 || to < -1.0);
-        (range.tally.bytes > 0 && lopsided(from.bytes, to.bytes)) || (range.load > 0 && lopsided(from.load, to.load))
+        let bytes = from.bytes > 0.0 && to.bytes < 0.0 && (from.bytes > 1.0 || to.bytes < -1.0);
+        (range.tally.bytes > 0 && bytes) || (range.load > 0 && from.load > 1.0 && to.load < 0.0)
     }
 
     fn haste(&self, from: Slot) -> Haste {

@@ -17,12 +17,13 @@ const IDLE_TOLERANCE: f64 = 0.05;
 const HEAVY_TOLERANCE: f64 = 0.15;
 
 impl Planner<'_> {
-    /// A range counts as one, and under heavy load as one more for each time that it has the mean load.
+    /// A range counts as one, and as up to one more for each time that it has the mean load. That counts for less the
+    /// further nodes are from being busy.
     fn weight(&self, ranges: Sum) -> f64 {
         let total = self.atlas.total;
-        let load =
-            if self.outlook.heavy { ranges.load as f64 * total.count as f64 / total.load.max(1) as f64 } else { 0.0 };
-        ranges.count as f64 + load
+        let slack = self.settings.heavy_load_bytes_per_s * self.outlook.nodes as u64;
+        let load = ranges.load as f64 * total.count as f64 / (total.load + slack).max(1) as f64;
+        ranges.count as f64 + if self.outlook.heavy { load } else { 0.0 }
     }
 
     fn may_lead(&self, node: &Node) -> bool {
