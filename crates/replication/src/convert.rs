@@ -39,7 +39,7 @@ pub fn to_raft(from: u64, to: u64, term: u64, body: Body) -> Option<Message> {
             (message.reject, message.commit_term, message.commit) = (!granted, commit.term, commit.index);
         }
         Body::TakeOver => message.msg_type = MsgTimeoutNow,
-        Body::Resign | Body::Inquire { .. } | Body::Testify { .. } => return None,
+        Body::Resign | Body::Inquire { .. } | Body::Testify { .. } | Body::Gone => return None,
     }
     Some(message)
 }

@@ -13,7 +13,7 @@ use crate::{Group, Proposal, Surroundings};
 use oncekv_types::{BootId, Descriptor, Position, ReplicaId};
 use oncekv_wire::Body;
 use raft::INVALID_ID;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const INQUIRE_EVERY_TICKS: u64 = 3;
 /// Long enough for whoever has the best log to be elected.
@@ -29,12 +29,13 @@ pub struct Testimony {
 pub struct Doubt {
     range: Descriptor,
     heard: BTreeMap<ReplicaId, Testimony>,
+    gone: BTreeSet<ReplicaId>,
     inquire_at: u64,
 }
 
 impl Doubt {
     pub fn new(range: Descriptor) -> Self {
-        Self { range, heard: BTreeMap::new(), inquire_at: 0 }
+        Self { range, heard: BTreeMap::new(), gone: BTreeSet::new(), inquire_at: 0 }
     }
 
     pub fn range(&self) -> &Descriptor {
@@ -70,6 +71,11 @@ impl Group {
         }
     }
 
+    pub(crate) fn hear_gone(&mut self, from: ReplicaId, around: &impl Surroundings) {
+        self.inquiry().into_iter().for_each(|inquiry| _ = inquiry.gone.insert(from));
+        self.inquire(around);
+    }
+
     /// Call each tick while it is not in doubt.
     pub(crate) fn review_floor(&mut self, around: &impl Surroundings) {
         if self.last() >= self.ballot.floor || self.has_able_leader(around) {
@@ -88,6 +94,8 @@ impl Group {
         let members = inquiry.range.members.iter();
         let unheard: Vec<_> = members
             .filter(|member| member.replica != me && !inquiry.heard.contains_key(&member.replica))
+            // A voter that is gone shows that the descriptor is old. Any other may be alone in knowing that it has left.
+            .filter(|member| member.role.votes() || !inquiry.gone.contains(&member.replica))
             .copied()
             .collect();
         if !unheard.is_empty() {

@@ -20,6 +20,7 @@ impl Group {
         match body {
             Body::Inquire { boot } => self.testify(from, boot),
             Body::Testify { boot, last, commit } => self.hear(from, boot, Testimony { term, last, commit }, around),
+            Body::Gone => self.hear_gone(from, around),
             Body::Beat { .. } if self.is_in_doubt() => {
                 self.said.push((from, term, Body::BeatReply { standing: Standing::InDoubt, applied: 0, lacks: None }));
             }

@@ -83,6 +83,8 @@ pub enum Body {
         last: Position,
         commit: Position,
     },
+    /// The replica that was asked has been dropped.
+    Gone,
 }
 
 impl Body {

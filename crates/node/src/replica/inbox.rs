@@ -56,6 +56,11 @@ impl Core {
             }
         }
         let Some(replica) = self.replicas.get_mut(&id).filter(|replica| replica.group.replica() == message.to) else {
+            if matches!(message.body, Body::Inquire { .. }) && message.to < self.least_replica(id)? {
+                let gone =
+                    GroupMessage { from: message.to, to: message.from, descriptor: None, body: Body::Gone, ..message };
+                self.send(from, Message::Group(gone));
+            }
             return Ok(());
         };
         if let Body::Append { entries, .. } = &mut message.body {
