@@ -55,13 +55,32 @@ impl Group {
         }
     }
 
+    /// Takes note that it has lost the value of an entry that is not known to be committed.
+    pub fn note_unreadable(&mut self, index: u64) {
+        self.unreadable = self.position(index);
+    }
+
+    fn position(&self, index: u64) -> Option<Position> {
+        self.raft.raft_log.term(index).ok().map(|term| Position { term, index })
+    }
+
+    /// Nobody must be made to wait for entries that this replica can't deliver.
+    fn last_readable(&self) -> Position {
+        let lost =
+            self.unreadable.filter(|lost| lost.index > self.committed() && self.position(lost.index) == Some(*lost));
+        lost.and_then(|lost| self.position(lost.index - 1)).unwrap_or(self.last())
+    }
+
     pub(crate) fn testify(&mut self, to: ReplicaId, boot: BootId) {
         self.forget_progress(to);
         // Nothing commits on a learner's word, and it can't be elected to hand on what only it holds.
         let votes = self.range.member(self.node).is_some_and(|me| me.role.votes());
         let counts = votes || self.unapplied(self.committed()).any(|command| Proposal::reconfigures(command));
         let commit = self.commit_position().max(self.ballot.proven);
-        self.say(to, Body::Testify { boot, last: if counts { self.last().max(commit) } else { commit }, commit });
+        self.say(
+            to,
+            Body::Testify { boot, last: if counts { self.last_readable().max(commit) } else { commit }, commit },
+        );
     }
 
     pub(crate) fn hear(&mut self, from: ReplicaId, boot: BootId, testimony: Testimony, around: &impl Surroundings) {

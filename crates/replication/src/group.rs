@@ -52,6 +52,8 @@ pub struct Group {
     pub(crate) doubt: Option<Doubt>,
     /// Asks again, to see whether the floor is still needed.
     pub(crate) review: Option<Doubt>,
+    /// An entry whose value this replica can't read, and so can't hand on.
+    pub(crate) unreadable: Option<Position>,
     /// While false, it only votes.
     pub(crate) whole: bool,
     /// Where replicas are, including any that the descriptor doesn't have yet.
@@ -91,6 +93,7 @@ impl Group {
             written_ballot: if stored { ballot } else { Ballot::default() },
             doubt: (ballot.cleared != epoch).then(|| Doubt::new(range.clone())),
             review: None,
+            unreadable: None,
             whole: false,
             addresses: range.members.iter().map(|member| (member.replica, member.node)).collect(),
             range,

@@ -159,8 +159,9 @@ impl Core {
         if let Body::Append { after, commit, .. } = &mut message.body {
             // A follower takes a put without its value only as committed.
             *commit = group.committed();
-            if puts.iter().any(|(at, ..)| after.index + 1 + *at as u64 > *commit) {
+            if let Some(index) = puts.iter().map(|(at, ..)| after.index + 1 + *at as u64).find(|index| index > commit) {
                 tracing::warn!(range = %message.range, "an uncommitted value is damaged; letting another replica lead");
+                group.note_unreadable(index);
                 group.stand_aside(&self.peers, 50);
                 self.dirty.insert(message.range);
                 return None;
