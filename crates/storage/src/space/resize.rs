@@ -177,6 +177,13 @@ impl Space {
         true
     }
 
+    /// The last resort of [`Reclaim::Copy`], when there is nowhere left to copy to.
+    pub fn punch_most_spent(&mut self) {
+        let sealed = self.segments.iter().filter(|(_, segment)| segment.retired && segment.free == 0);
+        let spent = sealed.map(|(&id, segment)| (segment.backed.saturating_sub(segment.live + segment.busy), id));
+        self.unsurveyed.extend(spent.max().filter(|&(blocks, _)| blocks > 0).map(|(_, id)| id));
+    }
+
     pub fn retire(&mut self, id: SegmentId) {
         self.open.retain(|(open, _)| *open != id);
         self.unsurveyed.push(id);
