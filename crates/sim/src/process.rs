@@ -8,7 +8,7 @@ use crate::{
 };
 use oncekv_node::{Effect, Event, Node, TICK};
 use oncekv_storage::disk::{DiskError, Done, Job, JobId};
-use oncekv_types::{BootId, NodeId};
+use oncekv_types::{BootId, Moment, NodeId};
 use oncekv_wire::Lane;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -27,6 +27,7 @@ pub(crate) struct Process {
     /// Messages that have reached the machine.
     pub unread: VecDeque<Packet>,
     waking: bool,
+    alarm: Moment,
     /// Those that the disk has not performed yet.
     pub jobs: BTreeMap<JobId, Job>,
     addresses: BTreeSet<NodeId>,
@@ -45,6 +46,7 @@ impl Process {
             inbox: Vec::new(),
             unread: VecDeque::new(),
             waking: false,
+            alarm: Moment::default(),
             jobs: BTreeMap::new(),
             addresses: BTreeSet::new(),
             callers: BTreeSet::new(),
@@ -142,8 +144,13 @@ impl Cluster {
         }
         let process = self.process(life).expect("it was just woken");
         let effects = process.node.flush(now)?;
+        let alarm = process.node.wake_at().filter(|&at| std::mem::replace(&mut process.alarm, at) != at);
         if !process.unread.is_empty() && process.node.wants_log() {
             self.rouse(life);
+        }
+        if let Some(at) = alarm {
+            // A little late, as its clock may be slow.
+            self.after((at - now.moment) * 17 / 16, move |cluster| cluster.rouse(life));
         }
         Ok(effects)
     }

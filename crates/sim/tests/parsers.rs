@@ -32,7 +32,8 @@ static CORPUS: LazyLock<Corpus> = LazyLock::new(|| {
     cluster.swap_disk(1, None);
     cluster.start(1);
     cluster.sleep(secs(5));
-    let (blocks, rows) = (cluster.machines[0].media().journal_blocks(), cluster.machines[0].media().index_rows());
+    let image = cluster.image(0);
+    let (blocks, rows) = (image.journal_blocks(), image.index_rows());
     cluster.finish();
 
     // A few of each kind and size, so that pings don't crowd out the rest.
