@@ -89,10 +89,11 @@ impl Store {
 
     fn sparsest(&self, must_copy: bool) -> Option<SegmentId> {
         let percent = |segment: &Segment| u64::from(segment.live + segment.busy) * 100 / u64::from(segment.size.max(1));
-        let sealed = self.space.segments().iter().filter(|(id, segment)| {
-            segment.retired && segment.free == 0 && segment.live > 0 && !self.sorter.passed_over.contains(id)
-        });
-        let (&id, segment) = sealed.min_by_key(|(_, segment)| percent(segment))?;
+        let sealed = self
+            .space
+            .retired()
+            .filter(|(id, segment)| segment.free == 0 && segment.live > 0 && !self.sorter.passed_over.contains(id));
+        let (id, segment) = sealed.min_by_key(|(_, segment)| percent(segment))?;
         (percent(segment) < if must_copy { 98 } else { 25 }).then_some(id)
     }
 

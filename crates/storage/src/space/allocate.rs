@@ -7,6 +7,7 @@ use crate::{
     index::View,
 };
 use bytes::Bytes;
+use std::cmp::Reverse;
 
 /// A hole shorter than this is worth a write only to a value that fits in it whole.
 const USEFUL_HOLE_BLOCKS: u32 = 16;
@@ -39,13 +40,12 @@ impl Space {
         let largest = self.open.last().map_or(0, |(_, holes)| holes.largest());
         if largest < wanted.min(USEFUL_HOLE_BLOCKS) {
             let current = self.open.last().map(|(id, _)| *id);
-            let usable = self.segments.iter().filter(|(_, segment)| segment.free > 0 && !segment.reserved);
-            let emptiest = usable.max_by_key(|(id, segment)| {
-                let share = (u64::from(segment.free) << 20) / u64::from(segment.size);
-                // The current one's holes are known to be short, so it has to be clearly emptier to stay.
-                (if Some(**id) == current { share / 2 } else { share }, std::cmp::Reverse(**id))
-            });
-            let (&id, _) = emptiest.expect("room was checked before the value was taken");
+            // The current one's holes are known to be short, so it has to be clearly emptier to stay.
+            let emptiest = self
+                .emptiest()
+                .take(2)
+                .min_by_key(|&(emptiness, id)| Reverse(emptiness >> u8::from(Some(id) == current)));
+            let (_, id) = emptiest.expect("room was checked before the value was taken");
             self.bring_forward(view, id)?;
         }
         Ok(self.open.len() - 1)

@@ -19,7 +19,10 @@ use holes::Holes;
 use oncekv_types::Key;
 pub use resize::Resize;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 /// Where this node keeps a value, or a piece of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,6 +70,11 @@ impl Segment {
     fn is_roomy(&self) -> bool {
         self.free >= self.size / 5 || self.retired
     }
+
+    /// How much of it is free for the log, in percent, rounded up. `None` if nothing is.
+    fn emptiness(&self) -> Option<u8> {
+        (self.free > 0 && !self.reserved).then(|| (u64::from(self.free) * 100).div_ceil(self.size.into()) as u8)
+    }
 }
 
 /// Sums over all segments, in bytes.
@@ -94,6 +102,9 @@ pub struct Space {
     settings: Settings,
     segments: BTreeMap<SegmentId, Segment>,
     totals: Totals,
+    /// So that no step has to look at every segment.
+    by_emptiness: BTreeSet<(u8, Reverse<SegmentId>)>,
+    retired: BTreeSet<SegmentId>,
     /// Segments whose live count has changed since the last checkpoint.
     changed: BTreeSet<SegmentId>,
     busy: BTreeSet<Extent>,
@@ -148,6 +159,11 @@ impl Space {
         }
         Ok(Self {
             settings,
+            by_emptiness: segments
+                .iter()
+                .filter_map(|(&id, segment)| Some((segment.emptiness()?, Reverse(id))))
+                .collect(),
+            retired: segments.iter().filter(|(_, segment)| segment.retired).map(|(&id, _)| id).collect(),
             next_number: segments.keys().next_back().map_or(1, |id| id.number + 1),
             segments,
             totals,
@@ -170,15 +186,32 @@ impl Space {
         &self.segments
     }
 
+    pub fn retired(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
+        self.retired.iter().map(|&id| (id, &self.segments[&id]))
+    }
+
+    /// The segments with blocks free for the log, emptiest first, each with that percentage.
+    fn emptiest(&self) -> impl Iterator<Item = (u8, SegmentId)> {
+        self.by_emptiness.iter().rev().map(|&(emptiness, Reverse(id))| (emptiness, id))
+    }
+
     pub fn busy(&self) -> &BTreeSet<Extent> {
         &self.busy
     }
 
     fn update(&mut self, id: SegmentId, change: impl FnOnce(&mut Segment)) {
         let segment = self.segments.get_mut(&id).unwrap_or_else(|| panic!("{id:?} is gone, yet still in use"));
-        self.totals.add(segment, -1);
+        let before = *segment;
         change(segment);
+        self.totals.add(&before, -1);
         self.totals.add(segment, 1);
+        if before.emptiness() != segment.emptiness() {
+            before.emptiness().map(|emptiness| self.by_emptiness.remove(&(emptiness, Reverse(id))));
+            self.by_emptiness.extend(segment.emptiness().map(|emptiness| (emptiness, Reverse(id))));
+        }
+        if before.retired != segment.retired {
+            _ = if segment.retired { self.retired.insert(id) } else { self.retired.remove(&id) };
+        }
         if segment.retired && segment.live + segment.busy + segment.free == 0 {
             self.emptied.insert(id);
         }

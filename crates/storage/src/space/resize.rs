@@ -73,13 +73,10 @@ impl Space {
         }
         let holes = |segment: &Segment| segment.size - segment.backed.min(segment.size);
         let growable_bytes = self.growable_bytes();
-        let candidates = self.segments.iter().filter(|(_, segment)| {
-            segment.retired
-                && !segment.reserved
-                && holes(segment) > segment.size / 4
-                && bytes(holes(segment)) as i64 <= growable_bytes
+        let candidates = self.retired().filter(|(_, segment)| {
+            !segment.reserved && holes(segment) > segment.size / 4 && bytes(holes(segment)) as i64 <= growable_bytes
         });
-        let (&id, &Segment { size, .. }) = candidates.max_by_key(|(_, segment)| holes(segment))?;
+        let (id, &Segment { size, .. }) = candidates.max_by_key(|(_, segment)| holes(segment))?;
         // From now on its dead blocks are not punched, but neither are they used yet.
         self.update(id, |segment| {
             (segment.retired, segment.reserved, segment.free) = (false, true, size - segment.live - segment.busy)
@@ -142,6 +139,7 @@ impl Space {
             Resize::Remove(id) => {
                 self.totals.add(&self.segments.remove(&id).expect("only one job removes a file"), -1);
                 self.emptied.remove(&id);
+                self.retired.remove(&id);
             }
         }
     }
@@ -164,15 +162,12 @@ impl Space {
 
     /// Retires the emptiest segment that is at least `least_percent` free, and whose loss leaves the log
     /// `keep_bytes` in roomy segments. Returns whether there was one.
-    pub fn retire_emptiest(&mut self, least_percent: u64, keep_bytes: i64) -> bool {
-        let percent = |segment: &Segment| u64::from(segment.free) * 100 / u64::from(segment.size);
-        let candidates =
-            self.segments.iter().filter(|(_, segment)| !segment.retired && !segment.reserved && segment.free > 0);
-        let emptiest = candidates
-            .filter(|(_, segment)| percent(segment) >= least_percent)
-            .filter(|(_, segment)| self.totals.roomy - bytes(segment.free) as i64 >= keep_bytes)
-            .max_by_key(|(_, segment)| percent(segment));
-        let Some((&id, _)) = emptiest else { return false };
+    pub fn retire_emptiest(&mut self, least_percent: u8, keep_bytes: i64) -> bool {
+        let spare =
+            |segment: &Segment| !segment.retired && self.totals.roomy - bytes(segment.free) as i64 >= keep_bytes;
+        let mut candidates = self.emptiest().take_while(|&(emptiness, _)| emptiness >= least_percent);
+        let Some((_, id)) = candidates.find(|(_, id)| spare(&self.segments[id])) else { return false };
+        drop(candidates);
         self.retire(id);
         true
     }
