@@ -160,7 +160,8 @@ impl Store {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.log.waiting_since().is_some_and(|since| self.now - since > self.settings.stall_after)
+        let mut waits = self.log.waiting_since().into_iter().chain(self.release.blocked_since);
+        waits.any(|since| self.now - since > self.settings.stall_after)
     }
 
     pub fn metrics(&self) -> DiskMetrics {

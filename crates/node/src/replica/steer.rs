@@ -72,6 +72,12 @@ impl Core {
     fn steer(&mut self, range: RangeId) {
         let now = self.now.moment;
         let replica = self.replicas.get_mut(&range).expect("it was just ticked");
+        if self.peers.own.stalled && replica.range().has_quorum(|node| self.peers.is_able(node)) {
+            // Its entries can't commit, and each one that it sends puts off the others' election.
+            replica.group.resign();
+            self.dirty.insert(range);
+            return;
+        }
         let is_full = |node| self.peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes == 0);
         if now - replica.progress.1 > FULL_PATIENCE
             && replica.range().voters().any(|node| node != self.id && is_full(node))

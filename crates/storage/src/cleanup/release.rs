@@ -22,6 +22,8 @@ pub struct Release {
     shedding: bool,
     /// When someone was last told to wait for room. What was made for them is no surplus until they have asked again.
     wanted_at: Option<Moment>,
+    /// Since when someone has waited for the file that is being made.
+    pub(crate) blocked_since: Option<Moment>,
 }
 
 impl Store {
@@ -36,6 +38,9 @@ impl Store {
     pub(crate) fn resize(&mut self) -> Result<()> {
         if self.wanted_bytes > 0 {
             self.release.wanted_at = Some(self.now);
+            if self.release.growing_log {
+                self.release.blocked_since.get_or_insert(self.now);
+            }
         }
         let short_bytes = self.headroom_bytes() - self.space.totals().roomy;
         if short_bytes > 0 && !self.release.growing_log {
@@ -86,6 +91,7 @@ impl Store {
             Resize::Grow { .. } => &mut self.release.growing_sorted,
             Resize::Punch { .. } | Resize::Remove(_) => &mut self.release.shrinking,
         } = false;
+        self.release.blocked_since.take_if(|_| !self.release.growing_log);
         match (resize, result) {
             (_, Ok(())) => self.space.resized(resize),
             (Resize::Grow { .. }, Err(DiskError::Full)) => self.space.usage.free_bytes = 0,
