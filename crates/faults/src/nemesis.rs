@@ -17,7 +17,7 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, thread, time::Duration};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Fault {
@@ -130,14 +130,20 @@ impl Trial {
     }
 
     fn fill(&mut self, prefix: &str) -> Result<()> {
-        let (mut keys, mut refusals) = (Vec::new(), 0);
-        while refusals < 5 {
-            let key = format!("{prefix}fill/{:04}", keys.len());
-            if !matches!(self.client.write(&Change::put(&key, 2_000_000)), Outcome::Stored { .. }) {
-                refusals += 1;
+        let fill = |filler: usize| {
+            let (client, mut keys) = (self.client.at(filler), Vec::new());
+            loop {
+                let key = format!("{prefix}fill/{filler}/{:04}", keys.len());
+                keys.push(Change::delete(&key));
+                if !matches!(client.write(&Change::put(&key, 2_000_000)), Outcome::Stored { .. }) {
+                    return keys;
+                }
             }
-            keys.push(Change::delete(&key));
-        }
+        };
+        let keys: Vec<_> = thread::scope(|scope| {
+            let fillers: Vec<_> = (0..6).map(|filler| scope.spawn(move || fill(filler))).collect();
+            fillers.into_iter().flat_map(|filler| filler.join().expect("a filler does not panic")).collect()
+        });
         self.say(format_args!("  refused after {} puts", keys.len()));
         let node = self.any_node();
         self.bounce(&[node], false)?;

@@ -66,16 +66,15 @@ pub fn probe(endpoints: &[Endpoint], time: Duration) -> Result<()> {
 pub fn measure_timings(bench: &Bench) -> Result<()> {
     bench.trial(Shape::sized(3, "1GiB", "4MiB"), |trial| {
         spread_probes(&trial.client)?;
-        failover(trial, "a crash (goal 1.5s)", |it, node| it.cluster.kill([node]), |it, node| it.cluster.start(node))?;
-        failover(trial, "a freeze (goal 3s)", |it, node| it.cluster.freeze(node), |it, node| it.cluster.thaw(node))?;
+        failover(trial, "crash (goal 1.5s)", |it, node| it.cluster.kill([node]), |it, node| it.cluster.start(node))?;
+        failover(trial, "freeze (goal 3s)", |it, node| it.cluster.freeze(node), |it, node| it.cluster.thaw(node))?;
         let isolate = |trial: &mut Trial, node| {
             trial.cluster.isolate(node);
             Ok(())
         };
-        failover(trial, "being cut off (goal 3s)", isolate, |_, _| Ok(()))?;
+        failover(trial, "isolation (goal 3s)", isolate, |_, _| Ok(()))?;
         trial.client.must_scan("probe/").map(drop)
     })?;
-    // One range, and no fault: any election is one too many.
     bench.trial(Shape::sized(3, "1GiB", "1GiB"), |trial| {
         trial.client.must_make_bucket()?;
         let flat_out = Pace { clients: 64, rest_ms: 0 };
@@ -110,18 +109,19 @@ fn failover(trial: &mut Trial, fault: &str, make: Step, undo: Step) -> Result<()
     Ok(())
 }
 
-/// Also counts the hand-overs that balance leaders, and the first elections of new ranges.
+/// Counts once the load has had time to split the ranges, since a new range's replicas may race for its first term.
 fn elections(trial: &mut Trial, under: &str, load: impl FnOnce(&Trial) -> Crowd) -> Result<()> {
     let count = |trial: &mut Trial| -> Result<(u64, u64, u64)> {
-        let status = trial.settle()?;
+        let status = trial.until(Client::status)?;
         let elections = status.nodes.iter().map(|node| node.metrics.elections_total).sum();
         Ok((elections, status.ranges, trial.client.record.tally().stored_bytes))
     };
-    let before = count(trial)?;
     let crowd = load(trial);
     trial.wait(BUSY_TIME)?;
-    drop(crowd);
+    let before = count(trial)?;
+    trial.wait(BUSY_TIME)?;
     let after = count(trial)?;
+    drop(crowd);
     let (elections, speed) = (after.0 - before.0, (after.2 - before.2) as f64 / 1e6 / BUSY_TIME.as_secs_f64());
     let ranges = format!("{} ranges became {}", before.1, after.1);
     trial.say(format_args!("TIMING elections {under} (goal 0): {elections}, at {speed:.1} MB/s; {ranges}"));

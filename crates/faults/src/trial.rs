@@ -35,7 +35,7 @@ pub(crate) struct Trial {
 impl Shape {
     /// So small that ranges split, and blocks are reused, within seconds.
     pub(crate) fn small(nodes: usize) -> Self {
-        Self::sized(nodes, "384MiB", "4MiB")
+        Self::sized(nodes, "256MiB", "4MiB")
     }
 
     pub(crate) fn sized(nodes: usize, capacity: &str, range_size: &str) -> Self {

@@ -1,0 +1,27 @@
+//! The fault scenarios, on this build of `oncekv`. `oncekv-faults scenario --help` says what each checks.
+
+use oncekv_faults::{Bench, Scenario};
+
+macro_rules! scenarios {
+    ($($test:ident: $scenario:ident,)*) => {$(
+        #[test]
+        fn $test() -> anyhow::Result<()> {
+            let (binary, folder) = (env!("CARGO_BIN_EXE_oncekv").into(), env!("CARGO_TARGET_TMPDIR").into());
+            Scenario::$scenario.run(&Bench { binary, folder, seed: 1, settings: Vec::new() })
+        }
+    )*};
+}
+
+scenarios! {
+    crashes_under_load_and_cleanup_lose_and_revive_nothing: Crashes,
+    every_kind_of_fault_keeps_the_record_right: EveryFault,
+    any_two_of_three_serve_after_all_are_killed: AnyTwo,
+    the_cut_off_side_refuses: CutOff,
+    an_empty_disk_makes_no_majority: EmptyDisk,
+    an_old_disk_makes_no_majority: OldDisk,
+    a_lagging_node_gets_only_the_difference: CatchUp,
+    damage_is_found_and_repaired: Damage,
+    a_full_cluster_refuses_puts_and_recovers: FullDisk,
+    a_rolling_restart_fails_no_request: RollingRestart,
+    overload_stays_within_memory: Overload,
+}
