@@ -21,7 +21,8 @@ mod support;
 mod write;
 
 use bytes::Bytes;
-use http::{Method, Request, Response};
+use http::{HeaderValue, Method, Request, Response, header};
+use hyper::body::Body as _;
 use oncekv_access::{Access, Registry};
 use oncekv_gate::Gate;
 use oncekv_types::Service;
@@ -73,6 +74,9 @@ impl S3 {
     /// A handler for [`Gate::listen`].
     pub async fn handle(self, request: Request<oncekv_gate::Upload>) -> Response<Body> {
         let (id, method) = (format!("{:016X}", rand::random::<u64>()), request.method().clone());
+        // hyper sends no `100 Continue` for an empty body. Many releases of botocore then take this answer's status
+        // for that of the next put on the connection, so the connection must end here.
+        let skips_continue = request.headers().contains_key(header::EXPECT) && request.body().is_end_stream();
         let mut response = match self.answer(request.map(Body::http_body_unsync)).await {
             Ok(response) => response,
             Err(error) => error.to_http_response().expect("an error is written to memory"),
@@ -88,6 +92,9 @@ impl S3 {
             *response.body_mut() = xml.into();
         }
         response.headers_mut().insert("x-amz-request-id", id.try_into().expect("an id is plain text"));
+        if skips_continue {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
         oncekv_gate::sandbox(response.headers_mut());
         response
     }

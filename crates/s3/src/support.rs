@@ -60,7 +60,7 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
             CONDITIONS,
             METADATA,
             &["x-amz-metadata-directive=COPY", "x-amz-metadata-directive=REPLACE"],
-            &["x-amz-tagging-directive", "x-amz-checksum-algorithm"],
+            &["x-amz-tagging-directive", "x-amz-object-annotation-directive", "x-amz-checksum-algorithm"],
         ],
         "DeleteObject" => &[CONDITIONS],
         "DeleteObjects" => &[&["delete"]],

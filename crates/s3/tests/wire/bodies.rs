@@ -94,3 +94,12 @@ async fn metadata_and_file_names_may_be_any_utf8() {
     let injected = server.get("/docs/a?response-content-disposition=a%0D%0Aset-cookie%3Ab").await;
     assert_eq!(injected.outcome(), "400 InvalidArgument");
 }
+
+/// Or the AWS CLI would report this put's success for the next one, whatever became of that.
+#[tokio::test]
+async fn an_empty_put_that_expects_to_continue_ends_its_connection() {
+    let server = Server::open().await;
+    let put = server.request("PUT", "/docs/a").unsigned_header("expect", "100-continue");
+    let answer = put.unsigned_header("connection", "keep-alive").send().await;
+    assert_eq!((&*answer.outcome(), answer.header("connection")), ("200", Some("close")));
+}

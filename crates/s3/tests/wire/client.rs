@@ -159,9 +159,10 @@ impl Request {
 
     pub async fn send_as_it_is(mut self) -> Answer {
         self.unsigned.entry("content-length".into()).or_insert(self.body.len().to_string());
+        self.unsigned.entry("connection".into()).or_insert("close".into());
         let headers: String = self.signed.iter().chain(&self.unsigned).map(|(n, v)| format!("{n}: {v}\r\n")).collect();
         let (method, path, query) = (self.method, self.path, self.query.join("&"));
-        let head = format!("{method} {path}?{query} HTTP/1.1\r\n{headers}connection: close\r\n\r\n");
+        let head = format!("{method} {path}?{query} HTTP/1.1\r\n{headers}\r\n");
         let (mut socket, mut answer) = (TcpStream::connect(self.address).await.unwrap(), String::new());
         socket.write_all(&[head.as_bytes(), &self.body].concat()).await.unwrap();
         socket.read_to_string(&mut answer).await.unwrap();
