@@ -1,0 +1,148 @@
+"""Objects, through boto3 as it comes."""
+
+import hashlib
+import json
+import os
+import re
+from datetime import UTC, datetime
+
+import pytest
+
+from cluster import MIB, refused
+
+DESCRIPTION = {
+    "CacheControl": "max-age=60",
+    "ContentDisposition": 'attachment; filename="a.txt"',
+    "ContentEncoding": "gzip",
+    "ContentLanguage": "en",
+    "ContentType": "text/plain",
+    "Expires": datetime(2040, 1, 1, tzinfo=UTC),
+    "Metadata": {"owner": "ann", "empty": ""},
+}
+
+
+@pytest.mark.parametrize("size", [0, 1, 150_000, 16 * MIB])
+def test_an_object_comes_back_from_any_node_with_its_md5(cluster, s3, bucket, size):
+    body = os.urandom(size)
+    etag = s3.put_object(Bucket=bucket, Key="a", Body=body)["ETag"]
+    got = cluster.s3(node=2).get_object(Bucket=bucket, Key="a")
+    assert got["Body"].read() == body
+    assert got["ETag"] == etag == f'"{hashlib.md5(body).hexdigest()}"'
+    assert "ContentEncoding" not in got
+
+
+def test_limits(s3, bucket):
+    with refused("EntityTooLarge"):
+        s3.put_object(Bucket=bucket, Key="a", Body=bytes(16 * MIB + 1))
+    with refused("KeyTooLongError"):
+        s3.put_object(Bucket=bucket, Key="k" * (1024 - len(bucket)))
+    with refused("MetadataTooLarge"):
+        s3.put_object(Bucket=bucket, Key="a", Metadata={"long": "x" * 8000})
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+
+
+def test_awkward_names_are_the_same_in_both_apis(cluster, s3, bucket):
+    room = 1024 - len(bucket) - 1
+    longest = "é" * (room // 2) + "x" * (room % 2)
+    names = ["a", "a/", "a/b", "a//b", "/a", "..", "../b", "+", " ", "%2F", "<&>?#", "\x01\t\r\n\x7f", longest]
+    for name in names:
+        s3.put_object(Bucket=bucket, Key=name, Body=name.encode())
+        assert cluster.kv("GET", f"{bucket}/{name}").body == name.encode()
+        cluster.kv("PUT", f"{bucket}/{name}", name.encode() * 2)
+        assert s3.get_object(Bucket=bucket, Key=name)["Body"].read() == name.encode() * 2
+
+    names.sort(key=str.encode)
+    for call in (s3.list_objects, s3.list_objects_v2):
+        assert [found["Key"] for found in call(Bucket=bucket)["Contents"]] == names
+    lines = cluster.http("GET", f"/v1/scan?prefix={bucket}/").body.splitlines()
+    assert [json.loads(line)["key"] for line in lines[:-1]] == [f"{bucket}/{name}" for name in names]
+    s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": name} for name in names], "Quiet": True})
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+
+
+def test_a_value_from_the_http_api_has_an_etag_that_is_no_md5(cluster, s3, bucket):
+    s3.put_object(Bucket=bucket, Key="a", Body=b"old", ContentType="image/png")
+    assert cluster.kv("HEAD", f"{bucket}/a").getheader("Content-Type") == "image/png"
+    cluster.kv("PUT", f"{bucket}/a", b"new", {"Content-Type": "text/csv"})
+    head = s3.head_object(Bucket=bucket, Key="a")
+    assert head["ContentType"] == "text/csv"
+    assert not re.fullmatch('"[0-9a-f]{32}"', head["ETag"])
+    s3.put_object(Bucket=bucket, Key="a", IfMatch=head["ETag"])
+
+
+def test_metadata_is_kept_copied_and_replaced(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="a", Body=b"text", **DESCRIPTION)
+    s3.copy_object(Bucket=bucket, Key="b", CopySource=f"{bucket}/a")
+    for got in (s3.head_object(Bucket=bucket, Key="a"), s3.get_object(Bucket=bucket, Key="b")):
+        assert {name: got[name] for name in DESCRIPTION} == DESCRIPTION
+
+    s3.copy_object(Bucket=bucket, Key="a", CopySource=f"{bucket}/a", MetadataDirective="REPLACE", Metadata={"n": "1"})
+    got = s3.get_object(Bucket=bucket, Key="a", ResponseContentType="text/x-other")
+    assert (got["Metadata"], got["ContentType"], got["Body"].read()) == ({"n": "1"}, "text/x-other", b"text")
+
+
+def test_ranges(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="a", Body=b"0123456789")
+    for asked, body, given in [("2-4", b"234", "2-4"), ("-3", b"789", "7-9"), ("8-99", b"89", "8-9")]:
+        got = s3.get_object(Bucket=bucket, Key="a", Range=f"bytes={asked}")
+        assert (got["Body"].read(), got["ContentRange"]) == (body, f"bytes {given}/10")
+    with refused("InvalidRange"):
+        s3.get_object(Bucket=bucket, Key="a", Range="bytes=10-")
+
+
+def test_conditions(s3, bucket):
+    a = {"Bucket": bucket, "Key": "a"}
+    with refused("NoSuchKey"):
+        s3.put_object(**a, IfMatch='"none"')
+    first = s3.put_object(**a, Body=b"1", IfNoneMatch="*")["ETag"]
+    second = s3.put_object(**a, Body=b"2", IfMatch=first)["ETag"]
+    for call in (s3.put_object, s3.get_object, s3.delete_object):
+        with refused("PreconditionFailed"):
+            call(**a, IfMatch=first)
+    with refused("PreconditionFailed"):
+        s3.put_object(**a, IfNoneMatch="*")
+    with refused("PreconditionFailed"):
+        s3.copy_object(Bucket=bucket, Key="b", CopySource=a, CopySourceIfMatch=first)
+    for known in ({"IfNoneMatch": second}, {"IfModifiedSince": s3.head_object(**a)["LastModified"]}):
+        with refused("304"):
+            s3.get_object(**a, **known)
+    s3.delete_object(**a, IfMatch=second)
+    with refused("NoSuchKey"):
+        s3.get_object(**a)
+
+
+# The digests of "123456789", which each algorithm's definition gives as its check value.
+@pytest.mark.parametrize(
+    ("algorithm", "digest"),
+    [
+        ("CRC32", "y/Q5Jg=="),
+        ("CRC32C", "4waSgw=="),
+        ("CRC64NVME", "rosUhgp5mIg="),
+        ("SHA1", "98O8HYCOBHMq32eZZczDTKeuNEE="),
+        ("SHA256", "FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU="),
+    ],
+)
+def test_checksums_are_verified_and_kept(s3, bucket, algorithm, digest):
+    claim = {f"Checksum{algorithm}": digest}
+    s3.put_object(Bucket=bucket, Key="a", Body=b"123456789", **claim)
+    with refused("BadDigest"):
+        s3.put_object(Bucket=bucket, Key="a", Body=b"123456780", **claim)
+    assert claim.items() <= s3.head_object(Bucket=bucket, Key="a", ChecksumMode="ENABLED").items()
+
+
+def test_presigned_urls(cluster, bucket):
+    signer = cluster.s3(signature_version="s3v4")
+    put, get = (signer.generate_presigned_url(f"{v}_object", {"Bucket": bucket, "Key": "a b"}) for v in ("put", "get"))
+    assert cluster.fetch("PUT", put, b"text").status == 200
+    assert cluster.fetch("GET", get).body == b"text"
+    assert cluster.fetch("DELETE", get).status == 403
+    assert cluster.fetch("GET", get.replace("a%20b", "other")).status == 403
+
+
+def test_the_rest_is_not_implemented(s3, bucket):
+    for extra in ({"ACL": "public-read"}, {"Tagging": "a=b"}, {"StorageClass": "GLACIER"}):
+        with refused("NotImplemented"):
+            s3.put_object(Bucket=bucket, Key="a", **extra)
+    with refused("NotImplemented"):
+        s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
