@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 const MOST_HAND_OVERS: usize = 128;
 /// The gap between two nodes that is left alone, as a part of the larger. Load is noisier than a count.
 const IDLE_TOLERANCE: f64 = 0.05;
-const HEAVY_TOLERANCE: f64 = 0.15;
+const HEAVY_TOLERANCE: f64 = 0.2;
 
 impl Planner<'_> {
     /// A range counts as one, and as up to one more for each time that it has the mean load. That counts for less the
@@ -33,7 +33,7 @@ impl Planner<'_> {
     /// The member that should lead the range instead, if any.
     pub(super) fn successor(&self, range: &Range) -> Option<Slot> {
         let leader = self.node(self.leader);
-        let most = if leader.draining || leader.metrics.disk.stalled {
+        let most = if leader.draining {
             f64::INFINITY
         } else if self.now - range.elected < self.settings.leader_rest {
             // Only a gap that no noise explains cuts a leader's rest short.

@@ -128,7 +128,7 @@ impl Planner<'_> {
             }
             survey.to_hand_over.extend(self.successor(range).map(|_| id));
             survey.to_split.extend(self.should_split(range).then_some(id));
-            if flaw.is_none() && range.lagging.is_empty() {
+            if flaw.is_none() && range.footprint.homes.iter().all(|&slot| !self.is_ailing(range, slot)) {
                 survey.to_merge.extend(self.may_merge(range).then_some(id));
                 if may_balance && !self.is_too_busy_to_move(range) {
                     survey.to_move.extend(self.candidates(range));
@@ -136,6 +136,12 @@ impl Planner<'_> {
             }
         }
         survey
+    }
+
+    /// Whether a member lags for some other reason than a busy disk.
+    fn is_ailing(&self, range: &Range, slot: Slot) -> bool {
+        let node = self.node(slot);
+        range.lagging.contains(&node.id) && !(node.recovered && node.is_up(self.now, self.settings))
     }
 
     fn node(&self, slot: Slot) -> &Node {

@@ -63,9 +63,9 @@ impl Planner<'_> {
             return None;
         };
         let sound = homes.iter().map(|&slot| self.node(slot)).filter(|node| !lags(node) && !node.draining).count();
-        // While a member that stays is behind, the one that would go may be all that makes a majority.
-        let can_spare = kind == Kind::Short
-            || find(&|node| lags(node) && Some(node.id) != remove.map(|at| self.node(at).id)).is_none();
+        // While a member that stays is away, the one that would go may be all that makes a majority.
+        let can_spare =
+            kind == Kind::Short || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
         can_spare.then_some(Flaw { sound, kind, remove })
     }
 
