@@ -92,8 +92,38 @@ impl<'a> Model for OneKey<'a> {
     }
 }
 
-/// `steps` are in the order of `from_us`.
+/// An unconditional put and its reads that all share some time are no different from an unseen put in that time.
+fn collapse<'a>(steps: &[Step<'a>]) -> Vec<Step<'a>> {
+    let version_of = |step: &Step<'a>| match step.kind {
+        Kind::Read(version) | Kind::Write { needs: None, leaves: version } => version,
+        Kind::Write { .. } | Kind::Permit { .. } => None,
+    };
+    let mut shared: BTreeMap<&str, (u64, u64)> = BTreeMap::new();
+    for step in steps {
+        if let Kind::Write { needs: None, leaves: Some(version) } = step.kind {
+            shared.insert(version, (step.from_us, step.to_us));
+        }
+    }
+    for step in steps {
+        if let Kind::Write { needs: Some(Some(version)), .. } | Kind::Permit { version: Some(version) } = step.kind {
+            shared.remove(version);
+        } else if let Some((from_us, to_us)) = version_of(step).and_then(|version| shared.get_mut(version)) {
+            (*from_us, *to_us) = (step.from_us.max(*from_us), step.to_us.min(*to_us));
+        }
+    }
+    let kept = steps.iter().filter_map(|step| match version_of(step).and_then(|version| shared.get(version)) {
+        Some(&(from_us, to_us)) if from_us <= to_us => {
+            matches!(step.kind, Kind::Write { .. }).then_some(Step { from_us, to_us, ..*step })
+        }
+        _ => Some(*step),
+    });
+    let mut kept: Vec<_> = kept.collect();
+    kept.sort_by_key(|step| step.from_us);
+    kept
+}
+
 pub(crate) fn finds_order<'a>(start: Register<'a>, steps: &[Step<'a>]) -> bool {
+    let steps = &collapse(steps);
     let mut witnesses = BTreeMap::<State, u32>::new();
     for step in steps {
         match step.kind {
