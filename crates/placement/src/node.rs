@@ -99,7 +99,11 @@ impl Node {
 
     /// Whether it can be given more work.
     pub fn is_fit(&self, now: Moment, settings: &Settings) -> bool {
-        self.listed && !self.draining && self.is_up(now, settings) && self.metrics.ready && !self.metrics.disk.stalled
+        !self.draining && self.is_working(now, settings)
+    }
+
+    pub fn is_working(&self, now: Moment, settings: &Settings) -> bool {
+        self.listed && self.is_up(now, settings) && self.metrics.ready && !self.metrics.disk.stalled
     }
 
     /// Whether its last report counts every replica that it should have, and all whole but those being sent to it.

@@ -43,7 +43,6 @@ pub(crate) struct Nemesis {
     /// [`Cluster::reboots`] when it was last whole, and whether a node has been destroyed since.
     reboots: u64,
     bereaved: bool,
-    drained: Vec<usize>,
     images: BTreeMap<usize, Media>,
     routes: BTreeMap<RangeId, Route>,
 }
@@ -185,11 +184,6 @@ fn join(_: &mut Nemesis, cluster: &mut Cluster, _: usize) {
     }
 }
 
-/// Asks again and again, as any one request may fail.
-fn undrain(cluster: &mut Cluster, node: usize) {
-    (0..8).for_each(|round| cluster.after(secs(4 * round), move |cluster| cluster.set_draining(node, false)));
-}
-
 fn draw_load(cluster: &mut Cluster) -> Load {
     let (dice, keys) = (&mut cluster.dice, cluster.shape.keys);
     let hot = dice.within(0..keys);
@@ -263,7 +257,6 @@ impl Nemesis {
 
     fn drain(&mut self, cluster: &mut Cluster, node: usize) {
         cluster.set_draining(node, true);
-        self.drained.push(node);
         if cluster.dice.chance(70) {
             later(cluster, move |cluster| cluster.set_draining(node, false));
         }
@@ -312,10 +305,6 @@ impl Nemesis {
             }
         }
         cluster.end_faults();
-        if cluster.machines.iter().any(|machine| machine.destroyed) {
-            // Repair needs somewhere to go.
-            self.drained.iter().for_each(|&node| undrain(cluster, node));
-        }
         // A node that reboots before a dead peer has been replaced waits for that peer, by design. An operator then
         // starts an empty node under the dead one's name.
         if let Some(dead) = self.victim.filter(|_| self.bereaved && cluster.reboots > self.reboots) {

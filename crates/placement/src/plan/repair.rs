@@ -51,7 +51,7 @@ impl Planner<'_> {
         let (kind, remove) = if homes.len() > REPLICAS {
             let worst = dead.or(draining).or(find(&lags)).or(sharing(|node| node.host));
             (Kind::Surplus, worst.or(sharing(|node| node.zone)).or(homes.last().copied()))
-        } else if dead.is_some() || homes.len() < self.outlook.hosts.min(REPLICAS) {
+        } else if dead.is_some() || (homes.len() < REPLICAS && self.has_spare_host(homes)) {
             (Kind::Short, dead)
         } else if let Some(slot) = sharing(|node| node.host) {
             (Kind::SharedHost, Some(slot))
@@ -67,6 +67,12 @@ impl Planner<'_> {
         let can_spare =
             kind == Kind::Short || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
         can_spare.then_some(Flaw { sound, kind, remove })
+    }
+
+    fn has_spare_host(&self, homes: &[Slot]) -> bool {
+        let spare = |node: &Node| node.draining && homes.iter().all(|&slot| self.node(slot).host != node.host);
+        homes.len() < self.outlook.hosts
+            || self.atlas.nodes.all.iter().any(|node| spare(node) && node.is_working(self.now, self.settings))
     }
 
     fn zones_of(&self, homes: &[Slot]) -> usize {

@@ -27,6 +27,8 @@ pub enum Haste {
 /// Less is better, field by field.
 #[derive(PartialEq, PartialOrd)]
 struct Rank {
+    /// Only a repair with nowhere else to go uses a node that is being emptied.
+    draining: bool,
     zone_clashes: usize,
     /// What a patient copy would rather wait than accept.
     overfills: bool,
@@ -57,8 +59,9 @@ impl Planner<'_> {
     }
 
     pub(super) fn could_hold(&self, node: &Node, range: &Range, haste: Haste) -> bool {
-        let (spare_parts, able) = if haste == Haste::Urgent { (32, true) } else { (10, node.recovered) };
-        able && node.has_room(range.tally.bytes, spare_parts) && node.is_fit(self.now, self.settings)
+        let (spare_parts, able) =
+            if haste == Haste::Urgent { (32, true) } else { (10, node.recovered && !node.draining) };
+        able && node.has_room(range.tally.bytes, spare_parts) && node.is_working(self.now, self.settings)
     }
 
     /// The range's homes, but for `from`.
@@ -100,6 +103,7 @@ impl Planner<'_> {
             }
             let surplus_links = self.surplus_links(&stayers, slot);
             let rank = Rank {
+                draining: node.draining,
                 zone_clashes: stayers.iter().filter(|stayer| stayer.zone == node.zone).count(),
                 overfills: patient && node.excess_bytes() > 0.0,
                 awaited_links: if patient { surplus_links } else { 0 },
