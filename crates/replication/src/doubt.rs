@@ -97,13 +97,15 @@ impl Group {
 
     /// Call each tick while it is not in doubt.
     pub(crate) fn review_floor(&mut self, around: &impl Surroundings) {
-        if self.last() >= self.ballot.floor || self.has_able_leader(around) {
+        if self.last() >= self.ballot.floor {
             self.review = None;
             return;
         }
         let inquire_at = around.tick() + REVIEW_AFTER_TICKS;
         self.review.get_or_insert_with(|| Doubt { inquire_at, ..Doubt::new(self.range.clone()) });
-        self.inquire(around);
+        if !self.has_able_leader(around) {
+            self.inquire(around);
+        }
     }
 
     /// Asks those that it has not heard from, or ends the round if there are none.

@@ -45,7 +45,10 @@ impl Group {
 
     /// Stands now, if it may and could win.
     pub fn stand(&mut self, around: &impl Surroundings) -> bool {
-        let can_win = self.is_eligible() && self.is_synced() && self.range.has_quorum(|node| around.is_up(node));
+        let can_win = around.tick() >= self.aside_until
+            && self.is_eligible()
+            && self.is_synced()
+            && self.range.has_quorum(|node| around.is_up(node));
         if can_win {
             self.raft
                 .step(Message { msg_type: MessageType::MsgHup, ..Message::default() })

@@ -85,7 +85,7 @@ impl Group {
     /// Like [`Group::resign`], and it won't stand again for `ticks`.
     pub fn stand_aside(&mut self, around: &impl Surroundings, ticks: u64) {
         self.resign();
-        self.campaign_at = Some(around.tick() + ticks);
+        self.aside_until = around.tick() + ticks;
     }
 
     fn others(&self) -> Vec<(ReplicaId, NodeId)> {
