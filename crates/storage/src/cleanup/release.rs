@@ -84,6 +84,10 @@ impl Store {
         self.release.growing_sorted
     }
 
+    pub(crate) fn is_resizing(&self) -> bool {
+        self.release.growing_sorted || self.release.shrinking || self.space.is_shrinking()
+    }
+
     pub(crate) fn finish_resize(&mut self, resize: Resize, result: Result<()>) -> Result<()> {
         *match resize {
             Resize::Grow { id, .. } if id.kind == SegmentKind::Log => &mut self.release.growing_log,

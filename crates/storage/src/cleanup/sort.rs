@@ -59,7 +59,7 @@ impl Store {
             self.sorter.step = self.read_for_cleanup(values).map(|_| self.now);
         } else if let Some((_, keys)) = &mut self.sorter.emptying {
             keys.extend(values.into_iter().map(|value| value.key));
-            if must_copy && !self.is_growing_sorted() && !self.space.is_shrinking() {
+            if must_copy && !self.is_resizing() {
                 self.space.punch_most_spent();
             }
         } else if self.is_growing_sorted() || self.space.is_shrinking() || self.make_way_for_sorting() {
