@@ -53,7 +53,7 @@ def open_loop(shape: str, mix: str, cluster: Cluster) -> Results:
 
 def outage(shape: str, cluster: Cluster) -> Results:
     """In the open loop, a node is killed after 10 s, and started again 10 s later."""
-    back = {}
+    back: Figures = {}
 
     def each_second(figures: Figures) -> None:
         second = figures["second"] if figures["phase"] == "steady" else 0

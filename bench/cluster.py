@@ -42,6 +42,7 @@ class Cluster(ExitStack):
     def spawn(self, *words: str, client: bool = False) -> subprocess.Popen[str]:
         binary = self.options.binary if client else self.options.node_binary or self.options.binary
         process = self.enter_context(subprocess.Popen([binary, *words], stdout=subprocess.PIPE, text=True))
+        self.callback(process.wait)
         self.callback(process.terminate)
         return process
 
