@@ -11,6 +11,8 @@ use oncekv_types::{Order, REPLICAS, RangeId};
 
 /// The most ranges whose neighbours are looked up, for one report.
 const LOOK_UPS: usize = 64;
+/// How many times sooner an empty range merges. Nothing is copied for it.
+const EMPTY_HASTE: u32 = 10;
 /// A merged range stays below this part of a node's bytes, or the bytes could no longer be balanced.
 const PARTS_OF_A_NODE: u64 = 48;
 
@@ -32,7 +34,7 @@ impl Planner<'_> {
         range.tally.bytes <= self.merged_max_bytes()
             && range.id() != RangeId::SYSTEM
             && self.is_cold(range)
-            && self.now - range.warm >= self.settings.merge_after
+            && self.now - range.warm >= self.settings.merge_after / if range.tally.keys == 0 { EMPTY_HASTE } else { 1 }
     }
 
     fn fit_together(&self, left: &Range, right: &Range) -> bool {
