@@ -55,6 +55,14 @@ impl Core {
                 self.send(from, Message::Route(later.clone()));
             }
         }
+        if let Body::Append { after, commit, entries } = &mut message.body {
+            let too_soon = |(index, entry): (u64, &Entry)| {
+                let plain = (index > *commit && entry.value.is_none()).then(|| Proposal::decode(&entry.command));
+                plain.flatten().is_some_and(|proposal| !self.may_take(id, &proposal.command))
+            };
+            let taken = (after.index + 1..).zip(&*entries).position(too_soon);
+            entries.truncate(taken.unwrap_or(entries.len()));
+        }
         let Some(replica) = self.replicas.get_mut(&id).filter(|replica| replica.group.replica() == message.to) else {
             if matches!(message.body, Body::Inquire { .. }) && message.to < self.least_replica(id)? {
                 let gone =

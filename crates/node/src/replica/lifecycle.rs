@@ -153,25 +153,31 @@ impl Core {
     }
 
     pub fn drop_obsolete(&mut self) {
-        let mut obsolete = Vec::new();
+        let (mut obsolete, mut spared) = (Vec::new(), false);
         for (&id, replica) in &self.replicas {
             let (range, own) = (replica.range(), replica.group.replica());
             match self.superseded(range, own) {
                 Some(later) if later.range.id == id => obsolete.push((id, ReplicaId(own.0 + 1))),
-                Some(later) => {
+                Some(_) => {
                     // The neighbour here may be about to absorb it too, which saves a copy.
                     let lower = self.owners.range(..&range.span.start).next_back().map(|(_, id)| &self.replicas[id]);
                     let absorbs = |lower: &Replica| {
-                        lower.range().span.end == range.span.start && lower.range().generation < later.range.generation
+                        let behind = |route: &Route| route.range.generation > lower.range().generation;
+                        matches!(&lower.merge, Merge::Absorbing(right) if right.id == id)
+                            || (lower.range().span.end == range.span.start
+                                && self.routes.find(&lower.range().span.start).is_some_and(behind))
                     };
                     if replica.holding != Holding::Whole || !lower.is_some_and(absorbs) {
                         obsolete.push((id, NEVER_AGAIN));
+                    } else {
+                        spared = true;
                     }
                 }
                 None if range.member(self.id).is_none() => obsolete.push((id, ReplicaId(own.0 + 1))),
                 None => {}
             }
         }
+        self.routes_changed |= spared;
         for (id, least_next) in obsolete {
             self.drop_replica(id, least_next);
             self.routes_changed = true;

@@ -102,6 +102,28 @@ impl Core {
         Ok(())
     }
 
+    /// Whether a follower may take a command that is not known to be committed.
+    ///
+    /// It acknowledges a merge only once it holds the upper range's last state. So a merge commits only when a
+    /// majority can apply it, and no single node is left with the merged range.
+    pub(super) fn may_take(&mut self, range: RangeId, command: &Command) -> bool {
+        let (&Command::Absorb { generation, frozen }, Some(lower)) = (command, self.replicas.get(&range)) else {
+            return true;
+        };
+        let (Merge::Absorbing(right), true) = (&lower.merge, generation == lower.range().generation) else {
+            return generation < lower.range().generation;
+        };
+        let decided =
+            self.routes.find(&right.span.start).is_some_and(|route| route.range.generation > right.generation);
+        let id = right.id;
+        self.dirty.insert(id);
+        decided
+            || self
+                .replicas
+                .get_mut(&id)
+                .is_some_and(|upper| upper.group.is_whole() && upper.group.learn_commit(frozen))
+    }
+
     fn absorb(&mut self, range: RangeId, right: &Descriptor, frozen: Position) -> Result<()> {
         if let Some(upper) = self.replicas.get_mut(&right.id) {
             upper.group.learn_commit(frozen);
