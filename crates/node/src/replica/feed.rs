@@ -156,7 +156,7 @@ impl Core {
         if !group.is_leader() || group.term() != message.term {
             return None;
         }
-        if let Body::Append { after, commit, .. } = &mut message.body {
+        if let Body::Append { after, commit, entries } = &mut message.body {
             // A follower takes a put without its value only as committed.
             *commit = group.committed();
             if let Some(index) = puts.iter().map(|(at, ..)| after.index + 1 + *at as u64).find(|index| index > commit) {
@@ -164,7 +164,7 @@ impl Core {
                 group.note_unreadable(index);
                 group.stand_aside(&self.peers, 50);
                 self.dirty.insert(message.range);
-                return None;
+                entries.truncate((index - after.index - 1) as usize);
             }
         }
         Some(Message::Group(message))

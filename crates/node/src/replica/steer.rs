@@ -159,8 +159,8 @@ impl Core {
         let range = order.range();
         let Some(replica) = self.replicas.get(&range).filter(|_| self.may_reshape(range)) else { return };
         let descriptor = replica.range();
-tracing::debug!(?order, "placement has sent an order");
-match order {
+        tracing::debug!(?order, "placement has sent an order");
+        match order {
             Order::Lead { to, .. } if self.peers.vitals(to).is_some_and(|vitals| !vitals.stopping) => {
                 self.replicas.get_mut(&range).expect("it was just looked at").group.hand_over(to, &self.peers);
                 self.dirty.insert(range);
