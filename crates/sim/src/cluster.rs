@@ -43,6 +43,9 @@ pub struct Cluster {
     pub overheard: Option<Vec<(Vec<u8>, Vec<bytes::Bytes>)>>,
     /// How often a node has lost the proof that its disk is current, while keeping the disk.
     pub(crate) reboots: u64,
+    /// When something delicate last began, and between which nodes: a merge, a catch-up or a hand-over.
+    pub(crate) delicate: (Duration, [usize; 2]),
+    pub meddling_until: Duration,
     /// The random faults have been ended.
     pub(crate) calm: bool,
     pub(crate) network: Network,
@@ -64,6 +67,8 @@ impl Cluster {
             coverage: Coverage::default(),
             overheard: None,
             reboots: 0,
+            delicate: Default::default(),
+            meddling_until: Duration::ZERO,
             calm: false,
             network: Network::default(),
             calls: Calls::default(),

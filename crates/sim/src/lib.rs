@@ -11,6 +11,7 @@ mod coverage;
 mod dice;
 mod disk;
 mod machine;
+mod meddle;
 mod nemesis;
 mod network;
 mod process;

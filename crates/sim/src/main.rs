@@ -4,6 +4,9 @@ use clap::Parser;
 use oncekv_sim::{logger, run_many, secs};
 use std::{num::NonZero, process::ExitCode, thread, time::Instant};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs simulated oncekv clusters under random faults, one from each seed.
 #[derive(Parser)]
 struct Options {

@@ -288,16 +288,26 @@ impl Nemesis {
         let deck: Vec<_> = chosen.flat_map(|fault| std::iter::repeat_n(fault, fault.1 as usize)).collect();
         let longest_gap = cluster.dice.pick(&[secs(1), secs(3), secs(6)]);
         let end = cluster.now + cluster.shape.fault_time;
+        if cluster.dice.chance(50) {
+            cluster.coverage.hit("fault: rash orders");
+            cluster.meddling_until = Duration::MAX;
+        }
         cluster.set_load(Some(Load { keys: 0..cluster.shape.keys, ..Load::default() }));
         while cluster.now < end {
             let gap = cluster.dice.spread(longest_gap / 32..longest_gap);
-            cluster.sleep(gap);
+            let (began, lurks) = (cluster.now, cluster.dice.chance(50));
+            let mut node = cluster.dice.within(cluster.nodes());
+            if cluster.run_until(gap, |cluster| lurks && cluster.delicate.0 > began) {
+                node = cluster.dice.pick(&[node, cluster.delicate.1[0], cluster.delicate.1[1]]);
+                let delay = cluster.dice.spread(ms(2)..secs(1));
+                cluster.sleep(delay);
+            }
             cluster.check_deadlines();
             self.observe(cluster);
             if cluster.dice.chance(10) {
                 cluster.audit();
             }
-            let (&(name, _, fault), node) = (cluster.dice.pick(&deck), cluster.dice.within(cluster.nodes()));
+            let &(name, _, fault) = cluster.dice.pick(&deck);
             if !cluster.machines[node].destroyed {
                 tracing::info!("{name} (n{node})");
                 cluster.coverage.hit(name);
@@ -319,7 +329,7 @@ impl Nemesis {
 impl Cluster {
     /// Mends every link and disk, and starts every node that has not been destroyed.
     pub fn end_faults(&mut self) {
-        self.calm = true;
+        (self.calm, self.meddling_until) = (true, Duration::ZERO);
         self.heal_network();
         for node in self.nodes() {
             let machine = &mut self.machines[node];

@@ -7,7 +7,7 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_node::Event;
-use oncekv_wire::{Lane, MAX_HEAD_BYTES, Message, Partial};
+use oncekv_wire::{Body, GroupMessage, Lane, MAX_HEAD_BYTES, Message, Op, Partial};
 use std::{ops::Range, time::Duration};
 
 /// Of one direction between two nodes.
@@ -147,6 +147,11 @@ impl Cluster {
     }
 
     pub(crate) fn send(&mut self, from: Life, to: usize, message: Message, addressed: bool) {
+        if let Message::Call { op: Op::Freeze { .. } | Op::OpenSource { .. }, .. }
+        | Message::Group(GroupMessage { body: Body::TakeOver, .. }) = message
+        {
+            self.delicate = (self.now, [from.node, to]);
+        }
         let lane = message.lane();
         let weight_bytes = (lane == Lane::Log).then(|| message.weight_bytes());
         let (head, values) = message.encode();

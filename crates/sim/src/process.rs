@@ -136,7 +136,8 @@ impl Cluster {
             let (introduces, sender) = (process.callers.insert(packet.from.boot), packet.from.node);
             self.drain(&packet);
             let (from, info) = (self.id(sender), introduces.then(|| self.machines[sender].settings.info.clone()));
-            let message = packet.open();
+            let mut message = packet.open();
+            self.meddle(life.node, &mut message);
             tracing::trace!("from n{sender}: {message:?}");
             let node = &mut self.process(life).expect("it was just woken").node;
             info.map_or(Ok(()), |info| node.handle(now, Event::Met(info)))?;

@@ -29,22 +29,23 @@ fn a_follower_that_missed_one_percent_is_sent_little_more_than_that() {
 
 #[test]
 fn catch_up_over_a_slow_link_converges_under_load_and_through_crashes_on_both_sides() {
-    tell(Shape::default(), |cluster| {
+    let mut shape = Shape::default();
+    (shape.settings.message_bytes, shape.settings.storage.checkpoint_dead_bytes) = (32 << 10, 256 << 10);
+    tell(shape, |cluster| {
         let [leader, follower, _] = members(cluster, "k");
         cluster.kill(follower);
         fill(cluster, leader, 0..400, 10_000);
         cluster.nodes().for_each(|from| cluster.conditions(from, follower).bytes_per_s = 400_000);
         cluster.set_load(Some(Load { keys: 0..400, ..Load::default() }));
-        let before = cluster.received_bytes(follower);
-        for victim in [follower, leader] {
+        for victim in [leader, follower] {
             cluster.start(follower);
-            cluster.sleep(secs(3));
+            cluster.sleep(secs(5));
             cluster.kill(victim);
             cluster.start(victim);
         }
         cluster.wait_until_healthy();
-        let received = cluster.received_bytes(follower) - before;
-        assert!(received < 3 * 400 * 10_000, "{received} bytes were sent");
+        let fetched = cluster.metrics(follower).catch_up_bytes_total;
+        assert!(fetched < 400 * 10_000 * 2 / 3, "it started over, and fetched {fetched} bytes");
     });
 }
 

@@ -46,7 +46,9 @@ fn space_comes_back_after_deletes_and_a_restart_and_the_figures_match_the_disk()
         cluster.sleep(secs(30));
         for node in cluster.nodes() {
             let (used_bytes, storage) = (cluster.machines[node].media().used_bytes(), &cluster.shape.settings.storage);
-            let bound = 2 * 10 * 16_384 + storage.journal_bytes + 3 * storage.max_segment_bytes;
+            // Copying leaves a file alone until it is three quarters dead.
+            let factor = if storage.reclaim == Reclaim::Copy { 4 } else { 2 };
+            let bound = factor * 10 * 16_384 + storage.journal_bytes + 3 * storage.max_segment_bytes;
             assert!(used_bytes <= bound, "n{node} still uses {used_bytes} bytes");
             assert_eq!(cluster.metrics(node).disk.used_bytes, used_bytes);
         }

@@ -1,0 +1,37 @@
+//! Adds rash orders to placement's. Placement is careful and slow, but any order must be safe at any time.
+
+use crate::Cluster;
+use oncekv_types::{Epoch, Order, Route};
+use oncekv_wire::{Message, Reply};
+
+impl Cluster {
+    /// Takes a message that `node` is about to read.
+    pub(crate) fn meddle(&mut self, node: usize, message: &mut Message) {
+        let Message::Return { result: Ok(Reply::Update(update)), .. } = message else { return };
+        let Some(process) = self.machines[node].process.as_ref().filter(|_| self.now < self.meddling_until) else {
+            return;
+        };
+        let (routes, id) = (process.node.routes(), self.id(node));
+        let Some(Route { range: led, .. }) = self.dice.pick_any(routes.iter().filter(|route| route.leader == Some(id)))
+        else {
+            return;
+        };
+        let (range, generation) = (led.id, led.generation);
+        let member = led.members[self.dice.within(0..led.members.len())].node;
+        let living = self.machines.iter().filter(|machine| !machine.destroyed).map(|machine| machine.id);
+        let stranger = self.dice.pick_any(living.filter(|&id| led.member(id).is_none()));
+        update.orders.extend(match self.dice.within(0..10) {
+            0..6 => {
+                routes.find(&led.span.end).map(|right| Order::Merge { range, generation, right: right.range.clone() })
+            }
+            6 | 7 => Some(Order::Split { range, generation }),
+            8 => Some(Order::Lead { range, to: member }),
+            _ => stranger.map(|to| Order::Move {
+                range,
+                generation,
+                add: Some((to, Epoch::default())),
+                remove: Some(member),
+            }),
+        });
+    }
+}
