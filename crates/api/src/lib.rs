@@ -20,6 +20,15 @@ pub struct ErrorBody {
     pub message: String,
 }
 
+pub const MAX_DELETE_KEYS: usize = 1000;
+
+/// The body of `POST /v1/delete`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeleteMany {
+    pub keys: Vec<String>,
+}
+
 /// One key of a scan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {

@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Method, Response, header};
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, IDEMPOTENCY_KEY};
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY};
 use std::pin::Pin;
 
 /// A put or a delete. Set its options, then `await` it. A put gives the new version.
@@ -30,6 +30,19 @@ impl Client {
     /// Deletes a key. It succeeds also if the key was absent.
     pub fn delete(&self, key: &str) -> Write<()> {
         Write { client: self.clone(), call: Call::for_key(Method::DELETE, key), answer: |_| Some(()) }
+    }
+
+    /// Deletes up to 1,000 keys in one request, though not at one moment. After [`Error::OutcomeUnknown`], any of them
+    /// may be gone.
+    pub async fn delete_many(&self, keys: &[String]) -> Result<(), Error> {
+        let body = serde_json::to_vec(&DeleteMany { keys: keys.into() }).map_err(Error::invalid)?.into();
+        let call = Call {
+            body,
+            key: keys.first().cloned(),
+            repeatable: false,
+            ..Call::new(Method::POST, "/v1/delete".into())
+        };
+        self.0.fetch(&call).await.map(drop)
     }
 }
 

@@ -6,6 +6,7 @@ mod admin;
 mod body;
 mod conditions;
 mod cursor;
+mod delete_many;
 mod failure;
 mod kv;
 mod metrics;
@@ -90,6 +91,7 @@ impl Api {
             (["v1", "kv", key], "PUT") => self.put(&call, key, upload).await,
             (["v1", "kv", key], "DELETE") => self.delete(&call, key).await,
             (["v1", "kv", _], _) => Err(Failure::method("GET, HEAD, PUT, DELETE")),
+            (["v1", "delete"], "POST") => self.delete_many(&call, upload).await,
             (["v1", "scan"], "GET") => self.scan(call).await,
             (["v1", "routes"], "GET") => self.routes(call).await,
             (["v1", "status"], "GET") => Ok(body::json(&self.status().await?)),
@@ -108,7 +110,7 @@ impl Api {
             (["v1", "drains", name], "DELETE") => self.set_drain(&call, name, false).await,
             (["v1", "drains", _], _) => Err(Failure::method("PUT, DELETE")),
             (["v1", "maintenance"], "POST") => self.maintain(&call, upload).await,
-            (["v1", "maintenance"], _) => Err(Failure::method("POST")),
+            (["v1", "maintenance" | "delete"], _) => Err(Failure::method("POST")),
             _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; keys are under /v1/kv/")),
         }
     }

@@ -96,6 +96,20 @@ async fn each_error_of_the_store_has_its_status() {
 }
 
 #[tokio::test]
+async fn a_delete_of_many_keys_never_denies_what_it_did() {
+    let server = Server::start(Limits::default()).await;
+    let delete = async |keys: Vec<&str>| {
+        server.ask("POST /v1/delete", serde_json::json!({ "keys": keys }).to_string().as_bytes()).await
+    };
+    server.store(user("a"), 1).await;
+    assert_eq!([status(&delete(vec!["a", ""]).await), status(&delete(vec!["a"; 1001]).await)], ["400", "400"]);
+    assert_eq!(server.store.keys(&Span::all()), [user("a")]);
+    server.store.fail_span(Span::prefix(user("b")), Error::Unavailable);
+    assert_eq!([status(&delete(vec!["b"]).await), status(&delete(vec!["a", "b"]).await)], ["503", "504"]);
+    assert_eq!(server.store.keys(&Span::all()), []);
+}
+
+#[tokio::test]
 async fn a_scan_that_fails_midway_is_broken_off() {
     let server = Server::start(Limits::default()).await;
     for number in 10..60 {

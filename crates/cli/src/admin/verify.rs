@@ -14,7 +14,7 @@ use serde::Serialize;
 use std::time::{Duration, Instant};
 
 /// Enough to keep each disk busy, and few enough to leave room for clients.
-const RANGES_PER_NODE: usize = 2;
+const RANGES_PER_NODE: usize = 4;
 /// A check is void if a replica is catching up, or was replaced or restarted meanwhile.
 const ATTEMPTS: usize = 6;
 const PAUSE: Duration = Duration::from_secs(1);

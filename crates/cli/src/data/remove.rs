@@ -9,11 +9,14 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_client::{Client, Entry, Error};
 use serde_json::json;
+use std::time::Duration;
 
-const AT_ONCE: usize = 256;
+const REQUEST_KEYS: usize = 250;
+const AT_ONCE: usize = 4;
 /// Keys are listed this many at a time, since an open scan would keep the space of the deleted values.
 const BATCH_KEYS: usize = 20_000;
-const ATTEMPTS: usize = 3;
+const ATTEMPTS: usize = 5;
+const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -62,22 +65,20 @@ pub async fn delete_span(client: &Client, prefix: &str, end: &str) -> Result<u64
         drop(scanner);
         let Some(last) = keys.last() else { return Ok(bar.position()) };
         start = format!("{last}\0");
-        let deletes = stream::iter(keys).map(|key| tokio::spawn(delete(client.clone(), key))).buffer_unordered(AT_ONCE);
-        let done = deletes.map(|done| done?).try_for_each(async |()| {
-            bar.inc(1);
-            Ok(())
+        let done = stream::iter(keys.chunks(REQUEST_KEYS)).map(Ok).try_for_each_concurrent(AT_ONCE, async |keys| {
+            delete(client, keys).await.map(|()| bar.inc(keys.len() as u64))
         });
         done.await.with_context(|| format!("stopped after {}", counted(bar.position(), "key")))?;
     }
 }
 
 /// With no idempotency key: each would leave a record where a key was, and the whole folder is meant to go anyway.
-async fn delete(client: Client, key: String) -> Result<()> {
+async fn delete(client: &Client, keys: &[String]) -> Result<(), Error> {
     for _ in 1..ATTEMPTS {
-        match client.delete(&key).await {
-            Err(Error::OutcomeUnknown(_)) => {}
-            answer => return Ok(answer?),
+        match client.delete_many(keys).await {
+            Err(Error::OutcomeUnknown(_)) => tokio::time::sleep(PAUSE).await,
+            answer => return answer,
         }
     }
-    Ok(client.delete(&key).await?)
+    client.delete_many(keys).await
 }

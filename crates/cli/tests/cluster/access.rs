@@ -31,6 +31,10 @@ fn access_keys_limit_what_a_client_may_do() {
         assert_eq!(status(&writer, method, path), 403, "{method} {path}");
     }
     assert_eq!(status(&reader, "DELETE", &kv("ada/1")), 403);
+    let bearer = format!("Bearer {}", writer["token"].as_str().unwrap());
+    let outside =
+        cluster.node(1).send("POST", "/v1/delete", &[("Authorization", &bearer)], br#"{"keys":["ada/1","zoe"]}"#);
+    assert_eq!([outside.status, status(&reader, "GET", &kv("ada/1"))], [403, 200]);
     for path in ["/v1/kv/ada/1", "/v1/scan", "/v1/status", "/v1/routes", "/metrics"] {
         assert_eq!([cluster.node(3).get(path).status, status(&serde_json::Value::Null, "GET", path)], [401, 401]);
     }
