@@ -2,14 +2,15 @@
 
 use crate::{
     Config,
-    disk::{self, RealDisk},
+    config::{LEAST_CAPACITY, Size},
+    disk::RealDisk,
     driver::{self, Door, Driver},
     folder::{Charter, Folder},
     founding::{self, Admission},
     peers::Peers,
     tls::PeerTls,
 };
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::BootId;
@@ -66,8 +67,10 @@ impl Site {
             peers.enrol(charter.insert(admission.charter.clone()).clone());
         }
 
-        let (site, boot) = (self.clone(), peers.boot);
-        let (node, disk) = spawn_blocking(move || site.open(boot, admission)).await??;
+        let (site, boot, afresh) = (self.clone(), peers.boot, admission.is_some());
+        let opened = spawn_blocking(move || site.open(boot, admission)).await?;
+        // If even a new index is damaged, starting afresh once more won't help.
+        let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
         let result = self.run(Driver::new(node, disk.clone(), peers.clone(), self.began), &peers).await;
         self.door.lead_to(None);
         let closed = spawn_blocking(move || disk.close());
@@ -84,8 +87,8 @@ impl Site {
         if admission.is_some() {
             RealDisk::discard(path, disk_id)?;
         }
-        let offered_bytes = disk::capacity_bytes(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let capacity_bytes = self.config.storage.capacity.map_or(offered_bytes, |size| size.0);
+        let capacity_bytes =
+            self.config.storage.capacity.unwrap_or(LEAST_CAPACITY.max(Size(self.folder.identity.offered_bytes))).0;
         let cache_bytes =
             self.config.storage.cache.map_or((capacity_bytes / 128).clamp(32 << 20, 128 << 20), |size| size.0);
         let disk = RealDisk::open(path, disk_id, cache_bytes)?;
@@ -103,6 +106,8 @@ impl Site {
     fn settings(&self, capacity_bytes: u64) -> Settings {
         let (config, mut settings) = (&self.config, Settings::new(self.config.info(), capacity_bytes));
         let storage = &mut settings.storage;
+        // Unless a limit is set, space that others give back later is the node's to use.
+        storage.capacity_bytes = config.storage.capacity.map_or(i64::MAX as u64, |size| size.0);
         storage.reclaim = config.storage.reclaim.unwrap_or(storage.reclaim);
         storage.scrub_bytes_per_s = config.storage.scrub.map_or(storage.scrub_bytes_per_s, |size| size.0);
         settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);

@@ -1,6 +1,10 @@
 //! A node's data folder: one process at a time, and only ever the node and the cluster that it was made for.
 
-use crate::{Config, disk::DiskId, twin::Twin, twin::sync_folder};
+use crate::{
+    Config,
+    disk::{self, DiskId},
+    twin::{Twin, sync_folder},
+};
 use anyhow::{Context, Result, bail, ensure};
 use oncekv_node::Genesis;
 use serde::{Deserialize, Serialize};
@@ -32,6 +36,9 @@ pub struct Identity {
     pub disk: DiskId,
     /// Stored before the node sends or answers anything, so without it the node has never run.
     pub charter: Option<Charter>,
+    /// The most that the file system has had for this folder at any start. Default sizes follow from it, so that
+    /// they don't shrink when a node restarts while something else fills its disk.
+    pub offered_bytes: u64,
 }
 
 pub struct Folder {
@@ -52,18 +59,21 @@ impl Folder {
             ensure_unused(path)?;
             sync_folder(&path.join("..")).with_context(|| format!("cannot sync the folder that holds {shown}"))?;
         }
-        let identity = found.filter(|identity| identity.charter.is_some()).unwrap_or_else(|| Identity {
+        let mut identity = found.filter(|identity| identity.charter.is_some()).unwrap_or_else(|| Identity {
             format: FORMAT,
             cluster: config.cluster.clone(),
             name: config.name.clone(),
             disk: DiskId(rand::random()),
             charter: None,
+            offered_bytes: 0,
         });
         for (what, stored, wanted) in
             [("cluster", &identity.cluster, &config.cluster), ("node", &identity.name, &config.name)]
         {
             ensure!(stored == wanted, "{shown} belongs to {what} {stored:?}, not {wanted:?}; use an empty folder");
         }
+        let offer = disk::offered_bytes(path, identity.offered_bytes);
+        identity.offered_bytes = offer.with_context(|| format!("cannot read {shown}"))?;
         identity_file(path).mend(&identity).with_context(|| format!("cannot write to {shown}"))?;
         Ok(Self { path: path.clone(), identity, _lock })
     }

@@ -6,7 +6,7 @@ use std::{fs, time::Duration};
 const LEAST: &str = "name = 'n1'\ncluster = 'docs'\ndir = 'data'\njoin = ['kv2.example.com:9400']\n";
 const EXPOSED: &str = "[peer]\nlisten = '0.0.0.0:9400'\nadvertise = 'kv1.example.com:9400'\n";
 
-fn load(text: &str) -> Result<Config, String> {
+fn load(text: impl AsRef<[u8]>) -> Result<Config, String> {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("node.toml");
     fs::write(&path, text).unwrap();
@@ -17,17 +17,19 @@ fn load(text: &str) -> Result<Config, String> {
 
 #[track_caller]
 fn assert_refused(more: &str, expected: &str) {
-    let error = load(&format!("{LEAST}{more}")).unwrap_err();
+    let error = load(format!("{LEAST}{more}")).unwrap_err();
     assert!(error.contains(expected), "{error}");
 }
 
 #[test]
 fn a_file_saved_on_windows_means_the_same() {
     let text = format!("{LEAST}[storage]\ncapacity = '4GiB'\n[repair]\nafter = '10s'\n");
-    let config = load(&format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    let config = load(format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
     assert_eq!(config.storage.capacity, Some(Size(4 << 30)));
     assert_eq!(config.repair.after, Some(Duration::from_secs(10)));
     assert_eq!(config, load(&text).unwrap());
+    let utf16: Vec<_> = format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(config, load(utf16).unwrap());
 }
 
 #[test]
@@ -51,11 +53,11 @@ fn beyond_loopback_each_protection_must_be_set_up_or_turned_off_by_name() {
     assert_refused(&open, "tls.clients:");
     assert_refused(&format!("{open}cert = 'c'\nkey = 'k'"), "tls.peers:");
     assert_refused(&format!("{open}clients = false"), "tls.peers:");
-    let bare = load(&format!("{LEAST}{open}clients = false\npeers = false")).unwrap();
+    let bare = load(format!("{LEAST}{open}clients = false\npeers = false")).unwrap();
     assert!(!bare.wants_credentials() && !bare.wants_client_tls() && !bare.wants_peer_tls());
 
     let secured = format!("{LEAST}{EXPOSED}[http]\nlisten = '[::]:7400'\n[auth]\nadmin_key = 'a'\n");
-    let secured = load(&format!("{secured}[tls]\nca = 'a'\ncert = 'c'\nkey = 'k'")).unwrap();
+    let secured = load(format!("{secured}[tls]\nca = 'a'\ncert = 'c'\nkey = 'k'")).unwrap();
     assert!(secured.wants_credentials() && secured.wants_client_tls() && secured.wants_peer_tls());
     assert_eq!(secured.info().http_url, "https://kv1.example.com:7400");
     assert_eq!(secured.info().host, "kv1.example.com");
@@ -76,7 +78,7 @@ fn overrides_survive_being_written_and_read() {
     config.set("repair.after=90s").unwrap();
     config.set("peer.advertise=[::1]:9401").unwrap();
     assert_eq!((config.range.max_size, config.zone.as_deref()), (Some(Size(3 << 19)), Some("1")));
-    assert_eq!(load(&config.to_toml().unwrap()).unwrap(), config);
+    assert_eq!(load(config.to_toml().unwrap()).unwrap(), config);
     assert!(config.set("storage.capacty=1").unwrap_err().to_string().starts_with("storage.capacty: unknown field"));
     assert!(config.set("storage.capacity").unwrap_err().to_string().contains("KEY=VALUE"));
 }

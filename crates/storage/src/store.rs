@@ -167,7 +167,7 @@ impl Store {
     pub fn metrics(&self) -> DiskMetrics {
         let segments = self.space.segments();
         DiskMetrics {
-            capacity_bytes: self.settings.capacity_bytes,
+            capacity_bytes: self.settings.capacity_bytes.min(self.space.used_bytes() + self.space.usage.free_bytes),
             used_bytes: self.space.used_bytes(),
             available_bytes: self.spare_bytes(),
             full: self.spare_bytes() < self.settings.min_segment_bytes / 2,

@@ -18,6 +18,8 @@ use std::{
     time::Duration,
 };
 
+pub(crate) const LEAST_CAPACITY: Size = Size(64 << 20);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {

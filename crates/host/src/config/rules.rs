@@ -1,7 +1,7 @@
 //! What settings must satisfy beyond their types. Above all: a node that other machines can reach does not start
 //! without credentials and TLS, unless each is turned off by name.
 
-use super::{Config, Size};
+use super::{Config, LEAST_CAPACITY, Size};
 use std::{collections::BTreeSet, time::Duration};
 
 const MAX_LABEL_BYTES: usize = 253;
@@ -68,7 +68,7 @@ impl Config {
 
     fn check_amounts(&self) -> Result<(), Fault> {
         let sizes = [
-            ("storage.capacity", self.storage.capacity, Size(64 << 20)),
+            ("storage.capacity", self.storage.capacity, LEAST_CAPACITY),
             ("storage.cache", self.storage.cache, Size(8 << 20)),
             ("range.max_size", self.range.max_size, Size(1 << 20)),
             ("limits.memory", self.limits.memory, Size(32 << 20)),

@@ -182,14 +182,16 @@ impl Disk for RealDisk {
 }
 
 /// What the file system has for this folder: its free space, and what the folder takes already.
-pub fn capacity_bytes(folder: &Path) -> io::Result<u64> {
+/// It is no less than `earlier_bytes`, unless the whole file system is.
+pub(crate) fn offered_bytes(folder: &Path, earlier_bytes: u64) -> io::Result<u64> {
     let mut bytes = free_bytes(folder)?;
     for part in [folder, &folder.join(INDEX)] {
         for entry in if_present(fs::read_dir(part))?.into_iter().flatten() {
             bytes += entry?.metadata()?.blocks() * 512;
         }
     }
-    Ok(bytes)
+    let space = rustix::fs::statvfs(folder)?;
+    Ok(bytes.max(earlier_bytes.min(space.f_blocks * space.f_frsize)))
 }
 
 fn free_bytes(folder: &Path) -> io::Result<u64> {

@@ -18,6 +18,7 @@ use snapshot::{Run, Snapshot};
 use std::{
     collections::HashSet,
     fs, io, mem,
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -80,7 +81,7 @@ impl Index {
                 return Ok(());
             }
             let draft = folder.with_extension("new");
-            fs::create_dir_all(&draft)?;
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&draft)?;
             manifest::file(&draft).write(&manifest::list(&[]))?;
             fs::rename(draft, folder)?;
             sync_folder(&folder.with_file_name("."))

@@ -5,17 +5,19 @@
 
 use crate::{config::Address, tls::PeerTls};
 use anyhow::{Context, Result};
+use futures_util::future::select_all;
 use oncekv_wire::Lane;
 use socket2::{SockRef, TcpKeepalive};
 use std::time::Duration;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpStream, lookup_host},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
-/// A fresh attempt beats waiting for the kernel's ever longer pauses, so a healed partition is found in this time.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The kernel waits a second before it tries again, so further attempts begin beside the first, this far apart.
+const ATTEMPT_PAUSE: Duration = Duration::from_millis(250);
+const ATTEMPTS: u32 = 6;
 const CONTROL_SILENCE: Duration = Duration::from_millis(2500);
 const CONTROL_PROBE: Duration = Duration::from_secs(1);
 /// Only clears away the connections of callers that have vanished.
@@ -27,8 +29,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
 pub type Stream = Box<dyn Duplex>;
 
 pub async fn connect(address: &Address, lane: Lane, tls: Option<&PeerTls>) -> Result<Stream> {
-    let candidates: Vec<_> = lookup_host(address.to_string()).await?.collect();
-    let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&candidates[..])).await.context("no answer")??;
+    let tcp = reach(address).await?;
     tcp.set_nodelay(true)?;
     if lane == Lane::Control {
         keep_alive(&tcp, CONTROL_PROBE)?;
@@ -38,6 +39,21 @@ pub async fn connect(address: &Address, lane: Lane, tls: Option<&PeerTls>) -> Re
         Some(tls) => Box::new(tls.connector.connect(address.host().to_owned().try_into()?, tcp).await.context("TLS")?),
         None => Box::new(tcp),
     })
+}
+
+async fn reach(address: &Address) -> Result<TcpStream> {
+    let candidates: Vec<_> = lookup_host(address.to_string()).await?.collect();
+    let attempt = async |number: u32| {
+        let mut order = candidates.clone();
+        if number > 0 {
+            sleep(ATTEMPT_PAUSE * number).await;
+            // One of a name's addresses may lead nowhere.
+            order.rotate_left(number as usize % candidates.len().max(1));
+        }
+        TcpStream::connect(&order[..]).await
+    };
+    let first = select_all((0..ATTEMPTS).map(attempt).map(Box::pin));
+    Ok(timeout(ATTEMPT_PAUSE * ATTEMPTS, first).await.ok().context("no answer")?.0?)
 }
 
 pub async fn accept(tcp: TcpStream, tls: Option<&PeerTls>) -> Result<Stream> {
