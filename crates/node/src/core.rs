@@ -184,6 +184,10 @@ impl Core {
     /// Does all that needs no task.
     pub fn work(&mut self) -> Result<()> {
         self.release_checkpointed();
+        // On a busy disk, whoever goes first gets the room. A node leads about a third of what it writes.
+        if !self.inbox.is_empty() && self.rng.random_ratio(1, 3) {
+            self.admit()?;
+        }
         self.take_inbox()?;
         self.settle_dirty()?;
         self.admit()?;

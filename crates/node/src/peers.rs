@@ -33,6 +33,8 @@ pub struct Peers {
     me: NodeId,
     pub own: Vitals,
     pub tick: u64,
+    /// Rises while entries wait for the disk.
+    pressure: u8,
     pub all: BTreeMap<NodeId, Peer>,
 }
 
@@ -60,7 +62,7 @@ impl Surroundings for Peers {
 
 impl Peers {
     pub fn new(me: NodeId, own: Vitals) -> Self {
-        Self { me, own, tick: 1, all: BTreeMap::new() }
+        Self { me, own, tick: 1, pressure: 0, all: BTreeMap::new() }
     }
 
     /// `None` unless it is up.
@@ -141,6 +143,10 @@ impl Core {
     pub fn tick_peers(&mut self) {
         self.peers.tick += 1;
         (self.peers.own.stalled, self.peers.own.spare_bytes) = (self.store.is_stalled(), self.store.spare_bytes());
+        // It takes several ticks either way, so one short stall of a busy disk doesn't count.
+        let pressure = &mut self.peers.pressure;
+        *pressure = if self.inbox.is_empty() { pressure.saturating_sub(1) } else { (*pressure + 4).min(20) };
+        self.peers.own.backlogged = *pressure > 8;
         let now = self.peers.tick;
         let watched = self.peers.all.iter().filter(|(_, peer)| peer.up || now < peer.watched_until);
         let watched: Vec<_> =

@@ -70,7 +70,7 @@ impl Settings {
             batch_bytes: 4 * MIB,
             checkpoint_dead_bytes: share(48, MIB, if roomy { 2 * GIB } else { 256 * MIB }),
             memtable_bytes: 64 * MIB,
-            cache_bytes: 64 * MIB,
+            cache_bytes: if roomy { 128 * MIB } else { 40 * MIB },
             index_reserve_bytes: share(128, 4 * MIB, GIB),
             log_reserve_bytes: share(48, 2 * MIB, GIB),
             idle_after: Duration::from_secs(3),

@@ -39,6 +39,8 @@ pub struct Vitals {
     /// How much new puts may take on its disk.
     pub spare_bytes: u64,
     pub stalled: bool,
+    /// Lately, entries have come faster than its disk takes them.
+    pub backlogged: bool,
     pub stopping: bool,
 }
 

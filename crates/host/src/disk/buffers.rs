@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use std::{collections::VecDeque, mem, sync::Arc};
 
 const ALIGNMENT: usize = BLOCK_BYTES as usize;
-const MAX_SPARE_BYTES: usize = 32 << 20;
+const MAX_SPARE_BYTES: usize = 16 << 20;
 const MAX_SPARE_BUFFERS: usize = 256;
 
 #[derive(Clone, Default)]

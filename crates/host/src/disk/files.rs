@@ -1,22 +1,26 @@
 //! The journal and the segments. They bypass the page cache, so a run is exactly one write to the device.
 
+use super::aio::{self, Operation};
 use super::{buffers::Buffers, io_error};
 use crate::twin::{if_present, sync_folder};
 use bytes::Bytes;
 use lru::LruCache;
-use oncekv_storage::disk::{BLOCK_BYTES, DiskError, FileId, FileInfo, Region, Run};
+use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Region, Run};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, IoSlice},
     num::NonZero,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 const MAX_OPEN_FILES: NonZero<usize> = NonZero::new(1024).unwrap();
+
+const BLOCK: usize = BLOCK_BYTES as usize;
 
 /// Under what one vectored write takes.
 const MAX_SLICES: usize = 1000;
@@ -38,53 +42,60 @@ impl Files {
         }
     }
 
-    /// Whole blocks that are aligned in memory go to the device from where they are. The rest are copied and padded.
-    pub fn write(&self, run: &Run) -> Result<(), DiskError> {
-        const BLOCK: usize = BLOCK_BYTES as usize;
-        let aligned = |part: &Bytes| part.as_ptr().align_offset(BLOCK) == 0 && run.parts.len() <= MAX_SLICES / 2;
-        let in_place = |part: &Bytes| if aligned(part) { part.len() / BLOCK * BLOCK } else { 0 };
-        let mut buffer =
-            self.buffers.take(run.region.len_bytes as usize - run.parts.iter().map(in_place).sum::<usize>());
-        let (mut rest, mut gathered, mut slices) = (buffer.as_mut(), 0, Vec::new());
-        for part in &run.parts {
-            let (whole, end) = part.split_at(in_place(part));
-            if !whole.is_empty() {
-                let copied;
-                (copied, rest) = rest.split_at_mut(std::mem::take(&mut gathered));
-                slices.extend([IoSlice::new(copied), IoSlice::new(whole)]);
-            }
-            let blocks = &mut rest[gathered..][..end.len().next_multiple_of(BLOCK)];
-            blocks[..end.len()].copy_from_slice(end);
-            blocks[end.len()..].fill(0);
-            gathered += blocks.len();
+    /// Writes the runs side by side, and then syncs their files side by side.
+    pub fn write(&self, runs: &[Run]) -> Result<(), DiskError> {
+        let mut files = BTreeMap::new();
+        for run in runs {
+            files.insert(run.region.file, self.get(run.region.file).map_err(|error| self.failed(run.region, error))?);
         }
-        rest[gathered..].fill(0);
-        slices.push(IoSlice::new(rest));
-        slices.retain(|slice| !slice.is_empty());
-        self.at(run.region, |file| {
-            let (mut unwritten, mut offset_bytes) = (&mut slices[..], run.region.offset_bytes);
-            while !unwritten.is_empty() {
-                let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, unwritten, offset_bytes))?;
-                IoSlice::advance_slices(&mut unwritten, written);
-                offset_bytes += written as u64;
-            }
-            Ok(())
-        })
+        let runs: Vec<_> = runs.iter().filter(|run| run.region.len_bytes > 0).collect();
+        let mut buffers: Vec<_> = runs.iter().map(|run| self.buffers.take(copied_bytes(run))).collect();
+        let slices: Vec<_> = runs.iter().zip(&mut buffers).map(|(run, buffer)| lay_out(run, buffer.as_mut())).collect();
+        let writes = runs.iter().zip(&slices).map(|(run, from)| Operation::Write {
+            file: &files[&run.region.file],
+            offset_bytes: run.region.offset_bytes,
+            from,
+        });
+        for (run, result) in runs.iter().zip(self.run(writes.collect())?) {
+            result.map_err(|error| self.failed(run.region, error))?;
+        }
+        let synced = self.run(files.values().map(|file| Operation::Sync(file)).collect())?;
+        files
+            .keys()
+            .zip(synced)
+            .try_for_each(|(&id, result)| result.map_err(|error| io_error(self.path(id).display(), error)))
     }
 
-    pub fn sync(&self, id: FileId) -> Result<(), DiskError> {
-        self.get(id).and_then(|file| file.sync_data()).map_err(|error| io_error(self.path(id).display(), error))
+    /// Reads the regions side by side.
+    pub fn read(&self, regions: &[Region]) -> Done {
+        let opened =
+            regions.iter().map(|region| Ok((self.get(region.file)?, self.buffers.take(region.len_bytes as usize))));
+        let mut opened: Vec<io::Result<_>> = opened.collect();
+        let reads = regions.iter().zip(&mut opened).filter_map(|(region, opened)| {
+            let (file, buffer) = opened.as_mut().ok()?;
+            Some(Operation::Read { file, offset_bytes: region.offset_bytes, into: buffer.as_mut() })
+        });
+        let mut results = match self.run(reads.collect()) {
+            Ok(results) => results.into_iter(),
+            Err(error) => return Done::Failed(error),
+        };
+        let read = regions.iter().zip(opened).map(|(&region, opened)| {
+            let filled =
+                opened.and_then(|(_, buffer)| results.next().expect("each read has a result").map(|()| buffer));
+            filled.map(Bytes::from_owner).map_err(|error| self.failed(region, error))
+        });
+        Done::Read(read.collect())
     }
 
-    pub fn read(&self, region: Region) -> Result<Bytes, DiskError> {
-        let mut buffer = self.buffers.take(region.len_bytes as usize);
-        self.at(region, |file| file.read_exact_at(buffer.as_mut(), region.offset_bytes))?;
-        Ok(Bytes::from_owner(buffer))
+    fn run(&self, mut operations: Vec<Operation>) -> Result<Vec<io::Result<()>>, DiskError> {
+        aio::run(&mut operations).map_err(|error| io_error(self.folder.display(), error))
     }
 
     pub fn punch(&self, region: Region) -> Result<(), DiskError> {
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.at(region, |file| Ok(fallocate(file, mode, region.offset_bytes, region.len_bytes)?))
+        let punched =
+            self.get(region.file).and_then(|file| Ok(fallocate(file, mode, region.offset_bytes, region.len_bytes)?));
+        punched.map_err(|error| self.failed(region, error))
     }
 
     pub fn create(&self, id: FileId, len_bytes: u64) -> Result<(), DiskError> {
@@ -128,10 +139,8 @@ impl Files {
         list().map_err(|error| io_error(self.folder.display(), error))
     }
 
-    fn at(&self, region: Region, act: impl FnOnce(&File) -> io::Result<()>) -> Result<(), DiskError> {
-        self.get(region.file).and_then(|file| act(&file)).map_err(|error| {
-            io_error(format_args!("{} at byte {}", self.path(region.file).display(), region.offset_bytes), error)
-        })
+    fn failed(&self, region: Region, error: io::Error) -> DiskError {
+        io_error(format_args!("{} at byte {}", self.path(region.file).display(), region.offset_bytes), error)
     }
 
     fn get(&self, id: FileId) -> io::Result<Arc<File>> {
@@ -150,4 +159,35 @@ impl Files {
     fn path(&self, id: FileId) -> PathBuf {
         self.folder.join(id.to_string())
     }
+}
+
+/// How much of the part can go to the device from where it is: its whole blocks, if it is aligned in memory.
+fn in_place_bytes(run: &Run, part: &Bytes) -> usize {
+    let aligned = part.as_ptr().align_offset(BLOCK) == 0 && run.parts.len() <= MAX_SLICES / 2;
+    if aligned { part.len() / BLOCK * BLOCK } else { 0 }
+}
+
+fn copied_bytes(run: &Run) -> usize {
+    run.region.len_bytes as usize - run.parts.iter().map(|part| in_place_bytes(run, part)).sum::<usize>()
+}
+
+/// The run as aligned slices. What can't stay where it is gets copied into `spare`, and padded.
+fn lay_out<'a>(run: &'a Run, mut spare: &'a mut [u8]) -> Vec<IoSlice<'a>> {
+    let (mut gathered, mut slices) = (0, Vec::new());
+    for part in &run.parts {
+        let (whole, end) = part.split_at(in_place_bytes(run, part));
+        if !whole.is_empty() {
+            let copied;
+            (copied, spare) = spare.split_at_mut(std::mem::take(&mut gathered));
+            slices.extend([IoSlice::new(copied), IoSlice::new(whole)]);
+        }
+        let blocks = &mut spare[gathered..][..end.len().next_multiple_of(BLOCK)];
+        blocks[..end.len()].copy_from_slice(end);
+        blocks[end.len()..].fill(0);
+        gathered += blocks.len();
+    }
+    spare[gathered..].fill(0);
+    slices.push(IoSlice::new(spare));
+    slices.retain(|slice| !slice.is_empty());
+    slices
 }

@@ -2,6 +2,7 @@
 //!
 //! Writes, reads, commits, index lookups and chores each have threads of their own, so none waits behind another.
 
+mod aio;
 mod ballast;
 mod buffers;
 mod files;
@@ -19,10 +20,9 @@ use crate::{
 use ballast::{BALLAST_BYTES, Ballast};
 use bytes::Bytes;
 use files::Files;
-use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, Run, Tables, Usage, Witness};
+use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, Tables, Usage, Witness};
 use pool::Pool;
 use std::{
-    collections::BTreeSet,
     fmt::Display,
     fs,
     io::{self, ErrorKind},
@@ -37,7 +37,7 @@ const WARM_KEYS_PER_THREAD: usize = 32;
 
 pub struct RealDisk {
     folder: PathBuf,
-    files: Arc<Files>,
+    files: Files,
     index: Index,
     witness: WitnessFile,
     ballast: Ballast,
@@ -58,12 +58,12 @@ impl RealDisk {
         }
         let disk = Self {
             folder: folder.into(),
-            files: Arc::new(Files::new(folder, true)),
+            files: Files::new(folder, true),
             witness: WitnessFile::open(id)?,
             ballast: Ballast::open(folder).map_err(failed)?,
             index: Index::open(&folder.join(INDEX), cache_bytes)?,
-            writes: Pool::new("disk-write", 32),
-            reads: Pool::new("disk-read", 32),
+            writes: Pool::new("disk-write", 8),
+            reads: Pool::new("disk-read", 16),
             commits: Pool::new("disk-commit", 1),
             lookups: Pool::new("disk-lookup", 16),
             chores: Pool::new("disk-chore", 4),
@@ -105,15 +105,6 @@ impl RealDisk {
         self.index.close();
     }
 
-    fn write(&self, mut runs: Vec<Run>) -> Result<(), DiskError> {
-        let touched: BTreeSet<_> = runs.iter().map(|run| run.region.file).collect();
-        runs.retain(|run| run.region.len_bytes > 0);
-        let files = self.files.clone();
-        self.writes.map(runs, move |run| files.write(run)).into_iter().collect::<Result<(), _>>()?;
-        let files = self.files.clone();
-        self.writes.map(Vec::from_iter(touched), move |&file| files.sync(file)).into_iter().collect()
-    }
-
     fn commit(&self, changes: &Changes) -> Result<(), DiskError> {
         match self.index.commit(changes) {
             Err(DiskError::Full) if self.ballast.give_up() => {
@@ -141,11 +132,8 @@ impl RealDisk {
 impl Disk for RealDisk {
     fn run(&self, job: Job) -> Done {
         let result = match job {
-            Job::Read(regions) => {
-                let files = self.files.clone();
-                return Done::Read(self.reads.map(regions, move |&region| files.read(region)));
-            }
-            Job::Write(runs) => self.write(runs),
+            Job::Read(regions) => return self.files.read(&regions),
+            Job::Write(runs) => self.files.write(&runs),
             Job::Create { file, len_bytes } => self.files.create(file, len_bytes),
             Job::Punch(regions) => regions.into_iter().try_for_each(|region| self.files.punch(region)),
             Job::Remove(file) => self.files.remove(file),

@@ -1,6 +1,6 @@
 //! A stopped node's disk, which can only be read.
 
-use super::{INDEX, files::Files, pool::Pool};
+use super::{INDEX, files::Files};
 use crate::index::Index;
 use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, Tables, Usage, Witness};
 use std::{path::Path, sync::Arc};
@@ -8,18 +8,13 @@ use std::{path::Path, sync::Arc};
 const CACHE_BYTES: u64 = 128 << 20;
 
 pub(crate) struct StoppedDisk {
-    files: Arc<Files>,
+    files: Files,
     tables: Arc<dyn Tables>,
-    reads: Pool,
 }
 
 impl StoppedDisk {
     pub fn open(folder: &Path) -> Result<Self, DiskError> {
-        Ok(Self {
-            files: Arc::new(Files::new(folder, false)),
-            tables: Index::read_only(&folder.join(INDEX), CACHE_BYTES)?,
-            reads: Pool::new("disk-read", 16),
-        })
+        Ok(Self { files: Files::new(folder, false), tables: Index::read_only(&folder.join(INDEX), CACHE_BYTES)? })
     }
 }
 
@@ -29,8 +24,8 @@ fn read_only() -> DiskError {
 
 impl Disk for StoppedDisk {
     fn run(&self, job: Job) -> Done {
-        let (Job::Read(regions), files) = (job, self.files.clone()) else { return Done::Failed(read_only()) };
-        Done::Read(self.reads.map(regions, move |&region| files.read(region)))
+        let Job::Read(regions) = job else { return Done::Failed(read_only()) };
+        self.files.read(&regions)
     }
 
     fn files(&self) -> Result<Vec<FileInfo>, DiskError> {

@@ -7,7 +7,7 @@ use oncekv_types::{Moment, Value, Version};
 use oncekv_wire::Entry;
 use std::{collections::BTreeMap, time::Duration};
 
-const MAX_BYTES: u64 = 64 << 20;
+const MAX_BYTES: u64 = 32 << 20;
 const KEEP_FOR: Duration = Duration::from_secs(4);
 
 #[derive(Default)]

@@ -161,7 +161,10 @@ impl Core {
         let descriptor = replica.range();
         tracing::debug!(?order, "placement has sent an order");
         match order {
-            Order::Lead { to, .. } if self.peers.vitals(to).is_some_and(|vitals| !vitals.stopping) => {
+            // A node that is still working off other ranges' entries would keep this one's writes waiting behind them.
+            Order::Lead { to, .. }
+                if self.peers.vitals(to).is_some_and(|vitals| !vitals.stopping && !vitals.backlogged) =>
+            {
                 self.replicas.get_mut(&range).expect("it was just looked at").group.hand_over(to, &self.peers);
                 self.dirty.insert(range);
             }

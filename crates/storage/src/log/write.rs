@@ -15,7 +15,7 @@ use crate::{
 use oncekv_types::Moment;
 use std::time::Duration;
 
-/// Batches overlap only when they are large: small ones would spend the disk's operations on syncs.
+/// Batches overlap when they are large, or when syncs are slow.
 const MAX_IN_FLIGHT: usize = 4;
 
 /// Below this size the index stays in memory, and warming it would be wasted work.
@@ -30,14 +30,18 @@ pub struct Pace {
     /// A disk with a cap on operations answers at once until the cap is spent, and then stalls. Batches that follow
     /// each other at once then spend the cap on syncs. So each stall spaces them further apart, and calm undoes it.
     spacing: Duration,
-    next_at: Moment,
+    started_at: Moment,
+    /// Whether the last two batches had one record each. Such a writer would wait for company that never comes.
+    lone: bool,
     last_length: usize,
 }
 
 impl Pace {
     const STALL: Duration = Duration::from_millis(12);
     const STEP: Duration = Duration::from_micros(500);
-    const MAX_SPACING: Duration = Duration::from_millis(5);
+    const MAX_SPACING: Duration = Duration::from_millis(4);
+    /// The least spacing while an earlier batch is still under way.
+    const OVERLAP_AFTER: Duration = Duration::from_millis(2);
 
     fn on_batch(&mut self, took: Duration) {
         if took > Self::STALL {
@@ -53,18 +57,24 @@ impl Pace {
 impl Store {
     /// When to flush again, even if nothing has happened by then.
     pub fn wake_at(&self) -> Option<Moment> {
-        Some(self.log.pace.next_at)
-            .filter(|&at| at > self.now && !self.log.queue.is_empty() && self.log.in_flight.is_empty())
+        self.next_batch_at().filter(|&at| at > self.now)
+    }
+
+    fn next_batch_at(&self) -> Option<Moment> {
+        let (log, pace) = (&self.log, &self.log.pace);
+        let spacing = match log.in_flight.len() {
+            _ if log.queue.is_empty() => return None,
+            MAX_IN_FLIGHT.. => return None,
+            _ if log.queued_bytes >= self.settings.batch_bytes / 4 => Duration::ZERO,
+            0 if pace.lone => Duration::ZERO,
+            0 => pace.spacing,
+            _ => pace.spacing.max(Pace::OVERLAP_AFTER),
+        };
+        Some(pace.started_at + spacing)
     }
 
     pub(crate) fn start_batches(&mut self) -> Result<()> {
-        while !self.log.queue.is_empty() {
-            let overlaps =
-                self.log.queued_bytes >= self.settings.batch_bytes / 4 && self.log.in_flight.len() < MAX_IN_FLIGHT;
-            let due = self.log.in_flight.is_empty() && self.now >= self.log.pace.next_at;
-            if !(due || overlaps) {
-                break;
-            }
+        while self.next_batch_at().is_some_and(|at| at <= self.now) {
             // The largest header, wrapped, fits in the quarter that is left.
             let journal_full = self.log.head.offset_bytes - self.log.tail_bytes > self.settings.journal_bytes / 4 * 3;
             if journal_full || self.is_behind() {
@@ -95,10 +105,8 @@ impl Store {
     fn start_batch(&mut self) -> Result<()> {
         let first = self.log.appended.0 - self.log.queue.len() as u64 + 1;
         let length = self.batch_length();
-        // A lone writer would wait for company that never comes.
-        let lone = length == 1 && self.log.pace.last_length == 1;
-        self.log.pace.last_length = length;
-        self.log.pace.next_at = if lone { self.now } else { self.now + self.log.pace.spacing };
+        let pace = &mut self.log.pace;
+        (pace.lone, pace.last_length, pace.started_at) = (length == 1 && pace.last_length == 1, length, self.now);
         let mut queued: Vec<_> = self.log.queue.drain(..length).collect();
 
         let values: Vec<_> = queued.iter().filter_map(|queued| queued.value.as_ref()).collect();
@@ -166,7 +174,7 @@ impl Store {
     pub(crate) fn finish_batch(&mut self, number: u64) -> Result<()> {
         let log = &mut self.log;
         log.in_flight.iter_mut().find(|batch| batch.number == number).expect("it is in flight").jobs_left -= 1;
-        let before = log.synced;
+        let (before, waited) = (log.synced, self.now - log.in_flight[0].started);
         while let Some(batch) = log.in_flight.pop_front_if(|batch| batch.jobs_left == 0) {
             for (lsn, note) in batch.notes {
                 if let Some(placed) = note.value()
@@ -179,11 +187,14 @@ impl Store {
                     false => self.checkpoints.bury(&log.groups.fold(note)),
                 }
             }
-            log.pace.on_batch(self.now - batch.started);
+
             log.synced = batch.last;
             log.synced_point = JournalPoint { batch: batch.number, offset_bytes: batch.end_bytes };
         }
         let synced = log.synced;
+        if synced > before {
+            log.pace.on_batch(waited);
+        }
         log.void_through.retain(|_, void| *void > synced);
         if synced > before { self.testify() } else { Ok(()) }
     }
