@@ -16,7 +16,7 @@ use oncekv_types::{
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, time::Duration};
 
-const POLL_WITHIN: Duration = Duration::from_millis(700);
+const POLL_WITHIN: Duration = Duration::from_millis(1500);
 const STATUS_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Coordinating {
