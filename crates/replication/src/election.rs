@@ -16,6 +16,8 @@ use rand::{Rng, RngExt};
 const TURN_TICKS: u64 = 3;
 /// A vote takes a sync at each end, and a busy disk makes each wait.
 const VOTE_TICKS: u64 = 8;
+/// Until it has a successor, a former leader says again that it has stopped. The first time may have been lost.
+const REMIND_TICKS: u64 = 5;
 /// A leader's node can be up while its group has forgotten this follower. Beats come several times as often.
 const SILENCE_TICKS: u64 = 300;
 
@@ -32,8 +34,12 @@ impl Group {
             self.tick_leader(around);
         }
         if self.is_leader() || self.has_able_leader(around) {
+            self.led_term = if self.is_leader() { self.term() } else { 0 };
             self.campaign_at = None;
             return false;
+        }
+        if self.led_term > self.vacant_term && now.is_multiple_of(REMIND_TICKS) {
+            self.announce_resignation();
         }
         let turn = self.turn(around);
         if now < *self.campaign_at.get_or_insert(now + turn * TURN_TICKS) || !may_stand || !self.stand(around) {
@@ -95,7 +101,10 @@ impl Group {
 
     pub(crate) fn on_election(&mut self, from: ReplicaId, term: u64, mut body: Body, around: &impl Surroundings) {
         let now = around.tick();
-        if self.raft.leader_id == from.0 && term >= self.term() && matches!(body, Body::Vote { .. } | Body::Resign) {
+        if body == Body::Resign {
+            self.vacant_term = self.vacant_term.max(term);
+        }
+        if self.raft.leader_id == from.0 && term >= self.term() && matches!(body, Body::Vote { .. }) {
             self.raft.leader_id = INVALID_ID;
         }
         if let (false, Body::Vote { commit, .. } | Body::Voted { commit, .. }) = (self.whole, &mut body) {

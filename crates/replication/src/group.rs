@@ -60,6 +60,9 @@ pub struct Group {
     pub(crate) addresses: BTreeMap<ReplicaId, NodeId>,
     pub(crate) followers: BTreeMap<ReplicaId, Follower>,
     pub(crate) campaign_at: Option<u64>,
+    /// The last term that it led in, and the last whose leader is known to have stopped leading.
+    pub(crate) led_term: u64,
+    pub(crate) vacant_term: u64,
     pub(crate) aside_until: u64,
     pub(crate) heard_leader_at: u64,
     pub(crate) handover_until: u64,
@@ -100,6 +103,8 @@ impl Group {
             range,
             followers: BTreeMap::new(),
             campaign_at: None,
+            led_term: 0,
+            vacant_term: 0,
             aside_until: 0,
             heard_leader_at: 0,
             handover_until: 0,
@@ -151,7 +156,8 @@ impl Group {
     }
 
     pub fn leader(&self) -> Option<NodeId> {
-        self.addresses.get(&ReplicaId(self.raft.leader_id)).copied()
+        // Entries sent before a resignation can arrive after it, and Raft then follows their sender again.
+        self.addresses.get(&ReplicaId(self.raft.leader_id)).copied().filter(|_| self.term() > self.vacant_term)
     }
 
     /// The nodes that it needs to know to be up or down.

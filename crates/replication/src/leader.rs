@@ -75,11 +75,17 @@ impl Group {
     /// Stops leading or standing, and lets the others go first.
     pub fn resign(&mut self) {
         if self.is_leader() {
-            self.others().into_iter().for_each(|(replica, _)| self.say(replica, Body::Resign));
+            self.led_term = self.term();
+            self.announce_resignation();
         }
         if self.raft.state != raft::StateRole::Follower {
             self.raft.become_follower(self.term(), INVALID_ID);
         }
+    }
+
+    pub(crate) fn announce_resignation(&mut self) {
+        let term = self.led_term;
+        self.others().into_iter().for_each(|(replica, _)| self.said.push((replica, term, Body::Resign)));
     }
 
     /// Like [`Group::resign`], and it won't stand again for `ticks`.
