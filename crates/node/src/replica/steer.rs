@@ -11,8 +11,8 @@ use std::time::Duration;
 
 /// A change that has not been applied by now is proposed again.
 const STEER_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// How long a merge waits for a replica that lacks the upper range's last entry.
-const MERGE_PATIENCE: Duration = Duration::from_secs(3);
+/// Lets every replica of the upper range get its last entry, which saves it a copy. The range serves nothing meanwhile.
+const MERGE_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a leader waits for followers with full disks to take an entry.
 const FULL_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -206,9 +206,7 @@ impl Core {
         }
         match self.replicas.get(&right.id).map(|upper| (upper, &upper.merge)) {
             Some((upper, &Merge::Frozen(frozen))) if upper.group.is_whole() => {
-                // The wait lets the other replicas of the upper range get its last entry too.
-                let everyone_up = right.nodes().all(|node| self.peers.is_able(node));
-                if self.now.moment - upper.frozen_at >= if everyone_up { 5 * TICK } else { MERGE_PATIENCE } {
+                if self.now.moment - upper.frozen_at >= MERGE_PATIENCE {
                     self.take_step(range, Step::Propose(Command::Absorb { generation, frozen }));
                 }
             }
