@@ -30,7 +30,7 @@ impl Cluster {
         }
     }
 
-    fn describe_nodes(&self) {
+    pub(crate) fn describe_nodes(&self) {
         for (node, machine) in self.machines.iter().enumerate() {
             machine.process.iter().for_each(|process| tracing::info!("n{node}: {:?}", process.node));
         }
@@ -145,6 +145,12 @@ impl Cluster {
         assert_eq!(verified, scanned, "wrong count: the replicas read one thing, and a scan another");
         self.eventually("wrong count", |cluster| {
             let status = cluster.healthy_status()?;
+            if let Some(node) = status.nodes.iter().find(|node| node.up && node.metrics.replicas != node.replicas) {
+                return Err(format!(
+                    "{} keeps {} replicas, and should have {}",
+                    node.name, node.metrics.replicas, node.replicas
+                ));
+            }
             let counted = Tally { keys: status.keys, bytes: status.live_bytes };
             (counted == scanned).then_some(()).ok_or(format!("status has {counted:?}, and a scan {scanned:?}"))
         });

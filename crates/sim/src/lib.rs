@@ -14,6 +14,7 @@ mod machine;
 mod meddle;
 mod nemesis;
 mod network;
+mod outage;
 mod process;
 mod record;
 mod seeds;

@@ -295,13 +295,7 @@ impl Nemesis {
         cluster.set_load(Some(Load { keys: 0..cluster.shape.keys, ..Load::default() }));
         while cluster.now < end {
             let gap = cluster.dice.spread(longest_gap / 32..longest_gap);
-            let (began, lurks) = (cluster.now, cluster.dice.chance(50));
-            let mut node = cluster.dice.within(cluster.nodes());
-            if cluster.run_until(gap, |cluster| lurks && cluster.delicate.0 > began) {
-                node = cluster.dice.pick(&[node, cluster.delicate.1[0], cluster.delicate.1[1]]);
-                let delay = cluster.dice.spread(ms(2)..secs(1));
-                cluster.sleep(delay);
-            }
+            let node = cluster.lurk(gap);
             cluster.check_deadlines();
             self.observe(cluster);
             if cluster.dice.chance(10) {
@@ -327,6 +321,18 @@ impl Nemesis {
 }
 
 impl Cluster {
+    /// Waits, often only until something delicate is under way. Returns a node to strike.
+    pub(crate) fn lurk(&mut self, longest: Duration) -> usize {
+        let (began, lurks, any) = (self.now, self.dice.chance(50), self.dice.within(self.nodes()));
+        if !self.run_until(longest, |cluster| lurks && cluster.delicate.0 > began) {
+            return any;
+        }
+        let (node, delay) =
+            (self.dice.pick(&[any, self.delicate.1[0], self.delicate.1[1]]), self.dice.spread(ms(2)..secs(1)));
+        self.sleep(delay);
+        node
+    }
+
     /// Mends every link and disk, and starts every node that has not been destroyed.
     pub fn end_faults(&mut self) {
         (self.calm, self.meddling_until) = (true, Duration::ZERO);

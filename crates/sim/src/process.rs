@@ -4,7 +4,7 @@ use crate::{
     Cluster,
     cluster::{Happening, Life},
     network::Packet,
-    us,
+    secs, us,
 };
 use oncekv_node::{Effect, Event, Node, TICK};
 use oncekv_storage::disk::{DiskError, Done, Job, JobId};
@@ -186,7 +186,8 @@ impl Cluster {
     pub(crate) fn perform(&mut self, life: Life, id: JobId) {
         let stalled_until = self.machines[life.node].stalled_until;
         if stalled_until > self.now {
-            let at = stalled_until + self.dice.spread(self.shape.disk_time.clone());
+            // The stall may be called off.
+            let at = stalled_until.min(self.now + secs(1)) + self.dice.spread(self.shape.disk_time.clone());
             return self.plan(at, Happening::Perform(life, id));
         }
         let Some(job) = self.process(life).and_then(|process| process.jobs.remove(&id)) else { return };

@@ -47,10 +47,18 @@ impl fmt::Display for Failure {
 /// Returns the run's digest, and what it covered.
 pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
     let outcome = catch_unwind(|| {
-        let shape = Shape::draw(&mut Dice::new(seed));
+        let mut dice = Dice::new(seed);
+        let (mut shape, outages) = (Shape::draw(&mut dice), dice.chance(12));
+        if outages {
+            // A full disk beside a lost node would be two faults.
+            shape.settings.storage.capacity_bytes = 8 << 20;
+        }
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
-        Nemesis::default().rampage(&mut cluster);
+        match outages {
+            true => cluster.suffer_outages(),
+            false => Nemesis::default().rampage(&mut cluster),
+        }
         cluster.finish();
         cluster.coverage.add("simulated seconds", cluster.now.as_secs());
         (cluster.digest(), cluster.coverage)
