@@ -7,11 +7,12 @@ use crate::{
     core::Core,
     task::{Cx, Fail, Served, survive},
 };
+use futures_util::future::{Either, select};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, Room};
 use oncekv_types::{Key, NodeId, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 /// Keeps a copy to half of the time while the node is also taking writes.
 #[derive(Default)]
@@ -30,7 +31,15 @@ pub async fn lend(cx: &Cx, wanted: Vec<(Key, Version)>) -> Served<Reply> {
         }
         Ok((held, core.store.read(located)))
     })?;
-    let mut values = cx.values(reading).await.into_iter();
+    // If this disk stalls, the caller is better off asking elsewhere.
+    let stalled = async {
+        while !cx.with(|core| core.peers.own.stalled) {
+            cx.tick().await;
+        }
+    };
+    let (read, stalled) = (pin!(cx.values(reading)), pin!(stalled));
+    let Either::Left((values, _)) = select(read, stalled).await else { return Err(Fail::Lost) };
+    let mut values = values.into_iter();
     Ok(Reply::Values(held.into_iter().map(|held| held.then(|| values.next().flatten()).flatten()).collect()))
 }
 
