@@ -1,4 +1,5 @@
 //! Times placement against a model of 1,000 nodes and 200,000 ranges, as it loses a zone and as it doubles.
+//! It takes two cores, 3 GB of memory and about half an hour.
 //!
 //! `cargo run --release -p oncekv-placement --example thousand_nodes`
 
@@ -14,12 +15,19 @@ const NODES: usize = 1000;
 const RANGES: u64 = 200_000;
 
 fn main() {
-    let settled = |nodes| {
-        let mut cluster = Layout { zones: 4, capacity_bytes: 128 << 30, ..Layout::new(nodes, RANGES) }.build();
-        cluster.settle(3000);
-        cluster
-    };
+    std::thread::scope(|threads| {
+        threads.spawn(lose_a_zone);
+        double();
+    });
+}
 
+fn settled(nodes: usize) -> Cluster {
+    let mut cluster = Layout { zones: 4, capacity_bytes: 128 << 30, ..Layout::new(nodes, RANGES) }.build();
+    cluster.settle(3000);
+    cluster
+}
+
+fn lose_a_zone() {
     let mut cluster = settled(NODES);
     stage(&mut cluster, "settled, idle", |cluster| cluster.run(30));
     let started = Instant::now();
@@ -35,16 +43,18 @@ fn main() {
         cluster.stop(|info| info.zone == "z1");
         cluster.run_until(3000, |cluster| cluster.is_protected(3));
     });
-    stage(&mut cluster, "  until at rest", |cluster| _ = cluster.settle(3000));
+    stage(&mut cluster, "a zone lost, then until at rest", |cluster| _ = cluster.settle(3000));
+    cluster.traffic = Some(Traffic::zipf(100 * MIB, 100));
+    stage(&mut cluster, "uneven traffic begins", |cluster| cluster.run(60));
+    stage(&mut cluster, "settled, every range written to", |cluster| cluster.run(30));
+}
 
+fn double() {
     let mut cluster = settled(NODES / 2);
     stage(&mut cluster, "doubled, until at rest", |cluster| {
         cluster.add_nodes(NODES / 2);
         cluster.settle(3000);
     });
-    cluster.traffic = Some(Traffic::zipf(100 * MIB, 100));
-    stage(&mut cluster, "uneven traffic begins", |cluster| cluster.run(120));
-    stage(&mut cluster, "settled, every range written to", |cluster| cluster.run(30));
 }
 
 fn stage(cluster: &mut Cluster, name: &str, run: impl FnOnce(&mut Cluster)) {
