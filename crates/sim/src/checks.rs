@@ -66,8 +66,8 @@ impl Cluster {
     }
 
     /// Has every replica read all that it holds. Fails the run if two disagree; an error means "try again".
-    pub fn verify(&mut self) -> Result<Tally, String> {
-        let (node, mut rest, mut tally) = (self.any_node(), Span::all(), Tally::default());
+    pub fn verify(&mut self) -> Result<(), String> {
+        let (node, mut rest) = (self.any_node(), Span::all());
         while !rest.is_empty() {
             let (check, range) = match self.call(node, Request::StartCheck(rest.clone())) {
                 Ok(Response::CheckStarted { check, range }) => (check, range),
@@ -87,12 +87,9 @@ impl Cluster {
                 });
             }
             assert!(readings.iter().all(|reading| *reading == readings[0]), "replicas differ: {range:?}: {readings:?}");
-            if range.span.overlaps(&user_keys()) {
-                tally = Tally { keys: tally.keys + readings[0].read.keys, bytes: tally.bytes + readings[0].read.bytes };
-            }
             rest = rest.from(&range.span.end);
         }
-        Ok(tally)
+        Ok(())
     }
 
     /// Whether every range has all its copies intact, so that the promises allow the loss of a disk.
@@ -134,30 +131,29 @@ impl Cluster {
         self.check_history();
         self.wait_until_healthy();
 
-        let entries = self.eventually("no progress", |cluster| {
-            let node = cluster.any_node();
-            cluster.scan_all(node)
-        });
-        self.check_history();
-        let size = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.size_bytes() } else { 0 };
-        let scanned = Tally { keys: entries.len() as u64, bytes: entries.iter().map(size).sum() };
-        let verified = self.eventually("not verified", Self::verify);
-        assert_eq!(verified, scanned, "wrong count: the replicas read one thing, and a scan another");
-        self.eventually("wrong count", |cluster| {
-            let status = cluster.healthy_status()?;
-            if let Some(node) = status.nodes.iter().find(|node| node.up && node.metrics.replicas != node.replicas) {
-                return Err(format!(
-                    "{} keeps {} replicas, and should have {}",
-                    node.name, node.metrics.replicas, node.replicas
-                ));
-            }
-            let counted = Tally { keys: status.keys, bytes: status.live_bytes };
-            (counted == scanned).then_some(()).ok_or(format!("status has {counted:?}, and a scan {scanned:?}"))
-        });
+        self.eventually("not verified", Self::verify);
+        self.eventually("wrong count", Self::compare_counts);
         self.check_writes_flow();
         self.check_history();
         self.audit();
         self.nodes().for_each(|node| self.count_figures(node));
+    }
+
+    /// A write in doubt may still land between two of these, so a difference is an error only if it lasts.
+    fn compare_counts(&mut self) -> Result<(), String> {
+        let node = self.any_node();
+        let entries = self.scan_all(node)?;
+        let size = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.size_bytes() } else { 0 };
+        let scanned = Tally { keys: entries.len() as u64, bytes: entries.iter().map(size).sum() };
+        let status = self.healthy_status()?;
+        if let Some(node) = status.nodes.iter().find(|node| node.up && node.metrics.replicas != node.replicas) {
+            return Err(format!(
+                "{} keeps {} replicas, and should have {}",
+                node.name, node.metrics.replicas, node.replicas
+            ));
+        }
+        let counted = Tally { keys: status.keys, bytes: status.live_bytes };
+        (counted == scanned).then_some(()).ok_or(format!("status has {counted:?}, and a scan {scanned:?}"))
     }
 
     /// For a process at its end. Repair from peers would hide a node that loses values by itself, but for this.

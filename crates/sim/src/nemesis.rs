@@ -40,9 +40,8 @@ const MAX_NODES: usize = 7;
 pub(crate) struct Nemesis {
     /// The node that may have lost something since the cluster was last whole.
     victim: Option<usize>,
-    /// [`Cluster::reboots`] when it was last whole, and whether a node has been destroyed since.
-    reboots: u64,
-    bereaved: bool,
+    /// If the victim has been destroyed: [`Cluster::reboots`] just after that, or zero if the cluster was not whole.
+    bereaved: Option<u64>,
     images: BTreeMap<usize, Media>,
     routes: BTreeMap<RangeId, Route>,
 }
@@ -210,7 +209,7 @@ impl Nemesis {
     fn choose_victim(&mut self, cluster: &mut Cluster, wanted: usize) -> Option<usize> {
         let all_up = cluster.machines.iter().all(|machine| machine.is_up() || machine.destroyed);
         if self.victim.is_some() && all_up && cluster.is_whole() {
-            (self.victim, self.reboots, self.bereaved) = (None, cluster.reboots, false);
+            (self.victim, self.bereaved) = (None, None);
         }
         Some(*self.victim.get_or_insert(wanted)).filter(|&node| !cluster.machines[node].destroyed)
     }
@@ -248,10 +247,11 @@ impl Nemesis {
         let Some(node) = self.choose_victim(cluster, node).filter(|_| cluster.machines.len() < MAX_NODES) else {
             return;
         };
+        let whole = cluster.machines.iter().all(|machine| machine.is_up() || machine.destroyed) && cluster.is_whole();
         cluster.cut_power(node);
         cluster.swap_disk(node, None);
         cluster.machines[node].destroyed = true;
-        (self.reboots, self.bereaved) = (self.reboots + 1, true);
+        self.bereaved = Some(if whole { cluster.reboots } else { 0 });
         cluster.join();
     }
 
@@ -309,9 +309,9 @@ impl Nemesis {
             }
         }
         cluster.end_faults();
-        // A node that reboots before a dead peer has been replaced waits for that peer, by design. An operator then
-        // starts an empty node under the dead one's name.
-        if let Some(dead) = self.victim.filter(|_| self.bereaved && cluster.reboots > self.reboots) {
+        // By design, a range waits for a dead member if it was one short already, or if another reboots before the
+        // repair. An operator then starts an empty node under the dead one's name.
+        if let Some(dead) = self.victim.filter(|_| self.bereaved.is_some_and(|reboots| cluster.reboots > reboots)) {
             cluster.coverage.hit("operator: dead node's name taken over");
             cluster.machines[dead].destroyed = false;
             cluster.start(dead);

@@ -81,7 +81,10 @@ fn hunt(bug: &Bug, options: &Options) -> Result<Option<String>> {
     ensure!(built.status.success(), "{} doesn't build:\n{}", bug.name, String::from_utf8_lossy(&built.stderr));
     let ran = cargo("run").args(["--", "--max-failures", "1", "--seeds", &seeds, "--threads", &threads]).output()?;
     let report = String::from_utf8_lossy(&ran.stdout);
-    Ok(report.lines().find(|line| line.starts_with("seed ")).map(|line| line.chars().take(140).collect()))
+    let Some(failure) = report.lines().find(|line| line.starts_with("seed ")) else { return Ok(None) };
+    let seed = failure.split(' ').nth(1).unwrap_or_default().parse()?;
+    ensure!(oncekv_sim::run(seed).is_ok(), "seed {seed} fails without the bug too");
+    Ok(Some(failure.chars().take(140).collect()))
 }
 
 fn main() -> Result<()> {
