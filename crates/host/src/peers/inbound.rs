@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use oncekv_node::Event;
 use oncekv_types::NodeInfo;
 use oncekv_wire::Lane;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::{
     io::BufReader,
     net::{TcpListener, TcpStream},
@@ -45,7 +45,7 @@ impl Peers {
                 },
                 Some(ended) = connections.join_next() => ended.unwrap_or_else(|panic| Err(panic.into())).err(),
             };
-            if let Some(error) = failure.filter(|_| Instant::now() >= quiet_until) {
+            if let Some(error) = failure.filter(|error| !is_hang_up(error) && Instant::now() >= quiet_until) {
                 tracing::warn!(error = format!("{error:#}"), "a connection to the peer port failed");
                 quiet_until = Instant::now() + COMPLAINT_PAUSE;
             }
@@ -75,7 +75,7 @@ impl Peers {
         if lane == Lane::Control {
             inbox.post(Event::LinkDown(peer.id()));
         }
-        if error.is::<std::io::Error>() { Ok(()) } else { Err(error.context(peer.name)) }
+        Err(error.context(peer.name))
     }
 
     async fn judge(&self, hello: &Hello) -> Result<(), Refusal> {
@@ -116,6 +116,13 @@ impl Peers {
         }
         Ok((inbox, state.sessions.entry(caller.id()).or_default().clone()))
     }
+}
+
+/// Callers do that when they stop, or have had their answer from someone else.
+fn is_hang_up(error: &anyhow::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(BrokenPipe | ConnectionReset | TimedOut | UnexpectedEof))
 }
 
 async fn receive(stream: Stream, peer: &NodeInfo, lane: Lane, inbox: &Inbox) -> Result<Infallible> {
