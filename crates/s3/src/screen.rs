@@ -9,7 +9,11 @@ use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, header};
 use http_body_util::{BodyExt, Limited};
 use oncekv_types::MAX_VALUE_BYTES;
-use s3s::{Body, S3Result, s3_error};
+use s3s::{
+    Body, S3Result,
+    dto::{Timestamp, TimestampFormat},
+    s3_error,
+};
 use std::{
     borrow::Cow,
     sync::{Arc, Mutex},
@@ -67,6 +71,9 @@ pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
         body = Body::http_body(Limited::new(body, limit_bytes));
     }
     lift_headers(&head.uri, &mut head.headers)?;
+    if let Some(time) = text(&head.headers, "date").and_then(signing_time) {
+        head.headers.entry("x-amz-date").or_insert(time);
+    }
     if head.method == Method::POST {
         let posted = PostedBody::default();
         head.extensions.insert(posted.clone());
@@ -133,6 +140,14 @@ fn chunked_limit_bytes(headers: &HeaderMap) -> S3Result<Option<usize>> {
         // The framing would be stored as content.
         (false, Some(_)) => Err(s3_error!(InvalidRequest, "a chunked body needs x-amz-content-sha256: STREAMING-...")),
     }
+}
+
+/// A signature may take its time from `Date`, but the library reads only `x-amz-date`. The signature covers the time.
+fn signing_time(date: &str) -> Option<HeaderValue> {
+    let (time, mut text) = (httpdate::parse_http_date(&date.replace("-0000", "GMT")).ok()?, Vec::new());
+    Timestamp::from(time).format(TimestampFormat::DateTime, &mut text).ok()?;
+    let digits = text.into_iter().take_while(|byte| *byte != b'.').filter(u8::is_ascii_alphanumeric);
+    digits.chain(*b"Z").collect::<Vec<u8>>().try_into().ok()
 }
 
 /// Presigners move `x-amz-` headers into the query, which is signed too. This moves them back.

@@ -139,6 +139,12 @@ def test_presigned_urls(cluster, bucket):
     assert cluster.fetch("GET", get.replace("a%20b", "other")).status == 403
 
 
+def test_a_signature_may_take_its_time_from_the_date_header(cluster, bucket):
+    dated = cluster.s3()
+    dated.meta.events.register("before-sign", lambda request, **_: request.headers.add_header("Date", "any"))
+    assert dated.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+
+
 def test_the_rest_is_not_implemented(s3, bucket):
     for extra in ({"ACL": "public-read"}, {"Tagging": "a=b"}, {"StorageClass": "GLACIER"}):
         with refused("NotImplemented"):
