@@ -10,7 +10,7 @@
 //! entry never leaves a log. The floor never sinks below an entry that anyone has reported as committed.
 
 use crate::{Group, Proposal, Surroundings};
-use oncekv_types::{BootId, Descriptor, Position, ReplicaId};
+use oncekv_types::{Descriptor, Position, ReplicaId, Unique};
 use oncekv_wire::Body;
 use raft::INVALID_ID;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,11 +31,17 @@ pub struct Doubt {
     heard: BTreeMap<ReplicaId, Testimony>,
     gone: BTreeSet<ReplicaId>,
     inquire_at: u64,
+    /// The tick at which it began. Answers to other rounds don't count.
+    began: u64,
 }
 
 impl Doubt {
     pub fn new(range: Descriptor) -> Self {
-        Self { range, heard: BTreeMap::new(), gone: BTreeSet::new(), inquire_at: 0 }
+        Self { range, heard: BTreeMap::new(), gone: BTreeSet::new(), inquire_at: 0, began: 0 }
+    }
+
+    fn round(&self, around: &impl Surroundings) -> Unique {
+        Unique { boot: around.boot(), serial: self.began }
     }
 
     pub fn range(&self) -> &Descriptor {
@@ -55,23 +61,7 @@ impl Group {
         }
     }
 
-    /// Takes note that it has lost the value of an entry that is not known to be committed.
-    pub fn note_unreadable(&mut self, index: u64) {
-        self.unreadable = self.position(index);
-    }
-
-    fn position(&self, index: u64) -> Option<Position> {
-        self.raft.raft_log.term(index).ok().map(|term| Position { term, index })
-    }
-
-    /// Nobody must be made to wait for entries that this replica can't deliver.
-    fn last_readable(&self) -> Position {
-        let lost =
-            self.unreadable.filter(|lost| lost.index > self.committed() && self.position(lost.index) == Some(*lost));
-        lost.and_then(|lost| self.position(lost.index - 1)).unwrap_or(self.last())
-    }
-
-    pub(crate) fn testify(&mut self, to: ReplicaId, boot: BootId) {
+    pub(crate) fn testify(&mut self, to: ReplicaId, round: Unique) {
         self.forget_progress(to);
         // Nothing commits on a learner's word, and it can't be elected to hand on what only it holds.
         let votes = self.range.member(self.node).is_some_and(|me| me.role.votes());
@@ -79,12 +69,12 @@ impl Group {
         let commit = self.commit_position().max(self.ballot.proven);
         self.say(
             to,
-            Body::Testify { boot, last: if counts { self.last_readable().max(commit) } else { commit }, commit },
+            Body::Testify { round, last: if counts { self.last_readable().max(commit) } else { commit }, commit },
         );
     }
 
-    pub(crate) fn hear(&mut self, from: ReplicaId, boot: BootId, testimony: Testimony, around: &impl Surroundings) {
-        if let Some(inquiry) = self.inquiry().filter(|_| boot == around.boot()) {
+    pub(crate) fn hear(&mut self, from: ReplicaId, round: Unique, testimony: Testimony, around: &impl Surroundings) {
+        if let Some(inquiry) = self.inquiry().filter(|inquiry| round == inquiry.round(around)) {
             inquiry.heard.insert(from, testimony);
             self.inquire(around);
         }
@@ -97,12 +87,12 @@ impl Group {
 
     /// Call each tick while it is not in doubt.
     pub(crate) fn review_floor(&mut self, around: &impl Surroundings) {
-        if self.last() >= self.ballot.floor {
+        if self.is_leader() || (self.last() >= self.ballot.floor && self.unreadable().is_none()) {
             self.review = None;
             return;
         }
         let inquire_at = around.tick() + REVIEW_AFTER_TICKS;
-        self.review.get_or_insert_with(|| Doubt { inquire_at, ..Doubt::new(self.range.clone()) });
+        self.review.get_or_insert_with(|| Doubt { inquire_at, began: around.tick(), ..Doubt::new(self.range.clone()) });
         if !self.has_able_leader(around) {
             self.inquire(around);
         }
@@ -122,9 +112,10 @@ impl Group {
         if !unheard.is_empty() {
             if around.tick() >= inquiry.inquire_at {
                 inquiry.inquire_at = around.tick() + INQUIRE_EVERY_TICKS;
+                let round = inquiry.round(around);
                 for member in unheard {
                     self.addresses.insert(member.replica, member.node);
-                    self.say(member.replica, Body::Inquire { boot: around.boot() });
+                    self.say(member.replica, Body::Inquire { round });
                 }
             }
             return;
@@ -135,6 +126,7 @@ impl Group {
         self.ballot.floor = inquiry.heard.values().map(|said| said.last).fold(proven, Position::max);
         self.ballot.proven = proven;
         self.review = None;
+        self.disown_unreadable(self.ballot.floor);
         if self.doubt.take().is_some() {
             self.raft.become_follower(term, INVALID_ID);
             if self.raft.vote == INVALID_ID {

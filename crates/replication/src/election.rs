@@ -68,6 +68,7 @@ impl Group {
     fn is_eligible(&self) -> bool {
         let votes = self.range.member(self.node).is_some_and(|me| me.replica == self.replica() && me.role.votes());
         votes
+            && !self.has_disowned()
             && self.whole
             && !self.is_in_doubt()
             && self.applied.index == self.committed()
@@ -109,6 +110,12 @@ impl Group {
         }
         if let (false, Body::Vote { commit, .. } | Body::Voted { commit, .. }) = (self.whole, &mut body) {
             *commit = Position::default();
+        }
+        if let Body::Vote { last, .. } = &mut body
+            && self.has_disowned()
+            && *last >= self.last_readable().max(self.ballot.floor)
+        {
+            *last = self.last().max(*last);
         }
         match body {
             Body::Vote { pre: true, .. } if self.has_able_leader(around) => return self.beat_soon(from),

@@ -18,8 +18,8 @@ impl Group {
         self.addresses.insert(from, node);
         descriptor.iter().for_each(|range| self.learn_members(range));
         match body {
-            Body::Inquire { boot } => self.testify(from, boot),
-            Body::Testify { boot, last, commit } => self.hear(from, boot, Testimony { term, last, commit }, around),
+            Body::Inquire { round } => self.testify(from, round),
+            Body::Testify { round, last, commit } => self.hear(from, round, Testimony { term, last, commit }, around),
             Body::Gone => self.hear_gone(from, around),
             Body::Beat { .. } if self.is_in_doubt() => {
                 self.said.push((from, term, Body::BeatReply { standing: Standing::InDoubt, applied: 0, lacks: None }));
@@ -44,6 +44,7 @@ impl Group {
         let leads = self.raft.leader_id == from.0;
         if leads {
             self.heard_leader_at = around.tick();
+            self.reconsider_unreadable();
         }
         leads
     }

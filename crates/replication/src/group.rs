@@ -1,6 +1,6 @@
 //! A group's state, and the order in which its work reaches the disk and the network.
 
-use crate::{convert, doubt::Doubt, leader::Follower, members, memory::MemoryLog};
+use crate::{convert, doubt::Doubt, leader::Follower, members, memory::MemoryLog, unreadable::Unreadable};
 use bytes::Bytes;
 use oncekv_storage::log::Lsn;
 use oncekv_types::{BootId, Descriptor, Epoch, NodeId, Position, ReplicaId, Route};
@@ -52,8 +52,7 @@ pub struct Group {
     pub(crate) doubt: Option<Doubt>,
     /// Asks again, to see whether the floor is still needed.
     pub(crate) review: Option<Doubt>,
-    /// An entry whose value this replica can't read, and so can't hand on.
-    pub(crate) unreadable: Option<Position>,
+    pub(crate) unreadable: Option<Unreadable>,
     /// While false, it only votes.
     pub(crate) whole: bool,
     /// Where replicas are, including any that the descriptor doesn't have yet.

@@ -137,6 +137,9 @@ impl Group {
 
     /// Beats at once, if it has just been elected.
     pub(crate) fn start_leading(&mut self) {
+        if self.is_leader() {
+            self.reconsider_unreadable();
+        }
         for (replica, node) in self.others() {
             if self.is_leader() && self.follower(node).is_none() {
                 self.beat(replica, 0);

@@ -20,6 +20,7 @@ mod group;
 mod leader;
 mod members;
 mod memory;
+mod unreadable;
 
 pub use command::{Command, Proposal, Put, WriteCommand};
 pub use group::{Ballot, Durable, Group, Surroundings};

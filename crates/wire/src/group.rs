@@ -1,7 +1,7 @@
 //! Messages between the replicas of one range.
 
 use bytes::Bytes;
-use oncekv_types::{BootId, Descriptor, Position, RangeId, ReplicaId, Value};
+use oncekv_types::{Descriptor, Position, RangeId, ReplicaId, Unique, Value};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,11 +75,11 @@ pub enum Body {
     Resign,
     /// From a replica in doubt.
     Inquire {
-        boot: BootId,
+        round: Unique,
     },
     /// The sender's term and log, sent once they are durable.
     Testify {
-        boot: BootId,
+        round: Unique,
         last: Position,
         commit: Position,
     },
