@@ -57,8 +57,8 @@ impl Core {
         }
         if let Body::Append { after, commit, entries } = &mut message.body {
             let too_soon = |(index, entry): (u64, &Entry)| {
-                let plain = (index > *commit && entry.value.is_none()).then(|| Proposal::decode(&entry.command));
-                plain.flatten().is_some_and(|proposal| !self.may_take(id, &proposal.command))
+                let plain = entry.value.is_none().then(|| Proposal::decode(&entry.command));
+                plain.flatten().is_some_and(|proposal| !self.may_take(id, &proposal.command, index <= *commit))
             };
             let taken = (after.index + 1..).zip(&*entries).position(too_soon);
             entries.truncate(taken.unwrap_or(entries.len()));

@@ -102,12 +102,13 @@ impl Core {
         Ok(())
     }
 
-    /// Whether a follower may take a command that is not known to be committed.
+    /// Whether a follower may take a command.
     ///
-    /// It acknowledges a merge only once it holds the upper range's last state. So a merge commits only when a
-    /// majority can apply it, and no single node is left with the merged range.
-    pub(super) fn may_take(&mut self, range: RangeId, command: &Command) -> bool {
-        let (&Command::Absorb { generation, frozen }, Some(lower)) = (command, self.replicas.get(&range)) else {
+    /// It acknowledges a merge, and what follows, only if it holds the upper range's last state. So whatever commits
+    /// is with a majority that can apply it, and no single node is left with the merged range.
+    pub(super) fn may_take(&mut self, range: RangeId, command: &Command, committed: bool) -> bool {
+        let lower = self.replicas.get(&range).filter(|lower| lower.group.is_whole());
+        let (&Command::Absorb { generation, frozen }, Some(lower)) = (command, lower) else {
             return true;
         };
         let (Merge::Absorbing(right), true) = (&lower.merge, generation == lower.range().generation) else {
@@ -117,11 +118,22 @@ impl Core {
             self.routes.find(&right.span.start).is_some_and(|route| route.range.generation > right.generation);
         let id = right.id;
         self.dirty.insert(id);
-        decided
-            || self
-                .replicas
-                .get_mut(&id)
-                .is_some_and(|upper| upper.group.is_whole() && upper.group.learn_commit(frozen))
+        let ready =
+            self.replicas.get_mut(&id).is_some_and(|upper| upper.group.is_whole() && upper.group.learn_commit(frozen));
+        if committed && !ready {
+            self.need_merged_copy(range);
+        }
+        // A leader that doesn't know that it has been decided may need this acknowledgement to find out.
+        ready || (decided && !committed)
+    }
+
+    /// This node lacks the upper range's last state, so it has to copy the merged one.
+    fn need_merged_copy(&mut self, range: RangeId) {
+        let shape = self.unique();
+        let lower = self.replicas.get_mut(&range).expect("the caller found it");
+        (lower.holding, lower.shape, lower.changed) = (Holding::Partial, shape, true);
+        lower.watchers.clear();
+        lower.group.set_whole(false);
     }
 
     fn absorb(&mut self, range: RangeId, right: &Descriptor, frozen: Position) -> Result<()> {
@@ -136,15 +148,12 @@ impl Core {
             .get(&right.id)
             .filter(|upper| upper.holding == Holding::Whole && upper.merge == Merge::Frozen(frozen));
         let upper_count = upper.map(|upper| upper.count);
-        let lower = self.replicas.get_mut(&range).expect("it is applying");
-        (lower.shape, lower.aged_at) = (shape, self.now.moment);
         let Some(upper_count) = upper_count else {
-            // This node lacks the upper range's last state, so it has to copy the merged one.
-            lower.holding = Holding::Partial;
-            lower.watchers.clear();
-            lower.group.set_whole(false);
+            self.need_merged_copy(range);
             return Ok(());
         };
+        let lower = self.replicas.get_mut(&range).expect("it is applying");
+        (lower.shape, lower.aged_at) = (shape, self.now.moment);
 
         let old = lower.range().clone();
         let (span, generation) =
