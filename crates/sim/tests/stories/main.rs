@@ -5,6 +5,7 @@
 mod catch_up;
 mod cleanup;
 mod damage;
+mod discoveries;
 mod failover;
 mod lost_disks;
 mod placement;

@@ -1,0 +1,89 @@
+//! Cases that random runs found, retold so that they don't depend on a seed.
+
+use crate::{fill, members, tell, time_to_write};
+use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
+use oncekv_types::Request;
+
+/// Leaves a put in the leader's log alone, and reboots the followers, which will then take that log as their floor.
+fn strand_a_put(cluster: &mut Cluster) -> [usize; 3] {
+    let nodes @ [leader, one, other] = members(cluster, "k");
+    cluster.isolate(leader, Cut::Drop);
+    let write = cluster.write("k", Some(1 << 20));
+    cluster.submit(leader, Request::Write(write));
+    cluster.sleep(ms(100));
+    for follower in [one, other] {
+        cluster.cut_power(follower);
+        cluster.start(follower);
+    }
+    nodes
+}
+
+#[test]
+fn nobody_waits_for_an_uncommitted_entry_that_is_lost_with_its_disk() {
+    tell(Shape::default(), |cluster| {
+        let [leader, one, other] = strand_a_put(cluster);
+        cluster.heal_network();
+        [one, other].into_iter().for_each(|to| cluster.conditions(leader, to).bytes_per_s = 50_000);
+        cluster.sleep(secs(2));
+        cluster.swap_disk(leader, None);
+        [one, other].into_iter().for_each(|to| cluster.break_connection(leader, to));
+        cluster.end_faults();
+        time_to_write(cluster, one, "k");
+    });
+}
+
+#[test]
+fn nobody_waits_for_an_uncommitted_entry_that_is_damaged() {
+    tell(Shape::default(), |cluster| {
+        let [leader, one, _] = strand_a_put(cluster);
+        cluster.kill(leader);
+        for _ in 0..20 {
+            cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
+        }
+        cluster.end_faults();
+        time_to_write(cluster, one, "k");
+    });
+}
+
+#[test]
+fn a_resignation_that_overtakes_the_leader_s_last_entries_still_counts() {
+    tell(Shape::default(), |cluster| {
+        let [leader, one, other] = members(cluster, "k");
+        [one, other].into_iter().for_each(|to| cluster.conditions(leader, to).bytes_per_s = 500_000);
+        cluster.machines[leader].stalled_until = cluster.now + ms(1900);
+        let write = cluster.write("k", Some(1 << 20));
+        cluster.submit(leader, Request::Write(write));
+        cluster.sleep(secs(3));
+        assert!(time_to_write(cluster, one, "k") < secs(3));
+    });
+}
+
+#[test]
+fn a_draining_node_takes_a_repair_that_no_other_can() {
+    tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
+        fill(cluster, 0, 0..32, 12_000);
+        cluster.set_draining(3, true);
+        cluster.sleep(secs(20));
+        assert_eq!(cluster.metrics(3).replicas, 0);
+        cluster.cut_power(0);
+        cluster.machines[0].destroyed = true;
+        cluster.sleep(secs(5));
+        let status = cluster.wait_until_healthy();
+        assert_eq!(cluster.metrics(3).replicas, status.ranges);
+    });
+}
+
+#[test]
+fn ranges_keep_merging_and_serving_with_a_member_away() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..48, 12_000);
+        cluster.wait_until_healthy();
+        cluster.meddling_until = cluster.now + secs(6);
+        cluster.sleep(secs(2));
+        cluster.isolate(2, Cut::Drop);
+        cluster.sleep(secs(8));
+        for number in 0..48 {
+            assert!(time_to_write(cluster, 0, &Load::key(number)) < secs(1));
+        }
+    });
+}
