@@ -61,6 +61,11 @@ impl Budget {
         self.state().used_bytes
     }
 
+    /// What is free beyond half of the budget. Guesses are taken from this, so that they never cause a wait.
+    pub fn spare_bytes(&self) -> usize {
+        (self.total_bytes / 2).saturating_sub(self.used_bytes())
+    }
+
     pub async fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Lease, Error> {
         let mut lease = Lease { budget: self.clone(), bytes: 0, transfer: None };
         lease.resize(bytes).await?;

@@ -3,11 +3,22 @@
 use crate::{Caller, Gate, Lease};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, header};
-use oncekv_types::{Error, Item, Key, Request, Response, Service};
+use oncekv_types::{Error, Item, Key, MAX_VALUE_BYTES, Request, Response, Service, Value};
 use std::sync::Arc;
 
-/// What a read is charged before its size is known.
-const FIRST_GUESS_BYTES: usize = 32 << 10;
+/// The least that a read is charged before its size is known.
+const LEAST_GUESS_BYTES: usize = 32 << 10;
+/// A get's guess is this share of the spare memory: 512 KiB on an idle node.
+const GET_SHARE: usize = 128;
+/// A read is made again only for a value that is larger than any it has met.
+const ATTEMPTS: usize = 8;
+
+/// The memory that something takes once it is whole.
+pub(crate) struct Need {
+    pub bytes: usize,
+    /// False if a value was left out for lack of room.
+    pub whole: bool,
+}
 
 pub struct Download {
     pub item: Item,
@@ -33,38 +44,42 @@ pub(crate) fn leased(bytes: Bytes, lease: Arc<Lease>) -> Bytes {
 impl Gate {
     /// Reads a value that is to be sent to `caller`.
     pub async fn get(&self, service: &dyn Service, key: &Key, caller: &Caller) -> Result<Option<Download>, Error> {
-        let read = || async {
-            match service.call(Request::Get { key: key.clone(), value: true }).await? {
-                Response::Found { item, value: Some(value) } => Ok(Some((item, value.bytes().clone()))),
+        let read = |room_bytes| async move {
+            match service.call(Request::GetWithin { key: key.clone(), room_bytes }).await? {
+                Response::Found { item, value } => Ok(Some((item, value))),
                 Response::Absent => Ok(None),
                 other => panic!("a get was answered with {other:?}"),
             }
         };
-        let (found, lease) = self.fetch(caller, read, |found| found.as_ref().map_or(0, |found| found.1.len())).await?;
-        Ok(found.map(|(item, bytes)| Download { item, bytes: leased(bytes, lease) }))
+        let need = |found: &Option<(Item, Option<Value>)>| match found {
+            Some((item, value)) => Need { bytes: item.size_bytes() as usize, whole: value.is_some() },
+            None => Need { bytes: 0, whole: true },
+        };
+        let (found, lease) = self.fetch(caller, GET_SHARE, read, need).await?;
+        Ok(found.and_then(|(item, value)| Some(Download { item, bytes: leased(value?.bytes().clone(), lease) })))
     }
 
-    /// Reads something whose size shows only once it is here. If there is no room for it, it is dropped, so that
-    /// waiting takes no memory, and read again once there is.
+    /// Reads something whose size is not known yet, with room for a guess. If that is too little, it waits for enough
+    /// while holding none, and reads again. So no value is read before its memory has been set aside.
     pub(crate) async fn fetch<T, F: Future<Output = Result<T, Error>>>(
         &self,
         caller: &Caller,
-        read: impl Fn() -> F,
-        size_bytes: impl Fn(&T) -> usize,
+        share: usize,
+        read: impl Fn(u32) -> F,
+        need: impl Fn(&T) -> Need,
     ) -> Result<(T, Arc<Lease>), Error> {
-        let mut lease = self.reserve(FIRST_GUESS_BYTES).await?;
-        let mut found = read().await?;
-        let needed_bytes = size_bytes(&found);
-        if !lease.try_resize(needed_bytes) {
-            drop(found);
-            lease.resize(needed_bytes).await?;
-            found = read().await?;
-            if !lease.try_resize(size_bytes(&found)) {
-                return Err(Error::Overloaded);
+        let mut room_bytes = (self.budget.spare_bytes() / share).clamp(LEAST_GUESS_BYTES, MAX_VALUE_BYTES);
+        for _ in 0..ATTEMPTS {
+            let mut lease = self.reserve(room_bytes).await?;
+            let found = read(room_bytes as u32).await?;
+            let need = need(&found);
+            if need.whole && lease.try_resize(need.bytes) {
+                lease.begin_transfer(caller.hang_up.clone());
+                return Ok((found, Arc::new(lease)));
             }
+            room_bytes = need.bytes;
         }
-        lease.begin_transfer(caller.hang_up.clone());
-        Ok((found, Arc::new(lease)))
+        Err(Error::Overloaded)
     }
 }
 

@@ -1,6 +1,9 @@
 //! A scan as a series of pages. The next is fetched while one is sent, and a scan that nobody wants is closed.
 
-use crate::{Caller, Gate, Lease, download::leased};
+use crate::{
+    Caller, Gate, Lease,
+    download::{Need, leased},
+};
 use bytes::Bytes;
 use oncekv_types::{Cursor, Error, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
 use std::{sync::Arc, time::Duration};
@@ -9,6 +12,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Once an answer has begun it can't become a 429, so later pages wait out an overload for this long.
 const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
+/// A page's guess is this share of the spare memory: on an idle node, 4 MiB with values and 256 KiB without.
+const VALUES_SHARE: usize = 16;
+const KEYS_SHARE: usize = 256;
 
 /// Some of a scan's entries, in order.
 pub struct Batch {
@@ -53,9 +59,9 @@ struct Fetched {
 impl Source {
     /// Only a request that opens a scan gets an `Open` that closes it.
     async fn fetch(&self, request: impl Fn(PageSize) -> Request, wanted: u64) -> Result<(Fetched, Open), Error> {
-        let size = PageSize { entries: wanted.clamp(1, PageSize::MAX_ENTRIES.into()) as u32, values: self.values };
-        let read = || async {
-            let request = request(size);
+        let (entries, request) = (wanted.clamp(1, PageSize::MAX_ENTRIES.into()) as u32, &request);
+        let read = |room_bytes| async move {
+            let request = request(PageSize { entries, values: self.values, room_bytes });
             let opens = matches!(request, Request::Scan { .. });
             match self.service.call(request).await? {
                 Response::Page(page) => {
@@ -65,7 +71,9 @@ impl Source {
                 other => panic!("a scan was answered with {other:?}"),
             }
         };
-        let ((page, open), lease) = self.gate.fetch(&self.caller, read, |(page, _)| size_bytes(page)).await?;
+        let share = if self.values { VALUES_SHARE } else { KEYS_SHARE };
+        let ((page, open), lease) =
+            self.gate.fetch(&self.caller, share, read, |(page, _)| need(page, self.values)).await?;
         Ok((Fetched { batch: Batch { entries: page.entries, lease }, cursor: page.cursor }, open))
     }
 
@@ -82,15 +90,18 @@ impl Source {
     }
 }
 
-fn size_bytes(page: &Page) -> usize {
+fn need(page: &Page, values: bool) -> Need {
     let entry_bytes = |entry: &ScanEntry| match entry {
         ScanEntry::Folder(key) => key.raw().len(),
-        ScanEntry::Item { key, item, value } => {
+        ScanEntry::Item { key, item, .. } => {
             let attribute_bytes: usize = item.attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
-            key.raw().len() + attribute_bytes + value.as_ref().map_or(0, |value| value.bytes().len())
+            key.raw().len() + attribute_bytes + if values { item.size_bytes() as usize } else { 0 }
         }
     };
-    page.entries.iter().map(|entry| size_of::<ScanEntry>() + entry_bytes(entry)).sum()
+    Need {
+        bytes: page.entries.iter().map(|entry| size_of::<ScanEntry>() + entry_bytes(entry)).sum(),
+        whole: !values || !matches!(page.entries[..], [ScanEntry::Item { value: None, .. }]),
+    }
 }
 
 /// Where a scan's pages begin.

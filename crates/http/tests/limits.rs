@@ -146,8 +146,10 @@ async fn a_forged_cursor_reaches_neither_another_prefix_nor_the_system() {
     let created: serde_json::Value = serde_json::from_str(created.split_once("\r\n\r\n").unwrap().1).unwrap();
     server.token = created["token"].as_str().unwrap().into();
 
-    let scan =
-        Request::Scan { scan: Scan { span: Span::all(), folders: None }, page: PageSize { entries: 1, values: false } };
+    let scan = Request::Scan {
+        scan: Scan { span: Span::all(), folders: None },
+        page: PageSize { entries: 1, values: false, room_bytes: u32::MAX },
+    };
     let Ok(Response::Page(page)) = server.store.call(scan).await else { panic!("the scan failed") };
     for (next, expected) in [(Key::default(), "403"), (user("zoe/"), "403"), (user("ada/"), "410")] {
         let mut bytes = postcard::to_extend(&Cursor { next, ..page.cursor.clone().unwrap() }, vec![1]).unwrap();

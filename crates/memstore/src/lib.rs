@@ -74,7 +74,7 @@ impl State {
     fn answer(&mut self, request: Request) -> Answer {
         self.calls += 1;
         let key = match &request {
-            Request::Write(Write { key, .. }) | Request::Get { key, .. } => key,
+            Request::Write(Write { key, .. }) | Request::Get { key, .. } | Request::GetWithin { key, .. } => key,
             Request::Scan { scan, .. } => &scan.span.start,
             Request::NextPage { cursor, .. } | Request::CloseScan(cursor) => &cursor.next,
             _ => return Err(Error::Unavailable),
@@ -84,12 +84,8 @@ impl State {
         }
         match request {
             Request::Write(write) => Ok(Response::Written(self.write_once(write))),
-            Request::Get { key, value: wanted } => {
-                Ok(self.items.get(&key).map_or(Response::Absent, |(item, value)| Response::Found {
-                    item: item.clone(),
-                    value: wanted.then(|| value.clone()),
-                }))
-            }
+            Request::Get { key, value } => Ok(self.get(&key, value.then_some(u32::MAX))),
+            Request::GetWithin { key, room_bytes } => Ok(self.get(&key, Some(room_bytes))),
             Request::Scan { scan, page } => {
                 let cursor = Cursor { node: NodeId(1), scan: self.unique(), next: Key::default() };
                 self.scans.insert(cursor.scan, self.snapshot(&scan));
@@ -102,6 +98,13 @@ impl State {
             }
             _ => unreachable!("refused above"),
         }
+    }
+
+    fn get(&self, key: &Key, room_bytes: Option<u32>) -> Response {
+        self.items.get(key).map_or(Response::Absent, |(item, value)| Response::Found {
+            item: item.clone(),
+            value: (room_bytes >= Some(item.fingerprint.size_bytes)).then(|| value.clone()),
+        })
     }
 
     fn unique(&self) -> Unique {

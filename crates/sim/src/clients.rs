@@ -129,7 +129,11 @@ impl Cluster {
     }
 
     fn draw_page(&mut self) -> PageSize {
-        PageSize { entries: self.dice.pick(&[2, 7, 20, 1000, 1000]), values: self.dice.chance(25) }
+        PageSize {
+            entries: self.dice.pick(&[2, 7, 20, 1000, 1000]),
+            values: self.dice.chance(25),
+            room_bytes: u32::MAX,
+        }
     }
 
     pub(crate) fn follow_up(&mut self, client: u32, request: Request, answer: Answer) {

@@ -104,6 +104,8 @@ pub enum Request {
     /// `Done`. **May lose data.** Makes the node's replica of the range its only voter, or an empty range if the
     /// node has no copy. The new descriptor is later than `range`.
     ForceRange { node: NodeId, range: Descriptor },
+    /// As `Get`, with the value only if it fits. So the caller can set memory aside before it is read.
+    GetWithin { key: Key, room_bytes: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -32,6 +32,8 @@ pub struct PageSize {
     /// At least 1. A page may hold fewer, or none, and still be followed by another.
     pub entries: u32,
     pub values: bool,
+    /// The most that its values may add up to. One that is larger by itself gets a page of its own, and is left out.
+    pub room_bytes: u32,
 }
 
 impl PageSize {

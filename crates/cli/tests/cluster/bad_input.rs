@@ -1,6 +1,10 @@
 //! Bad input gets a clear error, and changes nothing.
 
-use crate::{harness::Cluster, http::kv};
+use crate::{
+    harness::{Cluster, until},
+    http::kv,
+};
+use std::{io::Write, net::TcpStream};
 
 const OVER_LIMIT: usize = (16 << 20) + 1;
 
@@ -45,6 +49,28 @@ fn bad_requests_are_refused() {
 
     assert_eq!(node.get(&kv("k")).header("etag"), etag);
     assert_eq!(node.get("/v1/scan").lines().len(), 2);
+}
+
+#[test]
+fn readers_that_never_read_take_bounded_memory() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, value) = (cluster.node(1), vec![7; OVER_LIMIT - 1]);
+    for number in 0..8 {
+        node.put(&number.to_string(), &value);
+    }
+    let ask = |number: usize| {
+        let path = [format!("kv/{}", number % 8), format!("scan?values=true&start={}", number % 8)];
+        let mut socket = TcpStream::connect(("127.0.0.1", node.port)).unwrap();
+        write!(socket, "GET /v1/{} HTTP/1.1\r\n\r\n", path[number / 8 % 2]).unwrap();
+        socket
+    };
+    let sockets: Vec<_> = (0..200).map(ask).collect();
+    sockets.iter().for_each(|socket| _ = socket.peek(&mut [0]));
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(1))).unwrap();
+    let peak_kib: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(peak_kib < 512 << 10, "the node took {peak_kib} KiB");
+    drop(sockets);
+    until("all values come in one scan", || node.get("/v1/scan?values=true").body.len() > 8 * value.len());
 }
 
 #[test]

@@ -141,7 +141,7 @@ async fn answer(cx: &Cx, request: Request) -> Served<Response> {
     let (key, who) = match request {
         Request::Write(change) => return write(cx, change).await.map(Response::Written),
         Request::Status => return cluster::status(cx).await,
-        Request::Get { ref key, .. } => (key.clone(), Who::Reader),
+        Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.clone(), Who::Reader),
         Request::Scan { ref scan, .. } if scan.span.is_empty() => return Ok(Response::Page(Default::default())),
         Request::Scan { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
         Request::StartCheck(ref span) => (span.start.clone(), Who::Leader),
@@ -211,7 +211,8 @@ pub fn serve(cx: Cx, from: NodeId, op: Op) -> BoxFuture<'static, Served<Reply>> 
 async fn serve_client(cx: &Cx, request: Request) -> Served<Response> {
     match request {
         Request::Write(_) => Err(cx.core().elsewhere(&Key::END)),
-        Request::Get { key, value } => read::get(cx, key, value).await,
+        Request::Get { key, value } => read::get(cx, key, value.then_some(u32::MAX)).await,
+        Request::GetWithin { key, room_bytes } => read::get(cx, key, Some(room_bytes)).await,
         Request::Scan { scan, page } => scan::start(cx, scan, page).await.map(Response::Page),
         Request::NextPage { cursor, page } => scan::next_page(cx, cursor, page).await.map(Response::Page),
         Request::CloseScan(cursor) => {

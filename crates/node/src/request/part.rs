@@ -125,8 +125,10 @@ pub async fn read(cx: &Cx, id: Unique, from: Key, folders: Option<Folders>, size
     'seek: loop {
         for row in view.items(&span) {
             let (key, record) = row?;
+            let fits = !size.values || value_bytes + record.item.size_bytes() <= size.room_bytes.into();
             if entries.len() >= size.entries.clamp(1, PageSize::MAX_ENTRIES) as usize
                 || value_bytes >= PageSize::VALUE_BYTES
+                || !(fits || entries.is_empty())
             {
                 next = Some(key);
                 break 'seek;
@@ -135,6 +137,13 @@ pub async fn read(cx: &Cx, id: Unique, from: Key, folders: Option<Folders>, size
                 span.start = folder.prefix_end();
                 entries.push(ScanEntry::Folder(folder));
                 continue 'seek;
+            }
+            if !fits {
+                let next = Some(key.successor());
+                return Ok(Reply::PartPage {
+                    entries: vec![ScanEntry::Item { key, item: record.item, value: None }],
+                    next,
+                });
             }
             if size.values {
                 value_bytes += record.item.size_bytes();

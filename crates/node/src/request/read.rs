@@ -86,10 +86,11 @@ pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
     }
 }
 
-pub async fn get(cx: &Cx, key: Key, wants_value: bool) -> Served<Response> {
+/// With the value, if there is room for it.
+pub async fn get(cx: &Cx, key: Key, room_bytes: Option<u32>) -> Served<Response> {
     confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
     let Some(record) = cx.with(|core| core.store.view().item(&key))? else { return Ok(Response::Absent) };
-    if !wants_value {
+    if room_bytes < Some(record.item.fingerprint.size_bytes) {
         return Ok(Response::Found { item: record.item, value: None });
     }
     if let Some(value) = recovery::read_or_fetch(cx, vec![record.locate(&key)]).await?.remove(0) {

@@ -91,7 +91,7 @@ fn a_stalled_scan_still_gives_the_original_bytes_after_its_keys_are_deleted_and_
         fill(cluster, 0, 0..16, 9000);
         cluster.sleep(secs(3));
         let scan = Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None };
-        let page = PageSize { entries: 2, values: true };
+        let page = PageSize { entries: 2, values: true, room_bytes: u32::MAX };
         let Ok(Response::Page(mut got)) = cluster.call(0, Request::Scan { scan, page }) else { panic!("no page") };
         for number in 0..16 {
             cluster.delete(1, &Load::key(number)).unwrap();
