@@ -3,12 +3,14 @@
 //! A node has one [`Gate`], so the limits hold for both front ends together.
 
 mod budget;
+mod deadline;
 mod download;
 mod listen;
 mod pages;
 mod upload;
 
 pub use budget::Lease;
+pub use deadline::in_time;
 pub use download::{Download, sandbox};
 pub use listen::Caller;
 pub use pages::{Batch, Pages, Start};

@@ -1,6 +1,6 @@
 //! Request bodies: gathered with one copy, within the memory budget, from clients that keep sending.
 
-use crate::{Gate, Lease};
+use crate::{Gate, Lease, deadline::Due};
 use bytes::{BufMut, Bytes};
 use futures_util::{Stream, StreamExt};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
@@ -15,7 +15,7 @@ use std::{
     task::{Context, Poll, ready},
     time::Duration,
 };
-use tokio::time::Sleep;
+use tokio::{sync::watch, time::Sleep};
 use tokio_util::sync::CancellationToken;
 
 /// A request's body. It fails with `TimedOut` if its client falls silent.
@@ -24,13 +24,14 @@ pub struct Upload {
     idle: Duration,
     silence: Option<Pin<Box<Sleep>>>,
     read_whole: Arc<AtomicBool>,
+    pub(crate) due: watch::Sender<Due>,
 }
 
 impl Upload {
     /// The flag is set once nothing of the body is left on the connection.
     pub(crate) fn new(body: Incoming, idle: Duration) -> (Self, Arc<AtomicBool>) {
         let read_whole = Arc::new(AtomicBool::new(body.is_end_stream()));
-        (Self { body, idle, silence: None, read_whole: read_whole.clone() }, read_whole)
+        (Self { body, idle, silence: None, read_whole: read_whole.clone(), due: Due::start() }, read_whole)
     }
 }
 
@@ -39,7 +40,9 @@ impl Body for Upload {
     type Error = io::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(cx) else {
+        let polled = Pin::new(&mut self.body).poll_frame(cx);
+        self.due.send_if_modified(|due| due.set_paused(polled.is_pending()));
+        let Poll::Ready(frame) = polled else {
             let idle = self.idle;
             ready!(self.silence.get_or_insert_with(|| Box::pin(tokio::time::sleep(idle))).as_mut().poll(cx));
             return Poll::Ready(Some(Err(io::ErrorKind::TimedOut.into())));

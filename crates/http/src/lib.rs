@@ -53,7 +53,11 @@ impl Api {
     /// The handler for [`Gate::listen`].
     pub async fn answer(self: Arc<Self>, request: http::Request<Upload>) -> Reply {
         let operation = metrics::operation(request.method(), request.uri().path());
-        self.clone().count(operation, async { self.route(request).await.unwrap_or_else(Failure::into_reply) }).await
+        let answer = async {
+            let routed = oncekv_gate::in_time(request, |request| self.route(request)).await;
+            routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply)
+        };
+        self.clone().count(operation, answer).await
     }
 
     /// Counts an answer in this node's metrics, whichever API gives it.

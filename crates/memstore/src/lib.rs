@@ -26,6 +26,7 @@ struct State {
     scans: BTreeMap<Unique, Vec<(Key, ScanEntry)>>,
     calls: u64,
     failure: Option<(Span, Error)>,
+    delay: Option<std::time::Duration>,
 }
 
 impl MemStore {
@@ -36,6 +37,11 @@ impl MemStore {
     /// From now on, every call gets this error.
     pub fn fail(&self, error: Option<Error>) {
         self.state().failure = error.map(|error| (Span::all(), error));
+    }
+
+    /// From now on, every call takes this long.
+    pub fn delay(&self, delay: std::time::Duration) {
+        self.state().delay = Some(delay);
     }
 
     /// From now on, calls that name a key in `span` get this error.
@@ -62,9 +68,12 @@ impl MemStore {
 
 impl Service for MemStore {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        let state = self.0.clone();
+        let (state, delay) = (self.0.clone(), self.state().delay);
         Box::pin(async move {
-            tokio::task::yield_now().await;
+            match delay {
+                Some(delay) => tokio::time::sleep(delay).await,
+                None => tokio::task::yield_now().await,
+            }
             state.lock().unwrap().answer(request)
         })
     }

@@ -77,7 +77,8 @@ impl S3 {
         // hyper sends no `100 Continue` for an empty body. Many releases of botocore then take this answer's status
         // for that of the next put on the connection, so the connection must end here.
         let skips_continue = request.headers().contains_key(header::EXPECT) && request.body().is_end_stream();
-        let mut response = match self.answer(request.map(Body::http_body_unsync)).await {
+        let answer = oncekv_gate::in_time(request, |request| self.answer(request.map(Body::http_body_unsync))).await;
+        let mut response = match answer.unwrap_or_else(|late| Err(error::failed(late))) {
             Ok(response) => response,
             Err(error) => error.to_http_response().expect("an error is written to memory"),
         };

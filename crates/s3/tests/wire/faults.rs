@@ -33,6 +33,15 @@ async fn a_failure_says_whether_the_write_may_have_been_applied() {
 }
 
 #[tokio::test]
+async fn calls_that_are_each_in_time_do_not_add_up_to_a_late_answer() {
+    let server = Server::open().await;
+    server.put("/docs/a", "first").await;
+    server.store.delay(std::time::Duration::from_secs(6));
+    let reads_then_writes = server.request("PUT", "/docs/a").header("if-match", "\"8b04d5e3775d298e78455efc5ca404d5\"");
+    assert_eq!(reads_then_writes.send().await.outcome(), "504 InternalError");
+}
+
+#[tokio::test]
 async fn an_sdk_retry_does_not_undo_a_later_put() {
     let server = Server::open().await;
     let first = server.request("PUT", "/docs/a").unsigned_header("amz-sdk-invocation-id", "one").body("first");
