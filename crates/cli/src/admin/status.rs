@@ -85,7 +85,7 @@ impl Findings {
             findings.node(node, status.health != Health::Unavailable);
         }
         let hosts = status.nodes.iter().map(|node| &node.host).collect::<BTreeSet<_>>().len();
-        if status.complete && hosts < REPLICAS {
+        if status.complete && status.health != Health::Unavailable && hosts < REPLICAS {
             let problem = format!("Only {} for a range's {REPLICAS} replicas", counted(hosts as u64, "host"));
             findings.add(problem, Some("add nodes on other hosts".into()));
         }

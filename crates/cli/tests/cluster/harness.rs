@@ -5,6 +5,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::{
     fs::{self, File},
     io::{BufRead, BufReader, Write},
+    net::TcpListener,
     path::PathBuf,
     process::{Child, Command, Stdio},
     sync::mpsc,
@@ -77,13 +78,17 @@ pub struct Cluster {
     pub port: u16,
     pub scheme: &'static str,
     dev: Option<Child>,
+    /// The last of its ten ports. Holding it keeps other tests off the rest, also while the cluster is stopped.
+    _claim: TcpListener,
 }
 
 impl Cluster {
     pub fn unstarted() -> Self {
         // Below the ports that the kernel hands out.
-        let port = rand::random_range(1300..1399) * 10;
-        Self { folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), port, scheme: "http", dev: None }
+        let mut firsts = std::iter::repeat_with(|| rand::random_range(1300..1399) * 10);
+        let claim = |port| Some((port, TcpListener::bind(("127.0.0.1", port + 9)).ok()?));
+        let (port, _claim) = firsts.find_map(claim).unwrap();
+        Self { folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), port, scheme: "http", dev: None, _claim }
     }
 
     pub fn start(arguments: &str) -> Self {
