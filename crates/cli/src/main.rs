@@ -99,7 +99,10 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let json = arguments.client.json;
-    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS);
+    let workers = match &arguments.command {
+        Command::Serve(options) => options.threads.get(),
+        _ => std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS),
+    };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build();
     let outcome = runtime.map_err(Into::into).and_then(|runtime| {
         run::allow_many_files()?;

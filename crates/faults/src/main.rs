@@ -17,7 +17,7 @@ struct Options {
     /// Fixes the choice of faults and requests
     #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
-    /// A line for each node's configuration, such as 'storage.reclaim = "punch"'
+    /// A line for each node's configuration, such as 'range.max_size = "1MiB"'
     #[arg(long = "set", global = true, value_name = "TOML")]
     settings: Vec<String>,
     #[command(subcommand)]

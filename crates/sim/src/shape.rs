@@ -2,7 +2,7 @@
 
 use crate::{Conditions, Dice, ms, secs, us};
 use oncekv_node::Settings;
-use oncekv_storage::Reclaim;
+
 use oncekv_types::NodeInfo;
 use std::{ops::Range, time::Duration};
 
@@ -88,7 +88,7 @@ impl Shape {
         let mut settings = Self::tiny().settings;
         let storage = &mut settings.storage;
         storage.capacity_bytes = dice.pick(&[900, 1400, 4096, 4096]) * KIB;
-        storage.reclaim = dice.pick(&[Reclaim::Reuse, Reclaim::Reuse, Reclaim::Punch, Reclaim::Copy]);
+
         storage.journal_bytes = dice.pick(&[64, 128, 256]) * KIB;
         storage.checkpoint_dead_bytes = dice.pick(&[16, 64, 256]) * KIB;
         storage.cache_bytes = dice.pick(&[0, 32, 512]) * KIB;

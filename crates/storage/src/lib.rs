@@ -32,7 +32,7 @@ pub use items::{Place, Record};
 pub use pins::PinId;
 pub use read::{Located, Reading};
 pub use schema::Shelf;
-pub use settings::{Reclaim, Settings};
+pub use settings::Settings;
 pub use store::{Finished, Room, Store};
 
 pub type Result<T> = std::result::Result<T, disk::DiskError>;

@@ -1,29 +1,15 @@
 //! Storage's sizes and paces. The defaults follow from the disk's capacity alone.
 
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 
-/// How dead values' space comes back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Reclaim {
-    /// New values go into dead values' blocks. Only a surplus is punched out.
-    #[default]
-    Reuse,
-    /// New values go to fresh files, and dead values' blocks are punched out.
-    Punch,
-    /// New values go to fresh files, and the survivors of the emptiest files are copied out.
-    Copy,
-}
-
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub capacity_bytes: u64,
-    pub reclaim: Reclaim,
+
     /// A value up to this size would waste most of a block, so it lives in the journal and the index.
     pub inline_bytes: u64,
     pub journal_bytes: u64,
@@ -62,7 +48,7 @@ impl Settings {
         let roomy = capacity_bytes > 1024 * GIB;
         Self {
             capacity_bytes,
-            reclaim: Reclaim::default(),
+
             inline_bytes: KIB,
             journal_bytes: if roomy { 64 * MIB } else { share(256, 2 * MIB, 16 * MIB) },
             min_segment_bytes: share(256, MIB, 4 * MIB),
@@ -75,7 +61,7 @@ impl Settings {
             log_reserve_bytes: share(48, 2 * MIB, GIB),
             idle_after: Duration::from_secs(3),
             idle_bytes_per_s: MIB,
-            sort_below_bytes: 48 * KIB,
+            sort_below_bytes: 32 * KIB,
             step_bytes: 2 * MIB,
             scrub_bytes_per_s: (capacity_bytes / (14 * 24 * 3600)).max(4 * MIB),
             scrub_rest: Duration::from_secs(60),

@@ -196,6 +196,7 @@ impl Store {
         self.space.usage = self.disk.usage();
         self.index.refresh(self.disk.tables());
         self.activity.tick(now, &self.settings);
+        self.adjust_roominess();
         self.log.pace.on_tick();
         self.limit_pins();
         if tidy {

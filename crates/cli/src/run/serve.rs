@@ -28,6 +28,9 @@ pub struct Options {
     /// The node's settings, in TOML
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Threads for requests and replication. Two carry about 700 MB/s, and more cost more CPU for each byte
+    #[arg(long, default_value = "2")]
+    pub threads: std::num::NonZero<usize>,
 }
 
 impl Options {

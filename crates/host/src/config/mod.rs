@@ -9,7 +9,6 @@ mod units;
 
 pub use units::{Address, Size};
 
-use oncekv_storage::Reclaim;
 use oncekv_types::NodeInfo;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -107,7 +106,7 @@ impl Default for Peer {
 #[serde(default, deny_unknown_fields)]
 pub struct Storage {
     pub capacity: Option<Size>,
-    pub reclaim: Option<Reclaim>,
+
     /// How much the scrub reads in a second.
     pub scrub: Option<Size>,
     /// Memory for the index's blocks.

@@ -40,6 +40,10 @@ pub struct Feed {
 }
 
 impl Feed {
+    pub fn is_behind(&self, lag_bytes: u64) -> bool {
+        self.waiting_bytes >= lag_bytes
+    }
+
     pub fn holds_writes_up(&self, lag_bytes: u64) -> bool {
         self.patience > 0 && (lag_bytes..2 * lag_bytes).contains(&self.waiting_bytes)
     }

@@ -3,7 +3,7 @@
 use super::ANSWER_WITHIN;
 use crate::{core::Core, replica::Fate};
 use futures_channel::oneshot;
-use oncekv_replication::{Command, Proposal, Put, WriteCommand};
+use oncekv_replication::{Command, Proposal, Put, Surroundings, WriteCommand};
 use oncekv_storage::{Result, Room};
 use oncekv_types::{Change, Error, Moment, RangeId, Version, Write};
 use std::{
@@ -130,7 +130,13 @@ impl Core {
         }
         let lags =
             |node| self.feeds.get(&node).is_some_and(|feed| feed.holds_writes_up(self.settings.follower_lag_bytes));
-        if replica.range().voters().any(lags) || (*disk_is_busy && disk_bytes > 0) {
+        // With no majority near the end of the log, it could time out as a proposal, where here it can still be refused.
+        let near = |node| {
+            self.peers.is_up(node)
+                && self.feeds.get(&node).is_none_or(|feed| !feed.is_behind(self.settings.follower_lag_bytes))
+        };
+        if replica.range().voters().any(lags) || !replica.range().has_quorum(near) || (*disk_is_busy && disk_bytes > 0)
+        {
             return Verdict::Wait;
         }
         match self.store.room(admitted_bytes + disk_bytes) {

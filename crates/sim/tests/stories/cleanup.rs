@@ -2,21 +2,11 @@
 
 use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_storage::Reclaim;
 use oncekv_types::{Error, Key, PageSize, Request, Response, Scan, Space, Span};
-
-fn with_each_policy(shape: Shape, story: impl Fn(&mut Cluster)) {
-    for reclaim in [Reclaim::Reuse, Reclaim::Punch, Reclaim::Copy] {
-        println!("{reclaim:?}");
-        let mut shape = shape.clone();
-        shape.settings.storage.reclaim = reclaim;
-        tell(shape, &story);
-    }
-}
 
 #[test]
 fn a_full_disk_refuses_puts_serves_the_rest_and_recovers_unaided() {
-    with_each_policy(Shape::tiny(), |cluster| {
+    tell(Shape::tiny(), |cluster| {
         let mut answers = (0..).map(|number| (number, cluster.put(0, &Load::key(number), 20_000)));
         let (stored, refusal) = answers.find(|(_, answer)| answer.is_err()).unwrap();
         assert_eq!(refusal, Err(Error::NoSpace));
@@ -36,7 +26,7 @@ fn a_full_disk_refuses_puts_serves_the_rest_and_recovers_unaided() {
 
 #[test]
 fn space_comes_back_after_deletes_and_a_restart_and_the_figures_match_the_disk() {
-    with_each_policy(Shape::tiny(), |cluster| {
+    tell(Shape::tiny(), |cluster| {
         fill(cluster, 0, 0..100, 16_000);
         for number in (0..100).filter(|number| number % 10 > 0) {
             cluster.delete(0, &Load::key(number)).unwrap();
@@ -46,9 +36,7 @@ fn space_comes_back_after_deletes_and_a_restart_and_the_figures_match_the_disk()
         cluster.sleep(secs(30));
         for node in cluster.nodes() {
             let (used_bytes, storage) = (cluster.machines[node].media().used_bytes(), &cluster.shape.settings.storage);
-            // Copying leaves a file alone until it is three quarters dead.
-            let factor = if storage.reclaim == Reclaim::Copy { 4 } else { 2 };
-            let bound = factor * 10 * 16_384 + storage.journal_bytes + 3 * storage.max_segment_bytes;
+            let bound = 2 * 10 * 16_384 + storage.journal_bytes + 3 * storage.max_segment_bytes;
             assert!(used_bytes <= bound, "n{node} still uses {used_bytes} bytes");
             assert_eq!(cluster.metrics(node).disk.used_bytes, used_bytes);
         }
@@ -71,7 +59,7 @@ fn inserts_alone_are_written_once() {
 fn writes_that_race_with_cleanup_on_a_slow_disk_win() {
     let mut shape = Shape { disk_time: ms(10)..ms(160), ..Shape::tiny() };
     shape.settings.storage.idle_bytes_per_s = u64::MAX;
-    with_each_policy(shape, |cluster| {
+    tell(shape, |cluster| {
         cluster.set_load(Some(Load {
             keys: 0..32,
             write_percent: 80,
@@ -87,7 +75,7 @@ fn writes_that_race_with_cleanup_on_a_slow_disk_win() {
 
 #[test]
 fn a_stalled_scan_still_gives_the_original_bytes_after_its_keys_are_deleted_and_cleaned() {
-    with_each_policy(Shape::tiny(), |cluster| {
+    tell(Shape::tiny(), |cluster| {
         fill(cluster, 0, 0..16, 9000);
         cluster.sleep(secs(3));
         let scan = Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None };
@@ -114,7 +102,7 @@ fn a_stalled_scan_still_gives_the_original_bytes_after_its_keys_are_deleted_and_
 
 #[test]
 fn entries_that_wait_for_a_majority_survive_cleanup_and_a_restart() {
-    with_each_policy(Shape::tiny(), |cluster| {
+    tell(Shape::tiny(), |cluster| {
         fill(cluster, 0, 0..8, 9000);
         let [leader, one, other] = members(cluster, "k");
         [one, other].into_iter().for_each(|node| cluster.machines[node].stalled_until = cluster.now + secs(12));

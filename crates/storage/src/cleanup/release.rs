@@ -1,13 +1,13 @@
 //! Keeps enough free blocks ready for the log, and not many more.
 
 use crate::{
-    Reclaim, Result, Store,
+    Result, Store,
     disk::{DiskError, SegmentKind},
     space::{self, Resize},
     store::Task,
 };
 use oncekv_types::Moment;
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
 const KEPT_FOR_WAITERS: Duration = Duration::from_secs(1);
 
@@ -51,7 +51,7 @@ impl Store {
                     self.start(job, Task::Resize(resize));
                     self.release.growing_log = true;
                 }
-                None if self.wanted_bytes > 0 && self.settings.reclaim != Reclaim::Copy => self.space.close_sorted(),
+                None if self.wanted_bytes > 0 => self.space.close_sorted(),
                 None => {}
             }
         }
@@ -84,10 +84,6 @@ impl Store {
         self.release.growing_sorted
     }
 
-    pub(crate) fn is_resizing(&self) -> bool {
-        self.release.growing_sorted || self.release.shrinking || self.space.is_shrinking()
-    }
-
     pub(crate) fn finish_resize(&mut self, resize: Resize, result: Result<()>) -> Result<()> {
         *match resize {
             Resize::Grow { id, .. } if id.kind == SegmentKind::Log => &mut self.release.growing_log,
@@ -101,6 +97,7 @@ impl Store {
             (Resize::Grow { .. }, Err(DiskError::Full)) => self.space.usage.free_bytes = 0,
             (Resize::Revive(id), Err(DiskError::Full)) => {
                 self.space.retire(id);
+                self.space.punch(id);
                 self.space.usage.free_bytes = 0;
             }
             (Resize::Grow { .. } | Resize::Revive(_), Err(error)) => return Err(error),
@@ -121,19 +118,43 @@ impl Store {
 
         let headroom = self.headroom_bytes();
         // Under traffic, each checkpoint frees a lot at once, and the next puts will want it.
-        let (slack, start_above) = match idle {
-            true => (headroom, totals.live / 6),
-            false => (2 * (headroom + self.settings.checkpoint_dead_bytes as i64), totals.live / 5),
+        let (slack, start_above) = match (idle, i64::from(totals.roomy_percent)) {
+            (true, _) => (headroom, totals.live / 6),
+            (false, percent) => {
+                (2 * (headroom + self.settings.checkpoint_dead_bytes as i64), totals.live / (120 - percent) * percent)
+            }
         };
-        let squeezed = self.space.growable_bytes() < -(self.settings.index_reserve_bytes as i64) / 2;
-        let stop_below = if self.release.shedding { totals.live / 16 } else { start_above };
+        let stop_below = if self.release.shedding { start_above / 3 } else { start_above };
         let awaited = self.release.wanted_at.is_some_and(|at| self.now - at < KEPT_FOR_WAITERS);
         self.release.shedding = !awaited && totals.free - slack > stop_below;
-        if (self.release.shedding || squeezed) && !self.space.is_shrinking() {
-            self.space.retire_emptiest(
-                if squeezed { 1 } else { 25 },
-                if squeezed { self.log.queued_bytes as i64 } else { headroom },
-            );
+        let spare = match () {
+            () if self.space.is_shrinking() => None,
+            () if self.space.growable_bytes() < -(self.settings.index_reserve_bytes as i64) / 2 => {
+                self.space.emptiest_spare(1, self.log.queued_bytes as i64)
+            }
+            // Sorting empties whole files. Small holes punched meanwhile would be what its new files are made of.
+            () if self.release.shedding => {
+                self.space.emptiest_spare(if idle && self.sorter.is_sorting() { 76 } else { 25 }, headroom)
+            }
+            () => None,
+        };
+        if let Some(id) = spare {
+            self.space.retire(id);
+            self.space.punch(id);
         }
+    }
+
+    /// Trades space for speed while the disk is short of operations. The emptier a segment is before it is written
+    /// again, the longer its holes are, and the more values share a write.
+    pub(crate) fn adjust_roominess(&mut self) {
+        const MOST_PERCENT: u8 = 80;
+        let percent = self.space.totals().roomy_percent;
+        let wanted = match self.log.pace.strain() {
+            _ if self.activity.idle => space::ROOMY_PERCENT,
+            Ordering::Greater => percent + 1,
+            Ordering::Equal => percent,
+            Ordering::Less => percent - 1,
+        };
+        self.space.set_roomy_percent(wanted.clamp(space::ROOMY_PERCENT, MOST_PERCENT));
     }
 }

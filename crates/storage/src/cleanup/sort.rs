@@ -2,17 +2,17 @@
 //!
 //! Two things are worth a second write, and only while the disk is idle. Emptying a sparse file lets it be removed.
 //! Putting small neighbours side by side lets a scan read them at the disk's speed; the same walk merges sorted
-//! files once overwrites have interleaved them. With [`Reclaim::Copy`], files are also emptied whenever space is short.
+//! files once overwrites have interleaved them.
 
 use crate::{
-    Located, Reclaim, Result, Store,
+    Located, Result, Room, Store,
     disk::SegmentId,
     read,
     space::{self, Segment},
     store::Task,
 };
 use oncekv_types::{Key, Moment, Value};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 /// Windows that one tick may look at and find in order.
 const WINDOWS_PER_TICK: usize = 4;
@@ -23,7 +23,11 @@ pub struct Sorter {
     step: Option<Moment>,
     not_before: Moment,
     /// The file being emptied, and the keys still to move.
-    emptying: Option<(SegmentId, BTreeSet<Key>)>,
+    emptying: Option<(SegmentId, VecDeque<Key>)>,
+    /// A file that was retired to make way, and whose holes have not been punched as it is about to go.
+    in_the_way: Option<SegmentId>,
+    /// Whether the last window that the walk looked at was scattered.
+    found_scattered: bool,
     /// Files that could not be emptied, as they hold damaged values.
     passed_over: BTreeSet<SegmentId>,
     /// Where the walk over all keys has got to.
@@ -32,94 +36,117 @@ pub struct Sorter {
     walked_at_bytes: Option<u64>,
 }
 
-impl Store {
-    fn must_copy(&self) -> bool {
-        let within_reach = self.space.totals().free + self.space.growable_bytes();
-        self.settings.reclaim == Reclaim::Copy && within_reach < 3 * self.settings.log_reserve_bytes as i64
+impl Sorter {
+    pub fn is_sorting(&self) -> bool {
+        self.walk.is_some() && self.found_scattered
     }
+}
 
+impl Store {
     pub(crate) fn plan_sort(&mut self) -> Result<()> {
-        let must_copy = self.must_copy();
-        if self.sorter.step.is_some() || !(must_copy || (self.activity.idle && self.now >= self.sorter.not_before)) {
+        if !self.activity.idle {
+            self.sorter.in_the_way.take().into_iter().for_each(|id| self.space.punch(id));
+        }
+        if self.sorter.step.is_some() || !self.activity.idle || self.now < self.sorter.not_before {
             return Ok(());
         }
-        let mut values = self.next_survivors(must_copy)?;
-        if values.is_empty() && self.sorter.emptying.is_none() && self.activity.idle {
+        if self.sorter.emptying.is_none() {
+            self.choose_file()?;
+        }
+        let mut values = self.next_survivors()?;
+        let surviving = !values.is_empty();
+        if !surviving {
             values = self.next_scattered()?;
         }
+        let bytes = values.iter().map(|value| value.place.disk_bytes()).sum();
         if values.is_empty() {
-            if self.sorter.walk.is_none() && self.sorter.emptying.is_none() && self.activity.idle {
+            if self.sorter.walk.is_none() {
                 self.space.close_sorted();
             }
-            return Ok(());
-        }
-        self.fit_step(&mut values);
-        let bytes = values.iter().map(|value| value.place.disk_bytes()).sum();
-        if self.has_sorted_room(bytes) || (self.sorter.emptying.is_some() && self.room(bytes) == crate::Room::Now) {
+        } else if self.has_sorted_room(bytes)
+            || (surviving && !self.is_growing_sorted() && self.room(bytes) == Room::Now)
+        {
+            values.sort_unstable_by(|a, b| a.key.cmp(&b.key));
             self.sorter.step = self.read_for_cleanup(values).map(|_| self.now);
         } else if let Some((_, keys)) = &mut self.sorter.emptying {
-            keys.extend(values.into_iter().map(|value| value.key));
-            if must_copy && !self.is_resizing() {
-                self.space.punch_most_spent();
+            values.into_iter().rev().for_each(|value| keys.push_front(value.key));
+            if !self.is_growing_sorted() {
+                self.sorter.in_the_way.take().into_iter().for_each(|id| self.space.punch(id));
             }
-        } else if self.is_growing_sorted() || self.space.is_shrinking() || self.make_way_for_sorting() {
+        } else if self.is_growing_sorted() || self.is_removing_file() || self.file_in_the_way().is_some() {
             self.sorter.walk = Some(values[0].key.clone());
         }
         Ok(())
     }
 
-    /// Shortens a step that empties a file to what the disk can take, as it may be the only way to get more room.
-    fn fit_step(&mut self, values: &mut Vec<Located>) {
-        let Some((_, keys)) = &mut self.sorter.emptying else { return };
-        let in_log = self.space.totals().free - self.log.queued_bytes as i64;
-        let mut room_bytes = in_log.max(self.space.growable_bytes()).max(space::bytes(self.space.sorted_room()) as i64);
-        let fits = |value: &&Located| {
-            room_bytes -= value.place.disk_bytes() as i64;
-            room_bytes >= 0
-        };
-        let fitting = values.iter().take_while(fits).count().max(1);
-        keys.extend(values.drain(fitting..).map(|value| value.key));
+    fn is_removing_file(&self) -> bool {
+        self.space.retired().any(|(_, segment)| segment.live == 0 && !segment.reserved)
     }
 
-    /// Sorting needs fresh files, so on a disk with no room for one, free blocks go back to the file system.
-    fn make_way_for_sorting(&mut self) -> bool {
+    /// A sorted file is worth having only in one piece on the device. So when there is little room for the next,
+    /// a whole file is emptied and removed.
+    fn file_in_the_way(&self) -> Option<SegmentId> {
+        let cramped = self.space.growable_bytes() < 2 * self.space.usual_segment_bytes() as i64;
         let keep_bytes = self.log.queued_bytes + self.settings.min_segment_bytes;
-        self.space.retire_emptiest(10, keep_bytes as i64)
+        let wanted = self.sorter.found_scattered && cramped && !self.is_removing_file();
+        self.space.emptiest_spare(10, keep_bytes as i64).filter(|_| wanted)
     }
 
-    fn sparsest(&self, must_copy: bool) -> Option<SegmentId> {
+    /// Starts to empty a file that is under a quarter full, or else one that is in the way.
+    fn choose_file(&mut self) -> Result<()> {
         let percent = |segment: &Segment| u64::from(segment.live + segment.busy) * 100 / u64::from(segment.size.max(1));
-        let sealed = self
+        let movable = self
             .space
             .retired()
-            .filter(|(id, segment)| segment.free == 0 && segment.live > 0 && !self.sorter.passed_over.contains(id));
-        let (id, segment) = sealed.min_by_key(|(_, segment)| percent(segment))?;
-        (percent(segment) < if must_copy { 98 } else { 25 }).then_some(id)
+            .filter(|(id, segment)| !segment.reserved && segment.live > 0 && !self.sorter.passed_over.contains(id));
+        let sparse = movable.min_by_key(|(_, segment)| percent(segment)).filter(|(_, segment)| percent(segment) < 25);
+        let (id, by_key) = match (sparse, self.file_in_the_way().filter(|_| self.sorter.is_sorting())) {
+            (Some((id, _)), _) => (id, true),
+            (None, Some(id)) => (id, false),
+            (None, None) => return Ok(()),
+        };
+        let mut keys =
+            space::live_extents(self.view(), id).map(|row| row.map(|(_, key)| key)).collect::<Result<Vec<_>>>()?;
+        if by_key {
+            keys.sort_unstable();
+        } else {
+            // It is well filled, so reading it from front to back takes far fewer reads.
+            self.space.retire(id);
+            self.sorter.in_the_way = Some(id);
+        }
+        self.sorter.emptying = Some((id, keys.into()));
+        Ok(())
     }
 
-    /// The next values to move out of a sparse file.
-    fn next_survivors(&mut self, must_copy: bool) -> Result<Vec<Located>> {
-        if self.sorter.emptying.is_none()
-            && let Some(id) = self.sparsest(must_copy)
-        {
-            let keys = space::live_extents(self.view(), id).map(|row| row.map(|(_, key)| key));
-            self.sorter.emptying = Some((id, keys.collect::<Result<_>>()?));
-        }
+    /// The next values to move out of the file being emptied.
+    fn next_survivors(&mut self) -> Result<Vec<Located>> {
         let Some((id, keys)) = &mut self.sorter.emptying else { return Ok(Vec::new()) };
         let (mut values, mut bytes) = (Vec::new(), 0);
         while bytes < self.settings.step_bytes
-            && let Some(key) = keys.pop_first()
+            && let Some(key) = keys.pop_front()
         {
             let Some(record) = self.index.view().item(&key)? else { continue };
             if record.needs_repair {
                 self.sorter.passed_over.insert(*id);
-            } else if record.place.extents().iter().any(|extent| extent.segment == *id) {
+            } else if record.place.extents().iter().any(|extent| extent.segment == *id)
+                && values.iter().all(|value: &Located| value.key != key)
+            {
                 bytes += record.place.disk_bytes();
                 values.push(record.locate(&key));
             }
         }
         if values.is_empty() {
             self.sorter.emptying = None;
+            // Its removal comes before any punching, once the checkpoint has let go of its blocks.
+            if let Some(id) = self
+                .sorter
+                .in_the_way
+                .take()
+                .filter(|id| self.space.segments().get(id).is_some_and(|left| left.live > 0))
+            {
+                self.space.punch(id);
+            }
+            self.request_checkpoint();
         }
         Ok(values)
     }
@@ -142,7 +169,8 @@ impl Store {
             let (bytes, before) = (values.iter().map(|value| value.place.disk_bytes()).sum::<u64>(), reads(&values));
             // A large value gains nothing from its neighbours.
             values.retain(|value| value.place.disk_bytes() < 4 * self.settings.sort_below_bytes);
-            if bytes < before * self.settings.sort_below_bytes && reads(&values) > 4 {
+            sorter.found_scattered = bytes < before * self.settings.sort_below_bytes && reads(&values) > 4;
+            if sorter.found_scattered {
                 return Ok(values);
             }
         }
@@ -154,7 +182,7 @@ impl Store {
         let intact: Vec<_> = wanted.into_iter().zip(values).filter_map(|(from, value)| Some((from, value?))).collect();
         let bytes = intact.iter().map(|(from, _)| from.place.disk_bytes()).sum();
         let sorted = self.has_sorted_room(bytes);
-        if intact.is_empty() || !(sorted || self.room(bytes) == crate::Room::Now) {
+        if intact.is_empty() || !(sorted || self.room(bytes) == Room::Now) {
             self.sorter.step = None;
             return Ok(());
         }

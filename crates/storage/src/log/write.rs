@@ -13,7 +13,7 @@ use crate::{
     store::Task,
 };
 use oncekv_types::Moment;
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
 /// Batches overlap when they are large, or when syncs are slow.
 const MAX_IN_FLIGHT: usize = 4;
@@ -34,6 +34,9 @@ pub struct Pace {
     /// Whether the last two batches had one record each. Such a writer would wait for company that never comes.
     lone: bool,
     last_length: usize,
+    /// Recent writes of values, and their bytes.
+    writes: f32,
+    written_bytes: f32,
 }
 
 impl Pace {
@@ -51,6 +54,19 @@ impl Pace {
 
     pub fn on_tick(&mut self) {
         self.spacing = self.spacing.mul_f32(0.97);
+        (self.writes, self.written_bytes) = (self.writes * 0.9, self.written_bytes * 0.9);
+    }
+
+    /// Greater if the disk stalls on many short writes, and less if longer ones would gain nothing.
+    pub fn strain(&self) -> Ordering {
+        // A second's worth of the slowest disk that we expect.
+        let many = self.writes > 500.0;
+        match self.written_bytes / self.writes {
+            _ if !many || self.spacing < Self::STEP => Ordering::Less,
+            ..32_000.0 => Ordering::Greater,
+            ..64_000.0 => Ordering::Equal,
+            _ => Ordering::Less,
+        }
     }
 }
 
@@ -115,6 +131,8 @@ impl Store {
         let mut runs = space::runs(values.iter().zip(&places).map(|(value, place)| (value.bytes(), &place[..])));
         let value_bytes = space::bytes(lengths.iter().sum());
         self.log.queued_bytes -= value_bytes;
+        self.log.pace.writes += runs.len() as f32;
+        self.log.pace.written_bytes += value_bytes as f32;
         for (queued, extents) in queued.iter_mut().filter(|queued| queued.value.is_some()).zip(places) {
             if let Note::Entry { entry, .. } = &mut queued.note {
                 entry.value.as_mut().expect("it was queued with a value").place = Place(Site::Blocks(extents));

@@ -12,15 +12,32 @@ use std::cmp::Reverse;
 /// A hole shorter than this is worth a write only to a value that fits in it whole.
 const USEFUL_HOLE_BLOCKS: u32 = 16;
 
+/// Values this short, on average, would spend a disk's operations before its bandwidth.
+const SHARED_BELOW_BLOCKS: usize = 7;
+
 impl Space {
     /// Blocks for values of the given lengths, which become busy. `totals().free` must cover them.
     pub fn allocate(&mut self, view: &View, lengths: &[u32]) -> Result<Vec<Vec<Extent>>> {
-        let total: u32 = lengths.iter().sum();
-        if total > 0 && self.open.last().is_some_and(|(_, holes)| holes.largest() >= total) {
-            let run = self.take(self.open.len() - 1, total);
-            return Ok(self.divide(run, lengths));
+        let mut left: u32 = lengths.iter().sum();
+        let small = (left as usize) < lengths.len() * SHARED_BELOW_BLOCKS;
+        let mut places = Vec::with_capacity(lengths.len());
+        while let Some(&first) = lengths.get(places.len()) {
+            let from = self.choose(view, first)?;
+            let (largest, rest) = (self.open[from].1.largest(), &lengths[places.len()..]);
+            // All that are left go side by side if they can. Small ones otherwise fill the longest hole together.
+            let (mut count, mut blocks) = (0, 0);
+            while (small || largest >= left) && rest.get(count).is_some_and(|next| blocks + next <= largest) {
+                (count, blocks) = (count + 1, blocks + rest[count]);
+            }
+            if count == 0 {
+                places.push(self.allocate_one(view, first)?);
+            } else {
+                let run = self.take(from, blocks);
+                places.extend(self.divide(run, &rest[..count]));
+            }
+            left -= blocks.max(first);
         }
-        lengths.iter().map(|&length| self.allocate_one(view, length)).collect()
+        Ok(places)
     }
 
     fn allocate_one(&mut self, view: &View, mut wanted: u32) -> Result<Vec<Extent>> {
@@ -56,7 +73,7 @@ impl Space {
         const OPEN_SEGMENTS: usize = 8;
         let entry = match self.open.iter().position(|(open, _)| *open == id) {
             Some(at) => self.open.remove(at),
-            None if self.segments[&id].retired => (id, self.tail(id)),
+
             None => (id, self.holes(view, id)?),
         };
         self.open.push(entry);
@@ -64,12 +81,6 @@ impl Space {
             self.open.remove(0);
         }
         Ok(())
-    }
-
-    /// The free blocks of a segment that is filled from front to back.
-    fn tail(&self, id: SegmentId) -> super::Holes {
-        let segment = &self.segments[&id];
-        super::Holes::around(vec![(0, segment.size - segment.free)], segment.size)
     }
 
     fn take(&mut self, from: usize, wanted: u32) -> Extent {

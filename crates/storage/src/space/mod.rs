@@ -9,7 +9,7 @@ mod holes;
 mod resize;
 
 use crate::{
-    Reclaim, Result, Settings,
+    Result, Settings,
     disk::{BLOCK_BYTES, FileId, Region, SegmentId, Usage},
     index::{Index, View},
     schema::{self, Table},
@@ -50,6 +50,9 @@ pub fn bytes(blocks: u32) -> u64 {
     u64::from(blocks) * BLOCK_BYTES
 }
 
+/// At first, and whenever the disk keeps up. It lets a node take about an eighth more space than its live data.
+pub const ROOMY_PERCENT: u8 = 20;
+
 /// All counts are blocks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Segment {
@@ -67,8 +70,8 @@ pub struct Segment {
 
 impl Segment {
     /// Free blocks lie in runs long enough to write to only where there are many of them.
-    fn is_roomy(&self) -> bool {
-        self.free >= self.size / 5 || self.retired
+    fn is_roomy(&self, percent: u8) -> bool {
+        self.emptiness().is_some_and(|emptiness| emptiness >= percent)
     }
 
     /// How much of it is free for the log, in percent, rounded up. `None` if nothing is.
@@ -86,6 +89,8 @@ pub struct Totals {
     pub free: i64,
     /// The part of `free` that is in roomy segments.
     pub roomy: i64,
+    /// How much of a segment must be free for it to be roomy.
+    pub roomy_percent: u8,
 }
 
 impl Totals {
@@ -94,7 +99,7 @@ impl Totals {
         self.live += sign * bytes(segment.live) as i64;
         self.backed += sign * bytes(segment.backed) as i64;
         self.free += free;
-        self.roomy += if segment.is_roomy() { free } else { 0 };
+        self.roomy += if segment.is_roomy(self.roomy_percent) { free } else { 0 };
     }
 }
 
@@ -140,17 +145,18 @@ impl Space {
             let size = recorded_sizes.entry(extent.segment).or_default();
             *size = (extent.start + extent.blocks).max(*size);
         }
-        let (mut totals, mut unsurveyed, mut emptied) = (Totals::default(), Vec::new(), BTreeSet::new());
+        let (mut totals, mut unsurveyed, mut emptied) =
+            (Totals { roomy_percent: ROOMY_PERCENT, ..Totals::default() }, Vec::new(), BTreeSet::new());
         for (&id, segment) in &mut segments {
             let truncated = recorded_sizes.get(&id).is_some_and(|&size| segment.size < size);
             let whole = !truncated && segment.size > 0 && segment.backed == segment.size;
-            segment.retired = !whole || settings.reclaim != Reclaim::Reuse;
+            segment.retired = !whole;
             let taken = segment.live + segment.busy;
             if !segment.retired {
                 segment.free = segment.size - taken;
             } else if taken == 0 {
                 emptied.insert(id);
-            } else if segment.backed > taken && settings.reclaim != Reclaim::Copy {
+            } else if segment.backed > taken {
                 unsurveyed.push(id);
             }
             // A truncated file must look truncated at the next start too.
@@ -184,6 +190,13 @@ impl Space {
 
     pub fn segments(&self) -> &BTreeMap<SegmentId, Segment> {
         &self.segments
+    }
+
+    pub fn set_roomy_percent(&mut self, roomy_percent: u8) {
+        if roomy_percent != self.totals.roomy_percent {
+            self.totals = Totals { roomy_percent, ..Totals::default() };
+            self.segments.values().for_each(|segment| self.totals.add(segment, 1));
+        }
     }
 
     pub fn retired(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
@@ -255,8 +268,8 @@ impl Space {
     }
 
     fn spend(&mut self, extent: Extent) {
-        let reused_once_closed = self.settings.reclaim == Reclaim::Reuse && self.sorted == Some(extent.segment);
-        if self.settings.reclaim != Reclaim::Copy && !reused_once_closed {
+        // The sorted file's dead blocks serve the log once it is closed.
+        if self.sorted != Some(extent.segment) {
             self.unpunched.entry(extent.segment).or_default().add(extent.start, extent.blocks);
         }
     }

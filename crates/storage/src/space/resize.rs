@@ -5,7 +5,7 @@
 
 use super::{Extent, Segment, Space, blocks, bytes};
 use crate::{
-    Reclaim, Result,
+    Result,
     disk::{BLOCK_BYTES, FileId, Job, SegmentId, SegmentKind},
     index::View,
 };
@@ -46,16 +46,15 @@ impl Space {
         (self.totals.backed - self.totals.live + self.growable_bytes()).max(0) as u64
     }
 
+    pub fn usual_segment_bytes(&self) -> u64 {
+        (self.totals.backed as u64 / 32).clamp(self.settings.min_segment_bytes, self.settings.max_segment_bytes)
+    }
+
     /// A new file, of `least_bytes` or more if the disk allows.
     pub fn grow(&mut self, kind: SegmentKind, least_bytes: u64) -> Option<(Resize, Job)> {
         let settings = &self.settings;
-        let usual = (self.totals.backed as u64 / 32).clamp(settings.min_segment_bytes, settings.max_segment_bytes);
-        let wanted = usual.max(least_bytes.next_multiple_of(BLOCK_BYTES));
-        // Where only copying frees space, the log must leave cleanup somewhere to copy to.
-        let copies = settings.reclaim == Reclaim::Copy && kind == SegmentKind::Log;
-        let kept_bytes = if copies { settings.log_reserve_bytes / 2 } else { 0 };
-        let len_bytes =
-            wanted.min((self.growable_bytes().max(0) as u64).saturating_sub(kept_bytes)) / BLOCK_BYTES * BLOCK_BYTES;
+        let wanted = self.usual_segment_bytes().max(least_bytes.next_multiple_of(BLOCK_BYTES));
+        let len_bytes = wanted.min(self.growable_bytes().max(0) as u64) / BLOCK_BYTES * BLOCK_BYTES;
         let enough = if kind == SegmentKind::Sorted { least_bytes } else { settings.min_segment_bytes / 4 };
         if len_bytes < enough.max(BLOCK_BYTES) {
             return None;
@@ -68,7 +67,7 @@ impl Space {
     /// Takes back the retired segment with the most holes, if it would be roomy. That is what keeps the number of
     /// files in proportion to the data, however often space has been given back. No punch may be under way.
     pub fn revive(&mut self) -> Option<(Resize, Job)> {
-        if self.settings.reclaim != Reclaim::Reuse || self.is_shrinking() {
+        if self.is_shrinking() {
             return None;
         }
         let holes = |segment: &Segment| segment.size - segment.backed.min(segment.size);
@@ -93,7 +92,7 @@ impl Space {
             self.sorted.take_if(|sorted| *sorted == id);
             return Ok(Some((Resize::Remove(id), Job::Remove(FileId::Segment(id)))));
         }
-        if let Some(id) = self.unsurveyed.pop() {
+        if let Some(id) = self.unsurveyed.pop().filter(|id| self.retired.contains(id)) {
             self.unpunched.insert(id, self.holes(view, id)?);
             self.update(id, |segment| segment.backed = segment.size);
         }
@@ -117,7 +116,7 @@ impl Space {
             Resize::Grow { id, blocks } => {
                 let reserved = id.kind == SegmentKind::Sorted;
                 // A retired segment's free blocks are its unwritten end, which is what a sorted file needs.
-                let retired = reserved || self.settings.reclaim != Reclaim::Reuse;
+                let retired = reserved;
                 if reserved {
                     self.close_sorted();
                     self.sorted = Some(id);
@@ -147,41 +146,28 @@ impl Space {
     /// Ends the sorted file being filled. Its free and dead blocks then serve the log, like any others.
     pub fn close_sorted(&mut self) {
         let Some(id) = self.sorted.take() else { return };
-        let reuse = self.settings.reclaim == Reclaim::Reuse;
         self.update(id, |segment| {
-            segment.reserved = false;
-            if reuse {
-                segment.retired = false;
-                segment.free = segment.size - segment.live - segment.busy;
-            }
+            (segment.retired, segment.reserved, segment.free) =
+                (false, false, segment.size - segment.live - segment.busy);
         });
-        if reuse {
-            self.emptied.remove(&id);
-        }
+        self.emptied.remove(&id);
     }
 
-    /// Retires the emptiest segment that is at least `least_percent` free, and whose loss leaves the log
-    /// `keep_bytes` in roomy segments. Returns whether there was one.
-    pub fn retire_emptiest(&mut self, least_percent: u8, keep_bytes: i64) -> bool {
-        let spare =
-            |segment: &Segment| !segment.retired && self.totals.roomy - bytes(segment.free) as i64 >= keep_bytes;
-        let mut candidates = self.emptiest().take_while(|&(emptiness, _)| emptiness >= least_percent);
-        let Some((_, id)) = candidates.find(|(_, id)| spare(&self.segments[id])) else { return false };
-        drop(candidates);
-        self.retire(id);
-        true
+    /// The emptiest segment that is at least `least_percent` free, and whose loss would leave the log `keep_bytes`
+    /// in roomy segments.
+    pub fn emptiest_spare(&self, least_percent: u8, keep_bytes: i64) -> Option<SegmentId> {
+        let candidates = self.emptiest().take_while(|&(emptiness, _)| emptiness >= least_percent);
+        candidates.map(|(_, id)| id).find(|id| self.totals.roomy - bytes(self.segments[id].free) as i64 >= keep_bytes)
     }
 
-    /// The last resort of [`Reclaim::Copy`], when there is nowhere left to copy to.
-    pub fn punch_most_spent(&mut self) {
-        let sealed = self.segments.iter().filter(|(_, segment)| segment.retired && segment.free == 0);
-        let spent = sealed.map(|(&id, segment)| (segment.backed.saturating_sub(segment.live + segment.busy), id));
-        self.unsurveyed.extend(spent.max().filter(|&(blocks, _)| blocks > 0).map(|(_, id)| id));
-    }
-
+    /// Its free blocks come back only once it is removed, or after [`Space::punch`].
     pub fn retire(&mut self, id: SegmentId) {
         self.open.retain(|(open, _)| *open != id);
-        self.unsurveyed.push(id);
         self.update(id, |segment| (segment.retired, segment.reserved, segment.free) = (true, false, 0));
+    }
+
+    /// Has a retired segment's holes punched out.
+    pub fn punch(&mut self, id: SegmentId) {
+        self.unsurveyed.push(id);
     }
 }
