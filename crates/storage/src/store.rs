@@ -137,8 +137,9 @@ impl Store {
 
     /// How much new puts may take.
     pub fn spare_bytes(&self) -> u64 {
-        let spare =
-            self.space.available_bytes().saturating_sub(self.log.queued_bytes + self.settings.log_reserve_bytes);
+        // Entries that wait for a majority count too, or a range that can't commit would fill the disk with them.
+        let taken_bytes = self.log.queued_bytes + self.log.groups.held_bytes;
+        let spare = self.space.available_bytes().saturating_sub(taken_bytes + self.settings.log_reserve_bytes);
         let at_hand = (self.space.totals().free as u64).saturating_sub(self.log.queued_bytes);
         if self.checkpoints.has_failed() {
             0

@@ -5,7 +5,7 @@ use crate::{
     Place, Result,
     index::{Index, View},
     schema::{self, Table},
-    space::Extent,
+    space::{self, Extent},
 };
 use bytes::Bytes;
 use oncekv_types::RangeId;
@@ -32,17 +32,24 @@ pub struct Groups {
     logs: BTreeMap<RangeId, GroupLog>,
     /// Since the last checkpoint.
     changed: BTreeSet<RangeId>,
+    /// What the values of all the entries take on disk.
+    pub(crate) held_bytes: u64,
 }
 
 fn extents<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Extent> {
     entries.into_iter().flat_map(|entry| &entry.value).flat_map(|value| value.place.extents()).copied().collect()
 }
 
+fn bytes(extents: &[Extent]) -> u64 {
+    extents.iter().map(|extent| space::bytes(extent.blocks)).sum()
+}
+
 impl Groups {
     pub(crate) fn load(view: &View) -> Result<Self> {
         let logs =
             view.range(Table::Logs, &[], None).map(|row| row.map(|(key, log)| (RangeId(schema::number(&key)), log)));
-        Ok(Self { logs: logs.collect::<Result<_>>()?, changed: BTreeSet::new() })
+        let groups = Self { logs: logs.collect::<Result<_>>()?, ..Self::default() };
+        Ok(Self { held_bytes: bytes(&groups.held_extents()), ..groups })
     }
 
     pub(crate) fn save(&mut self, index: &mut Index) {
@@ -69,6 +76,7 @@ impl Groups {
 
     /// Returns the extents of the entries that the note overwrote.
     pub(crate) fn fold(&mut self, note: Note) -> Vec<Extent> {
+        self.held_bytes += note.value().map_or(0, |value| value.place.disk_bytes());
         let log = self.change(note.range());
         match note {
             Note::Ballot { ballot, .. } => log.ballot = ballot,
@@ -78,6 +86,7 @@ impl Groups {
                 let overwritten = extents(&log.entries.split_off(kept));
                 log.entries.push_back(entry);
                 log.commit = log.commit.max(commit);
+                self.held_bytes -= bytes(&overwritten);
                 return overwritten;
             }
         }
@@ -88,13 +97,17 @@ impl Groups {
         let entry = self.change(range).entries.pop_front();
         let found = entry.as_ref().map(|entry| entry.position.index);
         assert_eq!(found, Some(index), "range {range} applies an entry that is not its first synced one");
-        entry.and_then(|entry| entry.value).map(|value| value.place).unwrap_or_default()
+        let place = entry.and_then(|entry| entry.value).map(|value| value.place).unwrap_or_default();
+        self.held_bytes -= place.disk_bytes();
+        place
     }
 
     pub(crate) fn drop_entries(&mut self, range: RangeId, index: u64) -> Vec<Extent> {
         let log = self.change(range);
         let dropped = log.entries.partition_point(|entry| entry.position.index <= index);
-        extents(&log.entries.drain(..dropped).collect::<Vec<_>>())
+        let dropped = extents(&log.entries.drain(..dropped).collect::<Vec<_>>());
+        self.held_bytes -= bytes(&dropped);
+        dropped
     }
 
     pub(crate) fn remove(&mut self, range: RangeId) {
