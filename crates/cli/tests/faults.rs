@@ -20,6 +20,7 @@ scenarios! {
     an_empty_disk_makes_no_majority: EmptyDisk,
     an_old_disk_makes_no_majority: OldDisk,
     a_lagging_node_gets_only_the_difference: CatchUp,
+    a_dead_node_is_replaced_and_returns_harmless: LostNode,
     damage_is_found_and_repaired: Damage,
     a_full_cluster_refuses_puts_and_recovers: FullDisk,
     a_rolling_restart_fails_no_request: RollingRestart,

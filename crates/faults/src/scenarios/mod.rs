@@ -28,6 +28,8 @@ pub enum Scenario {
     OldDisk,
     /// A node that missed changes to 1% of the data receives little more than those
     CatchUp,
+    /// A dead node's replicas are rebuilt elsewhere, and it serves nothing stale when it returns
+    LostNode,
     /// The scrub finds damage in cold data, and each kind of damage to each kind of file is repaired
     Damage,
     /// A full cluster answers puts with 507, serves reads and deletes, and recovers unaided
@@ -54,6 +56,7 @@ impl Scenario {
                 quorum::forgetful(bench, quorum::Loss::OldAndRebooted)
             }
             Self::CatchUp => repair::catch_up(bench),
+            Self::LostNode => repair::lost_node(bench),
             Self::Damage => repair::damage(bench),
             Self::FullDisk => capacity::full_disk(bench),
             Self::RollingRestart => capacity::rolling_restart(bench),

@@ -39,6 +39,28 @@ pub fn catch_up(bench: &Bench) -> Result<()> {
     })
 }
 
+pub fn lost_node(bench: &Bench) -> Result<()> {
+    bench.trial(Shape::small(4), |trial| {
+        let (first, second, survivor) = (0, 1, trial.client.at(2));
+        survivor.must_write_all(&puts("doc/", 48, 300_000))?;
+        trial.settle()?;
+        trial.cluster.kill([first])?;
+        trial.until(|_| {
+            let status = survivor.status()?;
+            let left: u64 = status.nodes.iter().filter(|node| !node.up).map(|node| node.replicas).sum();
+            let rebuilt = left == 0 && status.ranges_at_risk + status.ranges_unavailable + status.ranges_moving == 0;
+            ensure!(status.complete && rebuilt, "the dead node's replicas have not been rebuilt: {status:?}");
+            Ok(())
+        })?;
+        // Ranges that had both would now be down, if they had not been repaired.
+        trial.cluster.kill([second])?;
+        survivor.must_scan("doc/")?;
+        survivor.must_write_all(&puts("doc/", 48, 300_000))?;
+        trial.cluster.start(first)?;
+        trial.client.at(first).must_scan("doc/").map(drop)
+    })
+}
+
 pub fn damage(bench: &Bench) -> Result<()> {
     bench.trial(Shape::small(3), |trial| {
         trial.client.must_write_all(&puts("doc/", 100, 100_000))?;
