@@ -70,6 +70,8 @@ pub struct Range {
     pub resized: Moment,
     pub elected: Moment,
     pub warm: Moment,
+    /// Until then it is not ordered to hand over, unless the last such order has been carried out.
+    pub keeps_leader_until: Moment,
     /// The last node that it was ordered off, and when.
     pub left: Option<(Slot, Moment)>,
     pub footprint: Footprint,
@@ -93,6 +95,7 @@ impl Range {
             resized: now,
             elected: now,
             warm: now,
+            keeps_leader_until: now,
             left: None,
             footprint: Footprint::default(),
         }
@@ -122,7 +125,7 @@ impl Range {
         };
         self.pending.take_if(|pending| new_leader || answered(pending));
         if new_leader {
-            self.elected = now;
+            (self.elected, self.keeps_leader_until) = (now, now);
         }
         if route.range.span != self.route.range.span {
             (self.resized, self.pairing) = (now, None);

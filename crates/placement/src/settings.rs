@@ -55,7 +55,7 @@ impl Settings {
             merge_after: Duration::from_secs(30),
             heavy_load_bytes_per_s: 1 << 20,
             bytes_tolerance: 0.06,
-            load_tolerance: 0.10,
+            load_tolerance: 0.07,
             repair_copies: 2,
             small_copies_bytes: 16 << 20,
             peers: 32,

@@ -16,7 +16,7 @@ use std::time::Duration;
 const MARGIN: f64 = 1.25;
 /// The most searches for a target, for one report.
 const SEARCHES: usize = 16;
-const OVERLOAD_TOLERANCES: f64 = 4.0;
+const OVERLOAD_TOLERANCES: f64 = 5.0;
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Candidate {

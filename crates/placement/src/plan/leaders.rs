@@ -33,7 +33,9 @@ impl Planner<'_> {
     /// The member that should lead the range instead, if any.
     pub(super) fn successor(&self, range: &Range) -> Option<Slot> {
         let leader = self.node(self.leader);
-        let most = if leader.draining {
+        let most = if self.now < range.keeps_leader_until {
+            return None;
+        } else if leader.draining {
             f64::INFINITY
         } else if self.now - range.elected < self.settings.leader_rest {
             // Only a gap that no noise explains cuts a leader's rest short.

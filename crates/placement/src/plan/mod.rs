@@ -154,7 +154,13 @@ impl Planner<'_> {
 
     fn order(&mut self, order: Order) {
         let (id, expires) = (order.range(), self.now + self.settings.order_timeout);
-        self.atlas.edit(self.now, id, |range| range.pending = Some(Pending { order: order.clone(), expires }));
+        self.atlas.edit(self.now, id, |range| {
+            range.pending = Some(Pending { order: order.clone(), expires });
+            if matches!(order, Order::Lead { .. }) {
+                // A leader refuses to hand over to a node whose disk is behind. Other orders then get their turn.
+                range.keeps_leader_until = expires + self.settings.order_timeout;
+            }
+        });
         self.memory.deadlines.push_back((expires, id));
         self.orders.push(order);
     }
