@@ -12,10 +12,14 @@ use std::{
     fs::{self, DirBuilder, File, TryLockError},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
 };
 
 /// Of the folder's layout, the identity, and the index's files.
 const FORMAT: u16 = 1;
+/// A process that has been killed keeps its folder and ports until its last writes have ended.
+const EXIT_TIME: Duration = Duration::from_secs(1);
 
 /// Drawn at random when a cluster is founded, so that clusters with the same name stay apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,10 +101,14 @@ fn identity_file(path: &Path) -> Twin {
 
 fn lock(path: &Path) -> Result<File> {
     let folder = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    match folder.try_lock() {
-        Ok(()) => Ok(folder),
-        Err(TryLockError::WouldBlock) => bail!("{} is in use by another process", path.display()),
-        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
+    let began = Instant::now();
+    loop {
+        match folder.try_lock() {
+            Ok(()) => return Ok(folder),
+            Err(TryLockError::WouldBlock) if began.elapsed() < EXIT_TIME => thread::sleep(Duration::from_millis(10)),
+            Err(TryLockError::WouldBlock) => bail!("{} is in use by another process", path.display()),
+            Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
+        }
     }
 }
 

@@ -28,7 +28,7 @@ use driver::Door;
 use folder::Folder;
 use oncekv_types::Service;
 use std::{sync::Arc, time::Instant};
-use tokio::{net::TcpListener, sync::SetOnce};
+use tokio::{net::TcpListener, sync::SetOnce, task::spawn_blocking};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// A running node. Dropping it begins a clean stop.
@@ -43,10 +43,11 @@ pub struct Host {
 pub async fn start(config: &Config) -> Result<Host> {
     config.validate()?;
     let tls = config.peer_tls()?;
-    let folder = Folder::claim(config)?;
+    let claimed = config.clone();
+    let folder = spawn_blocking(move || Folder::claim(&claimed)).await??;
     let address = config.peer.listen;
     let listener =
-        TcpListener::bind(address).await.with_context(|| format!("peer.listen: cannot listen on {address}"))?;
+        TcpListener::bind(address).await.with_context(|| format!("peer.listen: can't listen on {address}"))?;
 
     let (door, stop, ended) = (Arc::<Door>::default(), CancellationToken::new(), Arc::new(SetOnce::new()));
     let host = Host { door: door.clone(), stop: stop.clone().drop_guard(), ended: ended.clone() };

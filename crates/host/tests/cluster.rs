@@ -181,7 +181,7 @@ async fn folders_and_ports_that_are_not_the_nodes_own_are_refused() {
     let (plan, other) = (Plan::new(3), Plan::new(1));
     let (hosts, first) = (plan.start().await, &plan.nodes[0]);
     assert_says(&failure(first).await, "is in use by another process");
-    assert_says(&failure(&Config { dir: plan.root.path().join("x"), ..first.clone() }).await, "cannot listen on");
+    assert_says(&failure(&Config { dir: plan.root.path().join("x"), ..first.clone() }).await, "can't listen on");
     assert_says(&failure(&Config { cluster: "other".into(), ..plan.joiner("n4") }).await, "another cluster");
 
     hosts[0].stop().await;

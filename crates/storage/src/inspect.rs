@@ -57,13 +57,12 @@ impl Inspection {
             step_bytes += record.item.size_bytes();
             step.push((key, record));
             if step.len() == STEP_VALUES || step_bytes >= STEP_BYTES {
-                self.check_values(disk, std::mem::take(&mut step));
+                self.check_values(disk, std::mem::take(&mut step))?;
                 step_bytes = 0;
                 progress(self);
             }
         }
-        self.check_values(disk, step);
-        Ok(())
+        self.check_values(disk, step)
     }
 
     fn check_files(&mut self, disk: &dyn Disk, last: &Checkpoint) -> Result<()> {
@@ -95,9 +94,12 @@ impl Inspection {
         Ok(())
     }
 
-    fn check_values(&mut self, disk: &dyn Disk, step: Vec<(Key, Record)>) {
+    fn check_values(&mut self, disk: &dyn Disk, step: Vec<(Key, Record)>) -> Result<()> {
         let regions = step.iter().flat_map(|(_, record)| record.place.extents()).map(Extent::region).collect();
-        let Done::Read(pieces) = disk.run(Job::Read(regions)) else { panic!("a read is answered with its pieces") };
+        let pieces = match disk.run(Job::Read(regions)) {
+            Done::Read(pieces) => pieces,
+            failed => return failed.into_result(),
+        };
         let mut pieces = pieces.into_iter();
         for (key, Record { item, place: stored, .. }) in step {
             self.keys += 1;
@@ -120,6 +122,7 @@ impl Inspection {
                 self.note_fault(format_args!("{:?}: {fault}", key.name()));
             }
         }
+        Ok(())
     }
 }
 

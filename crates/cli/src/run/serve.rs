@@ -39,10 +39,11 @@ impl Options {
         start_logging(&config);
         let stop = told_to_stop()?;
         let (tls, admin) = (config.client_tls()?, admin_key(&config)?);
+        // This comes first, since it waits for a killed process to let go of the folder, and so of the ports.
+        let host = oncekv_host::start(&config).await?;
         let http_listener = bind("http.listen", config.http.listen)?;
         let s3_listener = bind("s3.listen", config.s3.listen)?;
 
-        let host = oncekv_host::start(&config).await?;
         let access = match admin {
             Some(admin) => Access::required(host.service(), admin),
             None => Access::open(host.service(), vec![config.http_address().host().into()]),

@@ -96,7 +96,9 @@ fn commands_say_what_is_wrong() {
 fn a_node_does_not_start_on_what_is_not_its_own() {
     let (cluster, mut other) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
     cluster.run("dev --dir data").fails_with("in use");
-    cluster.run("serve --config data/n1.toml").fails_with("can't listen");
+    cluster.run("serve --config data/n1.toml").fails_with("in use by another process");
+    cluster.write("data/twin.toml", cluster.read("data/n1.toml").replace("dir = \"n1\"", "dir = \"twin\""));
+    cluster.run("serve --config data/twin.toml").fails_with("can't listen");
     cluster.run(&format!("dev --dir second --port {}", cluster.port)).fails_with("port is taken");
     cluster.run("dev --dir second --set storage.capacty=1GiB").fails_with("capacty");
     assert!(!cluster.path("second/n1.toml").exists());
