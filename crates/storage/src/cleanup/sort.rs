@@ -28,6 +28,8 @@ pub struct Sorter {
     in_the_way: Option<SegmentId>,
     /// Whether the last window that the walk looked at was scattered.
     found_scattered: bool,
+    /// Files emptied in this walk. It is limited, as large values can leave each new file as gappy as the old.
+    ways_made: usize,
     /// Files that could not be emptied, as they hold damaged values.
     passed_over: BTreeSet<SegmentId>,
     /// Where the walk over all keys has got to.
@@ -58,25 +60,43 @@ impl Store {
         if !surviving {
             values = self.next_scattered()?;
         }
-        let bytes = values.iter().map(|value| value.place.disk_bytes()).sum();
         if values.is_empty() {
             if self.sorter.walk.is_none() {
                 self.space.close_sorted();
             }
-        } else if self.has_sorted_room(bytes)
-            || (surviving && !self.is_growing_sorted() && self.room(bytes) == Room::Now)
-        {
+            return Ok(());
+        }
+        // A sorted file is filled to its end. Otherwise it would be in the way itself, again and again.
+        let mut room_bytes = space::bytes(self.space.sorted_room()) as i64;
+        let fits = |value: &&Located| {
+            room_bytes -= value.place.disk_bytes() as i64;
+            room_bytes >= 0
+        };
+        let fitting = values.iter().take_while(fits).count();
+        if fitting > 0 {
+            self.put_back(values.split_off(fitting));
+        }
+        let bytes = values.iter().map(|value| value.place.disk_bytes()).sum();
+        if self.has_sorted_room(bytes) || (surviving && !self.is_growing_sorted() && self.room(bytes) == Room::Now) {
             values.sort_unstable_by(|a, b| a.key.cmp(&b.key));
             self.sorter.step = self.read_for_cleanup(values).map(|_| self.now);
-        } else if let Some((_, keys)) = &mut self.sorter.emptying {
-            values.into_iter().rev().for_each(|value| keys.push_front(value.key));
-            if !self.is_growing_sorted() {
-                self.sorter.in_the_way.take().into_iter().for_each(|id| self.space.punch(id));
-            }
-        } else if self.is_growing_sorted() || self.is_removing_file() || self.file_in_the_way().is_some() {
-            self.sorter.walk = Some(values[0].key.clone());
+        } else if self.is_growing_sorted() {
+            self.put_back(values);
+        } else if surviving {
+            self.sorter.in_the_way.take().into_iter().for_each(|id| self.space.punch(id));
+            self.put_back(values);
+        } else if self.is_removing_file() || self.file_in_the_way().is_some() {
+            self.put_back(values);
         }
         Ok(())
+    }
+
+    /// Leaves these values for the next step.
+    fn put_back(&mut self, values: Vec<Located>) {
+        match &mut self.sorter.emptying {
+            Some((_, keys)) => values.into_iter().rev().for_each(|value| keys.push_front(value.key)),
+            None => self.sorter.walk = values.into_iter().next().map(|first| first.key).or(self.sorter.walk.take()),
+        }
     }
 
     fn is_removing_file(&self) -> bool {
@@ -89,7 +109,9 @@ impl Store {
         let cramped = self.space.growable_bytes() < 2 * self.space.usual_segment_bytes() as i64;
         let keep_bytes = self.log.queued_bytes + self.settings.min_segment_bytes;
         let wanted = self.sorter.found_scattered && cramped && !self.is_removing_file();
-        self.space.emptiest_spare(10, keep_bytes as i64).filter(|_| wanted)
+        self.space
+            .emptiest_spare(10, keep_bytes as i64)
+            .filter(|_| wanted && self.sorter.ways_made < 2 * self.space.segments().len())
     }
 
     /// Starts to empty a file that is under a quarter full, or else one that is in the way.
@@ -113,6 +135,7 @@ impl Store {
             // It is well filled, so reading it from front to back takes far fewer reads.
             self.space.retire(id);
             self.sorter.in_the_way = Some(id);
+            self.sorter.ways_made += 1;
         }
         self.sorter.emptying = Some((id, keys.into()));
         Ok(())
@@ -158,6 +181,7 @@ impl Store {
         if sorter.walk.is_none() && self.space.totals().live > 0 && sorter.walked_at_bytes.is_none_or(changed) {
             (sorter.walk, sorter.walked_at_bytes) = (Some(Key::default()), Some(saved_bytes));
             sorter.passed_over.clear();
+            sorter.ways_made = 0;
         }
         for _ in 0..WINDOWS_PER_TICK {
             let Some(next) = &mut sorter.walk else { break };

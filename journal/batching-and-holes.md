@@ -1,0 +1,37 @@
+# Spending a disk's operations
+
+## The problem
+
+The reference disk allows 3,000 operations a second. A value in a reused hole costs one, and each batch costs three
+more: its header and two syncs. With batches started as soon as the last one ended, `drafts` made one batch for every
+five puts and reached 85 MB/s; values of 8 KiB reached 21.
+
+The cap is applied in slices of 100 ms. Within a slice the disk answers at once, so batches stay small however
+overloaded it is. We had guessed that a closed loop would enlarge them by itself.
+
+## What was tried
+
+| Option | Result | Kept |
+|---|---|---|
+| A fixed wait before each batch | Not built: with 32 clients it would cap a fast disk near 4,000 puts a second | no |
+| Space batches up to 4 ms apart after stalls, and never for a lone writer | `drafts` 95 MB/s at 2,540 operations a second | yes |
+| Let batches overlap after 2 ms, when syncs are slow | Added after runs on a shared disk fell to 64 to 71 MB/s under both caps; not measured alone | yes |
+| Small values fill the longest hole together; and while the disk stalls on short writes, a file must be up to 80% empty, not 20%, before it is written again | 8 KiB at 75% full: 21 to 28 MB/s. 16 KiB at 37% full: 73 MB/s | yes |
+| Copy survivors to make long holes | Not built for this case. The model in the starting design gives 2.15 bytes written a byte at 75% full, so 49 MB/s at any size | no |
+
+The measured rows are single runs on a busy machine, on disks of 1 to 2 GiB.
+
+The last row is a real trade-off: below about 20 KB a value, on a full disk with few operations, copying would be
+faster. We kept writing once, since the drives that this store is meant for have far more operations for each byte.
+
+## Where holes hurt scans
+
+Sorting scattered 8 KB values on a disk that was 75% full first gave cold scans of only 61% of the disk's speed. To
+make room, it punched out the 8 KB holes that it had left behind, and the file system then built the new "sorted"
+files from those. That was our reading, and we did not inspect the extents. Sorting now empties and removes whole
+files instead, and the same case gives 90%. It writes 1.9 times the data while it does so.
+
+The first version of that never finished: a step that didn't fit left the end of its sorted file unused, which made
+that file the next one in the way. Steps are now cut to fill the file, and a walk empties a bounded number of files.
+
+Values of 40 KB already reach the disk's speed unsorted, so the threshold went from 48 to 32 KiB a read.
