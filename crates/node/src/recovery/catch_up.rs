@@ -55,12 +55,9 @@ impl Core {
         if !overlapping.iter().all(|other| new.span.contains(&other.span.start) && other.generation < new.generation) {
             return Err(Fail::Lost);
         }
-        overlapping
-            .into_iter()
-            .map(|other| other.id)
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|other| self.drop_replica(other, NEVER_AGAIN));
+        for other in overlapping.into_iter().map(|other| other.id).collect::<Vec<_>>() {
+            self.drop_replica(other, NEVER_AGAIN)?;
+        }
 
         let new_shape = self.unique();
         let replica = self.replica_in_shape(range, shape)?;
@@ -74,6 +71,7 @@ impl Core {
         self.owners.insert(new.span.start.clone(), range);
         self.may_have_orphans = true;
         self.dirty.insert(range);
+        self.salvage(range, state.applied.index)?;
         Ok(new_shape)
     }
 
@@ -130,6 +128,7 @@ impl Core {
         let replica = self.replica_in_shape(range, shape)?;
         let dropped = replica.group.restart_from(state.range, state.applied);
         (replica.holding, replica.merge, replica.count, replica.aged_at) = (Holding::Whole, state.merge, count, now);
+        self.salvage(range, dropped)?;
         self.store.drop_entries(range, dropped);
         self.persist_after_checkpoint(range);
         self.dirty.insert(range);

@@ -3,6 +3,7 @@
 mod catch_up;
 mod force;
 mod repair;
+mod salvage;
 pub mod source;
 
 pub use force::force;

@@ -166,7 +166,6 @@ impl Core {
             bytes: bytes + upper_count.bytes,
             estimated: estimated || upper_count.estimated,
         };
-        self.drop_replica(right.id, NEVER_AGAIN);
-        Ok(())
+        self.drop_replica(right.id, NEVER_AGAIN)
     }
 }

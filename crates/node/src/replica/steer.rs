@@ -19,7 +19,7 @@ const FULL_PATIENCE: Duration = Duration::from_secs(2);
 impl Core {
     pub fn tick_replicas(&mut self) -> Result<()> {
         if std::mem::take(&mut self.routes_changed) {
-            self.drop_obsolete();
+            self.drop_obsolete()?;
         }
         let (now, each_second) = (self.now.moment, self.peers.tick.is_multiple_of(10));
         let may_stand = !self.peers.own.stopping && !self.peers.own.stalled;

@@ -1,6 +1,6 @@
 //! Cases that random runs found, retold so that they don't depend on a seed.
 
-use crate::{fill, members, tell, time_to_write};
+use crate::{fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
 use oncekv_types::Request;
 
@@ -85,5 +85,27 @@ fn ranges_keep_merging_and_serving_with_a_member_away() {
         for number in 0..48 {
             assert!(time_to_write(cluster, 0, &Load::key(number)) < secs(1));
         }
+    });
+}
+
+#[test]
+fn a_follower_that_has_to_copy_keeps_a_value_that_only_its_log_has() {
+    let mut shape = Shape::default();
+    (shape.settings.retained_log_bytes, shape.settings.storage.cache_bytes) = (1000, 0);
+    tell(shape, |cluster| {
+        let [leader, holder, absent] = members(cluster, "k");
+        cluster.kill(absent);
+        let written = version(cluster.put(leader, "k", 9000));
+        cluster.kill(holder);
+        for _ in 0..20 {
+            cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
+        }
+        cluster.start(absent);
+        time_to_write(cluster, leader, "other");
+        fill(cluster, leader, 0..40, 100);
+        cluster.sleep(secs(1));
+        cluster.start(holder);
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(leader, "k")), written);
     });
 }

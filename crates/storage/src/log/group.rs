@@ -102,6 +102,14 @@ impl Groups {
         place
     }
 
+    pub(crate) fn take_value(&mut self, range: RangeId, index: u64) -> Option<Place> {
+        let entries = &mut self.change(range).entries;
+        let at = entries.binary_search_by_key(&index, |entry| entry.position.index).ok()?;
+        let place = entries[at].value.take()?.place;
+        self.held_bytes -= place.disk_bytes();
+        Some(place)
+    }
+
     pub(crate) fn drop_entries(&mut self, range: RangeId, index: u64) -> Vec<Extent> {
         let log = self.change(range);
         let dropped = log.entries.partition_point(|entry| entry.position.index <= index);

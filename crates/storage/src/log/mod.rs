@@ -151,6 +151,11 @@ impl Store {
         self.log.groups.take(range, index)
     }
 
+    /// Like [`Store::take_entry`], but the entry stays, without its value. `None` if it has none.
+    pub fn take_value(&mut self, range: RangeId, index: u64) -> Option<Place> {
+        self.log.groups.take_value(range, index)
+    }
+
     /// Where the value of a synced entry that has not been taken is.
     pub fn locate_entry(&self, range: RangeId, index: u64, key: &Key, version: Version) -> Option<Located> {
         let placed = self.groups().get(&range)?.entry(index)?.value.as_ref()?;

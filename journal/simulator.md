@@ -1,0 +1,45 @@
+# The simulator, and what it found
+
+## The problem
+
+The promises have to hold under overlapping faults that a test on real processes meets once in hours. The node does no I/O and reads no clock, so the same code can run against a simulated world.
+
+## Choices
+
+- **Our own agenda, not an async runtime's simulator.** The node already takes events and gives effects, so the world is one ordered map of what happens next. Messages really are encoded and decoded.
+- **A disk job changes nothing until it ends.** A crash does none, some or all of each job under way, and leaves that unsynced. A later power cut then loses or tears it. That covers `kill -9` followed by a reboot.
+- **Clients arrive on a timer**, whether or not earlier ones were answered. Clients that wait would all be stuck on the first range without a leader, just when load matters most.
+- **Each run uses a random part of the faults**, and settings a thousand times smaller than the defaults.
+- **Stories, not pinned seeds.** Any change to the node sends a seed down another path.
+
+## Wrong guesses
+
+- **That faults alone would exercise merges.** Placement is careful, and only 16 of 287 runs had one. Settings meant to provoke them gave 95 of 1,000. Adding random orders to placement's, which must be safe anyway, gave 509 of 1,500.
+- **That progress after all faults have ended is enough.** It can't see a range that waits for one particular node. Runs in which one node stays away found three such waits in their first 1,000 seeds.
+- **That history checks would catch lost values.** A node that loses a value by its own mistake repairs it from a peer, and clients see nothing. Hence the check that a node with a sound disk never finds damage. It is what catches two of the planted bugs.
+- **That Porcupine could take the histories as they are.** It hung on 2 of the first 12 seeds. Writes in doubt were already resolved before the search, but a burst of concurrent writes to one key still made it try every subset. Interchangeable steps now take turns, and a put with only concurrent reads counts as one step.
+- **That a power cut can undo any unsynced punch or removal.** The simulated disk then held more than its size. A file system reuses space only once its release is durable.
+
+## Bugs found
+
+No seed has shown a wrong answer from the unplanted code. Every bug below cost availability or space, though two could have left acknowledged writes out of reach.
+
+| What happened | Fix |
+|---|---|
+| The status counted the cluster's own records as keys | Leave the system range out |
+| After reboots, a learner's uncommitted entry became the voters' floor, and none could stand | A learner reports only what is committed |
+| The same if the only holder of such an entry then lost its disk (by reasoning, then a story) | A replica below its floor with no leader asks again. The floor never sinks below a reported commit |
+| A replica in doubt kept asking a member that its own log had since removed | It follows later descriptors |
+| A removed replica was alone in knowing that its removal had committed, and the rest waited for it | It answers that it is gone, which counts only for a member that doesn't vote |
+| The only copy of an uncommitted value was damaged. Its holder could not replicate it, and nobody else could lead | It sends what comes before, reports its log as ending there, and disowns the entry once all others say that they lack it |
+| A move waited for a dead voter to keep up, and so blocked its repair | The move is given up |
+| A drain left ranges with two copies, as repair had nowhere else to go | Repair uses a draining node as a last resort |
+| A replica that lacked a merge's upper range acknowledged the merge and later writes, then had to copy. With the leader's disk lost, it held those writes and could not hand them on | It acknowledges a merge only if it can apply it |
+| An absorbed range was kept for ever if its neighbour split again at the same key | Keep it only while the neighbour is absorbing it, or behind |
+| A merge kept its upper range frozen for 3 s whenever a member was down | Half a second, which the rule above made safe |
+| A resignation overtook the leader's last entries, and followers then waited 30 s for it | A term whose leader has resigned stays vacant, and the resignation is repeated |
+| A leader that stood aside was re-elected at once by the others' first request for votes | It may not stand for the whole pause |
+| A copy waited 15 s on a peer whose disk had stalled | The peer refuses once it is stalled |
+| Followers waited for room that nothing could free, and stopped reading the log | Such a wait ends as "no room" |
+| A checkpoint outgrew the file system's free space, and only a checkpoint could free any | Start one at a quarter of the free space |
+| A range that could not commit filled its disks with uncommitted puts, and then never could | Unapplied entries count against the room for puts |
