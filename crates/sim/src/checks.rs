@@ -129,6 +129,7 @@ impl Cluster {
         self.set_load(None);
         self.wait_for_all_calls();
         self.check_history();
+        self.make_room_for_repairs();
         self.wait_until_healthy();
 
         self.eventually("not verified", Self::verify);
@@ -165,18 +166,43 @@ impl Cluster {
         self.coverage.add_metrics(&metrics);
     }
 
-    /// Deletes come first, as the disks may be full.
-    fn check_writes_flow(&mut self) {
+    fn written_keys(&self) -> Vec<String> {
         let written = self.record.operations.iter().filter_map(|operation| match &operation.action {
             Action::Write(write) => Some(write.key.clone()),
             Action::Get { .. } | Action::Scan(_) => None,
         });
-        let keys = Vec::from_iter(written.collect::<BTreeSet<_>>());
-        let full =
-            self.nodes().any(|node| self.machines[node].is_up() && self.metrics(node).disk.available_bytes < 64 << 10);
-        let few = || keys.iter().step_by(keys.len().div_ceil(6).max(1));
-        let deletes = if full { keys.iter().collect() } else { Vec::from_iter(few()) };
-        for (key, size_bytes) in deletes.into_iter().map(|key| (key, None)).chain(few().map(|key| (key, Some(5000)))) {
+        Vec::from_iter(written.collect::<BTreeSet<_>>())
+    }
+
+    fn is_short_of_space(&self) -> bool {
+        self.nodes().any(|node| self.machines[node].is_up() && self.metrics(node).disk.available_bytes < 64 << 10)
+    }
+
+    /// A cluster that is full can't make new copies. Its user reads everything once more, and then deletes it.
+    fn make_room_for_repairs(&mut self) {
+        let deadline = self.now + secs(20);
+        while self.healthy_status().is_err() && self.now < deadline {
+            self.sleep(ms(300));
+        }
+        if self.now >= deadline && self.is_short_of_space() {
+            self.coverage.hit("operator: data deleted to make room");
+            self.eventually("no progress", |cluster| {
+                let node = cluster.any_node();
+                cluster.scan_all(node)
+            });
+            self.write_each(&self.written_keys(), None);
+        }
+    }
+
+    fn check_writes_flow(&mut self) {
+        let keys = self.written_keys();
+        let few: Vec<_> = keys.iter().step_by(keys.len().div_ceil(6).max(1)).cloned().collect();
+        self.write_each(if self.is_short_of_space() { &keys } else { &few }, None);
+        self.write_each(&few, Some(5000));
+    }
+
+    fn write_each(&mut self, keys: &[String], size_bytes: Option<usize>) {
+        for key in keys {
             self.eventually("no progress", |cluster| {
                 let (node, write) = (cluster.any_node(), cluster.write(key, size_bytes));
                 let answer = cluster.call(node, Request::Write(write)).and_then(|_| cluster.get(node, key));

@@ -240,7 +240,9 @@ impl Nemesis {
             crash(cluster, &[node], how);
         }
         cluster.machines[node].may_fail = true;
-        cluster.machines[node].media().damage(&mut cluster.dice, damage);
+        for _ in 0..cluster.dice.pick(&[1, 1, 12]) {
+            cluster.machines[node].media().damage(&mut cluster.dice, damage);
+        }
     }
 
     fn destroy(&mut self, cluster: &mut Cluster, node: usize) {
