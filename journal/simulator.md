@@ -15,17 +15,18 @@ The promises have to hold under overlapping faults that a test on real processes
 ## Wrong guesses
 
 - **That faults alone would exercise merges.** Placement is careful, and only 16 of 287 runs had one. Settings meant to provoke them gave 95 of 1,000. Adding random orders to placement's, which must be safe anyway, gave 509 of 1,500.
-- **That progress after all faults have ended is enough.** It can't see a range that waits for one particular node. Runs in which one node stays away found three such waits in their first 1,000 seeds.
-- **That history checks would catch lost values.** A node that loses a value by its own mistake repairs it from a peer, and clients see nothing. Hence the check that a node with a sound disk never finds damage. It is what catches two of the planted bugs.
+- **That progress after all faults have ended is enough.** It can't see a range that waits for one particular node. Runs in which one node stays away found three such waits in their first 600 seeds.
+- **That history checks would catch lost values.** A node that loses a value by its own mistake repairs it from a peer, and clients see nothing. Hence the check that a node with a sound disk never finds damage. It is what catches a pointer that is moved blindly.
 - **That Porcupine could take the histories as they are.** It hung on 2 of the first 12 seeds. Writes in doubt were already resolved before the search, but a burst of concurrent writes to one key still made it try every subset. Interchangeable steps now take turns, and a put with only concurrent reads counts as one step.
 - **That a power cut can undo any unsynced punch or removal.** The simulated disk then held more than its size. A file system reuses space only once its release is durable.
 
 ## Bugs found
 
-No seed has shown a wrong answer from the unplanted code. Every bug below cost availability or space, though two could have left acknowledged writes out of reach.
+No seed has shown a wrong answer from the unplanted code. The first bug below lost an acknowledged value, in one of the first 25,000 seeds. The others cost availability or space, and the one about a merge left acknowledged writes out of reach.
 
 | What happened | Fix |
 |---|---|
+| A value was on the leader, damaged, and in one follower's log. That follower then had to copy the range, and dropped the entry with the last intact copy | A copy first saves the values of the entries that it replaces |
 | The status counted the cluster's own records as keys | Leave the system range out |
 | After reboots, a learner's uncommitted entry became the voters' floor, and none could stand | A learner reports only what is committed |
 | The same if the only holder of such an entry then lost its disk (by reasoning, then a story) | A replica below its floor with no leader asks again. The floor never sinks below a reported commit |
