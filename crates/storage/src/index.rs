@@ -111,6 +111,15 @@ impl Index {
         self.change(table.key(key), None);
     }
 
+    /// Adds a key that is absent, or removes one that is present, in a table without values. A key that comes and
+    /// goes between two checkpoints leaves no tombstone for later walks to step over.
+    pub fn flip(&mut self, table: Table, key: &[u8], present: bool) {
+        let key = table.key(key);
+        if self.view.fresh.remove(&key).is_none() {
+            self.change(key, present.then(Bytes::new));
+        }
+    }
+
     fn change(&mut self, key: Bytes, value: Option<Bytes>) {
         self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64;
         self.view.fresh.insert(key, value);
@@ -135,5 +144,36 @@ impl Index {
     /// Lets go of files that compaction has replaced.
     pub fn refresh(&mut self, tables: Arc<dyn Tables>) {
         self.view.tables = tables;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Empty;
+
+    impl Tables for Empty {
+        fn get(&self, _: &[u8]) -> Result<Option<Bytes>> {
+            Ok(None)
+        }
+
+        fn range(&self, _: &[u8], _: &[u8]) -> Box<dyn Iterator<Item = Result<Pair>> + '_> {
+            Box::new(std::iter::empty())
+        }
+    }
+
+    #[test]
+    fn a_key_flipped_back_is_as_the_last_checkpoint_had_it() {
+        let mut index = Index::new(Arc::new(Empty));
+        let mut after = |flips: &[bool]| {
+            flips.iter().for_each(|&present| index.flip(Table::Damaged, b"key", present));
+            let present = index.view().get::<()>(Table::Damaged, b"key").unwrap().is_some();
+            (present, index.freeze().len())
+        };
+        assert_eq!(after(&[true, false]), (false, 0));
+        assert_eq!(after(&[true]), (true, 1));
+        assert_eq!(after(&[false, true]), (true, 1));
+        assert_eq!(after(&[false]), (false, 1));
     }
 }

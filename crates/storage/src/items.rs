@@ -99,11 +99,11 @@ impl Store {
         }
         match (old.is_some_and(Record::needs_repair), new.as_ref().is_some_and(Record::needs_repair)) {
             (false, true) => {
-                self.index.insert(Table::Damaged, key.raw(), &());
+                self.index.flip(Table::Damaged, key.raw(), true);
                 self.metrics.missing_values += 1;
             }
             (true, false) => {
-                self.index.remove(Table::Damaged, key.raw());
+                self.index.flip(Table::Damaged, key.raw(), false);
                 self.metrics.missing_values -= 1;
             }
             _ => {}
