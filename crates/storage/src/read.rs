@@ -15,6 +15,8 @@ const GAP_BLOCKS: u32 = 4;
 
 /// Longer reads are cut up, so that they run side by side.
 const READ_BLOCKS: u32 = 256;
+/// A smaller value is cached as a copy, since the aligned buffer that it was read into may be ten times its size.
+const COPY_BELOW_BYTES: u64 = 16 << 10;
 
 /// A value, and where this node keeps it.
 #[derive(Clone, Debug)]
@@ -108,7 +110,9 @@ impl Store {
         }
         // Values that were read together share a buffer, which the cache would keep without counting it.
         if let (Reader::Client, [located], [Some(value)]) = (read.reader, &read.wanted[..], &values[..]) {
-            self.cache.insert(located.version, value.clone());
+            let small = value.size_bytes() < COPY_BELOW_BYTES;
+            let kept = if small { Value::new(Bytes::copy_from_slice(value.bytes())) } else { value.clone() };
+            self.cache.insert(located.version, kept);
         }
         Ok(values)
     }
