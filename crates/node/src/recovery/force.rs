@@ -49,7 +49,8 @@ impl Core {
     fn refound(&mut self, lost: &Descriptor) -> Served<(RangeId, u64)> {
         let (mut span, mut generation, mut term) = (lost.span.clone(), lost.generation, 1);
         if let Some(replica) = self.replicas.get_mut(&lost.id) {
-            // Any entry that it holds may have been acknowledged.
+            // Any entry that it holds may have been acknowledged, even if it has since been elected itself.
+            replica.group.resign();
             replica.group.learn_commit(replica.group.last());
             self.settle(lost.id)?;
         }
