@@ -10,6 +10,7 @@ mod cluster;
 mod coverage;
 mod dice;
 mod disk;
+mod faults;
 mod machine;
 mod meddle;
 mod nemesis;

@@ -3,7 +3,11 @@
 //! Anything may happen to any number of nodes at once, but for one rule: only one node loses what it had synced,
 //! until the cluster has shown that it is whole again.
 
-use crate::{Cluster, Conditions, Cut, Damage, Load, Media, ms, secs, us};
+use crate::{
+    Cluster, Damage, Load, Media,
+    faults::{self, crash, later, revive_later},
+    ms, secs,
+};
 use oncekv_types::{RangeId, Route};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,27 +18,25 @@ const FAULTS: [(&str, u32, Fault); 21] = [
     ("fault: kill", 6, |_, cluster, node| crash(cluster, &[node], Cluster::kill)),
     ("fault: kill all", 1, |_, cluster, _| crash(cluster, &Vec::from_iter(cluster.nodes()), Cluster::kill)),
     ("fault: power cut", 4, |_, cluster, node| crash(cluster, &[node], Cluster::cut_power)),
-    ("fault: power cut of several", 2, cut_several),
-    ("fault: clean stop", 2, stop),
-    ("fault: pause", 4, pause),
-    ("fault: partition", 8, partition),
-    ("fault: bad links", 4, degrade_links),
-    ("fault: broken connections", 2, break_connections),
-    ("fault: stalled disk", 3, stall),
-    ("fault: slow disk", 2, slow_disk),
-    ("fault: full file system", 2, fill),
-    ("fault: failed sync", 1, fail_sync),
-    ("fault: clock jump", 1, jump_clock),
+    ("fault: power cut of several", 2, |_, cluster, node| faults::cut_several(cluster, node)),
+    ("fault: clean stop", 2, |_, cluster, node| faults::stop(cluster, node)),
+    ("fault: pause", 4, |_, cluster, node| faults::pause(cluster, node)),
+    ("fault: partition", 8, |_, cluster, node| faults::partition(cluster, node)),
+    ("fault: bad links", 4, |_, cluster, node| faults::degrade_links(cluster, node)),
+    ("fault: broken connections", 2, |_, cluster, node| faults::break_connections(cluster, node)),
+    ("fault: stalled disk", 3, |_, cluster, node| faults::stall(cluster, node)),
+    ("fault: slow disk", 2, |_, cluster, node| faults::slow_disk(cluster, node)),
+    ("fault: full file system", 2, |_, cluster, node| faults::fill(cluster, node)),
+    ("fault: failed sync", 1, |_, cluster, node| faults::fail_sync(cluster, node)),
+    ("fault: clock jump", 1, |_, cluster, node| faults::jump_clock(cluster, node)),
     ("fault: empty disk", 2, Nemesis::wipe),
     ("fault: old disk", 3, Nemesis::roll_back),
     ("fault: damage", 4, Nemesis::damage),
     ("fault: death", 1, Nemesis::destroy),
-    ("fault: join", 1, join),
+    ("fault: join", 1, |_, cluster, node| faults::join(cluster, node)),
     ("fault: drain", 2, Nemesis::drain),
-    ("fault: burst of load", 4, burst),
+    ("fault: burst of load", 4, |_, cluster, node| faults::burst(cluster, node)),
 ];
-
-const MAX_NODES: usize = 7;
 
 #[derive(Default)]
 pub(crate) struct Nemesis {
@@ -44,164 +46,6 @@ pub(crate) struct Nemesis {
     bereaved: Option<u64>,
     images: BTreeMap<usize, Media>,
     routes: BTreeMap<RangeId, Route>,
-}
-
-fn duration(cluster: &mut Cluster) -> Duration {
-    let longest = cluster.dice.pick(&[ms(500), secs(4), secs(8)]);
-    cluster.dice.spread(longest / 8..longest)
-}
-
-/// Undoes a fault after a while, unless all faults have been ended by then.
-fn later(cluster: &mut Cluster, undo: impl FnOnce(&mut Cluster) + 'static) {
-    let delay = duration(cluster);
-    cluster.after(delay, move |cluster| {
-        if !cluster.calm {
-            undo(cluster);
-        }
-    });
-}
-
-fn revive_later(cluster: &mut Cluster, node: usize) {
-    later(cluster, move |cluster| {
-        if !cluster.machines[node].is_up() && !cluster.machines[node].destroyed {
-            cluster.machines[node].fuse = cluster.dice.chance(10).then(|| cluster.dice.within(0..6));
-            cluster.start(node);
-        }
-    });
-}
-
-fn crash(cluster: &mut Cluster, nodes: &[usize], how: fn(&mut Cluster, usize)) {
-    // Most of the time a disk is idle, and that is the dull moment to crash in.
-    if cluster.dice.chance(70) {
-        cluster.run_until(ms(300), |cluster| cluster.machines[nodes[0]].is_busy());
-    }
-    for &node in nodes {
-        how(cluster, node);
-        revive_later(cluster, node);
-    }
-}
-
-fn cut_several(_: &mut Nemesis, cluster: &mut Cluster, first: usize) {
-    let percent = cluster.dice.pick(&[50, 100]);
-    let others = cluster.nodes().filter(|&node| node != first && cluster.dice.chance(percent));
-    let nodes: Vec<_> = [first].into_iter().chain(others).collect();
-    crash(cluster, &nodes, Cluster::cut_power);
-}
-
-fn stop(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    cluster.stop(node);
-    cluster.run_until(secs(3), |cluster| !cluster.machines[node].is_up());
-    cluster.kill(node);
-    revive_later(cluster, node);
-}
-
-fn pause(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    let (time, clock_stops) = (duration(cluster), cluster.dice.chance(50));
-    cluster.pause(node, time, clock_stops);
-}
-
-/// Directions between nodes: to or from one node, across a divide, or at random.
-fn draw_links(cluster: &mut Cluster, node: usize) -> Vec<(usize, usize)> {
-    let sides: Vec<bool> = cluster.nodes().map(|_| cluster.dice.chance(50)).collect();
-    let (shape, other) = (cluster.dice.within(0..8), cluster.dice.within(cluster.nodes()));
-    let mut links = cluster.pairs();
-    links.retain(|&(from, to)| match shape {
-        0..3 => from == node || to == node,
-        3 => from == node,
-        4 => to == node,
-        5 => [(from, to), (to, from)].contains(&(node, other)),
-        6 => sides[from] != sides[to],
-        _ => cluster.dice.chance(40),
-    });
-    links
-}
-
-fn partition(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    let (links, cut) = (draw_links(cluster, node), cluster.dice.pick(&[Cut::Drop, Cut::Hold]));
-    tracing::info!("{cut:?} on {links:?}");
-    links.iter().for_each(|&(from, to)| cluster.set_cut(from, to, Some(cut)));
-    later(cluster, move |cluster| {
-        tracing::info!("mend {links:?}");
-        links.iter().for_each(|&(from, to)| cluster.set_cut(from, to, None));
-    });
-}
-
-fn degrade_links(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    let links = if cluster.dice.chance(40) { cluster.pairs() } else { draw_links(cluster, node) };
-    let dice = &mut cluster.dice;
-    let conditions = Conditions {
-        delay: us(100)..dice.pick(&[ms(1), ms(30), ms(400)]),
-        bytes_per_s: dice.pick(&[50_000, 1_000_000, 1 << 30]),
-        loss_percent: dice.pick(&[0, 5, 30]),
-        duplicate_percent: dice.pick(&[0, 5, 30]),
-        late_percent: dice.pick(&[0, 5, 30]),
-    };
-    tracing::info!("{conditions:?} on {links:?}");
-    links.iter().for_each(|&(from, to)| *cluster.conditions(from, to) = conditions.clone());
-    later(cluster, move |cluster| {
-        links.iter().for_each(|&(from, to)| *cluster.conditions(from, to) = cluster.shape.conditions.clone());
-    });
-}
-
-fn break_connections(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    for (from, to) in draw_links(cluster, node) {
-        let delay = cluster.dice.spread(us(100)..ms(300));
-        cluster.after(delay, move |cluster| cluster.break_connection(from, to));
-    }
-}
-
-fn stall(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    cluster.machines[node].stalled_until = cluster.now + duration(cluster);
-}
-
-fn slow_disk(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    cluster.machines[node].disk_time = ms(5)..ms(400);
-    later(cluster, move |cluster| cluster.machines[node].disk_time = cluster.shape.disk_time.clone());
-}
-
-/// Something else takes the file system's space.
-fn fill(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    let (machine, left_bytes) = (&mut cluster.machines[node], cluster.dice.pick(&[0, 2000, 40_000]));
-    let used_bytes = machine.media().used_bytes();
-    machine.media().room_bytes = used_bytes + left_bytes;
-    machine.may_fail = true;
-    later(cluster, move |cluster| cluster.machines[node].restore_room());
-}
-
-fn fail_sync(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    (cluster.machines[node].fail_next_sync, cluster.machines[node].may_fail) = (true, true);
-}
-
-fn jump_clock(_: &mut Nemesis, cluster: &mut Cluster, node: usize) {
-    let most_ms = cluster.dice.pick(&[1000, 60_000, 86_400_000]);
-    cluster.machines[node].wall_skew_ms = cluster.dice.within(-most_ms..most_ms);
-}
-
-fn join(_: &mut Nemesis, cluster: &mut Cluster, _: usize) {
-    if cluster.machines.len() < MAX_NODES {
-        cluster.join();
-    }
-}
-
-fn draw_load(cluster: &mut Cluster) -> Load {
-    let (dice, keys) = (&mut cluster.dice, cluster.shape.keys);
-    let hot = dice.within(0..keys);
-    Load {
-        gap: dice.pick(&[ms(5)..ms(80), ms(10)..ms(160), ms(10)..ms(160), ms(400)..secs(3)]),
-        keys: dice.pick(&[0..keys, 0..keys, hot..keys, hot..hot + 3]),
-        write_percent: dice.pick(&[30, 60, 90]),
-        delete_percent: dice.pick(&[5, 15, 15, 90]),
-        scan_percent: dice.pick(&[20, 60]),
-        value_bytes: dice.pick(&[8..20_000, 8..20_000, 8..900, 1100..5000]),
-    }
-}
-
-fn burst(_: &mut Nemesis, cluster: &mut Cluster, _: usize) {
-    let (load, next) = (Load { gap: us(100)..ms(4), ..draw_load(cluster) }, draw_load(cluster));
-    cluster.set_load(Some(load));
-    let time = cluster.dice.spread(ms(20)..ms(100));
-    cluster.sleep(time);
-    cluster.set_load(Some(next));
 }
 
 impl Nemesis {
@@ -246,7 +90,8 @@ impl Nemesis {
     }
 
     fn destroy(&mut self, cluster: &mut Cluster, node: usize) {
-        let Some(node) = self.choose_victim(cluster, node).filter(|_| cluster.machines.len() < MAX_NODES) else {
+        let Some(node) = self.choose_victim(cluster, node).filter(|_| cluster.machines.len() < faults::MAX_NODES)
+        else {
             return;
         };
         let whole = cluster.machines.iter().all(|machine| machine.is_up() || machine.destroyed) && cluster.is_whole();

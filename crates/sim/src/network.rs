@@ -147,9 +147,14 @@ impl Cluster {
     }
 
     pub(crate) fn send(&mut self, from: Life, to: usize, message: Message, addressed: bool) {
-        if let Message::Call { op: Op::Freeze { .. } | Op::OpenSource { .. }, .. }
-        | Message::Group(GroupMessage { body: Body::TakeOver, .. }) = message
-        {
+        let delicate = match &message {
+            Message::Call { op: Op::Freeze { .. }, .. } => Some("range: asked to freeze"),
+            Message::Call { op: Op::OpenSource { .. }, .. } => Some("range: copy, for lack of a log"),
+            Message::Group(GroupMessage { body: Body::TakeOver, .. }) => Some("range: hand-over"),
+            _ => None,
+        };
+        if let Some(name) = delicate {
+            self.coverage.hit(name);
             self.delicate = (self.now, [from.node, to]);
         }
         let lane = message.lane();

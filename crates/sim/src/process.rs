@@ -193,6 +193,7 @@ impl Cluster {
         let Some(job) = self.process(life).and_then(|process| process.jobs.remove(&id)) else { return };
         self.coverage.add_job(&job);
         let machine = &mut self.machines[life.node];
+        self.coverage.add("disk: write into dead blocks", machine.media().reuses_blocks(&job).into());
         let done = if matches!(job, Job::Write(_) | Job::Commit(_)) && std::mem::take(&mut machine.fail_next_sync) {
             machine.media().interrupt(&mut self.dice, job);
             machine.media().lose_power(&mut self.dice);

@@ -11,6 +11,8 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "range: split",
         "range: merge",
         "range: move",
+        "range: copy, for lack of a log",
+        "disk: write into dead blocks",
         "disk: checkpoint",
         "disk: punch",
         "disk: remove a file",

@@ -88,6 +88,16 @@ impl Media {
         self.files.iter().map(info).collect()
     }
 
+    /// Whether the job writes a value where an older one lies.
+    pub fn reuses_blocks(&self, job: &Job) -> bool {
+        let Job::Write(runs) = job else { return false };
+        let mut regions = runs.iter().map(|run| &run.region).filter(|region| region.file != FileId::Journal);
+        regions.any(|region| {
+            let blocks = self.files.get(&region.file).and_then(|file| file.blocks.get(blocks_of(region)));
+            blocks.into_iter().flatten().flatten().any(|bytes| !bytes.is_empty())
+        })
+    }
+
     pub fn perform(&mut self, job: Job) -> Done {
         let result = match job {
             Job::Read(regions) => return Done::Read(regions.iter().map(|region| self.read(region)).collect()),

@@ -1,7 +1,7 @@
 //! Space: giving it back, running out of it, and never giving back too much.
 
 use crate::{fill, members, tell, version};
-use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_sim::{Load, Shape, ms, secs};
 use oncekv_types::{Error, Key, PageSize, Request, Response, Scan, Space, Span};
 
 #[test]
