@@ -21,7 +21,7 @@ pub struct Bench {
     pub folder: PathBuf,
     /// Fixes the choice of faults and requests. Real processes keep their own timing, so a run is not replayed exactly.
     pub seed: u64,
-    /// Further lines for each node's configuration.
+    /// Lines for each node's configuration, which replace the trial's own for the same keys.
     pub settings: Vec<String>,
 }
 
@@ -50,6 +50,8 @@ impl Bench {
         std::fs::create_dir_all(&self.folder)?;
         let folder = tempfile::Builder::new().prefix("oncekv-faults-").tempdir_in(self.folder.canonicalize()?)?;
         let record = Arc::new(Record::new());
+        let key = |line: &String| line.split('=').next().map(|key| key.trim().to_string());
+        shape.settings.retain(|own| self.settings.iter().all(|given| key(given) != key(own)));
         shape.settings.extend(self.settings.iter().cloned());
         let cluster = Cluster::launch(&self.binary, folder.path(), &shape, record.clone())?;
         let client = Client::new(&cluster.endpoints(), record.clone());
