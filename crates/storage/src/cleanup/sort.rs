@@ -61,7 +61,7 @@ impl Store {
             values = self.next_scattered()?;
         }
         if values.is_empty() {
-            if self.sorter.walk.is_none() {
+            if self.sorter.walk.is_none() && self.sparsest().is_none() {
                 self.space.close_sorted();
             }
             return Ok(());
@@ -114,16 +114,24 @@ impl Store {
             .filter(|_| wanted && self.sorter.ways_made < 2 * self.space.segments().len())
     }
 
-    /// Starts to empty a file that is under a quarter full, or else one that is in the way.
-    fn choose_file(&mut self) -> Result<()> {
+    /// The emptiest file that is under a quarter full. A new file for its survivors alone would be just as sparse, and
+    /// be emptied in its turn for ever. So it needs a sorted file that is begun, or another sparse one for company.
+    fn sparsest(&self) -> Option<SegmentId> {
         let percent = |segment: &Segment| u64::from(segment.live + segment.busy) * 100 / u64::from(segment.size.max(1));
         let movable = self
             .space
             .retired()
             .filter(|(id, segment)| !segment.reserved && segment.live > 0 && !self.sorter.passed_over.contains(id));
-        let sparse = movable.min_by_key(|(_, segment)| percent(segment)).filter(|(_, segment)| percent(segment) < 25);
-        let (id, by_key) = match (sparse, self.file_in_the_way().filter(|_| self.sorter.is_sorting())) {
-            (Some((id, _)), _) => (id, true),
+        let sparse: Vec<_> =
+            movable.map(|(id, segment)| (percent(segment), id)).filter(|&(percent, _)| percent < 25).collect();
+        let worthwhile = sparse.len() > 1 || self.space.sorted_room() > 0;
+        sparse.into_iter().min().filter(|_| worthwhile).map(|(_, id)| id)
+    }
+
+    /// Starts to empty a sparse file, or else one that is in the way.
+    fn choose_file(&mut self) -> Result<()> {
+        let (id, by_key) = match (self.sparsest(), self.file_in_the_way().filter(|_| self.sorter.is_sorting())) {
+            (Some(id), _) => (id, true),
             (None, Some(id)) => (id, false),
             (None, None) => return Ok(()),
         };
