@@ -44,3 +44,4 @@ No seed has shown a wrong answer from the unplanted code. The first bug below lo
 | Followers waited for room that nothing could free, and stopped reading the log | Such a wait ends as "no room" |
 | A checkpoint outgrew the file system's free space, and only a checkpoint could free any | Start one at a quarter of the free space |
 | A range that could not commit filled its disks with uncommitted puts, and then never could | Unapplied entries count against the room for puts |
+| An idle node emptied a sparse file into a new one, which was just as sparse, five times a second for ever. One story showed it at its 34th seed; a check for it then failed 11 of 20 runs | A sparse file is emptied only into a sorted file that is begun, or together with another |

@@ -136,8 +136,19 @@ impl Cluster {
         self.eventually("wrong count", Self::compare_counts);
         self.check_writes_flow();
         self.check_history();
+        if self.dice.chance(20) {
+            self.wait_until_quiet();
+        }
         self.audit();
         self.nodes().for_each(|node| self.count_figures(node));
+    }
+
+    /// Cleanup and placement must come to an end.
+    pub fn wait_until_quiet(&mut self) {
+        self.eventually("never quiet", |cluster| {
+            let busy = cluster.nodes().find(|&node| cluster.now - cluster.machines[node].changed_at < secs(6));
+            busy.map_or(Ok(()), |node| Err(format!("n{node} still changes its disk")))
+        });
     }
 
     /// A write in doubt may still land between two of these, so a difference is an error only if it lasts.

@@ -33,6 +33,8 @@ pub struct Machine {
     pub held_down: bool,
     /// It is down for good.
     pub destroyed: bool,
+    /// When a job last changed its disk.
+    pub(crate) changed_at: Duration,
     pub(crate) id: NodeId,
     pub(crate) disk: Arc<SimDisk>,
     pub(crate) powered: bool,
@@ -78,6 +80,7 @@ impl Cluster {
             wall_skew_ms: 0,
             held_down: false,
             destroyed: false,
+            changed_at: Duration::ZERO,
             powered: true,
             process: None,
             settings,
@@ -144,7 +147,8 @@ impl Cluster {
         self.restart_soon(node);
     }
 
-    fn restart_soon(&mut self, node: usize) {
+    /// Unless it is held down.
+    pub(crate) fn restart_soon(&mut self, node: usize) {
         let delay = self.dice.spread(ms(10)..secs(1));
         self.after(delay, move |cluster| {
             if !cluster.machines[node].held_down {

@@ -179,6 +179,7 @@ impl Cluster {
             Effect::Stopped => {
                 self.coverage.hit("node: clean stop finished");
                 self.end_process(life.node);
+                self.restart_soon(life.node);
             }
         }
     }
@@ -192,6 +193,9 @@ impl Cluster {
         }
         let Some(job) = self.process(life).and_then(|process| process.jobs.remove(&id)) else { return };
         self.coverage.add_job(&job);
+        if !matches!(job, Job::Read(_) | Job::Warm(_)) {
+            self.machines[life.node].changed_at = self.now;
+        }
         let machine = &mut self.machines[life.node];
         self.coverage.add("disk: write into dead blocks", machine.media().reuses_blocks(&job).into());
         let done = if matches!(job, Job::Write(_) | Job::Commit(_)) && std::mem::take(&mut machine.fail_next_sync) {

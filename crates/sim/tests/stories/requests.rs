@@ -69,7 +69,9 @@ fn scans_stay_one_point_in_time_while_ranges_split_move_and_merge() {
                 cluster.pause(node, secs(2), true);
             }
             cluster.set_load(Some(Load { delete_percent, gap: ms(40)..ms(160), ..load.clone() }));
-            cluster.sleep(secs(20));
+            cluster.sleep(secs(10));
+            cluster.set_load(None);
+            cluster.wait_until_quiet();
             ranges.push(cluster.wait_until_healthy().ranges);
         }
         assert!(ranges[0] > 3 && ranges[1] < ranges[0], "{ranges:?}");
