@@ -8,7 +8,7 @@ set -euo pipefail
 oncekv=$(realpath "${2:-target/release/oncekv}")
 port=${3:-7400}
 work=$(mktemp -d -p "$PWD")
-trap 'kill ${dev:-} 2>/dev/null; wait; rm -r "$work"' EXIT
+trap 'kill ${dev:-} 2>/dev/null || true; wait; rm -r "$work"' EXIT
 cd "$work"
 
 secure=()
