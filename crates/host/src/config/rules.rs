@@ -71,7 +71,7 @@ impl Config {
             ("storage.capacity", self.storage.capacity, LEAST_CAPACITY),
             ("storage.cache", self.storage.cache, Size(8 << 20)),
             ("range.max_size", self.range.max_size, Size(1 << 20)),
-            ("limits.memory", self.limits.memory, Size(32 << 20)),
+            ("limits.memory", self.limits.memory, Size(64 << 20)),
         ];
         for (key, size, least) in sizes {
             require(size.is_none_or(|size| size >= least), key, format!("must be at least {least}"))?;
