@@ -5,6 +5,7 @@ mod api;
 mod bad_input;
 mod commands;
 mod dev;
+mod format;
 mod harness;
 mod http;
 mod scans;

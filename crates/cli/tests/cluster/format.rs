@@ -1,0 +1,96 @@
+//! Data that an earlier format wrote opens whole.
+//!
+//! `tests/formats/N.tar.gz` is a node's folder in format N, left by a crash. Those files never change. To add one for
+//! a new format, run the second test with `ONCEKV_SAVE_SAMPLE=FILE`.
+
+use crate::{
+    harness::{Cluster, until},
+    http::kv,
+};
+use flate2::{Compression, read::GzDecoder, write::GzEncoder};
+use std::{collections::BTreeMap, env, fs};
+
+const ONE_NODE: &str = "--nodes 1  --set storage.capacity=64MiB --set range.max_size=1MiB";
+const RECEIPT: [(&str, &str); 2] = [("Idempotency-Key", "first"), ("Content-Type", "text/markdown")];
+
+fn value(key: &str, size: usize) -> Vec<u8> {
+    format!("<{key}:{size}>").bytes().cycle().take(size).collect()
+}
+
+/// Written out of order, so that cleanup sorts them.
+fn early() -> impl Iterator<Item = (String, usize)> {
+    (0..1000).map(|number| (format!("small/{:03}", number * 367 % 1000), 7000 + number))
+}
+
+/// Only the journal knows of these: no checkpoint follows them.
+fn late() -> [(String, usize); 5] {
+    [("empty", 0), ("inline", 700), ("large", 900_000), ("small/007", 9001), ("é\0/😀", 4096)]
+        .map(|(key, size)| (key.into(), size))
+}
+
+fn write_sample(cluster: &Cluster) {
+    let node = cluster.node(1);
+    early().for_each(|(key, size)| drop(node.put(&key, value(&key, size))));
+    assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200);
+    node.put("once", "second body");
+    cluster.until_status("it has split, sorted and checkpointed", |status| {
+        status["ranges"].as_u64() > Some(2)
+            && status["nodes"][0]["metrics"]["disk"]["freed_bytes_total"].as_u64() > Some(1 << 20)
+    });
+    late().into_iter().for_each(|(key, size)| drop(node.put(&key, value(&key, size))));
+    assert_eq!(node.send("DELETE", &kv("small/100"), &[], b"").status, 204);
+    cluster.kill(1);
+}
+
+/// `dev` draws each cluster's name at random, and a folder opens only under its own.
+fn name_line(cluster: &Cluster) -> String {
+    cluster.read("data/n1.toml").lines().find(|line| line.starts_with("cluster =")).unwrap().into()
+}
+
+fn check_sample(archive: &[u8]) {
+    let mut cluster = Cluster::unstarted();
+    cluster.try_start(ONE_NODE).unwrap();
+    cluster.stop();
+    fs::remove_dir_all(cluster.path("data/n1")).unwrap();
+    tar::Archive::new(GzDecoder::new(archive)).unpack(cluster.path("data")).unwrap();
+    cluster
+        .write("data/n1.toml", cluster.read("data/n1.toml").replace(&name_line(&cluster), &cluster.read("data/name")));
+    cluster.try_start(ONE_NODE).unwrap();
+    let node = cluster.node(1);
+    until("it serves", || node.get("/v1/scan?prefix=").status == 200);
+
+    let mut expected: BTreeMap<_, _> =
+        early().chain(late()).map(|(key, size)| (key.clone(), value(&key, size))).collect();
+    expected.remove("small/100");
+    expected.insert("once".into(), "second body".into());
+    assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200, "a repeat gets its first answer");
+    let listed = node.get("/v1/scan?prefix=").lines();
+    assert!(listed.iter().filter_map(|line| line["key"].as_str()).eq(expected.keys()), "it lists {listed:?}");
+    for (key, value) in expected {
+        assert!(node.get(&kv(&key)).body == value, "{key:?} has changed");
+    }
+    cluster.run("verify").text();
+}
+
+#[test]
+fn format_1_opens_whole() {
+    check_sample(include_bytes!("../formats/1.tar.gz"));
+}
+
+#[test]
+fn a_sample_of_the_current_format_opens_whole() {
+    let mut cluster = Cluster::unstarted();
+    cluster.try_start(ONE_NODE).unwrap();
+    write_sample(&cluster);
+    let mut archive = tar::Builder::new(GzEncoder::new(Vec::new(), Compression::best()));
+    archive.mode(tar::HeaderMode::Deterministic);
+    archive.sparse(false);
+    cluster.write("name", name_line(&cluster));
+    archive.append_path_with_name(cluster.path("name"), "name").unwrap();
+    archive.append_dir_all("n1", cluster.path("data/n1")).unwrap();
+    let archive = archive.into_inner().unwrap().finish().unwrap();
+    if let Some(path) = env::var_os("ONCEKV_SAVE_SAMPLE") {
+        fs::write(path, &archive).unwrap();
+    }
+    check_sample(&archive);
+}
