@@ -123,9 +123,12 @@ impl Group {
 
     /// Whether the member is able, sound, and at most a moment behind.
     pub fn keeps_up(&self, node: NodeId, around: &impl Surroundings) -> bool {
-        let current = |follower: &Follower| {
-            follower.standing == Some(Standing::Sound) && self.matched(node) >= follower.commits[0]
-        };
+        self.is_current(node, Standing::Sound, around)
+    }
+
+    pub(crate) fn is_current(&self, node: NodeId, standing: Standing, around: &impl Surroundings) -> bool {
+        let current =
+            |follower: &Follower| follower.standing == Some(standing) && self.matched(node) >= follower.commits[0];
         around.is_able(node) && (node == self.node || self.follower(node).is_some_and(current))
     }
 

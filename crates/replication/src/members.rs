@@ -6,6 +6,7 @@
 
 use crate::{Command, Group, Surroundings};
 use oncekv_types::{Descriptor, Epoch, Member, NodeId, ReplicaId, Role};
+use oncekv_wire::Standing;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 
 /// What a leader should do next about its members.
@@ -117,9 +118,11 @@ impl Group {
         })?;
         // This move would keep a dead voter, so it gives way to the repair.
         let misdirected = replaces.is_some_and(|node| !is_gone(node)) && self.range.voters().any(&is_gone);
+        // A value may have no copy left. That must not keep new writes from getting theirs, where nobody has to leave.
+        let only_adds = replaces.is_none() && self.is_current(learner, Standing::Repairing, around);
         if is_gone(learner) || misdirected {
             Some(without(learner))
-        } else if self.keeps_up(learner, around) {
+        } else if only_adds || self.keeps_up(learner, around) {
             self.swap(Some(learner), replaces, around)
         } else {
             // A dead voter goes before the copy is done, so that a voter that reboots meanwhile need not wait for it.

@@ -87,11 +87,19 @@ fn overlay<'a>(
 pub struct Index {
     view: View,
     fresh_bytes: u64,
+    frozen_bytes: u64,
+    /// Counts the times that `fresh` was started anew.
+    freezes: u64,
 }
 
 impl Index {
     pub fn new(tables: Arc<dyn Tables>) -> Self {
-        Self { view: View { fresh: Changes::new(), frozen: Changes::new(), tables }, fresh_bytes: 0 }
+        Self {
+            view: View { fresh: Changes::new(), frozen: Changes::new(), tables },
+            fresh_bytes: 0,
+            frozen_bytes: 0,
+            freezes: 0,
+        }
     }
 
     pub fn view(&self) -> &View {
@@ -101,6 +109,11 @@ impl Index {
     /// The memory taken by changes that no checkpoint has picked up yet.
     pub fn fresh_bytes(&self) -> u64 {
         self.fresh_bytes
+    }
+
+    /// The memory that a snapshot taken now would keep, and a number that all snapshots which share it have.
+    pub fn footprint(&self) -> (u64, u64) {
+        (self.freezes, self.fresh_bytes + self.frozen_bytes)
     }
 
     pub fn insert(&mut self, table: Table, key: &[u8], value: &impl Serialize) {
@@ -132,12 +145,14 @@ impl Index {
             true => self.view.frozen = fresh,
             false => self.view.frozen.extend(fresh),
         }
-        self.fresh_bytes = 0;
+        self.frozen_bytes += std::mem::take(&mut self.fresh_bytes);
+        self.freezes += 1;
         self.view.frozen.clone()
     }
 
     pub fn committed(&mut self, tables: Arc<dyn Tables>) {
         self.view.frozen.clear();
+        self.frozen_bytes = 0;
         self.refresh(tables);
     }
 

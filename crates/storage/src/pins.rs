@@ -15,6 +15,8 @@ struct Pin {
     /// Only the first value to die under each key can be the snapshot's.
     held: BTreeMap<Key, Arc<Vec<Extent>>>,
     held_bytes: u64,
+    /// See [`crate::index::Index::footprint`].
+    footprint: (u64, u64),
 }
 
 #[derive(Default)]
@@ -51,7 +53,9 @@ impl Store {
     pub fn pin(&mut self, span: Span) -> (PinId, View) {
         let id = PinId(self.pins.next);
         self.pins.next += 1;
-        self.pins.pins.insert(id, Pin { span, held: BTreeMap::new(), held_bytes: 0 });
+        self.pins
+            .pins
+            .insert(id, Pin { span, held: BTreeMap::new(), held_bytes: 0, footprint: self.index.footprint() });
         (id, self.view().clone())
     }
 
@@ -67,8 +71,16 @@ impl Store {
         }
     }
 
-    /// Breaks the costliest pin before it can cost a put its space.
+    /// Breaks the oldest pins while their snapshots keep too much memory, and the costliest before it can cost a put
+    /// its space.
     pub(crate) fn limit_pins(&mut self) {
+        // Later pins come later, and so have the larger share of what they have in common.
+        let shared: BTreeMap<_, _> = self.pins.pins.values().map(|pin| pin.footprint).collect();
+        if shared.len() > 1 && shared.values().sum::<u64>() > self.settings.snapshot_bytes {
+            let oldest = self.pins.pins.iter().take_while(|(_, pin)| Some(&pin.footprint.0) == shared.keys().next());
+            oldest.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.unpin(id));
+        }
+
         let held_bytes: u64 = self.pins.pins.values().map(|pin| pin.held_bytes).sum();
         let crowded = held_bytes + self.settings.log_reserve_bytes > self.space.available_bytes();
         if self.pins.held_keys > Pins::MAX_HELD_KEYS || (held_bytes > 0 && crowded) {

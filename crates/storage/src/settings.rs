@@ -22,6 +22,8 @@ pub struct Settings {
     /// journal is half full.
     pub checkpoint_dead_bytes: u64,
     pub memtable_bytes: u64,
+    /// Index changes that only open scans still keep in memory.
+    pub snapshot_bytes: u64,
     /// Recently written and read values.
     pub cache_bytes: u64,
     /// Left on the file system for the index to grow into.
@@ -56,6 +58,7 @@ impl Settings {
             batch_bytes: 4 * MIB,
             checkpoint_dead_bytes: share(48, MIB, if roomy { 2 * GIB } else { 256 * MIB }),
             memtable_bytes: 64 * MIB,
+            snapshot_bytes: 256 * MIB,
             cache_bytes: if roomy { 128 * MIB } else { 40 * MIB },
             index_reserve_bytes: share(128, 4 * MIB, GIB),
             log_reserve_bytes: share(48, 2 * MIB, GIB),

@@ -82,6 +82,7 @@ impl Core {
         for (_, part) in self.scans.parts.extract_if(.., |_, part| now - part.used_at > life + GRACE) {
             self.store.unpin(part.pin);
         }
+        self.scans.parts.retain(|_, part| self.store.is_pinned(part.pin));
     }
 }
 
