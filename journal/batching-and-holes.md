@@ -14,7 +14,7 @@ overloaded it is. We had guessed that a closed loop would enlarge them by itself
 | Option | Result | Kept |
 |---|---|---|
 | A fixed wait before each batch | Not built: with 32 clients it would cap a fast disk near 4,000 puts a second | no |
-| Space batches up to 4 ms apart after stalls, and never for a lone writer | `drafts` 95 MB/s at 2,540 operations a second | yes |
+| Space batches up to 4 ms apart after stalls, but never for a lone writer, or when writes are long | `drafts` 95 MB/s at 2,540 operations a second | yes |
 | Let batches overlap after 2 ms, when syncs are slow | Added after runs on a shared disk fell to 64 to 71 MB/s under both caps; not measured alone | yes |
 | Small values fill the longest hole together; and while the disk stalls on short writes, a file must be up to 80% empty, not 20%, before it is written again | 8 KiB at 75% full: 21 to 28 MB/s. 16 KiB at 37% full: 73 MB/s | yes |
 | Copy survivors to make long holes | Not built for this case. The model in the starting design gives 2.15 bytes written a byte at 75% full, so 49 MB/s at any size | no |

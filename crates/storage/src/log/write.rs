@@ -42,18 +42,21 @@ pub struct Pace {
 impl Pace {
     const STALL: Duration = Duration::from_millis(12);
     const STEP: Duration = Duration::from_micros(500);
+    /// Each tick. A cap stalls the disk several times a second, and a mere hiccup less often.
+    const EASE: Duration = Duration::from_micros(120);
     const MAX_SPACING: Duration = Duration::from_millis(4);
     /// The least spacing while an earlier batch is still under way.
     const OVERLAP_AFTER: Duration = Duration::from_millis(2);
 
     fn on_batch(&mut self, took: Duration) {
-        if took > Self::STALL {
+        // With long writes it is bandwidth that has run out, and waiting would only add to every put's time.
+        if took > Self::STALL && self.written_bytes < 64_000.0 * self.writes {
             self.spacing = (self.spacing + Self::STEP).min(Self::MAX_SPACING);
         }
     }
 
     pub fn on_tick(&mut self) {
-        self.spacing = self.spacing.mul_f32(0.97);
+        self.spacing = self.spacing.saturating_sub(Self::EASE);
         (self.writes, self.written_bytes) = (self.writes * 0.9, self.written_bytes * 0.9);
     }
 
