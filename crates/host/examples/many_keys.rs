@@ -86,11 +86,13 @@ async fn main() -> Result<()> {
     let host = oncekv_host::start(&config).await?;
     let (node, counts) = (host.service(), Arc::new(Counts::default()));
     let measure = async {
+        call(&*node, Request::Get { key: key(0), value: true }).await;
+        println!("serving after {:.2?}", began.elapsed());
         for number in (0..keys).step_by(keys.div_ceil(1000) as usize) {
             let found = call(&*node, Request::Get { key: key(number), value: true }).await;
             anyhow::ensure!(loading || found != Response::Absent, "key {number} is absent");
         }
-        println!("serving after {:.2?}", began.elapsed());
+        println!("a thousand gets, one at a time, done after {:.2?}", began.elapsed());
         for _ in 0..WRITERS {
             tokio::spawn(write(node.clone(), counts.clone(), keys, loading));
         }
