@@ -6,7 +6,7 @@ use super::{
     shelf::{self, Saved, Shelved},
 };
 use crate::{Genesis, core::Core};
-use oncekv_replication::{Ballot, Group};
+use oncekv_replication::{Ballot, Command, Group, Proposal};
 use oncekv_storage::{Result, Shelf};
 use oncekv_types::{
     Descriptor, Epoch, Key, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role, Route, Space, Span,
@@ -20,6 +20,11 @@ pub const NEVER_AGAIN: ReplicaId = ReplicaId(u64::MAX);
 impl Core {
     /// Rebuilds the replicas of the last checkpoint, and applies what the log holds after it.
     pub fn load_replicas(&mut self) -> Result<()> {
+        let entries = self.store.groups().values().flat_map(|log| &log.entries);
+        self.store.warm_now(entries.filter_map(|entry| match Proposal::decode(&entry.command)?.command {
+            Command::Write(write) => Some(write.key),
+            _ => None,
+        }))?;
         for (_, saved) in Shelved::Replica.load::<Saved>(self.store.view())? {
             let id = saved.state.range.id;
             if self.stored_ballot(id).is_some_and(|ballot| ballot.replica > saved.replica) {

@@ -12,7 +12,7 @@ use crate::{
     space,
     store::Task,
 };
-use oncekv_types::Moment;
+use oncekv_types::{Key, Moment};
 use std::{cmp::Ordering, time::Duration};
 
 /// Batches overlap when they are large, or when syncs are slow.
@@ -74,6 +74,16 @@ impl Pace {
 }
 
 impl Store {
+    /// Looks these keys up side by side, so that a replay doesn't wait for the disk once for each. Blocks.
+    pub fn warm_now(&self, keys: impl Iterator<Item = Key>) -> Result<()> {
+        if self.space.usage.index_bytes <= WARM_ABOVE_BYTES {
+            return Ok(());
+        }
+        let mut keys: Vec<_> = keys.map(|key| Table::Items.key(key.raw())).collect();
+        keys.sort_unstable();
+        self.disk.run(Job::Warm(keys)).into_result()
+    }
+
     /// When to flush again, even if nothing has happened by then.
     pub fn wake_at(&self) -> Option<Moment> {
         self.next_batch_at().filter(|&at| at > self.now)
