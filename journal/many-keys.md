@@ -20,7 +20,7 @@ before b8618a1, overwritten at 3f4e865, and restarted with the change below.
 | | 10 million | 100 million |
 |---|---|---|
 | On disk | 0.5 GB | 3.3 GB |
-| Loading | 44,000 keys/s | 38,000 keys/s |
+| Loading | 46,000 keys/s | 39,000 keys/s |
 | Peak memory while loading | 473 MiB | 499 MiB |
 | Overwrites a second, two runs of a minute | 13,900 and 21,000 | 11,400 and 15,600 |
 | Peak memory, and slowest put, in those | 447 MiB, 426 ms | 446 MiB, 811 ms |
