@@ -8,7 +8,7 @@ use crate::{
     faults::{self, crash, later, revive_later},
     ms, secs,
 };
-use oncekv_types::{RangeId, Route};
+use oncekv_types::{RangeId, Role, Route, RouteTable};
 use std::{collections::BTreeMap, time::Duration};
 
 type Fault = fn(&mut Nemesis, &mut Cluster, usize);
@@ -156,14 +156,27 @@ impl Nemesis {
             }
         }
         cluster.end_faults();
-        // By design, a range waits for a dead member if it was one short already, or if another reboots before the
-        // repair. An operator then starts an empty node under the dead one's name.
-        if let Some(dead) = self.victim.filter(|_| self.bereaved.is_some_and(|reboots| cluster.reboots > reboots)) {
-            cluster.coverage.hit("operator: dead node's name taken over");
-            cluster.machines[dead].destroyed = false;
-            cluster.start(dead);
-        }
+        self.replace_the_awaited(cluster);
         self.observe(cluster);
+    }
+
+    /// By design, a range waits for a dead member if it was one short already, or if another reboots before the repair.
+    /// That includes a learner that was chosen before its death was noticed. An operator then starts an empty node
+    /// under the dead one's name.
+    fn replace_the_awaited(&self, cluster: &mut Cluster) {
+        let unrepaired = self.victim.filter(|_| self.bereaved.is_some_and(|reboots| cluster.reboots > reboots));
+        let rebooted = cluster.reboots > cluster.machines.iter().filter(|machine| machine.destroyed).count() as u64;
+        let processes = cluster.machines.iter().flat_map(|machine| &machine.process).filter(|_| rebooted);
+        let tables: Vec<_> = processes.map(|process| process.node.routes()).collect();
+        let members = tables.iter().flat_map(RouteTable::iter).flat_map(|route| &route.range.members);
+        let learners = members.filter(|member| matches!(member.role, Role::Learner { .. }));
+        let awaited: Vec<_> = learners.map(|member| cluster.number(member.node)).chain(unrepaired).collect();
+        for node in awaited {
+            if std::mem::take(&mut cluster.machines[node].destroyed) {
+                cluster.coverage.hit("operator: dead node's name taken over");
+                cluster.start(node);
+            }
+        }
     }
 }
 
