@@ -14,6 +14,8 @@ use oncekv_types::{Key, NodeId, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{pin::pin, time::Duration};
 
+const CHUNK_OF_TRAFFIC: Duration = Duration::from_millis(40);
+
 /// Keeps a copy to half of the time while the node is also taking writes.
 #[derive(Default)]
 pub struct Pace {
@@ -75,9 +77,17 @@ impl Core {
     }
 }
 
-/// Takes about two messages' worth off the front.
+/// The bytes a second that clients write to this node.
+fn traffic(core: &Core) -> f64 {
+    core.replicas.values().map(|replica| replica.meter.per_second.write_bytes).sum()
+}
+
+/// Takes about two messages' worth off the front. Clients' writes queue behind a chunk, so while there are any it
+/// is no more than they write in a moment, which on a slow disk is much less.
 fn next_chunk(cx: &Cx, wanted: &mut Vec<Located>) -> Vec<Located> {
-    let mut room_bytes = 2 * cx.core().settings.message_bytes as i64;
+    let (most_bytes, traffic) = cx.with(|core| (2 * core.settings.message_bytes as i64, traffic(core)));
+    let beside_clients = ((traffic * CHUNK_OF_TRAFFIC.as_secs_f64()) as i64).clamp(most_bytes / 16, most_bytes);
+    let mut room_bytes = if traffic > 0.0 { beside_clients } else { most_bytes };
     let fits = |located: &&Located| {
         let fits = room_bytes > 0;
         room_bytes -= i64::from(located.fingerprint.size_bytes);
@@ -113,7 +123,7 @@ pub async fn copy_values(cx: &Cx, from: NodeId, mut wanted: Vec<Located>, pace: 
         let mut values = vec![None; chunk.len()];
         fetch(cx, from, &chunk, &mut values).await?;
         store(cx, chunk, values).await?;
-        if cx.with(|core| core.replicas.values().any(|replica| replica.meter.per_second.writes > 1.0)) {
+        if cx.with(|core| core.replicas.values().map(|replica| replica.meter.per_second.writes).sum::<f64>() > 1.0) {
             pace.owed += cx.now() - began;
         }
         while pace.owed >= TICK {
