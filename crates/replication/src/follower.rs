@@ -22,7 +22,8 @@ impl Group {
             Body::Testify { round, last, commit } => self.hear(from, round, Testimony { term, last, commit }, around),
             Body::Gone => self.hear_gone(from, around),
             Body::Beat { .. } if self.is_in_doubt() => {
-                self.said.push((from, term, Body::BeatReply { standing: Standing::InDoubt, applied: 0, lacks: None }));
+                let (standing, commit) = (Standing::InDoubt, Position::default());
+                self.said.push((from, term, Body::BeatReply { standing, applied: 0, lacks: None, commit }));
             }
             _ if self.is_in_doubt() => {}
             Body::Beat { commit, trimmed } => return self.on_beat(from, term, (commit, trimmed), around, repairing),
@@ -32,7 +33,10 @@ impl Group {
                 self.note_leader(from, around);
             }
             Body::Appended { index, rejected } => self.on_appended(from, term, index, rejected),
-            Body::BeatReply { standing, applied, lacks } => self.on_beat_reply(from, term, standing, applied, lacks),
+            Body::BeatReply { standing, applied, lacks, commit } => {
+                self.adopt_commit(commit);
+                self.on_beat_reply(from, term, standing, applied, lacks);
+            }
             Body::Vote { .. } | Body::Voted { .. } | Body::TakeOver | Body::Resign => {
                 self.on_election(from, term, body, around)
             }
@@ -70,7 +74,7 @@ impl Group {
             true => Standing::Sound,
         };
         let applied = if can_follow { self.committed().min(self.raft.raft_log.persisted) } else { 0 };
-        self.say(from, Body::BeatReply { standing, applied, lacks });
+        self.say(from, Body::BeatReply { standing, applied, lacks, commit: self.commit_position() });
         !can_follow
     }
 }

@@ -241,6 +241,13 @@ impl Group {
         }
     }
 
+    /// Followers that are catching up take no entry, so the leader may have no other way to learn what they know.
+    pub(crate) fn adopt_commit(&mut self, commit: Position) {
+        if self.is_leader() && commit.index <= self.raft.raft_log.persisted {
+            self.raft.raft_log.maybe_commit(commit.index, commit.term);
+        }
+    }
+
     pub(crate) fn on_beat_reply(
         &mut self,
         from: ReplicaId,
@@ -264,7 +271,7 @@ impl Group {
                 }
                 // This makes Raft send an append, which finds out whether earlier ones were lost.
                 if stuck || lacks.is_some() {
-                    self.step(from, term, Body::BeatReply { standing, applied, lacks });
+                    self.step(from, term, Body::BeatReply { standing, applied, lacks, commit: Position::default() });
                 }
             }
         }

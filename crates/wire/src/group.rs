@@ -54,11 +54,12 @@ pub enum Body {
         commit: Position,
         trimmed: Position,
     },
-    /// `lacks` is the beat's commit index, if the log doesn't hold that entry.
+    /// `lacks` is the beat's commit index, if the log doesn't hold that entry. `commit` is the replica's own.
     BeatReply {
         standing: Standing,
         applied: u64,
         lacks: Option<u64>,
+        commit: Position,
     },
     Vote {
         pre: bool,

@@ -27,6 +27,7 @@ impl Core {
         let blocked =
             blocked.is_some_and(|(_, lower)| self.replicas[lower].range().span.contains(&replica.range().span.start));
         if blocked
+            || replica.holds_last_state()
             || recovery.catching_up.len() >= AT_ONCE
             || recovery.sealing.contains_key(&range)
             || !recovery.catching_up.insert(range)
@@ -46,7 +47,8 @@ impl Core {
         let (new, range) = (&state.range, state.range.id);
         let replica = self.replica_in_shape(range, shape)?;
         let behind = replica.holding == Holding::Nothing || replica.range().generation <= new.generation;
-        if !behind || state.applied.index < replica.group.committed() {
+        let applying = replica.group.is_whole() && replica.group.applied().index < replica.group.committed();
+        if !behind || applying || replica.holds_last_state() || state.applied.index < replica.group.committed() {
             return Err(Fail::Lost);
         }
         let others = self.owners.values().filter(|&&other| other != range).map(|other| self.replicas[other].range());

@@ -118,6 +118,11 @@ impl Replica {
         matches!(self.merge, Merge::Frozen(_))
     }
 
+    /// If so it has nothing to copy, and must not start to: the merge may be counting on it.
+    pub fn holds_last_state(&self) -> bool {
+        self.holding == Holding::Whole && self.is_frozen()
+    }
+
     /// Whether it may answer for its keys, once the answer has been confirmed.
     pub fn serves(&self) -> bool {
         self.group.is_whole() && !self.group.is_in_doubt() && !self.is_frozen()
