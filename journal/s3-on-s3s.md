@@ -49,5 +49,7 @@ lock or leader.
 ## Speed
 
 MD5 runs on the connection's thread up to 64 KiB and on the blocking pool above that. That matches the HTTP API on capped
-disks at a mean of 150 KB. At 40 KB, on a machine short of CPU, it fell just under the goal of 90%: `docs/s3.md` has the figures.
-A profile of that case showed MD5 at 11% of a node's time, and no other S3 function above 0.5%.
+disks at a mean of 150 KB. At 40 KB, on a machine short of CPU, seven runs gave 89% while loading and 86% while overwriting,
+under the goal of 90%; three on a later build met it (`docs/s3.md`). No quiet machine was free to settle that.
+A profile of that case showed MD5 at 11% of a node's time, and no other S3 function above 0.5%. Moving the
+threshold to 8 KiB changed nothing that showed above the noise (93 against 86 MB/s loading, 79 against 85 overwriting).
