@@ -45,7 +45,7 @@ impl Store {
         let short_bytes = self.headroom_bytes() - self.space.totals().roomy;
         if short_bytes > 0 && !self.release.growing_log {
             let least_bytes = (short_bytes as u64).min(self.settings.max_segment_bytes);
-            let revived = if self.release.shrinking { None } else { self.space.revive() };
+            let revived = if self.release.shrinking { None } else { self.space.revive(least_bytes) };
             match revived.or_else(|| self.space.grow(SegmentKind::Log, least_bytes)) {
                 Some((resize, job)) => {
                     self.start(job, Task::Resize(resize));
@@ -134,7 +134,14 @@ impl Store {
             }
             // Sorting empties whole files. Small holes punched meanwhile would be what its new files are made of.
             () if self.release.shedding => {
-                self.space.emptiest_spare(if idle && self.sorter.is_sorting() { 76 } else { 25 }, headroom)
+                {
+                    // Even the last roomy file goes if it is from a time when the node held far more. A small one follows.
+                    let oversized = |id: &_| {
+                        idle && space::bytes(self.space.segments()[id].free) > 3 * self.space.usual_segment_bytes()
+                    };
+                    let last = self.space.emptiest_spare(76, self.log.queued_bytes as i64).filter(oversized);
+                    self.space.emptiest_spare(if idle && self.sorter.is_sorting() { 76 } else { 25 }, headroom).or(last)
+                }
             }
             () => None,
         };

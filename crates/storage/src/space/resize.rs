@@ -66,14 +66,14 @@ impl Space {
 
     /// Takes back the retired segment with the most holes, if it would be roomy. That is what keeps the number of
     /// files in proportion to the data, however often space has been given back. No punch may be under way.
-    pub fn revive(&mut self) -> Option<(Resize, Job)> {
+    pub fn revive(&mut self, wanted_bytes: u64) -> Option<(Resize, Job)> {
         if self.is_shrinking() {
             return None;
         }
         let holes = |segment: &Segment| segment.size - segment.backed.min(segment.size);
-        let growable_bytes = self.growable_bytes();
+        let most_bytes = self.growable_bytes().min(2 * self.usual_segment_bytes().max(wanted_bytes) as i64);
         let candidates = self.retired().filter(|(_, segment)| {
-            !segment.reserved && holes(segment) > segment.size / 4 && bytes(holes(segment)) as i64 <= growable_bytes
+            !segment.reserved && holes(segment) > segment.size / 4 && bytes(holes(segment)) as i64 <= most_bytes
         });
         let (id, &Segment { size, .. }) = candidates.max_by_key(|(_, segment)| holes(segment))?;
         // From now on its dead blocks are not punched, but neither are they used yet.
