@@ -153,11 +153,15 @@ impl Space {
         self.emptied.remove(&id);
     }
 
-    /// The emptiest segment that is at least `least_percent` free, and whose loss would leave the log `keep_bytes`
-    /// in roomy segments.
+    /// The emptiest segment that is at least `least_percent` free, and whose loss would leave the log `keep_bytes`:
+    /// in roomy segments, if it is one.
     pub fn emptiest_spare(&self, least_percent: u8, keep_bytes: i64) -> Option<SegmentId> {
         let candidates = self.emptiest().take_while(|&(emptiness, _)| emptiness >= least_percent);
-        candidates.map(|(_, id)| id).find(|id| self.totals.roomy - bytes(self.segments[id].free) as i64 >= keep_bytes)
+        candidates.map(|(_, id)| id).find(|id| {
+            let (segment, totals) = (&self.segments[id], self.totals);
+            let ready_bytes = if segment.is_roomy(totals.roomy_percent) { totals.roomy } else { totals.free };
+            ready_bytes - bytes(segment.free) as i64 >= keep_bytes
+        })
     }
 
     /// Its free blocks come back only once it is removed, or after [`Space::punch`].
