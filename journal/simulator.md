@@ -46,3 +46,4 @@ No seed has shown a wrong answer from the unplanted code. The first bug below lo
 | A range that could not commit filled its disks with uncommitted puts, and then never could | Unapplied entries count against the room for puts |
 | An idle node emptied a sparse file into a new one, which was just as sparse, five times a second for ever. One story showed it at its 34th seed; a check for it then failed 11 of 20 runs | A sparse file is emptied only into a sorted file that is begun, or together with another |
 | Frozen replicas began needless copies, so that two of three could not apply a merge that they had acknowledged. The third did not know that it had committed, and had nobody to commit with | A frozen replica never copies. A leader learns commits from followers that are catching up |
+| A replica was dropped with an entry on its way to the disk, and the node rejoined the range. After a power cut, replay gave the entry to the new, empty replica, and the node panicked at every start. One seed in 50,000 | A replica that has never been whole starts with no entries |

@@ -33,6 +33,10 @@ impl Core {
                 self.store.drop_entries(id, u64::MAX);
                 continue;
             }
+            if saved.state.applied == Position::default() {
+                // It has never taken an entry. These were on their way to the disk when its predecessor was dropped.
+                self.store.drop_entries(id, u64::MAX);
+            }
             self.add_replica(saved.replica, saved.state, saved.holding, saved.count);
         }
         self.settle_dirty()?;
