@@ -47,3 +47,4 @@ No seed has shown a wrong answer from the unplanted code. The first bug below lo
 | An idle node emptied a sparse file into a new one, which was just as sparse, five times a second for ever. One story showed it at its 34th seed; a check for it then failed 11 of 20 runs | A sparse file is emptied only into a sorted file that is begun, or together with another |
 | Frozen replicas began needless copies, so that two of three could not apply a merge that they had acknowledged. The third did not know that it had committed, and had nobody to commit with | A frozen replica never copies. A leader learns commits from followers that are catching up |
 | A replica was dropped with an entry on its way to the disk, and the node rejoined the range. After a power cut, replay gave the entry to the new, empty replica, and the node panicked at every start. One seed in 50,000 | A replica that has never been whole starts with no entries |
+| A leader had forgotten that a split was committed. Its followers already held the new range, so they could not copy the old one, nor help to commit | It takes the commit from what peers have testified, or from the new range's existence |

@@ -74,7 +74,10 @@ impl Group {
             true => Standing::Sound,
         };
         let applied = if can_follow { self.committed().min(self.raft.raft_log.persisted) } else { 0 };
-        self.say(from, Body::BeatReply { standing, applied, lacks, commit: self.commit_position() });
+        self.say(
+            from,
+            Body::BeatReply { standing, applied, lacks, commit: self.commit_position().max(self.ballot.proven) },
+        );
         !can_follow
     }
 }

@@ -164,6 +164,7 @@ impl Group {
     }
 
     pub(crate) fn tick_leader(&mut self, around: &impl Surroundings) {
+        self.adopt_commit(self.ballot.proven);
         let (now, last) = (around.tick(), self.last().index);
         if now >= self.handover_until {
             self.raft.abort_leader_transfer();
@@ -241,8 +242,13 @@ impl Group {
         }
     }
 
+    /// The entries that are not known to be committed.
+    pub fn uncommitted(&self) -> impl Iterator<Item = (Position, &Bytes)> {
+        (self.committed() + 1..).map_while(|index| self.raft.store().get(index))
+    }
+
     /// Followers that are catching up take no entry, so the leader may have no other way to learn what they know.
-    pub(crate) fn adopt_commit(&mut self, commit: Position) {
+    pub fn adopt_commit(&mut self, commit: Position) {
         if self.is_leader() && commit.index <= self.raft.raft_log.persisted {
             self.raft.raft_log.maybe_commit(commit.index, commit.term);
         }

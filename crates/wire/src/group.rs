@@ -54,7 +54,7 @@ pub enum Body {
         commit: Position,
         trimmed: Position,
     },
-    /// `lacks` is the beat's commit index, if the log doesn't hold that entry. `commit` is the replica's own.
+    /// `lacks` is the beat's commit index, if the log doesn't hold that entry. `commit` is the latest that it knows of.
     BeatReply {
         standing: Standing,
         applied: u64,

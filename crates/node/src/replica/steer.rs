@@ -2,7 +2,7 @@
 
 use super::{Replica, receipts};
 use crate::{TICK, core::Core};
-use oncekv_replication::{Command, Step, Surroundings};
+use oncekv_replication::{Command, Proposal, Step, Surroundings};
 use oncekv_storage::Result;
 use oncekv_types::{Key, NodeId, Order, RangeId};
 use oncekv_wire::{Merge, Op};
@@ -77,6 +77,18 @@ impl Core {
             replica.group.resign();
             self.dirty.insert(range);
             return;
+        }
+        if now - replica.progress.1 > STEER_AGAIN_AFTER {
+            // If a split's new range exists, the split is committed. Followers that hold that range can't copy this
+            // one as it was before, and so can't help to commit it again.
+            let has_happened = |command: &[u8]| match Proposal::decode(command).map(|proposal| proposal.command) {
+                Some(Command::Split { at, right, .. }) => {
+                    self.routes.find(&at).is_some_and(|route| route.range.id == right)
+                }
+                _ => false,
+            };
+            let split = replica.group.uncommitted().find(|(_, command)| has_happened(command)).map(|(at, _)| at);
+            split.into_iter().for_each(|position| replica.group.adopt_commit(position));
         }
         let is_full = |node| self.peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes == 0);
         if now - replica.progress.1 > FULL_PATIENCE
