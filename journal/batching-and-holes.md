@@ -32,6 +32,11 @@ files from those. That was our reading, and we did not inspect the extents. Sort
 files instead, and the same case gives 90%. It writes 1.9 times the data while it does so.
 
 The first version of that never finished: a step that didn't fit left the end of its sorted file unused, which made
-that file the next one in the way. Steps are now cut to fill the file, and a walk empties a bounded number of files.
+that file the next one in the way. Steps are now cut to fill the file.
+
+That was on 1 GiB disks. On 4 GiB disks the scans stayed at 60 to 67%, and we blamed the file system again, wrongly:
+`filefrag` showed most files in a few pieces. Sorting had stopped half way, at a limit on how many files one walk may
+empty. The limit now starts again whenever the walk moves a value. Then all three disks read at their cap (301 MB/s
+in all; one run, `bench/run.py 8KB-cold`), after sorting had written 2.1 times the data.
 
 Values of 40 KB already reach the disk's speed unsorted, so the threshold went from 48 to 32 KiB a read.

@@ -28,7 +28,7 @@ pub struct Sorter {
     in_the_way: Option<SegmentId>,
     /// Whether the last window that the walk looked at was scattered.
     found_scattered: bool,
-    /// Files emptied in this walk. It is limited, as large values can leave each new file as gappy as the old.
+    /// Files emptied since the walk last moved anything. It is limited, as large values can leave each new file as gappy as the old.
     ways_made: usize,
     /// Files that could not be emptied, as they hold damaged values.
     passed_over: BTreeSet<SegmentId>,
@@ -78,6 +78,9 @@ impl Store {
         }
         let bytes = values.iter().map(|value| value.place.disk_bytes()).sum();
         if self.has_sorted_room(bytes) || (surviving && !self.is_growing_sorted() && self.room(bytes) == Room::Now) {
+            if !surviving {
+                self.sorter.ways_made = 0;
+            }
             values.sort_unstable_by(|a, b| a.key.cmp(&b.key));
             self.sorter.step = self.read_for_cleanup(values).map(|_| self.now);
         } else if self.is_growing_sorted() {
@@ -85,7 +88,10 @@ impl Store {
         } else if surviving {
             self.sorter.in_the_way.take().into_iter().for_each(|id| self.space.punch(id));
             self.put_back(values);
-        } else if self.is_removing_file() || self.file_in_the_way().is_some() {
+        } else if self.is_removing_file()
+            || self.file_in_the_way().is_some()
+            || self.checkpoints.extents().next().is_some()
+        {
             self.put_back(values);
         }
         Ok(())
@@ -111,7 +117,7 @@ impl Store {
         let wanted = self.sorter.found_scattered && cramped && !self.is_removing_file();
         self.space
             .emptiest_spare(10, keep_bytes as i64)
-            .filter(|_| wanted && self.sorter.ways_made < 2 * self.space.segments().len())
+            .filter(|_| wanted && self.sorter.ways_made < self.space.segments().len())
     }
 
     /// The emptiest file that is under a quarter full. A new file for its survivors alone would be just as sparse, and
@@ -187,9 +193,9 @@ impl Store {
         let (sorter, saved_bytes) = (&mut self.sorter, self.metrics.saved_bytes_total);
         let changed = |walked_at| (saved_bytes - walked_at) as i64 > self.space.totals().live / 32;
         if sorter.walk.is_none() && self.space.totals().live > 0 && sorter.walked_at_bytes.is_none_or(changed) {
+            sorter.ways_made = 0;
             (sorter.walk, sorter.walked_at_bytes) = (Some(Key::default()), Some(saved_bytes));
             sorter.passed_over.clear();
-            sorter.ways_made = 0;
         }
         for _ in 0..WINDOWS_PER_TICK {
             let Some(next) = &mut sorter.walk else { break };
