@@ -2,7 +2,7 @@
 
 The list below was drawn from the brief and the API's description before the node's code was read, and later extended from `docs/`. The checks use only HTTP, S3, the commands, signals and the data folder's file names. [docs/faults.md](../docs/faults.md) describes them.
 
-Every run was on one 32-core virtual machine with ext4, beside builds and benchmarks (load average 40 to 190). **Nothing was run on separate machines, and no machine lost power**: none were to be had. "Unsynced writes dropped", below, is the nearest that one machine came.
+Every run was on one 32-core virtual machine with ext4, beside builds and benchmarks (load average 25 to 230). **Nothing was run on separate machines, and no machine lost power**: none were to be had. "Unsynced writes dropped", below, is the nearest that one machine came.
 
 ## The promises
 
@@ -27,8 +27,8 @@ Every run was on one 32-core virtual machine with ext4, beside builds and benchm
 | 17 | Every answer begins within 10 s | Every request to a node that was not frozen | Held after fix E |
 | 18 | Slow and greedy clients are bounded, within 512 MiB | `overload` | Held. Writes forwarded over a slow link to their leader get 504, not 429 |
 | 19 | Writes resume within 1.5 s of a crash, and 3 s of silence | `timings` | Held; the figures are in the manual |
-| 20 | The same within 3 s of a disk's stalling | `probe`, with the file system frozen or capped at one operation a second | 1.7 to 2.0 s after fix D |
-| 21 | Full load and slow links cause no election | `timings` | None once the ranges had split. 3 in a run with 12 splits on 50 Mbit/s links |
+| 20 | The same within 3 s of a disk's stalling | `probe`, with the file system frozen or capped at one operation a second | Held after fix D |
+| 21 | Full load and slow links cause no election | `timings` | **Not shown.** Of six measurements, four had none. The others had 2 and 3, during 5 and 12 splits; the counter can't tell a new range's first election from a lost leader |
 | 22 | A dead node's replicas are rebuilt, and it serves nothing stale on its return | `lost-node`; `soak` on five nodes | Held |
 | 23 | The cluster becomes healthy once faults end, and its replicas agree | After every scenario, and each minute of `soak` | Held after fix F |
 
@@ -47,7 +47,7 @@ Not checked here: real power cuts and torn sectors; wrong clocks; service while 
 
 No run gave a wrong byte, a stale read, a lost write or a torn scan. One report of a stale read was the check's own mistake: it took S3's 204 for a conditional delete to mean that the key had existed.
 
-On four nodes, ten minutes of faults once left 1,130 ranges for 250 keys, as merges waited 30 s under coordinators that kept changing. Empty ranges now merge sooner, and the same load levels off at one or two hundred.
+On four nodes, ten minutes of faults once left 1,130 ranges for 250 keys, as merges waited 30 s under coordinators that kept changing. Empty ranges now merge sooner, and later runs on five nodes level off at about two hundred.
 
 ## The check can fail
 
@@ -67,6 +67,8 @@ Three nodes each had an ext4 file system on a loop device, while `oncekv-faults 
 
 ## Runs
 
+**No run lasted the hour that was planned**: the two that were started failed, and there was then time for 45 minutes.
+
 | Commit | Command | Requests | Result |
 |---|---|---|---|
 | 30921ea | `--seed 1 soak --nodes 5 --time 1h` | 255,058 | Failure F, after 27 minutes |
@@ -75,3 +77,8 @@ Three nodes each had an ext4 file system on a loop device, while `oncekv-faults 
 | 6c9524c | `soak --time 8m`, with the punching cleaner and the copying one, both since removed | 174,169 | Passed; failure E |
 | 6c9524c | `soak --time 10m --faults empty-disk,old-disk,damage,reboot,drain` | 105,428 | Passed |
 | 69e0476 | Unsynced writes dropped 24 times, 12 of them on all nodes | 87,366 | Passed |
+| 69e0476 | `--seed 4 soak --nodes 3 --time 45m` | 589,310 | Passed, with 321 faults |
+| efa0255 | `--seed 1 soak --nodes 5 --time 44m` | 475,639 | Passed, with 293 faults |
+| efa0255 | `--seed 8 soak --nodes 5 --time 20m`, with the faults that led up to F | 183,465 | Passed |
+| cfd99d2 | `scenario`; `timings`; stalled disks and filled file systems | | Passed |
+| cfd99d2 | Unsynced writes dropped 39 times, 20 of them on all nodes | 163,963 | Passed |
