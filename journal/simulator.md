@@ -48,3 +48,9 @@ No seed has shown a wrong answer from the unplanted code. The first bug below lo
 | Frozen replicas began needless copies, so that two of three could not apply a merge that they had acknowledged. The third did not know that it had committed, and had nobody to commit with | A frozen replica never copies. A leader learns commits from followers that are catching up |
 | A replica was dropped with an entry on its way to the disk, and the node rejoined the range. After a power cut, replay gave the entry to the new, empty replica, and the node panicked at every start. One seed in 50,000 | A replica that has never been whole starts with no entries |
 | A leader had forgotten that a split was committed. Its followers already held the new range, so they could not copy the old one, nor help to commit | It takes the commit from what peers have testified, or from the new range's existence |
+
+## What is left
+
+- The last three bugs each showed in about one seed of 25,000 to 50,000, so 100,000 clean seeds don't rule out others like them.
+- Not every bug above has a story. The last three, and most of those about merges, membership and space, are covered only by random runs.
+- When a follower copies a range that has split meanwhile, it can't know which version the other half wants, and keeps the last put in its log. If that put never committed, and the value that it replaces was the last intact copy, that value is lost. No seed has shown this.
