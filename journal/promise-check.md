@@ -82,3 +82,7 @@ Three nodes each had an ext4 file system on a loop device, while `oncekv-faults 
 | efa0255 | `--seed 8 soak --nodes 5 --time 20m`, with the faults that led up to F | 183,465 | Passed |
 | cfd99d2 | `scenario`; `timings`; stalled disks and filled file systems | | Passed |
 | cfd99d2 | Unsynced writes dropped 39 times, 20 of them on all nodes | 163,963 | Passed |
+| cfd99d2 | `soak --time 12m`, on 5 and on 3 nodes | 432,893 | Passed |
+| 4abf123 | `scenario` | | All twelve passed |
+| 4abf123 | `soak --time 4m`, on 5 and on 3 nodes | 143,899 | Passed |
+| 4abf123 | Unsynced writes dropped 24 times, 12 of them on all nodes | 106,734 | Passed |
