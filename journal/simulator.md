@@ -49,6 +49,10 @@ No seed has shown a wrong answer from the unplanted code. The first bug below lo
 | A replica was dropped with an entry on its way to the disk, and the node rejoined the range. After a power cut, replay gave the entry to the new, empty replica, and the node panicked at every start. One seed in 50,000 | A replica that has never been whole starts with no entries |
 | A leader had forgotten that a split was committed. Its followers already held the new range, so they could not copy the old one, nor help to commit | It takes the commit from what peers have testified, or from the new range's existence |
 
+A further run of 100,000, on 107d480, had one failure, seed 60283: placement moved one range round three nodes for ever.
+Each target had room for its values but not for their padding, became full, and shed the range again. Moves that are
+not urgent now allow for padding. That changes the seed's course, so its passing now proves little.
+
 ## What is left
 
 - The last three bugs each showed in about one seed of 25,000 to 50,000, so 100,000 clean seeds don't rule out others like them.
