@@ -74,7 +74,8 @@ impl Page {
         self.figure("replicas", node.replicas, "Replicas on this node");
         self.figure("replicas_recovering", node.replicas_recovering, "Replicas that are copying, or may not vote yet");
         self.figure("leaders", node.leaders, "Ranges that this node leads");
-        self.figure("elections_total", node.elections_total, "Elections begun");
+        self.figure("elections_total", node.elections_total, "Times that a replica stood, in a new range too");
+        self.figure("failovers_total", node.failovers_total, "Elections won to replace a leader with no hand-over");
         self.figure("catch_up_bytes_total", node.catch_up_bytes_total, "Bytes received to catch up or to repair");
         self.figure("open_scans", node.open_scans, "Scans that are kept open");
         self.figure("disk_capacity_bytes", disk.capacity_bytes, "The most that the node may use");

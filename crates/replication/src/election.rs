@@ -65,6 +65,11 @@ impl Group {
         can_win
     }
 
+    /// The elections that it has won since the last call, to replace a leader that had not handed over to it.
+    pub fn take_failovers(&mut self) -> u64 {
+        std::mem::take(&mut self.failovers)
+    }
+
     fn is_eligible(&self) -> bool {
         let votes = self.range.member(self.node).is_some_and(|me| me.replica == self.replica() && me.role.votes());
         votes
@@ -132,10 +137,14 @@ impl Group {
             }
             Body::Vote { pre: true, .. } if self.raft.state == StateRole::Follower => self.campaign_at = Some(now),
             Body::TakeOver if !self.is_eligible() || !self.is_synced() => return,
+            Body::TakeOver if term == self.term() => self.was_led = false,
             _ => {}
         }
         let was_candidate = self.raft.state == StateRole::Candidate;
         self.step(from, term, body);
+        if was_candidate && self.is_leader() {
+            self.failovers += u64::from(std::mem::replace(&mut self.was_led, true));
+        }
         if self.raft.state == StateRole::Candidate && !was_candidate {
             self.campaign_at = Some(now + VOTE_TICKS + self.turn(around) * TURN_TICKS);
         }

@@ -47,7 +47,7 @@ impl Group {
     fn note_leader(&mut self, from: ReplicaId, around: &impl Surroundings) -> bool {
         let leads = self.raft.leader_id == from.0;
         if leads {
-            self.heard_leader_at = around.tick();
+            (self.heard_leader_at, self.was_led) = (around.tick(), true);
             self.reconsider_unreadable();
         }
         leads

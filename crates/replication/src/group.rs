@@ -62,6 +62,9 @@ pub struct Group {
     /// The last term that it led in, and the last whose leader is known to have stopped leading.
     pub(crate) led_term: u64,
     pub(crate) vacant_term: u64,
+    /// It has followed a leader or been one, and has not been asked to take over since.
+    pub(crate) was_led: bool,
+    pub(crate) failovers: u64,
     pub(crate) aside_until: u64,
     pub(crate) heard_leader_at: u64,
     pub(crate) handover_until: u64,
@@ -104,6 +107,8 @@ impl Group {
             campaign_at: None,
             led_term: 0,
             vacant_term: 0,
+            was_led: false,
+            failovers: 0,
             aside_until: 0,
             heard_leader_at: 0,
             handover_until: 0,

@@ -51,6 +51,7 @@ impl Coverage {
     /// Takes a process's last figures.
     pub(crate) fn add_metrics(&mut self, metrics: &NodeMetrics) {
         self.add("node: election", metrics.elections_total);
+        self.add("node: failover", metrics.failovers_total);
         self.add("node: KiB caught up or repaired", metrics.catch_up_bytes_total >> 10);
         self.add("node: KiB freed", metrics.disk.freed_bytes_total >> 10);
         self.add("node: KiB rewritten by cleanup", metrics.disk.rewritten_bytes_total >> 10);

@@ -91,7 +91,10 @@ pub struct NodeMetrics {
     /// Replicas that are copying their range, or may not vote yet.
     pub replicas_recovering: u64,
     pub leaders: u64,
+    /// Times that a replica here has stood, in a new range too, and whether or not anyone supported it.
     pub elections_total: u64,
+    /// Elections that a replica here has won to replace a leader that had not handed over to it.
+    pub failovers_total: u64,
     /// Bytes of keys, versions and values received to catch up or to repair.
     pub catch_up_bytes_total: u64,
     pub open_scans: u64,

@@ -26,6 +26,7 @@ impl Core {
         let (mut led, mut retained_bytes, mut partners) = (Vec::new(), 0, std::collections::BTreeSet::new());
         for (&id, replica) in &mut self.replicas {
             self.metrics.elections_total += u64::from(replica.group.tick(&self.peers, may_stand, &mut self.rng));
+            self.metrics.failovers_total += replica.group.take_failovers();
             replica.watchers.retain(|_, watcher| now < watcher.deadline);
             if each_second {
                 replica.meter.roll(replica.group.is_whole());

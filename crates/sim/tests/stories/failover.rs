@@ -1,6 +1,6 @@
 //! Leaders that crash, go silent or stall, and leaders that only seem to.
 
-use crate::{elections, members, tell, time_to_write, version};
+use crate::{elections, fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Error, Key, Request, Space};
 use std::time::Duration;
@@ -96,6 +96,23 @@ fn large_values_on_slow_links_cause_no_election() {
             sent.into_iter().for_each(|id| _ = version(cluster.wait(id)));
         }
         assert_eq!(elections(cluster), before);
+    });
+}
+
+#[test]
+fn splits_and_hand_overs_count_as_no_failover_and_a_crash_as_one_for_each_range() {
+    tell(Shape::tiny(), |cluster| {
+        let failovers =
+            |cluster: &Cluster| [1, 2].map(|node| cluster.metrics(node).failovers_total).iter().sum::<u64>();
+        fill(cluster, 0, 0..64, 12_000);
+        cluster.sleep(secs(20));
+        assert!(cluster.wait_until_healthy().ranges > 8 && cluster.coverage.times("range: hand-over") > 0);
+        assert_eq!(failovers(cluster) + cluster.metrics(0).failovers_total, 0);
+        let led = cluster.metrics(0).leaders;
+        cluster.kill(0);
+        cluster.sleep(secs(3));
+        assert!(led > 0);
+        assert_eq!(failovers(cluster), led);
     });
 }
 
