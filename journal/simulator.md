@@ -53,8 +53,13 @@ A further run of 100,000, on 107d480, had one failure, seed 60283: placement mov
 Each target had room for its values but not for their padding, became full, and shed the range again. Moves that are
 not urgent now allow for padding. That changes the seed's course, so its passing now proves little.
 
+## A loss that no seed showed
+
+A follower that copied a range which had split meanwhile could not know which version the other half wanted, so it played the puts in its log as if they had committed. One that never had could displace the last intact copy of the acknowledged value. An uncommitted delete, or a retry that a receipt had voided, could do the same. This was found by reading, and a story then lost the value at its first seed.
+
+Playing only committed entries would not do: the follower doesn't know which those are. So nothing is guessed now. Storage keeps the value of every entry that is dropped unapplied, as a spare. A spare goes only to a key that waits for just its version, and is given up once the key has a whole replica here, or belongs elsewhere. That also covers entries dropped while a node opens, which were not saved before.
+
 ## What is left
 
 - The last three bugs each showed in about one seed of 25,000 to 50,000, so 100,000 clean seeds don't rule out others like them.
 - Not every bug above has a story. The last three, and most of those about merges, membership and space, are covered only by random runs.
-- When a follower copies a range that has split meanwhile, it can't know which version the other half wants, and keeps the last put in its log. If that put never committed, and the value that it replaces was the last intact copy, that value is lost. No seed has shown this.

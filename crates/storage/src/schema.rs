@@ -9,6 +9,7 @@
 //! | `n` | any | the node's own state |
 //! | `r` | any | the node's receipts for idempotent writes |
 //! | `s` | segment | its live blocks |
+//! | `v` | | spares: dropped entries whose values may still be wanted |
 //! | `x` | segment, first block | a live extent's length, and its key |
 
 use crate::{Result, disk::DiskError};
@@ -27,6 +28,7 @@ pub enum Table {
     Node = b'n' as isize,
     Receipts = b'r' as isize,
     Segments = b's' as isize,
+    Spares = b'v' as isize,
     Extents = b'x' as isize,
 }
 

@@ -58,7 +58,7 @@ impl Core {
             return Err(Fail::Lost);
         }
         for other in overlapping.into_iter().map(|other| other.id).collect::<Vec<_>>() {
-            self.drop_replica(other, NEVER_AGAIN)?;
+            self.drop_replica(other, NEVER_AGAIN);
         }
 
         let new_shape = self.unique();
@@ -73,7 +73,6 @@ impl Core {
         self.owners.insert(new.span.start.clone(), range);
         self.may_have_orphans = true;
         self.dirty.insert(range);
-        self.salvage(range, state.applied.index)?;
         Ok(new_shape)
     }
 
@@ -130,8 +129,8 @@ impl Core {
         let replica = self.replica_in_shape(range, shape)?;
         let dropped = replica.group.restart_from(state.range, state.applied);
         (replica.holding, replica.merge, replica.count, replica.aged_at) = (Holding::Whole, state.merge, count, now);
-        self.salvage(range, dropped)?;
         self.store.drop_entries(range, dropped);
+        self.salvage()?;
         self.persist_after_checkpoint(range);
         self.dirty.insert(range);
         Ok(())

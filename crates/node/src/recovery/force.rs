@@ -65,14 +65,14 @@ impl Core {
         if overlapping.iter().any(|other| other.generation > generation || other.span.start < span.start) {
             return Err(Error::Unavailable.into());
         }
-        overlapping.iter().try_for_each(|absorbed| self.drop_replica(absorbed.id, NEVER_AGAIN))?;
+        overlapping.iter().for_each(|absorbed| self.drop_replica(absorbed.id, NEVER_AGAIN));
 
         let generation = generation + GENERATION_LEAP;
         let replica = ReplicaId(generation);
         // Placement is found by its range's id, so that one keeps it.
         let id = if lost.id == RangeId::SYSTEM { lost.id } else { RangeId(self.rng.random()) };
         if self.replicas.contains_key(&lost.id) {
-            self.drop_replica(lost.id, if id == lost.id { replica } else { NEVER_AGAIN })?;
+            self.drop_replica(lost.id, if id == lost.id { replica } else { NEVER_AGAIN });
         }
         let members = vec![Member { node: self.id, replica, role: Role::Voter, born: self.store.epoch() }];
         let state = RangeState {

@@ -121,7 +121,7 @@ impl Core {
     pub fn add_member(&mut self, range: &Descriptor) -> Result<()> {
         let Some(member) = range.member(self.id) else { return Ok(()) };
         match self.replicas.get_mut(&range.id) {
-            Some(old) if old.group.replica() < member.replica => self.drop_replica(range.id, member.replica)?,
+            Some(old) if old.group.replica() < member.replica => self.drop_replica(range.id, member.replica),
             Some(old) => {
                 let later = old.group.replica() == member.replica && old.range().generation < range.generation;
                 if later && old.holding == Holding::Nothing {
@@ -139,21 +139,19 @@ impl Core {
     }
 
     /// Ends a replica. Its keys stay, for whichever replica owns them next, or until they are found to be orphans.
-    pub fn drop_replica(&mut self, range: RangeId, least_next: ReplicaId) -> Result<()> {
+    pub fn drop_replica(&mut self, range: RangeId, least_next: ReplicaId) {
         let replica = self.replicas.remove(&range).expect("the caller found it");
         tracing::debug!(%range, "dropped a replica");
         if replica.holding != Holding::Nothing {
             self.owners.remove(&replica.range().span.start);
             self.scans.disturb_span(&replica.range().span);
             self.may_have_orphans = true;
-            self.salvage(range, u64::MAX)?;
         }
         self.store.drop_group(range);
         self.store.unshelve(Shelf::Node, &Shelved::Replica.key(range.0));
         self.store.shelve(Shelf::Node, &Shelved::Tombstone.key(range.0), &least_next);
         self.store.request_checkpoint();
         self.cluster.drop_range(range);
-        Ok(())
     }
 
     /// A later route that shows the replica to be out of its range, or the range to have been absorbed.
@@ -163,7 +161,7 @@ impl Core {
         (!stays).then_some(later)
     }
 
-    pub fn drop_obsolete(&mut self) -> Result<()> {
+    pub fn drop_obsolete(&mut self) {
         let (mut obsolete, mut spared) = (Vec::new(), false);
         for (&id, replica) in &self.replicas {
             let (range, own) = (replica.range(), replica.group.replica());
@@ -190,10 +188,9 @@ impl Core {
         }
         self.routes_changed |= spared;
         for (id, least_next) in obsolete {
-            self.drop_replica(id, least_next)?;
+            self.drop_replica(id, least_next);
             self.routes_changed = true;
         }
-        Ok(())
     }
 
     /// Makes a new cluster's two ranges, if this run is one of those that founded it.

@@ -26,6 +26,11 @@ pub async fn drop_orphans_forever(cx: Cx) -> Served<()> {
 }
 
 impl Core {
+    /// False once the key's range is known not to name this node.
+    pub fn may_come_to_own(&self, key: &Key) -> bool {
+        self.routes.find(key).is_none_or(|route| route.range.member(self.id).is_some())
+    }
+
     /// One step, which moves `from` on.
     fn drop_orphans(&mut self, from: &mut Key) -> Result<()> {
         let mut budget = KEYS_PER_TICK;
@@ -49,7 +54,7 @@ impl Core {
             };
             let route = self.routes.find(&first);
             let span = route.map_or(gap.clone(), |route| route.range.span.intersection(&gap)).from(&first);
-            if route.is_none_or(|route| route.range.member(self.id).is_some()) {
+            if self.may_come_to_own(&first) {
                 (*from, self.may_have_orphans) = (span.end, true);
                 continue;
             }

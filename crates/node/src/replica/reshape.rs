@@ -166,6 +166,7 @@ impl Core {
             bytes: bytes + upper_count.bytes,
             estimated: estimated || upper_count.estimated,
         };
-        self.drop_replica(right.id, NEVER_AGAIN)
+        self.drop_replica(right.id, NEVER_AGAIN);
+        Ok(())
     }
 }

@@ -19,7 +19,7 @@ const FULL_PATIENCE: Duration = Duration::from_secs(2);
 impl Core {
     pub fn tick_replicas(&mut self) -> Result<()> {
         if std::mem::take(&mut self.routes_changed) {
-            self.drop_obsolete()?;
+            self.drop_obsolete();
         }
         let (now, each_second) = (self.now.moment, self.peers.tick.is_multiple_of(10));
         let may_stand = !self.peers.own.stopping && !self.peers.own.stalled;
@@ -47,7 +47,7 @@ impl Core {
         partners.into_iter().for_each(|node| self.watch(node));
         led.into_iter().for_each(|range| self.steer(range));
         self.trim_logs(retained_bytes);
-        Ok(())
+        if each_second { self.salvage() } else { Ok(()) }
     }
 
     /// Shortens the longest logs. One that a follower is about to need may grow until all are twice the limit.

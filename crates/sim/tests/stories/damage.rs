@@ -1,7 +1,7 @@
 //! Flipped bits, lost files and failed syncs.
 
-use crate::{fill, members, tell, time_to_write, version};
-use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, secs};
+use crate::{fill, members, spoil, tell, time_to_write, version};
+use oncekv_sim::{Cut, Damage, Load, Shape, secs};
 use oncekv_types::{Error, Response};
 
 fn uncached() -> Shape {
@@ -10,19 +10,12 @@ fn uncached() -> Shape {
     shape
 }
 
-fn spoil(cluster: &mut Cluster, key: &str, nodes: &[usize]) {
-    let Ok(Response::Found { value: Some(value), .. }) = cluster.get(0, key) else { panic!("{key} is absent") };
-    for &node in nodes {
-        assert!(cluster.machines[node].media().damage_value(&mut cluster.dice, value.bytes()) > 0);
-    }
-}
-
 #[test]
 fn reads_are_served_from_whichever_replica_is_intact() {
     tell(uncached(), |cluster| {
         fill(cluster, 0, 0..3, 9000);
         cluster.sleep(secs(1));
-        (0..3).for_each(|intact| spoil(cluster, &Load::key(intact), &[(intact + 1) % 3, (intact + 2) % 3]));
+        (0..3).for_each(|intact| spoil(cluster, 0, &Load::key(intact), &[(intact + 1) % 3, (intact + 2) % 3]));
         for node in cluster.nodes() {
             assert_eq!(cluster.scan_all(node).unwrap().len(), 3);
             (0..3).for_each(|number| _ = version(cluster.get(node, &Load::key(number))));
@@ -35,7 +28,7 @@ fn a_value_with_no_intact_copy_is_an_error_and_can_be_overwritten() {
     tell(uncached(), |cluster| {
         version(cluster.put(0, "k", 9000));
         cluster.sleep(secs(1));
-        spoil(cluster, "k", &[0, 1, 2]);
+        spoil(cluster, 0, "k", &[0, 1, 2]);
         assert_eq!(cluster.get(1, "k"), Err(Error::Unreadable));
         version(cluster.put(2, "k", 9000));
     });
@@ -46,7 +39,7 @@ fn the_scrub_finds_and_repairs_damage_that_nobody_reads() {
     tell(uncached(), |cluster| {
         fill(cluster, 0, 0..30, 300_000);
         cluster.sleep(secs(1));
-        spoil(cluster, &Load::key(17), &[1]);
+        spoil(cluster, 0, &Load::key(17), &[1]);
         cluster.sleep(cluster.shape.settings.storage.scrub_rest + secs(15));
         let disk = cluster.metrics(1).disk;
         assert_eq!((disk.damaged_values_total, disk.missing_values), (1, 0));

@@ -1,6 +1,6 @@
 //! Cases that random runs found, retold so that they don't depend on a seed.
 
-use crate::{fill, members, tell, time_to_write, version};
+use crate::{fill, members, spoil, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
 use oncekv_types::Request;
 
@@ -107,5 +107,30 @@ fn a_follower_that_has_to_copy_keeps_a_value_that_only_its_log_has() {
         cluster.start(holder);
         cluster.wait_until_healthy();
         assert_eq!(version(cluster.get(leader, "k")), written);
+    });
+}
+
+#[test]
+fn a_put_that_never_committed_does_not_displace_the_last_intact_copy_after_a_split() {
+    let mut shape = Shape::tiny();
+    (shape.settings.retained_log_bytes, shape.settings.storage.cache_bytes) = (1000, 0);
+    shape.settings.repair_after = secs(600);
+    tell(shape, |cluster| {
+        let [holder, heir, absent] = members(cluster, "z");
+        cluster.kill(absent);
+        let written = version(cluster.put(holder, "z", 9000));
+        cluster.sleep(secs(1));
+        spoil(cluster, holder, "z", &[heir]);
+        cluster.isolate(holder, Cut::Drop);
+        assert!(cluster.put(holder, "z", 9000).is_err());
+
+        cluster.start(absent);
+        time_to_write(cluster, heir, "other");
+        fill(cluster, heir, 0..40, 9000);
+        cluster.sleep(secs(1));
+        assert!(cluster.routes(heir).len() > 2);
+        cluster.heal_network();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(heir, "z")), written);
     });
 }

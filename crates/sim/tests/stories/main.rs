@@ -81,6 +81,14 @@ fn time_to_write(cluster: &mut Cluster, node: usize, key: &str) -> Duration {
     }
 }
 
+/// Damages the key's value on these nodes.
+fn spoil(cluster: &mut Cluster, via: usize, key: &str, nodes: &[usize]) {
+    let Ok(Response::Found { value: Some(value), .. }) = cluster.get(via, key) else { panic!("{key} is absent") };
+    for &node in nodes {
+        assert!(cluster.machines[node].media().damage_value(&mut cluster.dice, value.bytes()) > 0);
+    }
+}
+
 fn elections(cluster: &Cluster) -> u64 {
     cluster.nodes().map(|node| cluster.metrics(node).elections_total).sum()
 }

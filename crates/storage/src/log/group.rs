@@ -32,6 +32,9 @@ pub struct Groups {
     logs: BTreeMap<RangeId, GroupLog>,
     /// Since the last checkpoint.
     changed: BTreeSet<RangeId>,
+    /// Entries that were dropped, and still hold their values.
+    pub(crate) spares: Vec<Entry>,
+    spares_changed: bool,
     /// What the values of all the entries take on disk.
     pub(crate) held_bytes: u64,
 }
@@ -48,11 +51,15 @@ impl Groups {
     pub(crate) fn load(view: &View) -> Result<Self> {
         let logs =
             view.range(Table::Logs, &[], None).map(|row| row.map(|(key, log)| (RangeId(schema::number(&key)), log)));
-        let groups = Self { logs: logs.collect::<Result<_>>()?, ..Self::default() };
+        let spares = view.get(Table::Spares, &[])?.unwrap_or_default();
+        let groups = Self { logs: logs.collect::<Result<_>>()?, spares, ..Self::default() };
         Ok(Self { held_bytes: bytes(&groups.held_extents()), ..groups })
     }
 
     pub(crate) fn save(&mut self, index: &mut Index) {
+        if std::mem::take(&mut self.spares_changed) {
+            index.insert(Table::Spares, &[], &self.spares);
+        }
         for range in std::mem::take(&mut self.changed) {
             match self.logs.get(&range) {
                 Some(log) => index.insert(Table::Logs, &range.0.to_be_bytes(), log),
@@ -66,7 +73,7 @@ impl Groups {
     }
 
     pub(crate) fn held_extents(&self) -> Vec<Extent> {
-        extents(self.logs.values().flat_map(|log| &log.entries))
+        extents(self.logs.values().flat_map(|log| &log.entries).chain(&self.spares))
     }
 
     fn change(&mut self, range: RangeId) -> &mut GroupLog {
@@ -94,28 +101,28 @@ impl Groups {
     }
 
     pub(crate) fn take(&mut self, range: RangeId, index: u64) -> Place {
-        let entry = self.change(range).entries.pop_front();
-        let found = entry.as_ref().map(|entry| entry.position.index);
-        assert_eq!(found, Some(index), "range {range} applies an entry that is not its first synced one");
-        let place = entry.and_then(|entry| entry.value).map(|value| value.place).unwrap_or_default();
-        self.held_bytes -= place.disk_bytes();
-        place
+        let entry = self.change(range).entries.pop_front_if(|entry| entry.position.index == index);
+        self.hand_over(entry.unwrap_or_else(|| panic!("entry {index} is not the first synced one of range {range}")))
     }
 
-    pub(crate) fn take_value(&mut self, range: RangeId, index: u64) -> Option<Place> {
-        let entries = &mut self.change(range).entries;
-        let at = entries.binary_search_by_key(&index, |entry| entry.position.index).ok()?;
-        let place = entries[at].value.take()?.place;
-        self.held_bytes -= place.disk_bytes();
-        Some(place)
-    }
-
-    pub(crate) fn drop_entries(&mut self, range: RangeId, index: u64) -> Vec<Extent> {
+    pub(crate) fn drop_entries(&mut self, range: RangeId, index: u64) {
         let log = self.change(range);
         let dropped = log.entries.partition_point(|entry| entry.position.index <= index);
-        let dropped = extents(&log.entries.drain(..dropped).collect::<Vec<_>>());
-        self.held_bytes -= bytes(&dropped);
-        dropped
+        let spares: Vec<_> = log.entries.drain(..dropped).filter(|entry| entry.value.is_some()).collect();
+        self.spares_changed |= !spares.is_empty();
+        self.spares.extend(spares);
+    }
+
+    pub(crate) fn take_spare(&mut self, at: usize) -> Place {
+        self.spares_changed = true;
+        let entry = self.spares.swap_remove(at);
+        self.hand_over(entry)
+    }
+
+    fn hand_over(&mut self, entry: Entry) -> Place {
+        let place = entry.value.map(|value| value.place).unwrap_or_default();
+        self.held_bytes -= place.disk_bytes();
+        place
     }
 
     pub(crate) fn remove(&mut self, range: RangeId) {

@@ -151,9 +151,14 @@ impl Store {
         self.log.groups.take(range, index)
     }
 
-    /// Like [`Store::take_entry`], but the entry stays, without its value. `None` if it has none.
-    pub fn take_value(&mut self, range: RangeId, index: u64) -> Option<Place> {
-        self.log.groups.take_value(range, index)
+    /// The entries that were dropped with a value. Each keeps it, across restarts, until it is taken.
+    pub fn spares(&self) -> &[batch::Entry] {
+        &self.log.groups.spares
+    }
+
+    /// Like [`Store::take_entry`]. The last spare moves to `at`.
+    pub fn take_spare(&mut self, at: usize) -> Place {
+        self.log.groups.take_spare(at)
     }
 
     /// Where the value of a synced entry that has not been taken is.
@@ -163,10 +168,9 @@ impl Store {
         Some(Located { key: key.clone(), version, fingerprint, place })
     }
 
-    /// Forgets the group's entries up to `index`. None of its records may be unsynced.
+    /// Makes spares of the group's entries up to `index`. None of its records may be unsynced.
     pub fn drop_entries(&mut self, range: RangeId, index: u64) {
-        let dropped = self.log.groups.drop_entries(range, index);
-        self.checkpoints.bury(&dropped);
+        self.log.groups.drop_entries(range, index);
     }
 
     /// Forgets the group, as of the next checkpoint.
