@@ -40,11 +40,25 @@ impl Site {
             let _ = listening.await;
 
             let Err(error) = result else { return Ok(()) };
-            damaged = matches!(error.downcast_ref(), Some(DiskError::IndexDamaged(_)));
+            let (site, cause) = (self.clone(), error.downcast_ref::<DiskError>().cloned());
+            damaged = spawn_blocking(move || cause.is_some_and(|cause| site.has_lost_index(&cause))).await?;
             if !damaged {
                 return Err(error);
             }
             tracing::error!(%error, "once another member is running, this node's data will be fetched anew");
+        }
+    }
+
+    /// A device that drops out for a moment, perhaps under several nodes at once, fails reads just as a bad sector
+    /// does. So the index must fail again, between two reads that work.
+    fn has_lost_index(&self, error: &DiskError) -> bool {
+        let folder = &self.folder;
+        match error {
+            DiskError::IndexDamaged(_) => folder.is_within_reach(),
+            DiskError::Unreadable(_) => {
+                folder.is_within_reach() && RealDisk::is_index_unreadable(&folder.path) && folder.is_within_reach()
+            }
+            DiskError::Full | DiskError::Io(_) => false,
         }
     }
 

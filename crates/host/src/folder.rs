@@ -89,6 +89,11 @@ impl Folder {
         Ok(Self { path: path.into(), identity, _lock })
     }
 
+    /// False once the file system has been unmounted, or while its device fails every read.
+    pub fn is_within_reach(&self) -> bool {
+        identity_file(&self.path).is_within_reach()
+    }
+
     pub fn enrol(&self, charter: Charter) -> Result<()> {
         let identity = Identity { charter: Some(charter), ..self.identity.clone() };
         identity_file(&self.path).write(&identity).with_context(|| format!("cannot write to {}", self.path.display()))

@@ -20,7 +20,7 @@ pub fn inspect(path: &Path, progress: impl Fn(u64)) -> Result<FolderReport> {
     let mut found = Inspection::default();
     if folder.identity.charter.is_some() {
         match StoppedDisk::open(path).and_then(|disk| found.run(&disk, |so_far| progress(so_far.live_bytes))) {
-            Err(damage @ DiskError::IndexDamaged(_)) => found.note_fault(damage),
+            Err(damage @ (DiskError::IndexDamaged(_) | DiskError::Unreadable(_))) => found.note_fault(damage),
             other => other?,
         }
     }

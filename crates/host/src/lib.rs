@@ -7,6 +7,7 @@ mod boot;
 pub mod config;
 pub mod disk;
 mod driver;
+mod errors;
 mod folder;
 mod founding;
 mod index;

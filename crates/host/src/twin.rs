@@ -4,13 +4,16 @@
 //! last write that finished; and if `a` was damaged later, `b` is its equal. Unlike a rename, this needs no free
 //! space and no commit of the file system's journal.
 
-use crate::seal::{seal, unseal};
-use rustix::fs::{FallocateFlags, fallocate};
+use crate::{
+    errors::{if_present, is_media_error},
+    seal::{seal, unseal},
+};
+use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind},
-    os::unix::fs::FileExt,
+    io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -28,18 +31,41 @@ impl Twin {
         self.paths.iter().any(|own| own == path)
     }
 
-    /// `None` if neither copy is whole. Write it back before acting on it, since the copies may differ.
+    /// `None` if neither copy is whole, and an error if the device then refuses one. Write it back before acting on
+    /// it, since the copies may differ.
     pub fn read<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
-        Ok(self.read_copy(0)?.or(self.read_copy(1)?))
+        match self.read_copy(0) {
+            Ok(None) => self.read_copy(1),
+            Err(error) if is_media_error(&error) => self.read_copy(1)?.map(Some).ok_or(error),
+            first => first,
+        }
     }
 
     fn read_copy<T: DeserializeOwned>(&self, side: usize) -> io::Result<Option<T>> {
         Ok(if_present(fs::read(&self.paths[side]))?.and_then(|bytes| unseal(&bytes)))
     }
 
+    /// Whether the device itself, and not the page cache, gives the start of either copy.
+    pub fn is_within_reach(&self) -> bool {
+        #[repr(align(4096))]
+        struct Block([u8; 4096]);
+        self.paths.iter().any(|path| {
+            let file = File::options().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path);
+            file.and_then(|file| file.read_at(&mut Block([0; _]).0, 0)).is_ok_and(|bytes| bytes > 0)
+        })
+    }
+
     /// Writes the record as it was read, ending with the copy that it came from, which may be the only whole one.
     pub fn mend<T: Serialize + DeserializeOwned>(&self, record: &T) -> io::Result<()> {
-        let order = if self.read_copy::<T>(0)?.is_some() { [1, 0] } else { [0, 1] };
+        let order = match self.read_copy::<T>(0) {
+            Ok(Some(_)) => [1, 0],
+            Err(error) if !is_media_error(&error) => return Err(error),
+            _ => [0, 1],
+        };
+        // Writing part of a block begins with reading it, so a copy that can't be read needs a new file.
+        if self.read_copy::<T>(order[0]).is_err_and(|error| is_media_error(&error)) {
+            fs::remove_file(&self.paths[order[0]])?;
+        }
         self.write_in(order, record)
     }
 
@@ -73,11 +99,4 @@ impl Twin {
 
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
-}
-
-pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
-    }
 }

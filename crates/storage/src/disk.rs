@@ -83,7 +83,7 @@ pub enum Job {
 #[derive(Clone, Debug)]
 pub enum Done {
     Ok,
-    /// One result for each region. A region that the file doesn't hold in full is an error.
+    /// One result for each region. One that the file doesn't hold in full is [`DiskError::Unreadable`].
     Read(Vec<Result<Bytes, DiskError>>),
     Failed(DiskError),
 }
@@ -98,7 +98,11 @@ pub enum DiskError {
     /// The index fails its checksums, or has lost a file. The node has to start afresh from its peers.
     #[error("the index is damaged: {0}")]
     IndexDamaged(String),
-    /// Names the file and the cause.
+    /// A read found its file missing or short, or the device could not give the bytes.
+    #[error("{0}")]
+    Unreadable(String),
+    /// A failed write or sync, or a failure that says nothing of the data, such as too many open files. Names the
+    /// file and the cause.
     #[error("{0}")]
     Io(String),
 }
@@ -172,7 +176,16 @@ impl FileId {
 }
 
 impl Done {
-    /// For any job but a read.
+    /// For a read.
+    pub fn into_regions(self) -> Result<Vec<Result<Bytes, DiskError>>, DiskError> {
+        match self {
+            Self::Read(regions) => Ok(regions),
+            Self::Failed(error) => Err(error),
+            Self::Ok => panic!("a read ended with no bytes"),
+        }
+    }
+
+    /// For any other job.
     pub fn into_result(self) -> Result<(), DiskError> {
         match self {
             Self::Failed(error) => Err(error),

@@ -5,7 +5,7 @@
 use crate::{
     Record, Result,
     checkpoint::Checkpoint,
-    disk::{Disk, Done, FileId, Job},
+    disk::{Disk, DiskError, FileId, Job},
     index::{Index, View},
     items::Site,
     open::find_batches,
@@ -74,7 +74,7 @@ impl Inspection {
         if journal_bytes < last.journal_bytes {
             self.note_fault(format_args!("the journal has {journal_bytes} of its {} bytes", last.journal_bytes));
         }
-        let found = find_batches(disk, last, journal_bytes.min(last.journal_bytes));
+        let found = find_batches(disk, last, journal_bytes.min(last.journal_bytes))?;
         let expected = last.replay_from.batch + 1..;
         self.batches_since = expected.take_while(|number| found.contains_key(number)).count() as u64;
         let lost = last.replay_from.batch + self.batches_since + 1;
@@ -96,11 +96,7 @@ impl Inspection {
 
     fn check_values(&mut self, disk: &dyn Disk, step: Vec<(Key, Record)>) -> Result<()> {
         let regions = step.iter().flat_map(|(_, record)| record.place.extents()).map(Extent::region).collect();
-        let pieces = match disk.run(Job::Read(regions)) {
-            Done::Read(pieces) => pieces,
-            failed => return failed.into_result(),
-        };
-        let mut pieces = pieces.into_iter();
+        let mut pieces = disk.run(Job::Read(regions)).into_regions()?.into_iter();
         for (key, Record { item, place: stored, .. }) in step {
             self.keys += 1;
             self.live_bytes += item.size_bytes();
@@ -114,7 +110,8 @@ impl Inspection {
                     match own.into_iter().collect::<Result<_>>().map(|own| assemble(own, item.fingerprint)) {
                         Ok(Some(_)) => None,
                         Ok(None) => Some(format!("the value in {} fails its checksum", place(&extents[0]))),
-                        Err(error) => Some(error.to_string()),
+                        Err(DiskError::Unreadable(cause)) => Some(cause),
+                        Err(error) => return Err(error),
                     }
                 }
             };

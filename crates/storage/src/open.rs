@@ -2,11 +2,12 @@
 //!
 //! A torn end is dropped. So is everything from a damaged header on, but never silently: like an old or empty disk,
 //! it starts a new [`Epoch`], and the node's replicas then ask their peers what they may have forgotten.
+//! A failure that is not damage, such as a lack of memory, drops nothing: the store doesn't open.
 
 use crate::{
     Result, Settings, Store,
     checkpoint::Checkpoint,
-    disk::{BLOCK_BYTES, Disk, DiskError, Done, FileId, Job, Region, Run},
+    disk::{BLOCK_BYTES, Disk, DiskError, FileId, Job, Region, Run},
     index::Index,
     log::{Groups, JournalPoint, Log, batch::Batch},
     read,
@@ -30,7 +31,7 @@ impl Store {
         let files = disk.files()?;
 
         let journal_bytes = files.iter().find(|info| info.file == FileId::Journal).map_or(0, |info| info.len_bytes);
-        let found = find_batches(&*disk, &last, journal_bytes.min(last.journal_bytes));
+        let found = find_batches(&*disk, &last, journal_bytes.min(last.journal_bytes))?;
         let witnessed = witness.filter(|witness| witness.checkpoint == last.number).map_or(0, |witness| witness.batch);
         let synced = found.values().map(|batch| batch.synced).fold(witnessed, u64::max);
         let mut groups = Groups::load(index.view())?;
@@ -75,26 +76,42 @@ impl Store {
 }
 
 /// Every intact header with the checkpoint's salt, by number.
-pub(crate) fn find_batches(disk: &dyn Disk, last: &Checkpoint, len_bytes: u64) -> BTreeMap<u64, Batch> {
-    let whole = Region { file: FileId::Journal, offset_bytes: 0, len_bytes: len_bytes / BLOCK_BYTES * BLOCK_BYTES };
-    let journal = read_regions(disk, vec![whole]).map(|mut regions| regions.remove(0)).unwrap_or_default();
+pub(crate) fn find_batches(disk: &dyn Disk, last: &Checkpoint, len_bytes: u64) -> Result<BTreeMap<u64, Batch>> {
+    let journal = read_journal(disk, len_bytes / BLOCK_BYTES)?;
     let (mut found, mut at) = (BTreeMap::new(), 0);
     while at < journal.len() {
         let (batch, len_bytes) = Batch::decode(&journal[at..], last.salt).unzip();
         found.extend(batch.filter(|batch| batch.number > last.replay_from.batch).map(|batch| (batch.number, batch)));
         at += len_bytes.unwrap_or(1).next_multiple_of(BLOCK_BYTES) as usize;
     }
-    found
+    Ok(found)
 }
 
-fn read_regions(disk: &dyn Disk, regions: Vec<Region>) -> Option<Vec<Bytes>> {
-    if regions.iter().all(|region| region.len_bytes == 0) {
-        return None;
+/// A block that can't be read comes as zeros, so that it costs no header but its own.
+fn read_journal(disk: &dyn Disk, blocks: u64) -> Result<Bytes> {
+    let region = |first, count| Region {
+        file: FileId::Journal,
+        offset_bytes: first * BLOCK_BYTES,
+        len_bytes: count * BLOCK_BYTES,
+    };
+    if blocks == 0 {
+        return Ok(Bytes::new());
     }
-    match disk.run(Job::Read(regions)) {
-        Done::Read(regions) => regions.into_iter().collect::<Result<_>>().ok(),
-        Done::Ok | Done::Failed(_) => None,
+    if let Some(whole) = read_regions(disk, vec![region(0, blocks)])?.remove(0) {
+        return Ok(whole);
     }
+    let pieces = read_regions(disk, (0..blocks).map(|block| region(block, 1)).collect())?;
+    let zeros = Bytes::from_static(&[0; BLOCK_BYTES as usize]);
+    Ok(pieces.into_iter().map(|piece| piece.unwrap_or_else(|| zeros.clone())).collect_vec().concat().into())
+}
+
+/// `None` for each region that is unreadable. Any other failure must end the start, which would void the journal.
+fn read_regions(disk: &dyn Disk, regions: Vec<Region>) -> Result<Vec<Option<Bytes>>> {
+    let if_readable = |region| match region {
+        Err(DiskError::Unreadable(_)) => Ok(None),
+        other => other.map(Some),
+    };
+    disk.run(Job::Read(regions)).into_regions()?.into_iter().map(if_readable).collect()
 }
 
 /// For a batch whose sync may not have ended: whether its values are all there. If so, they are synced now.
@@ -103,7 +120,8 @@ fn sync_values(disk: &dyn Disk, batch: &Batch) -> Result<bool> {
     for value in batch.notes.iter().filter_map(|note| note.value()).filter(|value| !value.place.extents().is_empty()) {
         let regions = value.place.extents().iter().map(Extent::region).collect_vec();
         files.extend(regions.iter().map(|region| region.file));
-        if read_regions(disk, regions).and_then(|pieces| read::assemble(pieces, value.fingerprint)).is_none() {
+        let pieces: Option<Vec<_>> = read_regions(disk, regions)?.into_iter().collect();
+        if pieces.and_then(|pieces| read::assemble(pieces, value.fingerprint)).is_none() {
             return Ok(false);
         }
     }

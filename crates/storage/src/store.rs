@@ -243,8 +243,7 @@ impl Store {
                 return Ok(Some(Finished::Repaired));
             }
             Task::Read(mut read) => {
-                let Done::Read(regions) = done else { return done.into_result().map(|()| None) };
-                let values = self.finish_read(&mut read, &regions)?;
+                let values = self.finish_read(&mut read, &done.into_regions()?)?;
                 if read.reader != Reader::Cleanup {
                     return Ok(Some(Finished::Read(values)));
                 }

@@ -1,8 +1,13 @@
 //! The journal and the segments. They bypass the page cache, so a run is exactly one write to the device.
 
-use super::aio::{self, Operation};
-use super::{buffers::Buffers, io_error};
-use crate::twin::{if_present, sync_folder};
+use super::{
+    aio::{self, Operation},
+    buffers::Buffers,
+};
+use crate::{
+    errors::{if_present, io_error, read_error},
+    twin::sync_folder,
+};
 use bytes::Bytes;
 use lru::LruCache;
 use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Region, Run};
@@ -82,7 +87,7 @@ impl Files {
         let read = regions.iter().zip(opened).map(|(&region, opened)| {
             let filled =
                 opened.and_then(|(_, buffer)| results.next().expect("each read has a result").map(|()| buffer));
-            filled.map(Bytes::from_owner).map_err(|error| self.failed(region, error))
+            filled.map(Bytes::from_owner).map_err(|error| read_error(self.place(region), error))
         });
         Done::Read(read.collect())
     }
@@ -140,7 +145,11 @@ impl Files {
     }
 
     fn failed(&self, region: Region, error: io::Error) -> DiskError {
-        io_error(format_args!("{} at byte {}", self.path(region.file).display(), region.offset_bytes), error)
+        io_error(self.place(region), error)
+    }
+
+    fn place(&self, region: Region) -> String {
+        format!("{} at byte {}", self.path(region.file).display(), region.offset_bytes)
     }
 
     fn get(&self, id: FileId) -> io::Result<Arc<File>> {

@@ -14,8 +14,9 @@ pub(crate) use stopped::StoppedDisk;
 pub use witness::DiskId;
 
 use crate::{
+    errors::{if_present, io_error},
     index::Index,
-    twin::{if_present, sync_folder},
+    twin::sync_folder,
 };
 use ballast::{BALLAST_BYTES, Ballast};
 use bytes::Bytes;
@@ -23,9 +24,7 @@ use files::Files;
 use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, Tables, Usage, Witness};
 use pool::Pool;
 use std::{
-    fmt::Display,
-    fs,
-    io::{self, ErrorKind},
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -82,6 +81,11 @@ impl RealDisk {
             sync_folder(folder)
         };
         discard().map_err(|error| io_error(folder.display(), error))
+    }
+
+    /// Reads every byte of a closed disk's index, and says whether the device refuses any.
+    pub fn is_index_unreadable(folder: &Path) -> bool {
+        Index::is_unreadable(&folder.join(INDEX))
     }
 
     /// Starts a job, and calls `finished` from another thread.
@@ -185,11 +189,4 @@ pub(crate) fn offered_bytes(folder: &Path, earlier_bytes: u64) -> io::Result<u64
 fn free_bytes(folder: &Path) -> io::Result<u64> {
     let space = rustix::fs::statvfs(folder)?;
     Ok(space.f_bavail * space.f_frsize)
-}
-
-pub(crate) fn io_error(place: impl Display, error: io::Error) -> DiskError {
-    match error.kind() {
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
-        _ => DiskError::Io(format!("{place}: {error}")),
-    }
 }

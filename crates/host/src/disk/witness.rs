@@ -1,8 +1,10 @@
 //! Keeps the [`Witness`] in the machine's memory: it outlives a killed process, but no reboot, and no copy of the
 //! disk can bring it back. It is named by the disk's id, so an old copy of the disk meets the newer witness.
 
-use super::io_error;
-use crate::seal::{seal, unseal};
+use crate::{
+    errors::io_error,
+    seal::{seal, unseal},
+};
 use oncekv_storage::disk::{DiskError, Witness};
 use rustix::{fs::OFlags, process::geteuid};
 use serde::{Deserialize, Serialize};

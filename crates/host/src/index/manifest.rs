@@ -5,7 +5,7 @@ use super::{
     snapshot::Run,
     table::{Label, Shelf},
 };
-use crate::{disk::io_error, twin::Twin};
+use crate::{errors::read_error, twin::Twin};
 use oncekv_storage::disk::DiskError;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -53,7 +53,7 @@ pub fn list(slots: &[Slot]) -> Vec<ListedRun> {
 
 /// Opens every listed table. Changes nothing on disk.
 pub fn load(folder: &Path, shelf: &Shelf) -> Result<Vec<Slot>, DiskError> {
-    let listed: Option<Vec<ListedRun>> = file(folder).read().map_err(|error| io_error(folder.display(), error))?;
+    let listed: Option<Vec<ListedRun>> = file(folder).read().map_err(|error| read_error(folder.display(), error))?;
     let listed =
         listed.ok_or_else(|| DiskError::IndexDamaged(format!("{} has no whole manifest", folder.display())))?;
     let open = |listed: ListedRun| {

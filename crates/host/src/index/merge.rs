@@ -71,7 +71,7 @@ impl Core {
         if let Err(error) = result {
             tracing::warn!(%error, "a merge of the index failed");
             state.merge_failed = true;
-            if matches!(error, DiskError::IndexDamaged(_)) {
+            if matches!(error, DiskError::IndexDamaged(_) | DiskError::Unreadable(_)) {
                 state.broken = Some(error);
             }
         }

@@ -9,7 +9,11 @@ mod policy;
 mod snapshot;
 mod table;
 
-use crate::{disk::io_error, threads, twin::sync_folder};
+use crate::{
+    errors::{io_error, is_media_error},
+    threads,
+    twin::sync_folder,
+};
 use lsm_tree::{InternalValue, ValueType};
 use manifest::Slot;
 use oncekv_storage::disk::{Changes, DiskError, Tables};
@@ -91,6 +95,13 @@ impl Index {
 
     pub fn invalidate(folder: &Path) -> io::Result<()> {
         manifest::file(folder).remove()
+    }
+
+    pub fn is_unreadable(folder: &Path) -> bool {
+        let read_through =
+            |entry: io::Result<fs::DirEntry>| io::copy(&mut fs::File::open(entry?.path())?, &mut io::sink());
+        let mut files = fs::read_dir(folder).into_iter().flatten();
+        files.any(|entry| read_through(entry).is_err_and(|error| is_media_error(&error)))
     }
 
     /// Reads a closed index without changing it.

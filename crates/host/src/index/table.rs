@@ -1,7 +1,7 @@
 //! The index's files: immutable sorted tables, which `lsm-tree` writes, caches and checks.
 
 use super::Chore;
-use crate::disk::io_error;
+use crate::errors::{if_present, io_error, read_error};
 use lsm_tree::{Cache, Checksum, CompressionType, DescriptorTable, InternalValue, table::Writer};
 use oncekv_storage::disk::DiskError;
 use serde::{Deserialize, Serialize};
@@ -102,7 +102,11 @@ impl Shelf {
     ) -> Result<(Arc<Table>, Duration), DiskError> {
         let number = self.next_number.fetch_add(1, Relaxed);
         let path = self.path(number);
-        let failed = |error| table_error(&path, error);
+        // Nothing depends on the new table yet, so no fault in it is damage to the index.
+        let failed = |error| match error {
+            lsm_tree::Error::Io(error) => io_error(path.display(), error),
+            other => DiskError::Io(format!("{}: {other:?}", path.display())),
+        };
         let mut attempt = || {
             // With filters and block indexes in pieces, only their tops stay in memory.
             let writer = Writer::new(path.clone(), number, 0).map_err(failed)?;
@@ -144,7 +148,7 @@ impl Shelf {
     }
 
     fn unlink(&self, number: u64) {
-        if let Err(error) = crate::twin::if_present(fs::remove_file(self.path(number))) {
+        if let Err(error) = if_present(fs::remove_file(self.path(number))) {
             tracing::warn!(%error, number, "cannot remove an unused table of the index");
         }
     }
@@ -170,11 +174,11 @@ impl Shelf {
     }
 }
 
-/// Damage costs the node its data, so a failure of the system, such as too many open files, never counts as that.
+/// For a read of a listed table. The library reports some bad bytes as I/O errors, but those have no number.
 fn table_error(path: &Path, error: lsm_tree::Error) -> DiskError {
     match error {
         lsm_tree::Error::Io(error) if error.raw_os_error().is_some() && error.kind() != ErrorKind::NotFound => {
-            io_error(path.display(), error)
+            read_error(path.display(), error)
         }
         lsm_tree::Error::Io(error) => DiskError::IndexDamaged(format!("{}: {error}", path.display())),
         other => DiskError::IndexDamaged(format!("{}: {other:?}", path.display())),

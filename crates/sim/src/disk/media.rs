@@ -55,7 +55,7 @@ pub(super) fn pieces(run: &Run) -> impl Iterator<Item = (usize, Bytes)> + '_ {
 }
 
 fn missing(file: FileId) -> DiskError {
-    DiskError::Io(format!("{file} is missing, or too short"))
+    DiskError::Unreadable(format!("{file} is missing, or too short"))
 }
 
 impl Media {
