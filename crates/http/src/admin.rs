@@ -60,7 +60,7 @@ impl Api {
         let request = read_json(upload).await?;
         match &request {
             Routes(span) | StartCheck(span) if !span.is_empty() => {}
-            PollCheck { .. } | Leaderless { .. } => {}
+            PollCheck { .. } | Replicas { .. } => {}
             ForceRange { node, range } if !range.span.is_empty() => {
                 tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");
             }

@@ -16,6 +16,7 @@ mod reporter;
 mod settings;
 mod shares;
 mod status;
+pub mod survivors;
 
 pub use coordinator::Coordinator;
 pub use reporter::Reporter;

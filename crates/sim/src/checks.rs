@@ -36,7 +36,7 @@ impl Cluster {
         }
     }
 
-    fn healthy_status(&mut self) -> Result<ClusterStatus, String> {
+    pub(crate) fn healthy_status(&mut self) -> Result<ClusterStatus, String> {
         let node = self.any_node();
         let status = self.status(node).ok_or("placement can't be reached")?;
         if status.health == Health::Healthy && status.ranges_moving == 0 {
@@ -152,7 +152,7 @@ impl Cluster {
     }
 
     /// A write in doubt may still land between two of these, so a difference is an error only if it lasts.
-    fn compare_counts(&mut self) -> Result<(), String> {
+    pub(crate) fn compare_counts(&mut self) -> Result<(), String> {
         let node = self.any_node();
         let entries = self.scan_all(node)?;
         let size = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.size_bytes() } else { 0 };
@@ -177,7 +177,7 @@ impl Cluster {
         self.coverage.add_metrics(&metrics);
     }
 
-    fn written_keys(&self) -> Vec<String> {
+    pub(crate) fn written_keys(&self) -> Vec<String> {
         let written = self.record.operations.iter().filter_map(|operation| match &operation.action {
             Action::Write(write) => Some(write.key.clone()),
             Action::Get { .. } | Action::Scan(_) => None,

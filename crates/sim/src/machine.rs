@@ -186,6 +186,19 @@ impl Cluster {
         self.machines[node].disk.drop_witness();
     }
 
+    /// It is gone for good, with its disk.
+    pub fn destroy(&mut self, node: usize) {
+        self.cut_power(node);
+        self.swap_disk(node, None);
+        self.machines[node].destroyed = true;
+    }
+
+    /// Starts an empty node under a destroyed one's name.
+    pub fn take_over(&mut self, node: usize) {
+        self.machines[node].destroyed = false;
+        self.start(node);
+    }
+
     /// Begins a clean stop.
     pub fn stop(&mut self, node: usize) {
         tracing::info!("stop n{node}");

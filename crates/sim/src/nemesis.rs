@@ -95,9 +95,7 @@ impl Nemesis {
             return;
         };
         let whole = cluster.machines.iter().all(|machine| machine.is_up() || machine.destroyed) && cluster.is_whole();
-        cluster.cut_power(node);
-        cluster.swap_disk(node, None);
-        cluster.machines[node].destroyed = true;
+        cluster.destroy(node);
         self.bereaved = Some(if whole { cluster.reboots } else { 0 });
         cluster.join();
     }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub(crate) struct Record {
     pub operations: Vec<Operation>,
     /// Each open scan's place among the operations, and the key that its next page starts at.
-    scans: BTreeMap<Unique, (usize, Key)>,
+    pub scans: BTreeMap<Unique, (usize, Key)>,
 }
 
 fn name(key: &Key) -> String {

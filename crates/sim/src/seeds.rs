@@ -48,16 +48,17 @@ impl fmt::Display for Failure {
 pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
     let outcome = catch_unwind(|| {
         let mut dice = Dice::new(seed);
-        let (mut shape, outages) = (Shape::draw(&mut dice), dice.chance(12));
-        if outages {
+        let (mut shape, kind) = (Shape::draw(&mut dice), dice.within(0..16));
+        if kind < 3 {
             // A full disk beside a lost node would be two faults.
             shape.settings.storage.capacity_bytes = 8 << 20;
         }
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
-        match outages {
-            true => cluster.suffer_outages(),
-            false => Nemesis::default().rampage(&mut cluster),
+        match kind {
+            0 | 1 => cluster.suffer_outages(),
+            2 => cluster.suffer_disaster(),
+            _ => Nemesis::default().rampage(&mut cluster),
         }
         cluster.finish();
         cluster.coverage.add("simulated seconds", cluster.now.as_secs());

@@ -84,6 +84,11 @@ pub struct Span {
 }
 
 impl Span {
+    /// That of the first range, which holds the cluster's own records and never splits.
+    pub fn system() -> Self {
+        Self { start: Key::default(), end: Key::new(Space::Internal, "") }
+    }
+
     pub fn all() -> Self {
         Self { start: Key::default(), end: Key::END }
     }

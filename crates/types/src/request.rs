@@ -99,8 +99,8 @@ pub enum Request {
     StartCheck(Span),
     /// `Check`: how far one replica is with that.
     PollCheck { node: NodeId, check: Unique },
-    /// `Replicas`: those on one node that have no leader.
-    Leaderless { node: NodeId },
+    /// `Replicas`: those on one node.
+    Replicas { node: NodeId },
     /// `Done`. **May lose data.** Makes the node's replica of the range its only voter, or an empty range if the
     /// node has no copy. The new descriptor is later than `range`.
     ForceRange { node: NodeId, range: Descriptor },

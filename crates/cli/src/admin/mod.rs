@@ -3,7 +3,6 @@
 pub mod keys;
 pub mod node;
 pub mod recover;
-mod salvage;
 pub mod status;
 pub mod verify;
 

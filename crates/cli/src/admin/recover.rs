@@ -3,10 +3,7 @@
 //! It touches only ranges that were just seen to refuse service, and only if it is given the code of a preview that
 //! still holds.
 
-use super::{
-    Map, describe,
-    salvage::{self, Survivor},
-};
+use super::{Map, describe};
 use crate::{
     connect::Cluster,
     output::{bytes, counted, say, warn},
@@ -14,6 +11,7 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use oncekv_client::Error;
+use oncekv_placement::survivors::{self, Survivor};
 use oncekv_types::{ClusterStatus, Descriptor, Health, NodeId, RangeId, Request, Response, Span, Tally, checksum};
 use serde::Serialize;
 use serde_json::json;
@@ -87,7 +85,7 @@ impl Plan {
             let each = try_join_all(up.iter().map(|node| survivors(cluster, &node.name))).await?;
             anyhow::Ok(each.into_iter().flatten().collect::<Vec<_>>())
         };
-        let ranges = salvage::ranges(&map.routes, &survey().await?, status.complete);
+        let ranges = survivors::ranges(&map.routes, &survey().await?, status.complete);
         let probes = stream::iter(ranges).map(async |range| Ok(is_stuck(cluster, &range).await?.then_some(range)));
         let stuck: Result<Vec<_>> = probes.buffered(PROBES_AT_ONCE).try_collect().await;
         // By now every replica of a stuck range has given up on its leader.
@@ -95,7 +93,7 @@ impl Plan {
 
         let mut steps = Vec::new();
         for range in stuck?.into_iter().flatten() {
-            let best = salvage::best(&range, &survivors);
+            let best = survivors::best(&range, &survivors);
             let member = up.iter().find(|node| range.member(NodeId::of(&node.name)).is_some());
             let empty_home = member.or(up.first()).context("no node is up")?;
             let node = best.map_or(empty_home.name.clone(), |it| map.name(it.node));
@@ -144,7 +142,7 @@ impl Plan {
 
 async fn survivors(cluster: &Cluster, name: &str) -> Result<Vec<Survivor>> {
     let node = NodeId::of(name);
-    match cluster.maintain(Request::Leaderless { node }).await.with_context(|| format!("can't ask {name}"))? {
+    match cluster.maintain(Request::Replicas { node }).await.with_context(|| format!("can't ask {name}"))? {
         Response::Replicas(states) => Ok(states.into_iter().map(|state| Survivor { node, state }).collect()),
         other => bail!("expected the replicas of {name}, and got {other:?}"),
     }

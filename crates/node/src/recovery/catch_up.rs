@@ -51,8 +51,7 @@ impl Core {
         if !behind || applying || replica.holds_last_state() || state.applied.index < replica.group.committed() {
             return Err(Fail::Lost);
         }
-        let others = self.owners.values().filter(|&&other| other != range).map(|other| self.replicas[other].range());
-        let overlapping: Vec<_> = others.filter(|other| other.span.overlaps(&new.span)).collect();
+        let overlapping: Vec<_> = self.owners_within(&new.span).filter(|other| other.id != range).collect();
         // A range keeps its start for life, so one whose start is now another's has been absorbed.
         if !overlapping.iter().all(|other| new.span.contains(&other.span.start) && other.generation < new.generation) {
             return Err(Fail::Lost);

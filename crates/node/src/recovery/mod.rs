@@ -17,6 +17,8 @@ pub struct Recovery {
     catching_up: BTreeSet<RangeId>,
     /// Replicas, by their shape, that wait for a checkpoint.
     pub sealing: BTreeMap<RangeId, (Unique, u64)>,
+    /// Those of them that an operator has forced. They write and say nothing yet, so a crash leaves no trace of them.
+    pub forced: BTreeSet<RangeId>,
     /// Ranges whose next replica starts in doubt.
     pub distrusted: BTreeSet<RangeId>,
     /// Snapshots that other nodes are comparing themselves with.

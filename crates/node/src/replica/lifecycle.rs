@@ -9,7 +9,7 @@ use crate::{Genesis, core::Core};
 use oncekv_replication::{Ballot, Command, Group, Proposal};
 use oncekv_storage::{Result, Shelf};
 use oncekv_types::{
-    Descriptor, Epoch, Key, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role, Route, Space, Span,
+    Descriptor, Epoch, Key, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role, Route, Span,
 };
 use oncekv_wire::{Merge, RangeState};
 use std::collections::{BTreeMap, BTreeSet};
@@ -212,7 +212,7 @@ impl Core {
                 born: Epoch(boot.0),
             })
             .collect();
-        let system = Span { start: Key::default(), end: Key::new(Space::Internal, "") };
+        let system = Span::system();
         let rest = Span { start: system.end.clone(), end: Key::END };
         for (id, span) in [(RangeId::SYSTEM, system), (RangeId(2), rest)] {
             let range = Descriptor { id, span, generation: REPLICAS as u64, members: members.clone() };
@@ -237,6 +237,7 @@ impl Core {
         let checkpointed = self.store.checkpointed();
         let durable: Vec<_> = self.recovery.sealing.extract_if(.., |_, (_, needed)| *needed <= checkpointed).collect();
         for (range, (shape, _)) in durable {
+            self.recovery.forced.remove(&range);
             if let Ok(replica) = self.replica_in_shape(range, shape) {
                 replica.group.set_whole(true);
                 self.dirty.insert(range);

@@ -21,12 +21,12 @@ pub use lifecycle::NEVER_AGAIN;
 use meter::Meter;
 use oncekv_replication::{Command, Durable, Group, Proposal};
 use oncekv_storage::{Result, log::NewEntry};
-use oncekv_types::{Descriptor, Item, Key, Moment, NodeId, Outcome, RangeId, Tally, Unique};
+use oncekv_types::{Descriptor, Item, Key, Moment, NodeId, Outcome, RangeId, Span, Tally, Unique};
 use oncekv_wire::{Merge, Message, RangeState, Refusal};
 pub use orphans::drop_orphans_forever;
 use serde::{Deserialize, Serialize};
 pub use shelf::Shelved;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 pub use survey::survey_forever;
 
 /// What a replica has of its range's keys.
@@ -114,6 +114,11 @@ impl Replica {
         RangeState { range: self.range().clone(), applied: self.group.applied(), merge: self.merge.clone() }
     }
 
+    /// How long its log has had uncommitted entries, with none of them committing.
+    pub fn stuck_for(&self, now: Moment) -> Duration {
+        now - self.progress.1
+    }
+
     pub fn is_frozen(&self) -> bool {
         matches!(self.merge, Merge::Frozen(_))
     }
@@ -151,6 +156,11 @@ impl Core {
         Some(&self.replicas[id]).filter(|replica| replica.range().span.contains(key))
     }
 
+    /// The ranges whose replicas here own any key of the span.
+    pub fn owners_within(&self, span: &Span) -> impl Iterator<Item = &Descriptor> {
+        self.owners.values().map(|id| self.replicas[id].range()).filter(|range| range.span.overlaps(span))
+    }
+
     /// The replica, provided that its keys have changed only by writes since `shape` was taken.
     pub fn replica_in_shape(&mut self, range: RangeId, shape: Unique) -> crate::task::Served<&mut Replica> {
         self.replicas.get_mut(&range).filter(|replica| replica.shape == shape).ok_or(Fail::Lost)
@@ -179,6 +189,9 @@ impl Core {
 
     /// Writes, applies and sends all that the replica can.
     pub fn settle(&mut self, range: RangeId) -> Result<()> {
+        if self.recovery.forced.contains(&range) {
+            return Ok(());
+        }
         self.persist(range);
         let Some(replica) = self.replicas.get_mut(&range) else { return Ok(()) };
         replica.group.on_synced(self.store.synced());

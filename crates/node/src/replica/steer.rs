@@ -79,7 +79,7 @@ impl Core {
             self.dirty.insert(range);
             return;
         }
-        if now - replica.progress.1 > STEER_AGAIN_AFTER {
+        if replica.stuck_for(now) > STEER_AGAIN_AFTER {
             // If a split's new range exists, the split is committed. Followers that hold that range can't copy this
             // one as it was before, and so can't help to commit it again.
             let has_happened = |command: &[u8]| match Proposal::decode(command).map(|proposal| proposal.command) {
@@ -92,7 +92,7 @@ impl Core {
             split.into_iter().for_each(|position| replica.group.adopt_commit(position));
         }
         let is_full = |node| self.peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes == 0);
-        if now - replica.progress.1 > FULL_PATIENCE
+        if replica.stuck_for(now) > FULL_PATIENCE
             && replica.range().voters().any(|node| node != self.id && is_full(node))
         {
             // Under another leader, the entry that they have no room for is dropped, and deletes get through.

@@ -148,7 +148,7 @@ async fn answer(cx: &Cx, request: Request) -> Served<Response> {
         Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {
             return at_node(cx, cursor.node, request, Error::ScanGone).await;
         }
-        Request::PollCheck { node, .. } | Request::Leaderless { node } | Request::ForceRange { node, .. } => {
+        Request::PollCheck { node, .. } | Request::Replicas { node } | Request::ForceRange { node, .. } => {
             return at_node(cx, node, request, Error::Unavailable).await;
         }
         Request::Routes(_) | Request::Metrics => return serve_client(cx, request).await,
@@ -224,7 +224,7 @@ async fn serve_client(cx: &Cx, request: Request) -> Served<Response> {
         Request::Metrics => Ok(Response::Metrics(Box::new(cx.core().node_metrics()))),
         Request::StartCheck(span) => check::start(cx, span).await,
         Request::PollCheck { check, .. } => check::poll(cx, check).await,
-        Request::Leaderless { .. } => Ok(cx.core().leaderless()),
+        Request::Replicas { .. } => Ok(cx.core().replica_states()),
         Request::ForceRange { range, .. } => recovery::force(cx, range).await,
     }
 }

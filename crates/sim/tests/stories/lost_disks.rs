@@ -2,7 +2,7 @@
 
 use crate::{fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Request, Response};
+use oncekv_types::Error;
 
 /// A and B hold a write that C lacks. B loses it while A is cut off.
 fn forget_a_write(cluster: &mut Cluster, keeps_image: bool, reboots: bool) {
@@ -104,27 +104,5 @@ fn a_node_killed_again_and_again_as_it_applies_and_opens_stays_in_step() {
             cluster.machines[1].fuse = (round % 2 == 0).then_some(round / 2);
             cluster.start(1);
         }
-    });
-}
-
-#[test]
-fn after_two_of_three_are_destroyed_an_operator_recovers_what_the_third_has() {
-    tell(Shape::tiny(), |cluster| {
-        fill(cluster, 0, 0..24, 9000);
-        cluster.sleep(secs(5));
-        for dead in [1, 2] {
-            cluster.cut_power(dead);
-            cluster.machines[dead].destroyed = true;
-            cluster.join();
-        }
-        cluster.sleep(secs(10));
-        assert_eq!(cluster.get(0, &Load::key(0)), Err(Error::Unavailable));
-
-        let node = cluster.id(0);
-        let Ok(Response::Replicas(stranded)) = cluster.call(0, Request::Leaderless { node }) else { panic!("no list") };
-        for replica in stranded {
-            assert_eq!(cluster.call(0, Request::ForceRange { node, range: replica.range }), Ok(Response::Done));
-        }
-        assert_eq!(cluster.wait_until_healthy().keys, 24);
     });
 }

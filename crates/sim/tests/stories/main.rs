@@ -7,6 +7,7 @@ mod cleanup;
 mod damage;
 mod discoveries;
 mod failover;
+mod forced;
 mod lost_disks;
 mod placement;
 mod requests;

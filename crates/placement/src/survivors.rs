@@ -3,7 +3,7 @@
 use oncekv_types::{Descriptor, Key, NodeId, RangeId, ReplicaState, Route, RouteTable, Span, checksum};
 use std::collections::BTreeSet;
 
-/// A replica without a leader, on a node that answers.
+/// A replica on a node that answers.
 pub struct Survivor {
     pub node: NodeId,
     pub state: ReplicaState,
@@ -18,14 +18,18 @@ pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<
     for route in routes.iter().cloned().chain(held).filter(|route| !route.range.span.is_empty()) {
         table.learn(&route);
     }
+    let generation = table.iter().map(|route| route.range.generation).max().unwrap_or(0);
+    // Routes don't outlive a restart, so nobody may remember the system range's.
+    if table.find(&Key::default()).is_none() {
+        let range = Descriptor { id: RangeId::SYSTEM, span: Span::system(), generation, members: Vec::new() };
+        table.learn(&Route { range, term: 0, leader: None });
+    }
     let mut ranges: Vec<Descriptor> = table.iter().map(|route| route.range.clone()).collect();
-    let generation = ranges.iter().map(|range| range.generation).max().unwrap_or(0);
     let uncovered = |key: &&Key| fill_gaps && table.find(key).is_none();
-    let (first, last) = (Key::default(), Key::END);
     let gap_starts =
         ranges.iter().map(|range| &range.span.end).chain(survivors.iter().map(|it| &it.state.range.span.start));
-    let starts = gap_starts.chain([&first]).filter(uncovered).chain(ranges.iter().map(|range| &range.span.start));
-    let bounds = Vec::from_iter(starts.chain([&last]).cloned().collect::<BTreeSet<_>>());
+    let starts = gap_starts.filter(uncovered).chain(ranges.iter().map(|range| &range.span.start));
+    let bounds = Vec::from_iter(starts.cloned().chain([Key::END]).collect::<BTreeSet<_>>());
     for gap in bounds.windows(2).filter(|pair| uncovered(&&pair[0])) {
         let span = Span { start: gap[0].clone(), end: gap[1].clone() };
         // A range keeps its start for life, so a survivor that starts here is this range before a split.
@@ -72,12 +76,12 @@ mod tests {
     fn a_copy_from_before_a_split_serves_for_the_lower_half() {
         let (parent, child) = (range(2, b"a", b"\xff", 1), range(3, b"m", b"\xff", 2));
         let survivors = [survivor(1, &parent, (1, 9), true), survivor(2, &child, (1, 1), true)];
-        assert_eq!(ranges(&[], &survivors, false), std::slice::from_ref(&child));
+        assert_eq!(ranges(&[], &survivors, false), [range(1, b"", b"\x01", 2), child.clone()]);
         let filled = ranges(&[], &survivors, true);
-        assert_eq!(filled[1..], [range(2, b"a", b"m", 2), child]);
+        assert_eq!(filled[2..], [range(2, b"a", b"m", 2), child]);
         assert_eq!(
             filled.iter().map(|range| best(range, &survivors).map(|it| it.node.0)).collect::<Vec<_>>(),
-            [None, Some(1), Some(2)]
+            [None, None, Some(1), Some(2)]
         );
     }
 }

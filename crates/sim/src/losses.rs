@@ -1,0 +1,70 @@
+//! Checks that a forced recovery lost no more than it said it might.
+
+use crate::record::Record;
+use oncekv_history::{Action, Body, Condition, Operation, Outcome, Seen, Write};
+use oncekv_types::{Key, Space, Span};
+use std::{collections::BTreeMap, time::Duration};
+
+pub(crate) struct Loss {
+    pub span: Span,
+    /// How far its keys may have gone back. `None` if no copy was left.
+    pub back_to: Option<Duration>,
+}
+
+impl Record {
+    /// The operations from `reads` on are gets of every key. For each key in a loss, one put of what was found
+    /// replaces its history. Returns how many of those keys differ from their last acknowledged write.
+    pub fn accept(&mut self, reads: usize, losses: &[Loss]) -> u64 {
+        let (mut left, mut changed) = (BTreeMap::new(), 0);
+        for read in &self.operations[reads..] {
+            let Action::Get { key, found } = &read.action else { continue };
+            let covering = losses.iter().filter(|loss| loss.span.contains(&Key::new(Space::User, key)));
+            let Some(back_to) = covering.map(|loss| loss.back_to).min() else { continue };
+            let since_us = back_to.map_or(0, |time| time.as_micros() as u64);
+            assert!(
+                (found.is_none() && back_to.is_none()) || self.may_have_held(key, found.as_ref(), since_us, reads),
+                "unannounced loss: {read}, which it has not held since {back_to:?}"
+            );
+            changed += u64::from(!self.may_have_held(key, found.as_ref(), read.sent_us, reads));
+            left.insert(key.clone(), found.clone());
+        }
+        // Scans span lost and other keys. They were checked before the recovery.
+        self.operations.retain(|operation| match &operation.action {
+            Action::Write(Write { key, .. }) | Action::Get { key, .. } => !left.contains_key(key),
+            Action::Scan(_) => false,
+        });
+        self.scans.clear();
+        for (key, Seen { version, size_bytes, checksum }) in left.into_iter().filter_map(|(key, it)| Some((key, it?))) {
+            let (body, outcome) = (checksum.map(|checksum| Body { size_bytes, checksum }), Outcome::Stored { version });
+            let write = Write { key, body, condition: Condition::Always, idempotency_key: None, outcome };
+            self.operations.push(Operation { client: 0, sent_us: 0, answered_us: 1, action: Action::Write(write) });
+        }
+        changed
+    }
+
+    /// Whether a write can have left the key so, that no other had certainly replaced by `since_us`.
+    fn may_have_held(&self, key: &str, found: Option<&Seen>, since_us: u64, before: usize) -> bool {
+        let writes = self.operations[..before].iter().filter_map(|operation| match &operation.action {
+            Action::Write(write) if write.key == key => Some((operation, write)),
+            _ => None,
+        });
+        let took_effect = |write: &Write| matches!(write.outcome, Outcome::Stored { .. } | Outcome::Deleted);
+        // A retry can be answered long after it took effect, so a write counts from its first attempt.
+        let first_sent_us = |(operation, write): (&Operation, &Write)| {
+            let same =
+                |other: &Write| write.idempotency_key.is_some() && other.idempotency_key == write.idempotency_key;
+            writes.clone().filter(|(_, other)| same(other)).map(|(it, _)| it.sent_us).fold(operation.sent_us, u64::min)
+        };
+        let settled = writes.clone().filter(|(it, write)| took_effect(write) && it.answered_us < since_us);
+        let replaced_before_us = settled.map(first_sent_us).max();
+        let body = found.and_then(|seen| Some(Body { size_bytes: seen.size_bytes, checksum: seen.checksum? }));
+        // A copy may lack a value because a later write had replaced it. If it lacks that write too, the key goes.
+        let rewritten =
+            writes.clone().any(|(it, write)| it.answered_us >= since_us && write.outcome != Outcome::Refused);
+        (found.is_none() && (replaced_before_us.is_none() || rewritten))
+            || writes.clone().filter(|(_, write)| write.body == body).any(|(operation, write)| {
+                write.outcome == Outcome::Unknown
+                    || (took_effect(write) && Some(operation.answered_us) >= replaced_before_us)
+            })
+    }
+}
