@@ -5,10 +5,9 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from cluster import Cluster, Figures
+from cluster import Cluster, Figures, Results
 from disk import run
-
-Results = dict[str, Figures]
+from scale import loss, scale
 
 # Gigabytes of live values on a 4 GiB disk, by the percentage that they fill.
 FULL = {37: 1.5, 75: 3.1, 85: 3.5}
@@ -132,5 +131,6 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     **{f"{s}-cold": partial(cold_scans, s) for s in SHAPES},
     **{f"{s}-delete": partial(delete, s) for s in SHAPES},
     **{f"{s}-uncapped-{n}x{w}": partial(uncapped, s, n, w) for s in RATES for n in (1, 3) for w in (32, 256)},
+    **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss) for n in (3, 12, 40, 120)},
     **{f"fio-{n}": partial(fio, n) for n in (1, 3)},
 }

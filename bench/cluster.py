@@ -12,9 +12,10 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from disk import make_disk, run
+from disk import Disk, make_disk, run
 
 Figures = dict[str, Any]
+Results = dict[str, Figures]
 
 
 class Cluster(ExitStack):
@@ -23,16 +24,20 @@ class Cluster(ExitStack):
         self.options = options
         self.endpoint = ""
         self.pids: list[int] = []
+        self.disks: list[Disk] = []
 
     def make_disks(self, nodes: int = 3, capped: bool = True) -> None:
         self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="oncekv-", dir=self.options.dir)))
-        size_bytes = int(self.options.disk_gib * 1024) << 20
-        made = (make_disk(self.dir / f"n{n + 1}", size_bytes, self.options.fs, capped) for n in range(nodes))
+        size_bytes, mib_per_s = int(self.options.disk_gib * 1024) << 20, self.options.disk_mib_s if capped else 0
+        made = (make_disk(self.dir / f"n{n + 1}", size_bytes, self.options.fs, mib_per_s) for n in range(nodes))
         self.disks = [self.enter_context(disk) for disk in made]
 
-    def start(self, nodes: int = 3, capped: bool = True) -> None:
+    def start(self, nodes: int = 3, capped: bool = True, setting: tuple[str, ...] = ()) -> None:
+        if self.options.endpoint:
+            self.endpoint = self.options.endpoint
+            return
         self.make_disks(nodes, capped)
-        settings = [f"--set={setting}" for setting in self.options.set]
+        settings = [f"--set={it}" for it in (*setting, *self.options.set)]
         dev = self.spawn("dev", f"--nodes={nodes}", f"--dir={self.dir}", f"--port={self.options.port}", *settings)
         if not dev.stdout or not dev.stdout.readline().startswith("ready"):
             raise RuntimeError("the cluster did not start")

@@ -7,7 +7,6 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-CAP_BYTES_PER_S = 100 << 20
 CAP_OPS_PER_S = 3000
 SECTOR_BYTES = 512
 MKFS = {
@@ -29,11 +28,12 @@ class Disk:
     def _attribute(self, name: str) -> str:
         return Path("/sys/block", self.device.name, name).read_text().strip()
 
-    def cap(self, capped: bool) -> None:
+    def cap(self, mib_per_s: int) -> None:
+        """Zero lifts the caps."""
         for way in ("read", "write"):
-            for unit, limit in (("bps", CAP_BYTES_PER_S), ("iops", CAP_OPS_PER_S)):
+            for unit, limit in (("bps", mib_per_s << 20), ("iops", CAP_OPS_PER_S)):
                 rule = Path(f"/sys/fs/cgroup/blkio/blkio.throttle.{way}_{unit}_device")
-                rule.write_text(f"{self._attribute('dev')} {limit if capped else 0}")
+                rule.write_text(f"{self._attribute('dev')} {limit if mib_per_s else 0}")
 
     def counts(self) -> dict[str, int]:
         stat = [int(number) for number in self._attribute("stat").split()]
@@ -48,7 +48,7 @@ class Disk:
 
 
 @contextmanager
-def make_disk(path: Path, size_bytes: int, file_system: str, capped: bool) -> Iterator[Disk]:
+def make_disk(path: Path, size_bytes: int, file_system: str, mib_per_s: int) -> Iterator[Disk]:
     """Mounts a fresh disk at `path`. Its image is a sparse file beside it."""
     image = path.with_suffix(".img")
     path.mkdir()
@@ -59,6 +59,6 @@ def make_disk(path: Path, size_bytes: int, file_system: str, capped: bool) -> It
         run(*MKFS[file_system], disk.device)
         run("mount", "-o", "noatime", disk.device, path)
         undo.callback(run, "umount", path)
-        undo.callback(disk.cap, False)
-        disk.cap(capped)
+        undo.callback(disk.cap, 0)
+        disk.cap(mib_per_s)
         yield disk

@@ -7,8 +7,8 @@ import signal
 import sys
 from pathlib import Path
 
-from cases import CASES, Results
-from cluster import Cluster, Figures
+from cases import CASES
+from cluster import Cluster, Figures, Results
 from disk import MKFS
 
 
@@ -19,8 +19,8 @@ def per_second(series: list[Figures], counter: str) -> float:
 
 
 def describe(figures: Figures) -> str:
-    if not figures.get("series"):
-        return " ".join(f"{name}={value}" for name, value in figures.items() if name != "counts")
+    if not figures.get("series") or not figures["counts"]:
+        return " ".join(f"{name}={value}" for name, value in figures.items() if name not in ("counts", "series"))
     series, words = figures["series"], [f"{figures['seconds']:.0f}s {figures['ops_per_s']:.0f}op/s"]
     if figures["acked_bytes"]:
         used = [max(disk["used_bytes"] for disk in series[at]["counts"]) / 1e9 for at in (len(series) // 2, -1)]
@@ -58,6 +58,9 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `oncekv dev`")
     parser.add_argument("--fs", choices=MKFS, default="ext4", help="the file system")
     parser.add_argument("--disk-gib", type=float, default=4, help="each disk's size; the data is scaled to match")
+    parser.add_argument("--disk-mib-s", type=int, default=100, help="each disk's cap on reads, and on writes")
+    parser.add_argument("--endpoint", help="for the scale and loss cases: a running, empty cluster with such disks")
+    parser.add_argument("--rate", type=int, help="for the loss cases: operations a second")
     parser.add_argument("--steady-gb", type=float, default=10, help="how much to overwrite, on a disk of 4 GiB")
     parser.add_argument("--seconds", type=int, help="end the overwriting after this long")
     parser.add_argument("--save", type=Path, metavar="DIR", help="keep every figure, in DIR/CASE.json")

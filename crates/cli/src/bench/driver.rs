@@ -4,6 +4,7 @@ use super::{
     check::{Checker, LOADED, Read, Seen},
     probe::Probe,
     report::{Cost, Tally, round},
+    trace::Trace,
     value,
     workload::{Kind, Op, Workload},
 };
@@ -49,6 +50,7 @@ struct State {
     checker: Checker,
     phase: Tally,
     second: Tally,
+    trace: Option<Trace>,
 }
 
 pub struct Driver {
@@ -61,8 +63,8 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(cluster: Cluster, workload: Workload, probe: Probe, exactly_once: bool) -> Self {
-        let state = Mutex::new(State { checker: Checker::default(), phase: Tally::new(), second: Tally::new() });
+    pub fn new(cluster: Cluster, workload: Workload, probe: Probe, trace: Option<Trace>, exactly_once: bool) -> Self {
+        let state = Mutex::new(State { checker: Checker::default(), phase: Tally::new(), second: Tally::new(), trace });
         Self { cluster, workload, probe, exactly_once, slots: Arc::new(Semaphore::new(MOST_AT_ONCE as usize)), state }
     }
 
@@ -96,6 +98,7 @@ impl Driver {
             failed = self.report_seconds(name) => failed?,
         }
         let mut figures = self.state().phase.figures(name);
+        self.state().trace.as_mut().map_or(Ok(()), Trace::flush)?;
         let cpu_seconds = self.probe.cpu_seconds().zip(cpu_before).map(|(after, before)| after - before);
         let logged = self.logged().await;
         self.probe.sync()?;
@@ -142,6 +145,7 @@ impl Driver {
         let (mut ticks, mut written) = (interval_at(Instant::now() + SECOND, SECOND), self.probe.written_bytes());
         for second in 1.. {
             ticks.tick().await;
+            self.state().trace.as_mut().map_or(Ok(()), Trace::flush)?;
             let mut figures = std::mem::replace(&mut self.state().second, Tally::new()).figures(name);
             let before = std::mem::replace(&mut written, self.probe.written_bytes());
             (figures.second, figures.cost.written_bytes) =
@@ -180,7 +184,10 @@ impl Driver {
     }
 
     fn record(&self, op: Op, time: Duration, outcome: Result<u64, Fault>) {
-        let State { phase, second, .. } = &mut *self.state();
+        let State { phase, second, trace, .. } = &mut *self.state();
+        if let (Some(trace), Ok(bytes)) = (trace, &outcome) {
+            trace.add(op.kind, time, *bytes);
+        }
         for tally in [&mut *phase, second] {
             match outcome {
                 Ok(bytes) => tally.answered(op.kind, time, bytes),

@@ -4,6 +4,7 @@ mod check;
 mod driver;
 mod probe;
 mod report;
+mod trace;
 mod value;
 mod workload;
 
@@ -13,6 +14,7 @@ use bytesize::ByteSize;
 use driver::{Driver, Pace};
 use oncekv_types::Key;
 use std::{path::PathBuf, sync::Arc, time::Duration};
+use trace::Trace;
 use workload::{Shape, Workload};
 
 #[derive(clap::Args)]
@@ -46,6 +48,9 @@ pub struct Options {
     /// Count this process's CPU time and peak memory; give it for each node
     #[arg(long = "pid", value_name = "PID")]
     pids: Vec<u32>,
+    /// Write a line of CSV for each operation: its kind, when it began in Unix seconds, its seconds and its bytes
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
     /// Where its keys go. No key may begin with this yet [default: bench-RANDOM/]
     #[arg(long)]
     prefix: Option<String>,
@@ -61,11 +66,12 @@ impl Options {
         Key::user(&workload.key(0))?;
         ensure!(self.duration.is_some() || self.shape.mix.puts(), "with no puts in --mix, give a --duration");
         let probe = probe::Probe::new(&self.disks, &self.pids)?;
+        let trace = self.trace.as_deref().map(Trace::create).transpose()?;
         let occupied = cluster.client.scan(&prefix).await?.next().await?.is_some();
         ensure!(!occupied, "some keys begin with {prefix:?} already; the benchmark needs a prefix of its own");
         cluster.client.load_routes(&prefix).await?;
 
-        let driver = Arc::new(Driver::new(cluster.clone(), workload, probe, self.exactly_once));
+        let driver = Arc::new(Driver::new(cluster.clone(), workload, probe, trace, self.exactly_once));
         let outcome = tokio::select! {
             outcome = self.phases(&driver) => outcome,
             () = told_to_stop()? => Err(anyhow!("interrupted")),

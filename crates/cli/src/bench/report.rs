@@ -121,21 +121,17 @@ impl fmt::Display for Figures {
         let Self {
             phase, seconds, put_mb_per_s: put, read_mb_per_s: read, ops_per_s: ops, errors, wrong, cost, ..
         } = self;
-        let name = |kind: &Kind| format!("{kind:?}").to_lowercase();
+
         if let Some(second) = self.second {
             write!(f, "{phase:6} {second:4} s  put {put:6.1} MB/s  read {read:6.1} MB/s  {ops:6.0} ops/s  p99 ms:")?;
-            self.latency.iter().try_for_each(|(kind, it)| write!(f, " {} {:.1}", name(kind), it.p99_ms))?;
+            self.latency.iter().try_for_each(|(kind, it)| write!(f, " {kind} {:.1}", it.p99_ms))?;
             return cost
                 .written_bytes
                 .map_or(Ok(()), |bytes| write!(f, "  disks {:.1} MB/s", bytes as f64 / 1e6 / seconds));
         }
         writeln!(f, "{phase}: put {put:.1} MB/s, read {read:.1} MB/s, {ops:.0} ops/s, over {seconds:.1} s")?;
         for (kind, Latency { ops, p50_ms, p99_ms, max_ms }) in &self.latency {
-            writeln!(
-                f,
-                "  {:6} {ops:9} ops  p50 {p50_ms:7.2} ms  p99 {p99_ms:7.2} ms  max {max_ms:7.2} ms",
-                name(kind)
-            )?;
+            writeln!(f, "  {kind:6} {ops:9} ops  p50 {p50_ms:7.2} ms  p99 {p99_ms:7.2} ms  max {max_ms:7.2} ms")?;
         }
         let notes = [
             (self.longest_put_gap_ms, "ms was the longest time without an acknowledged put"),

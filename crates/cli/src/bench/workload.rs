@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use oncekv_types::MAX_VALUE_BYTES;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::{StandardNormal, Zipf, weighted::WeightedIndex};
-use std::{ops::Range, str::FromStr};
+use std::{fmt, ops::Range, str::FromStr};
 
 const DOCUMENTS_PER_FOLDER: u64 = 20;
 const FOLDERS_PER_USER: u64 = 5;
@@ -35,6 +35,9 @@ pub struct Shape {
     /// How much the steady phase favours popular keys; 0 is uniform
     #[arg(long, default_value_t = 0.99)]
     zipf: f64,
+    /// How many keys share each rank of popularity, as if that many sites used the store
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    sites: u64,
     /// Shares of put, get, delete, list (a folder's keys) and scan (with their values)
     #[arg(long, default_value = "put=70,get=25,list=5")]
     pub mix: Mix,
@@ -63,6 +66,12 @@ pub enum Kind {
     Delete,
     List,
     Scan,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
 }
 
 #[derive(Clone)]
@@ -135,6 +144,7 @@ pub struct Workload {
     sizes: Sizes,
     order: Order,
     ranks: Zipf<f64>,
+    sites: u64,
     mix: Mix,
     seed: u64,
 }
@@ -152,12 +162,14 @@ impl Workload {
         ensure!((0.0..=10.0).contains(&sigma), "--sigma must be from 0 to 10");
         ensure!((0.0..=10.0).contains(&shape.zipf), "--zipf must be from 0 to 10");
         let documents = load_bytes.div_ceil(mean).max(1);
+        ensure!(shape.sites <= documents, "--sites is more than the {documents} keys that --load makes");
         Ok(Self {
             prefix: prefix.into(),
             documents,
             sizes: Sizes { mu: 0.0, sigma, min: min as f64, max: max as f64 }.with_mean(mean as f64),
             order: shape.order,
-            ranks: Zipf::new(documents as f64, shape.zipf)?,
+            ranks: Zipf::new((documents / shape.sites) as f64, shape.zipf)?,
+            sites: shape.sites,
             mix: shape.mix.clone(),
             seed: shape.seed,
         })
@@ -212,8 +224,9 @@ impl Workload {
             let kind = (left_bytes > 0).then(|| self.mix.kinds[rng.sample(&self.mix.shares)])?;
             let size = if kind == Kind::Put { self.sizes.draw(&mut rng) } else { 0 };
             left_bytes = left_bytes.saturating_sub(size as u64);
-            let rank = (rng.sample(self.ranks) as u64).clamp(1, self.documents);
-            Some(Op { kind, document: self.shuffle(rank - 1, !self.seed), size, loads: false })
+            let rank = (rng.sample(self.ranks) as u64).clamp(1, self.documents / self.sites);
+            let index = (rank - 1) * self.sites + rng.random_range(0..self.sites);
+            Some(Op { kind, document: self.shuffle(index, !self.seed), size, loads: false })
         })
     }
 }
@@ -245,5 +258,20 @@ mod tests {
             assert!((48_500..51_500).contains(&puts.len()), "{} puts", puts.len());
             assert!(puts.iter().all(|op| (8_000..=2_000_000).contains(&op.size)));
         }
+    }
+
+    #[test]
+    fn sites_share_out_the_hottest_key() {
+        let hottest = |sites| {
+            let shape = Line::parse_from(["", "--size", "100", "--mix", "put=1", "--sites", sites]).shape;
+            let mut puts = vec![0; 10_000];
+            Workload::new(&shape, 1_000_000, "")
+                .unwrap()
+                .steady(10_000_000)
+                .for_each(|op| puts[op.document as usize] += 1);
+            puts.into_iter().max().unwrap()
+        };
+        assert!((9_000..11_000).contains(&hottest("1")));
+        assert!((1_200..1_500).contains(&hottest("10")));
     }
 }
