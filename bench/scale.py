@@ -26,7 +26,8 @@ def workload(nodes: int, cluster: Cluster) -> str:
     """Drafts with Zipf keys. With a site for every three nodes, the hottest key takes an eighth of a disk."""
     load_bytes = int(FULL * cluster.options.disk_gib * 2**30 * nodes / 3)
     return (
-        f"--workload=drafts --max=400KB --load={load_bytes} --sites={nodes // 3} --workers={WORKERS_PER_NODE * nodes}"
+        f"--workload=drafts --max=400KB --load={load_bytes} --sites={nodes // 3} "
+        f"--workers={WORKERS_PER_NODE * nodes} --timeout=60s"
     )
 
 

@@ -78,6 +78,13 @@ impl Routes {
         Choice { url, _reader: reader }
     }
 
+    /// Whom to ask for a key's route. Only a member is sure to know who has replaced a `suspect` leader.
+    pub fn informant(&mut self, key: &str, suspect: Option<&Url>) -> Url {
+        let replicas = self.find(key.as_bytes()).map(|route| route.replicas.clone()).unwrap_or_default();
+        let others = replicas.into_iter().filter(|url| Some(url) != suspect && self.is_well(url));
+        others.choose(&mut rand::rng()).unwrap_or_else(|| self.any_node())
+    }
+
     fn is_well(&self, url: &Url) -> bool {
         self.nodes.get(url).copied().flatten().is_none_or(|failed| failed.elapsed() > SHUN_FOR)
     }

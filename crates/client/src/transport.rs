@@ -95,7 +95,7 @@ impl Transport {
     ) -> Result<T, Error> {
         let (began, mut pause, mut in_doubt) = (Instant::now(), Duration::from_millis(4), false);
         loop {
-            self.refresh_route(call, false);
+            self.refresh_route(call, None);
             let choice = self.routes().choose(call.key.as_deref(), call.reads());
             let attempt = tokio::select! {
                 attempt = self.attempt(&choice.url, call) => attempt,
@@ -110,7 +110,7 @@ impl Transport {
             };
             if !matches!(setback, Setback::Busy(_) | Setback::Final(_)) {
                 self.routes().shun(&choice.url);
-                self.refresh_route(call, true);
+                self.refresh_route(call, Some(&choice.url));
             }
             in_doubt |= matches!(setback, Setback::InDoubt(_)) && !call.reads();
             // A wrong address or certificate should not take the whole timeout to show.
@@ -145,8 +145,8 @@ impl Transport {
         let led_before = leader();
         sleep(SUSPECT_AFTER).await;
         loop {
-            self.refresh_route(call, true);
-            sleep(SUSPECT_AFTER / 4).await;
+            self.refresh_route(call, Some(url));
+            sleep(SUSPECT_AFTER / 8).await;
             let replaced =
                 leader().is_some_and(|leader| leader != *url && (call.reads() || Some(leader) != led_before));
             if call.repeatable && replaced {
@@ -155,11 +155,12 @@ impl Transport {
         }
     }
 
-    fn refresh_route(self: &Arc<Self>, call: &Call, suspect: bool) {
+    /// A `suspect` node is not the one to ask.
+    fn refresh_route(self: &Arc<Self>, call: &Call, suspect: Option<&Url>) {
         let Some(key) = call.key.as_deref() else { return };
-        let Some(lookup) = self.routes().begin_lookup(key, suspect) else { return };
+        let Some(lookup) = self.routes().begin_lookup(key, suspect.is_some()) else { return };
         let (transport, start) = (self.clone(), oncekv_api::encode(key));
-        let url = self.routes().choose(Some(key), false).url;
+        let url = self.routes().informant(key, suspect);
         tokio::spawn(async move {
             let call = Call::new(Method::GET, format!("/v1/routes?start={start}&end={start}%00"));
             let ask = async { read_whole(transport.attempt(&url, &call).await?).await };

@@ -175,7 +175,7 @@ impl Core {
         self.kept.tick(now);
         self.tick_scans();
         self.tick_requests();
-        self.recovery.tick(now);
+        self.tick_recovery();
         self.tick_cluster()?;
         self.waiters.on_tick(now);
         Ok(())

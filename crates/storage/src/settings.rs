@@ -18,6 +18,8 @@ pub struct Settings {
     pub max_segment_bytes: u64,
     /// A batch of the log ends with the value that brings it to this size.
     pub batch_bytes: u64,
+    /// The most that waits for a fast disk. Less does for a slow one.
+    pub backlog_bytes: u64,
     /// A checkpoint starts once this much is dead, or the index's changes take `memtable_bytes` of memory, or the
     /// journal is half full.
     pub checkpoint_dead_bytes: u64,
@@ -56,6 +58,7 @@ impl Settings {
             min_segment_bytes: share(256, MIB, 4 * MIB),
             max_segment_bytes: share(64, 4 * MIB, 256 * MIB),
             batch_bytes: 4 * MIB,
+            backlog_bytes: 8 * MIB,
             checkpoint_dead_bytes: share(48, MIB, if roomy { 2 * GIB } else { 256 * MIB }),
             memtable_bytes: 64 * MIB,
             snapshot_bytes: 256 * MIB,

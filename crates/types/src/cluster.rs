@@ -87,6 +87,8 @@ pub struct NodeStatus {
 pub struct NodeMetrics {
     /// Whether it can reach a leader, and is not stopping.
     pub ready: bool,
+    /// Lately, entries have come faster than its disk takes them.
+    pub backlogged: bool,
     pub replicas: u64,
     /// Replicas that are copying their range, or may not vote yet.
     pub replicas_recovering: u64,

@@ -51,6 +51,7 @@ impl Core {
         };
         NodeMetrics {
             ready: reaches_a_leader && !self.peers.own.stopping,
+            backlogged: self.peers.own.backlogged,
             replicas: self.replicas.len() as u64,
             replicas_recovering: count(|group| !group.is_whole() || group.is_in_doubt()),
             leaders: count(|group| group.is_leader()),

@@ -152,7 +152,7 @@ async fn copy(cx: &Cx, range: RangeId, shape: Unique, leader: NodeId) -> Served<
     };
     let shape = cx.core().claim(shape, &state)?;
     let still_ours = |core: &mut Core| core.replica_in_shape(range, shape).map(drop);
-    let (whole_span, mut count, mut pace) = (&state.range.span, Count::default(), repair::Pace::default());
+    let (whole_span, mut count) = (&state.range.span, Count::default());
 
     let mut from = Some(whole_span.start.clone());
     while let Some(start) = from {
@@ -165,7 +165,7 @@ async fn copy(cx: &Cx, range: RangeId, shape: Unique, leader: NodeId) -> Served<
         while !span.is_empty() {
             let needed =
                 cx.with(|core| still_ours(core).and_then(|()| Ok(core.match_items(&mut span, &mut items)?)))?;
-            repair::copy_values(cx, leader, needed, &mut pace).await?;
+            repair::copy_values(cx, leader, needed).await?;
             if !span.is_empty() {
                 cx.tick().await;
             }

@@ -2,12 +2,14 @@
 
 mod catch_up;
 mod force;
+mod pace;
 mod repair;
 mod salvage;
 pub mod source;
 
+use crate::core::Core;
 pub use force::force;
-use oncekv_types::{Moment, RangeId, Unique};
+use oncekv_types::{RangeId, Unique};
 pub use repair::{lend, read_or_fetch, repair_forever};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,13 +25,17 @@ pub struct Recovery {
     pub distrusted: BTreeSet<RangeId>,
     /// Snapshots that other nodes are comparing themselves with.
     sources: BTreeMap<Unique, source::Source>,
+    pace: pace::Pace,
+}
+
+impl Core {
+    pub fn tick_recovery(&mut self) {
+        self.recovery.sources.retain(|_, source| self.now.moment < source.expires);
+        self.tick_pace();
+    }
 }
 
 impl Recovery {
-    pub fn tick(&mut self, now: Moment) {
-        self.sources.retain(|_, source| now < source.expires);
-    }
-
     /// The entries after this one are what a follower will need once it has caught up.
     pub fn needed_after(&self, range: RangeId) -> Option<u64> {
         self.sources.values().filter(|source| source.range == range).map(|source| source.index).min()

@@ -2,8 +2,8 @@
 //!
 //! A version's bytes never change, and each is checked against its fingerprint, so any node that has them will do.
 
+use super::pace::paced;
 use crate::{
-    TICK,
     core::Core,
     task::{Cx, Fail, Served, survive},
 };
@@ -14,17 +14,10 @@ use oncekv_types::{Key, NodeId, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{pin::pin, time::Duration};
 
-const CHUNK_OF_TRAFFIC: Duration = Duration::from_millis(40);
-
-/// Keeps a copy to half of the time while the node is also taking writes.
-#[derive(Default)]
-pub struct Pace {
-    owed: Duration,
-}
-
 /// Serves [`Op::Fetch`].
-pub async fn lend(cx: &Cx, wanted: Vec<(Key, Version)>) -> Served<Reply> {
+pub async fn lend(cx: &Cx, to: NodeId, wanted: Vec<(Key, Version)>) -> Served<Reply> {
     let (held, reading) = cx.with(|core| -> Served<_> {
+        wanted.first().into_iter().for_each(|(key, _)| core.keep_sources(to, key));
         let (mut held, mut located) = (Vec::new(), Vec::new());
         for (key, version) in &wanted {
             let record = core.store.view().item(key)?.filter(|record| record.item.version == *version);
@@ -77,17 +70,9 @@ impl Core {
     }
 }
 
-/// The bytes a second that clients write to this node.
-fn traffic(core: &Core) -> f64 {
-    core.replicas.values().map(|replica| replica.meter.per_second.write_bytes).sum()
-}
-
-/// Takes about two messages' worth off the front. Clients' writes queue behind a chunk, so while there are any it
-/// is no more than they write in a moment, which on a slow disk is much less.
+/// Takes a chunk off the front.
 fn next_chunk(cx: &Cx, wanted: &mut Vec<Located>) -> Vec<Located> {
-    let (most_bytes, traffic) = cx.with(|core| (2 * core.settings.message_bytes as i64, traffic(core)));
-    let beside_clients = ((traffic * CHUNK_OF_TRAFFIC.as_secs_f64()) as i64).clamp(most_bytes / 16, most_bytes);
-    let mut room_bytes = if traffic > 0.0 { beside_clients } else { most_bytes };
+    let mut room_bytes = cx.with(|core| core.chunk_bytes()) as i64;
     let fits = |located: &&Located| {
         let fits = room_bytes > 0;
         room_bytes -= i64::from(located.fingerprint.size_bytes);
@@ -117,19 +102,16 @@ async fn store(cx: &Cx, wanted: Vec<Located>, values: Vec<Option<Value>>) -> Ser
 }
 
 /// Fetches values, in key order, straight into sorted files. One that the node no longer has stays missing.
-pub async fn copy_values(cx: &Cx, from: NodeId, mut wanted: Vec<Located>, pace: &mut Pace) -> Served<()> {
+pub async fn copy_values(cx: &Cx, from: NodeId, mut wanted: Vec<Located>) -> Served<()> {
     while !wanted.is_empty() {
-        let (chunk, began) = (next_chunk(cx, &mut wanted), cx.now());
-        let mut values = vec![None; chunk.len()];
-        fetch(cx, from, &chunk, &mut values).await?;
-        store(cx, chunk, values).await?;
-        if cx.with(|core| core.replicas.values().map(|replica| replica.meter.per_second.writes).sum::<f64>() > 1.0) {
-            pace.owed += cx.now() - began;
-        }
-        while pace.owed >= TICK {
-            pace.owed -= TICK;
-            cx.tick().await;
-        }
+        let chunk = next_chunk(cx, &mut wanted);
+        let bytes = chunk.iter().map(|located| u64::from(located.fingerprint.size_bytes)).sum();
+        let copy = async {
+            let mut values = vec![None; chunk.len()];
+            fetch(cx, from, &chunk, &mut values).await?;
+            store(cx, chunk, values).await
+        };
+        paced(cx, bytes, copy).await?;
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use crate::{
     task::{Fail, Served},
 };
 use oncekv_storage::{Result, View};
-use oncekv_types::{Key, Moment, RangeId, ReplicaId, Span, Unique};
+use oncekv_types::{Key, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
 use oncekv_wire::Reply;
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ pub struct Source {
     pub index: u64,
     pub expires: Moment,
     replica: ReplicaId,
+    /// The follower, until it has had the last page.
+    reader: Option<NodeId>,
     span: Span,
     view: View,
 }
@@ -39,15 +41,15 @@ impl Core {
         let own =
             self.replicas.get(&range).filter(|own| own.group.is_leader() && own.group.applied().index >= least_index);
         let state = own.ok_or(Fail::Lost)?.state();
-        if !state.range.members.iter().any(|member| member.replica == replica) {
-            return Err(Fail::Lost);
-        }
+        let reader = Some(state.range.members.iter().find(|member| member.replica == replica).ok_or(Fail::Lost)?.node);
         self.recovery.sources.retain(|_, old| (old.range, old.replica) != (range, replica));
         let (span, view, expires) =
             (state.range.span.clone(), self.store.view().clone(), self.now.moment + IDLE_AT_MOST);
         // A repeat of this message takes another snapshot, so each has a name that only its own answer carries.
         let id = self.unique();
-        self.recovery.sources.insert(id, Source { range, index: state.applied.index, expires, replica, span, view });
+        self.recovery
+            .sources
+            .insert(id, Source { range, index: state.applied.index, expires, replica, reader, span, view });
         Ok(Reply::Source(id, Box::new(state)))
     }
 
@@ -57,20 +59,19 @@ impl Core {
         Ok(source)
     }
 
+    /// A follower is fetching values from here on. At its pace, one page's may take long.
+    pub(super) fn keep_sources(&mut self, follower: NodeId, key: &Key) {
+        let is_read = |source: &&mut Source| source.reader == Some(follower) && source.span.contains(key);
+        for source in self.recovery.sources.values_mut().filter(is_read) {
+            source.expires = self.now.moment + IDLE_AT_MOST;
+        }
+    }
+
     pub fn list_items(&mut self, id: Unique, from: &Key) -> Served<Reply> {
-        let (limit, most_bytes) = (self.settings.step_keys, 64 * self.settings.message_bytes);
+        let limit = self.settings.step_keys;
         let source = self.source(id)?;
         let rows = source.view.items(&source.span.from(from)).map(|row| row.map(|(key, record)| (key, record.item)));
-        let (mut items, mut next) = page(rows, limit)?;
-        // The follower fetches a page's values before it asks for the next, and must not be away for too long.
-        let mut bytes = 0;
-        if let Some(at) = items.iter().position(|(_, item)| {
-            let before = bytes;
-            bytes += item.size_bytes();
-            before > most_bytes
-        }) {
-            next = items.drain(at..).next().map(|(key, _)| key);
-        }
+        let (items, next) = page(rows, limit)?;
         Ok(Reply::Items { items, next })
     }
 
@@ -79,7 +80,7 @@ impl Core {
         let source = self.source(id)?;
         let (receipts, next) = page(receipts::within(&source.view, &source.span, from), limit)?;
         if next.is_none() {
-            source.expires = now + AFTERWARDS;
+            (source.expires, source.reader) = (now + AFTERWARDS, None);
         }
         Ok(Reply::Receipts { receipts, next })
     }

@@ -17,7 +17,7 @@ impl Core {
                 let needed = entries.iter().map(bytes).sum();
                 let first_unfit =
                     (after.index + 1..).zip(&*entries).position(|(index, entry)| index > *commit && bytes(entry) > 0);
-                if self.store.backlog_bytes() > self.settings.backlog_bytes {
+                if self.store.is_backlogged(0) {
                     break;
                 }
                 match self.store.room(needed) {

@@ -128,6 +128,11 @@ impl Replica {
         self.holding == Holding::Whole && self.is_frozen()
     }
 
+    /// Whether it has had entries to commit for a second, and has committed none.
+    pub fn is_stuck(&self, now: Moment) -> bool {
+        self.group.committed() == self.progress.0 && now - self.progress.1 > std::time::Duration::from_secs(1)
+    }
+
     /// Whether it may answer for its keys, once the answer has been confirmed.
     pub fn serves(&self) -> bool {
         self.group.is_whole() && !self.group.is_in_doubt() && !self.is_frozen()

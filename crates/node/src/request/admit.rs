@@ -1,6 +1,6 @@
 //! Decides when a leader proposes a write. Until then it waits in one bounded queue, and can still be refused.
 
-use super::ANSWER_WITHIN;
+use super::{ANSWER_WITHIN, flight::Flight};
 use crate::{core::Core, replica::Fate};
 use futures_channel::oneshot;
 use oncekv_replication::{Command, Proposal, Put, Surroundings, WriteCommand};
@@ -42,6 +42,7 @@ impl Waiting {
 pub struct Admission {
     queue: VecDeque<Waiting>,
     bytes: u64,
+    pub(super) flight: Flight,
 }
 
 enum Verdict {
@@ -76,8 +77,9 @@ impl Core {
         let mut disk_is_busy = false;
         while let Some(waiting) = self.admission.queue.pop_front() {
             let overdue = self.now.moment - waiting.since > WAIT_AT_MOST;
-            let backlog_bytes = self.store.backlog_bytes() + admitted_bytes;
-            if backlog_bytes > self.settings.backlog_bytes && !overdue {
+            let busy =
+                self.store.is_backlogged(admitted_bytes) || self.admission.flight.is_full(self.settings.message_bytes);
+            if busy && !overdue {
                 self.admission.queue.push_front(waiting);
                 break;
             }
@@ -91,6 +93,7 @@ impl Core {
                 Verdict::End(fate) => drop(waiting.fate.send(fate)),
                 Verdict::Propose { disk_bytes } => {
                     admitted_bytes += disk_bytes;
+                    self.admission.flight.begin(waiting.version, disk_bytes, self.now.moment);
                     batches.entry(waiting.range).or_default().push(self.stage(waiting));
                 }
             }
@@ -135,8 +138,8 @@ impl Core {
             self.peers.is_up(node)
                 && self.feeds.get(&node).is_none_or(|feed| !feed.is_behind(self.settings.follower_lag_bytes))
         };
-        if replica.range().voters().any(lags) || !replica.range().has_quorum(near) || (*disk_is_busy && disk_bytes > 0)
-        {
+        let stuck = replica.is_stuck(self.now.moment) || !replica.range().has_quorum(near);
+        if stuck || replica.range().voters().any(lags) || (*disk_is_busy && disk_bytes > 0) {
             return Verdict::Wait;
         }
         match self.store.room(admitted_bytes + disk_bytes) {

@@ -2,6 +2,7 @@
 
 mod admit;
 mod check;
+mod flight;
 mod part;
 mod read;
 mod route;
@@ -114,6 +115,7 @@ impl Core {
     pub fn tick_requests(&mut self) {
         let now = self.now.moment;
         self.requests.located.clear();
+        self.admission.flight.tick(now);
         let late = self.requests.open.extract_if(.., |_, (deadline, _)| now >= *deadline);
         self.effects.extend(late.map(|(id, (_, error))| Effect::Reply { id, answer: Err(error) }));
 
@@ -185,7 +187,7 @@ pub fn serve(cx: Cx, from: NodeId, op: Op) -> BoxFuture<'static, Served<Reply>> 
             }
             Op::Locate(key) => Err(cx.core().elsewhere(&key)),
             Op::Sight(range) => cx.core().sight(range).map_err(Fail::Refused),
-            Op::Fetch(wanted) => recovery::lend(&cx, wanted).await,
+            Op::Fetch(wanted) => recovery::lend(&cx, from, wanted).await,
             Op::OpenPart { part, span, hold } => part::open(&cx, part, span, hold).await.map(Reply::Part),
             Op::ConfirmPart(part) => part::confirm(&cx, part).await.map(|()| DONE),
             Op::ReadPart { part, from, folders, size } => part::read(&cx, part, from, folders, size).await,

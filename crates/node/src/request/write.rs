@@ -58,7 +58,9 @@ pub async fn write(cx: &Cx, write: Write) -> Served<Outcome> {
 /// The leader's part. It refuses with `Elsewhere` only a write that will never apply.
 pub async fn lead(cx: &Cx, range: RangeId, term: u64, version: Version, write: Write) -> Served<Outcome> {
     let key = write.key.clone();
-    match cx.with(|core| core.queue_write(range, term, version, write)).await {
+    let fate = cx.with(|core| core.queue_write(range, term, version, write)).await;
+    cx.core().admission.flight.end(version);
+    match fate {
         Ok(Fate::Written(outcome)) => Ok(outcome),
         Ok(Fate::Void) => Err(cx.core().elsewhere(&key)),
         Ok(Fate::Refused(error)) => Err(error.into()),

@@ -17,6 +17,8 @@ const MARGIN: f64 = 1.25;
 /// The most searches for a target, for one report.
 const SEARCHES: usize = 16;
 const OVERLOAD_TOLERANCES: f64 = 5.0;
+/// A node whose disk is behind holds up clients, so less excess is put up with.
+const BACKLOGGED_ALARM: f64 = 3.0;
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Candidate {
@@ -58,7 +60,8 @@ impl Planner<'_> {
     /// Load counts only as far as it is both present and lasting.
     fn excess(&self, node: &Node) -> Excess {
         let (present, lasting) = (node.excess_load(), node.lasting_excess_load);
-        let load = lasting.clamp(present.min(0.0), present.max(0.0));
+        let alarm = if node.metrics.backlogged { BACKLOGGED_ALARM } else { 1.0 };
+        let load = lasting.clamp(present.min(0.0), present.max(0.0)) * alarm;
         Excess { bytes: node.excess_bytes() / self.bytes_tolerance(node), load: load / self.load_tolerance(node) }
     }
 

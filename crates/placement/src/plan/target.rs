@@ -35,6 +35,8 @@ struct Rank {
     overfills: bool,
     awaited_links: usize,
     busy: bool,
+    /// Each node copies at its own pace, so a repair is quickest over many.
+    rivals: u64,
     surplus_links: usize,
     strain: f64,
 }
@@ -113,6 +115,7 @@ impl Planner<'_> {
                 overfills: patient && node.excess_bytes() > 0.0,
                 awaited_links: if patient { surplus_links } else { 0 },
                 busy: !self.can_receive(node, range, haste),
+                rivals: if haste == Haste::Urgent { node.receiving.count } else { 0 },
                 surplus_links,
                 strain: self.strain(node, range),
             };

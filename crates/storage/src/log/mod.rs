@@ -6,6 +6,7 @@
 
 pub mod batch;
 mod group;
+mod window;
 mod write;
 
 use crate::{Located, Place, Store, items::Site, space};
@@ -46,6 +47,8 @@ struct InFlight {
     /// Each with its place in the queue.
     notes: Vec<(Lsn, Note)>,
     value_bytes: u64,
+    /// Its own values, and those of the batches that were ahead of it.
+    load_bytes: u64,
     started: Moment,
     jobs_left: u8,
 }
@@ -79,6 +82,7 @@ pub struct Log {
     /// Where replay would start: the journal is in use from here to the head.
     pub(crate) tail_bytes: u64,
     pub(crate) pace: write::Pace,
+    window: window::Window,
 }
 
 impl Log {
@@ -96,6 +100,10 @@ impl Log {
 
     pub(crate) fn in_flight_places(&self) -> impl Iterator<Item = &Place> {
         self.in_flight.iter().flat_map(|batch| &batch.notes).filter_map(|(_, note)| Some(&note.value()?.place))
+    }
+
+    fn in_flight_bytes(&self) -> u64 {
+        self.in_flight.iter().map(|batch| batch.value_bytes).sum()
     }
 
     fn push(&mut self, queued: Queued) -> Lsn {
@@ -132,12 +140,13 @@ impl Store {
         self.log.synced
     }
 
-    /// Bytes that wait for the disk. Callers stop appending while there are too many.
-    pub fn backlog_bytes(&self) -> u64 {
+    /// Whether too much waits for the disk, with `more_bytes` that are about to. Callers then stop appending.
+    pub fn is_backlogged(&self, more_bytes: u64) -> bool {
         /// What a record takes in memory, roughly.
         const RECORD_BYTES: u64 = 512;
-        let in_flight: u64 = self.log.in_flight.iter().map(|batch| batch.value_bytes).sum();
-        self.log.queued_bytes + in_flight + (self.log.appended.0 - self.log.synced.0) * RECORD_BYTES
+        let (log, most_bytes) = (&self.log, self.settings.backlog_bytes);
+        let value_bytes = log.queued_bytes + log.in_flight_bytes() + more_bytes;
+        value_bytes > log.window.bytes(most_bytes) || (log.appended.0 - log.synced.0) * RECORD_BYTES > most_bytes
     }
 
     /// What is durable of each group, less the entries that have been taken.

@@ -178,6 +178,7 @@ impl Store {
             last: Lsn(first + length as u64 - 1),
             notes: numbered.collect(),
             value_bytes,
+            load_bytes: self.log.in_flight_bytes() + value_bytes,
             started: self.now,
             jobs_left,
         });
@@ -219,6 +220,7 @@ impl Store {
                 }
             }
 
+            log.window.on_batch(batch.load_bytes, self.now - batch.started, self.settings.backlog_bytes);
             log.synced = batch.last;
             log.synced_point = JournalPoint { batch: batch.number, offset_bytes: batch.end_bytes };
         }

@@ -1,0 +1,142 @@
+//! One budget for all the values that a node copies, so that its clients keep their latency.
+//!
+//! Copies fill the disk up to half its speed, and always get an eighth of what clients write. A capped disk shows
+//! nothing of its speed until the cap is spent, so now and then copies run flat out for a moment, and are timed.
+
+use crate::{TICK, core::Core, task::Cx};
+use oncekv_types::Moment;
+use std::time::Duration;
+
+const PART_OF_THE_DISK: f64 = 0.5;
+const PART_OF_TRAFFIC: f64 = 0.125;
+/// No client waits for a node that leads nothing, as long as the other replicas are well.
+const FOLLOWER_HASTE: f64 = 3.0;
+const TRIAL_TICKS: u32 = 5;
+const TRIAL_HOLDS_FOR: Duration = Duration::from_secs(300);
+/// Clients' writes queue behind a chunk, so it is no more than they write in this time.
+const CHUNK_OF_TRAFFIC: Duration = Duration::from_millis(40);
+
+/// What this node is doing for clients.
+#[derive(Clone, Copy, Default)]
+struct Duty {
+    write_bytes_per_s: f64,
+    leads: bool,
+}
+
+#[derive(Default)]
+pub struct Pace {
+    duty: Duty,
+    /// `None` while copies run flat out.
+    bytes_per_s: Option<f64>,
+    /// A chunk may begin while this is above zero.
+    credit_bytes: f64,
+    chunks_under_way: u32,
+    /// The ticks in which a chunk was under way, and what was written in all, since the trial began.
+    trial: (u32, f64),
+    /// The last trial's bytes a second, and when it ended.
+    speed: Option<(f64, Moment)>,
+}
+
+impl Pace {
+    fn tick(&mut self, now: Moment, duty: Duty, least_bytes_per_s: f64) {
+        let traffic = duty.write_bytes_per_s;
+        self.duty = duty;
+        if self.bytes_per_s.is_none() && self.chunks_under_way > 0 {
+            self.trial = (self.trial.0 + 1, self.trial.1 + traffic * TICK.as_secs_f64());
+        }
+        if self.trial.0 == TRIAL_TICKS {
+            self.speed = Some((std::mem::take(&mut self.trial).1 / (TICK * TRIAL_TICKS).as_secs_f64(), now));
+        }
+        let speed = self.speed.filter(|&(_, at)| traffic > 0.0 && now - at < TRIAL_HOLDS_FOR);
+        self.bytes_per_s = speed.map(|(speed, _)| {
+            let share = (speed * PART_OF_THE_DISK - traffic).max(traffic * PART_OF_TRAFFIC).max(least_bytes_per_s);
+            share * if duty.leads { 1.0 } else { FOLLOWER_HASTE }
+        });
+        let tick_bytes = self.bytes_per_s.unwrap_or(0.0) * TICK.as_secs_f64();
+        self.credit_bytes = (self.credit_bytes + tick_bytes).min(tick_bytes);
+    }
+
+    fn begin(&mut self, bytes: u64) -> bool {
+        match self.bytes_per_s {
+            Some(_) if self.credit_bytes <= 0.0 => return false,
+            Some(_) => self.credit_bytes -= bytes as f64,
+            None => {}
+        }
+        self.chunks_under_way += 1;
+        true
+    }
+
+    fn end(&mut self, bytes: u64) {
+        self.chunks_under_way -= 1;
+        if self.bytes_per_s.is_none() {
+            self.trial.1 += bytes as f64;
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn tick_pace(&mut self) {
+        let mut duty = Duty::default();
+        for replica in self.replicas.values().filter(|replica| replica.meter.per_second.write_bytes > 0.0) {
+            duty.write_bytes_per_s += replica.meter.per_second.write_bytes;
+            duty.leads |= replica.group.is_leader();
+        }
+        self.recovery.pace.tick(self.now.moment, duty, self.settings.least_copy_bytes_per_s as f64);
+    }
+
+    /// A chunk ends with the value that brings it to this size.
+    pub(super) fn chunk_bytes(&self) -> u64 {
+        let (pace, most_bytes) = (&self.recovery.pace, 2 * self.settings.message_bytes);
+        let bytes = match (pace.bytes_per_s, pace.duty.write_bytes_per_s) {
+            (Some(bytes_per_s), _) => bytes_per_s * TICK.as_secs_f64() / 2.0,
+            (None, 0.0) => f64::INFINITY,
+            (None, traffic) => (traffic * CHUNK_OF_TRAFFIC.as_secs_f64()).max(most_bytes as f64 / 16.0),
+        };
+        (bytes as u64).clamp(1, most_bytes)
+    }
+}
+
+/// Copies a chunk once the budget allows.
+pub async fn paced<T>(cx: &Cx, bytes: u64, copy: impl Future<Output = T>) -> T {
+    while !cx.with(|core| core.recovery.pace.begin(bytes)) {
+        cx.tick().await;
+    }
+    let copied = copy.await;
+    cx.core().recovery.pace.end(bytes);
+    copied
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The MB/s that copies get over a minute, from a disk of 100 MB/s, after their first second.
+    fn copied(traffic_mb: f64, leads: bool) -> f64 {
+        const CHUNK_BYTES: u64 = 100_000;
+        let (mut pace, mut now, mut chunks) = (Pace::default(), Moment::default(), 0);
+        let duty = Duty { write_bytes_per_s: traffic_mb * 1e6, leads };
+        let mut under_way = pace.begin(CHUNK_BYTES);
+        for tick in 0..610 {
+            now = now + TICK;
+            pace.tick(now, duty, 1e5);
+            for _ in 0..100 - traffic_mb as u64 {
+                if under_way {
+                    pace.end(CHUNK_BYTES);
+                    chunks += u64::from(tick >= 10);
+                }
+                under_way = pace.begin(CHUNK_BYTES);
+            }
+        }
+        (chunks * CHUNK_BYTES) as f64 / 60e6
+    }
+
+    #[test]
+    fn copies_take_what_clients_can_spare() {
+        for (traffic_mb, leads, least, most) in
+            [(0.0, false, 99.0, 100.0), (10.0, true, 25.0, 41.0), (70.0, true, 8.5, 9.0), (70.0, false, 25.0, 27.0)]
+        {
+            let got = copied(traffic_mb, leads);
+            assert!((least..=most).contains(&got), "{got} MB/s beside {traffic_mb}");
+        }
+    }
+}
