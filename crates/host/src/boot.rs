@@ -122,7 +122,6 @@ impl Site {
         let storage = &mut settings.storage;
         // Unless a limit is set, space that others give back later is the node's to use.
         storage.capacity_bytes = config.storage.capacity.map_or(i64::MAX as u64, |size| size.0);
-
         storage.scrub_bytes_per_s = config.storage.scrub.map_or(storage.scrub_bytes_per_s, |size| size.0);
         settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);
         settings.repair_after = config.repair.after.unwrap_or(settings.repair_after);

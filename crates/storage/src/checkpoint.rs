@@ -49,7 +49,7 @@ pub struct Checkpoints {
 impl Checkpoints {
     pub fn bury(&mut self, extents: &[Extent]) {
         self.dead.extend(extents);
-        self.dead_bytes += extents.iter().map(|extent| space::bytes(extent.blocks)).sum::<u64>();
+        self.dead_bytes += space::total_bytes(extents);
     }
 
     pub fn extents(&self) -> impl Iterator<Item = &Extent> {

@@ -8,8 +8,8 @@ use oncekv_types::Epoch;
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
 
-/// Every offset and length on disk is a multiple of this, so a torn write can't reach a neighbour.
-pub const BLOCK_BYTES: u64 = 4096;
+/// Every offset and length in a job is a multiple of this.
+pub use oncekv_types::BLOCK_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum SegmentKind {

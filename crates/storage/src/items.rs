@@ -31,7 +31,7 @@ impl Place {
     }
 
     pub(crate) fn disk_bytes(&self) -> u64 {
-        self.extents().iter().map(|extent| space::bytes(extent.blocks)).sum()
+        space::total_bytes(self.extents())
     }
 }
 

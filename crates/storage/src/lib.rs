@@ -21,6 +21,7 @@ mod open;
 mod pins;
 mod read;
 mod rewrite;
+mod room;
 mod schema;
 mod settings;
 mod space;
@@ -31,8 +32,9 @@ pub use inspect::Inspection;
 pub use items::{Place, Record};
 pub use pins::PinId;
 pub use read::{Located, Reading};
+pub use room::Room;
 pub use schema::Shelf;
 pub use settings::Settings;
-pub use store::{Finished, Room, Store};
+pub use store::{Finished, Store};
 
 pub type Result<T> = std::result::Result<T, disk::DiskError>;

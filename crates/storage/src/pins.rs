@@ -36,7 +36,7 @@ impl Pins {
         for pin in self.pins.values_mut() {
             if !extents.is_empty() && pin.span.contains(key) && !pin.held.contains_key(key) {
                 pin.held.insert(key.clone(), Arc::clone(shared.get_or_insert_with(|| Arc::new(extents.to_vec()))));
-                pin.held_bytes += extents.iter().map(|extent| space::bytes(extent.blocks)).sum::<u64>();
+                pin.held_bytes += space::total_bytes(extents);
                 self.held_keys += 1;
             }
         }

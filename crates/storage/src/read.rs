@@ -79,7 +79,7 @@ impl Store {
             return Reading::Ready(values);
         }
         if reader != Reader::Cleanup {
-            self.activity.add(covers.iter().map(|extent| space::bytes(extent.blocks)).sum());
+            self.activity.add(space::total_bytes(&covers));
         }
         let job = Job::Read(covers.iter().map(Extent::region).collect());
         Reading::Started(self.start(job, Task::Read(Read { reader, wanted, values, covers })))

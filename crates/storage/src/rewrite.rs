@@ -39,7 +39,7 @@ impl Store {
                 None => large.push((old.locate(&key), value)),
             }
         }
-        let needed_bytes = large.iter().map(|(_, value)| self.disk_bytes(value)).sum();
+        let needed_bytes = large.iter().map(|(_, value)| self.bytes_on_disk(value.fingerprint())).sum();
         self.activity.add(needed_bytes);
         let sorted = needed_bytes >= self.settings.step_bytes / 8 && self.has_sorted_room(needed_bytes);
         if large.is_empty() || !(sorted || self.room(needed_bytes) == Room::Now) {
@@ -77,7 +77,7 @@ impl Store {
         Ok(())
     }
 
-    /// Reads values for cleanup. Returns whether there was anything to read.
+    /// Reads values for cleanup. There is no job if none of them is on disk.
     pub(crate) fn read_for_cleanup(&mut self, wanted: Vec<Located>) -> Option<JobId> {
         match self.start_read(wanted, crate::read::Reader::Cleanup) {
             Reading::Started(job) => Some(job),

@@ -9,7 +9,6 @@ const GIB: u64 = 1 << 30;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub capacity_bytes: u64,
-
     /// A value up to this size would waste most of a block, so it lives in the journal and the index.
     pub inline_bytes: u64,
     pub journal_bytes: u64,
@@ -52,7 +51,6 @@ impl Settings {
         let roomy = capacity_bytes > 1024 * GIB;
         Self {
             capacity_bytes,
-
             inline_bytes: KIB,
             journal_bytes: if roomy { 64 * MIB } else { share(256, 2 * MIB, 16 * MIB) },
             min_segment_bytes: share(256, MIB, 4 * MIB),

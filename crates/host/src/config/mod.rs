@@ -106,7 +106,6 @@ impl Default for Peer {
 #[serde(default, deny_unknown_fields)]
 pub struct Storage {
     pub capacity: Option<Size>,
-
     /// How much the scrub reads in a second.
     pub scrub: Option<Size>,
     /// Memory for the index's blocks.

@@ -7,7 +7,7 @@ use crate::{
     node::{Node, Slot, Sum},
     range::Range,
 };
-use oncekv_types::PAGE_BYTES;
+use oncekv_types::BLOCK_BYTES;
 
 /// A search looks at the peers of the members that stay, and at this many other nodes.
 const STRANGERS: usize = 128;
@@ -66,7 +66,7 @@ impl Planner<'_> {
             if haste == Haste::Urgent { (32, true) } else { (10, node.recovered && !node.draining) };
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.
         let padding_bytes =
-            if haste == Haste::Urgent { 0 } else { (range.tally.keys * PAGE_BYTES as u64).min(range.tally.bytes) };
+            if haste == Haste::Urgent { 0 } else { (range.tally.keys * BLOCK_BYTES).min(range.tally.bytes) };
         able && node.has_room(range.tally.bytes + padding_bytes, spare_parts)
             && node.is_working(self.now, self.settings)
     }

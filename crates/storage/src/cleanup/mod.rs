@@ -1,14 +1,16 @@
 //! Cleanup, in stages. Each step is small, and safe to crash in.
 //!
 //! 1. [`release`]: dead blocks take new values, and a surplus goes back to the file system. Nothing is copied.
-//! 2. [`sort`]: the survivors of sparse files, and small values that lie scattered, are rewritten into key-sorted
-//!    files. Sorted files that decay are merged with their key neighbours in the same way.
+//! 2. [`sort`]: the survivors of sparse files ([`vacate`]), and small values that lie scattered ([`walk`]), are
+//!    rewritten into key-sorted files. Sorted files that decay are merged with their key neighbours in the same way.
 //!
 //! Beside them, the [`scrub`] reads everything in turn, so that damage is found before it is needed.
 
 mod release;
 mod scrub;
 mod sort;
+mod vacate;
+mod walk;
 
 use crate::{Located, Result, Settings, View};
 use oncekv_types::{Key, Moment, Span};
@@ -65,4 +67,8 @@ fn window(view: &View, next: &mut Key, limit_bytes: u64) -> Result<Vec<Located>>
         }
     }
     Ok(values)
+}
+
+fn disk_bytes<'a>(values: impl IntoIterator<Item = &'a Located>) -> u64 {
+    values.into_iter().map(|value| value.place.disk_bytes()).sum()
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     Result, Store,
-    disk::{DiskError, SegmentKind},
+    disk::{DiskError, SegmentId, SegmentKind},
     space::{self, Resize},
     store::Task,
 };
@@ -132,23 +132,25 @@ impl Store {
             () if self.space.growable_bytes() < -(self.settings.index_reserve_bytes as i64) / 2 => {
                 self.space.emptiest_spare(1, self.log.queued_bytes as i64)
             }
-            // Sorting empties whole files. Small holes punched meanwhile would be what its new files are made of.
-            () if self.release.shedding => {
-                {
-                    // Even the last roomy file goes if it is from a time when the node held far more. A small one follows.
-                    let oversized = |id: &_| {
-                        idle && space::bytes(self.space.segments()[id].free) > 3 * self.space.usual_segment_bytes()
-                    };
-                    let last = self.space.emptiest_spare(76, self.log.queued_bytes as i64).filter(oversized);
-                    self.space.emptiest_spare(if idle && self.sorter.is_sorting() { 76 } else { 25 }, headroom).or(last)
-                }
-            }
+            () if self.release.shedding => self.surplus_segment(headroom),
             () => None,
         };
         if let Some(id) = spare {
             self.space.retire(id);
             self.space.punch(id);
         }
+    }
+
+    /// A segment that the log can do without, and still have `headroom` bytes ready.
+    fn surplus_segment(&self, headroom: i64) -> Option<SegmentId> {
+        const NEARLY_EMPTY_PERCENT: u8 = 76;
+        let (space, idle) = (&self.space, self.activity.idle);
+        // Sorting empties whole files. Small holes punched meanwhile would be what its new files are made of.
+        let least_percent = if idle && self.sorter.walk.is_sorting() { NEARLY_EMPTY_PERCENT } else { 25 };
+        // Even the last roomy file goes if it is from a time when the node held far more. A small one follows.
+        let oversized = |id: &_| idle && space::bytes(space.segments()[id].free) > 3 * space.usual_segment_bytes();
+        let last = || space.emptiest_spare(NEARLY_EMPTY_PERCENT, self.log.queued_bytes as i64).filter(oversized);
+        space.emptiest_spare(least_percent, headroom).or_else(last)
     }
 
     /// Trades space for speed while the disk is short of operations. The emptier a segment is before it is written

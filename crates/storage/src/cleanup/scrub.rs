@@ -24,7 +24,7 @@ impl Store {
         }
         let bytes_per_s = self.settings.scrub_bytes_per_s;
         let values = super::window(self.index.view(), &mut self.scrub.next, bytes_per_s / 8)?;
-        let bytes: u64 = values.iter().map(|value| value.place.disk_bytes()).sum();
+        let bytes = super::disk_bytes(&values);
         self.metrics.scrubbed_bytes_total += bytes;
         self.scrub.not_before = self.now + Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
         if self.scrub.next == Key::END {

@@ -43,17 +43,13 @@ fn extents<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Extent> {
     entries.into_iter().flat_map(|entry| &entry.value).flat_map(|value| value.place.extents()).copied().collect()
 }
 
-fn bytes(extents: &[Extent]) -> u64 {
-    extents.iter().map(|extent| space::bytes(extent.blocks)).sum()
-}
-
 impl Groups {
     pub(crate) fn load(view: &View) -> Result<Self> {
         let logs =
             view.range(Table::Logs, &[], None).map(|row| row.map(|(key, log)| (RangeId(schema::number(&key)), log)));
         let spares = view.get(Table::Spares, &[])?.unwrap_or_default();
         let groups = Self { logs: logs.collect::<Result<_>>()?, spares, ..Self::default() };
-        Ok(Self { held_bytes: bytes(&groups.held_extents()), ..groups })
+        Ok(Self { held_bytes: space::total_bytes(&groups.held_extents()), ..groups })
     }
 
     pub(crate) fn save(&mut self, index: &mut Index) {
@@ -93,7 +89,7 @@ impl Groups {
                 let overwritten = extents(&log.entries.split_off(kept));
                 log.entries.push_back(entry);
                 log.commit = log.commit.max(commit);
-                self.held_bytes -= bytes(&overwritten);
+                self.held_bytes -= space::total_bytes(&overwritten);
                 return overwritten;
             }
         }

@@ -125,7 +125,7 @@ impl Store {
         let placed = value.map(|(version, value)| {
             self.metrics.saved_bytes_total += value.size_bytes();
             self.activity.add(value.size_bytes());
-            self.log.queued_bytes += self.disk_bytes(&value);
+            self.log.queued_bytes += self.bytes_on_disk(value.fingerprint());
             self.log.unsynced_values.insert(version, value.clone());
             let (fingerprint, inline) = (value.fingerprint(), self.inline(&value));
             unplaced = inline.is_none().then_some(value);
@@ -192,10 +192,6 @@ impl Store {
 
     pub(crate) fn inline(&self, value: &Value) -> Option<Place> {
         (value.size_bytes() <= self.settings.inline_bytes).then(|| Place(Site::Inline(value.bytes().clone())))
-    }
-
-    pub(crate) fn disk_bytes(&self, value: &Value) -> u64 {
-        self.bytes_on_disk(value.fingerprint())
     }
 
     /// The room that a value needs.

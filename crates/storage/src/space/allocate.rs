@@ -73,7 +73,6 @@ impl Space {
         const OPEN_SEGMENTS: usize = 8;
         let entry = match self.open.iter().position(|(open, _)| *open == id) {
             Some(at) => self.open.remove(at),
-
             None => (id, self.holes(view, id)?),
         };
         self.open.push(entry);

@@ -5,103 +5,27 @@
 //! are listed in the index, so a segment's holes are worked out only when it is opened for writing.
 
 mod allocate;
+mod extent;
 mod holes;
 mod resize;
+mod segment;
 
 use crate::{
     Result, Settings,
-    disk::{BLOCK_BYTES, FileId, Region, SegmentId, Usage},
+    disk::{SegmentId, Usage},
     index::{Index, View},
     schema::{self, Table},
 };
 pub use allocate::runs;
+pub use extent::{Extent, blocks, bytes, live_extents, total_bytes};
 use holes::Holes;
 use oncekv_types::Key;
 pub use resize::Resize;
-use serde::{Deserialize, Serialize};
+pub use segment::{ROOMY_PERCENT, Segment, Totals};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
-
-/// Where this node keeps a value, or a piece of one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Extent {
-    pub segment: SegmentId,
-    pub start: u32,
-    pub blocks: u32,
-}
-
-impl Extent {
-    pub fn region(&self) -> Region {
-        Region { file: FileId::Segment(self.segment), offset_bytes: bytes(self.start), len_bytes: bytes(self.blocks) }
-    }
-
-    pub fn adjoins(&self, next: &Extent) -> bool {
-        self.segment == next.segment && self.start + self.blocks == next.start
-    }
-}
-
-pub fn blocks(bytes: u64) -> u32 {
-    bytes.div_ceil(BLOCK_BYTES) as u32
-}
-
-pub fn bytes(blocks: u32) -> u64 {
-    u64::from(blocks) * BLOCK_BYTES
-}
-
-/// At first, and whenever the disk keeps up. It lets a node take about an eighth more space than its live data.
-pub const ROOMY_PERCENT: u8 = 20;
-
-/// All counts are blocks.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Segment {
-    pub size: u32,
-    pub live: u32,
-    pub busy: u32,
-    pub free: u32,
-    /// Held on the file system.
-    pub backed: u32,
-    /// Its dead blocks are not written again, and it is removed once it is empty.
-    pub retired: bool,
-    /// Only key-sorted writes may take its free blocks.
-    pub reserved: bool,
-}
-
-impl Segment {
-    /// Free blocks lie in runs long enough to write to only where there are many of them.
-    fn is_roomy(&self, percent: u8) -> bool {
-        self.emptiness().is_some_and(|emptiness| emptiness >= percent)
-    }
-
-    /// How much of it is free for the log, in percent, rounded up. `None` if nothing is.
-    fn emptiness(&self) -> Option<u8> {
-        (self.free > 0 && !self.reserved).then(|| (u64::from(self.free) * 100).div_ceil(self.size.into()) as u8)
-    }
-}
-
-/// Sums over all segments, in bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Totals {
-    pub live: i64,
-    pub backed: i64,
-    /// Free for the log.
-    pub free: i64,
-    /// The part of `free` that is in roomy segments.
-    pub roomy: i64,
-    /// How much of a segment must be free for it to be roomy.
-    pub roomy_percent: u8,
-}
-
-impl Totals {
-    fn add(&mut self, segment: &Segment, sign: i64) {
-        let free = if segment.reserved { 0 } else { sign * bytes(segment.free) as i64 };
-        self.live += sign * bytes(segment.live) as i64;
-        self.backed += sign * bytes(segment.backed) as i64;
-        self.free += free;
-        self.roomy += if segment.is_roomy(self.roomy_percent) { free } else { 0 };
-    }
-}
 
 pub struct Space {
     settings: Settings,
@@ -292,13 +216,4 @@ impl Space {
         let taken = live.chain(held).map(|extent| extent.map(|extent| (extent.start, extent.blocks)));
         Ok(Holes::around(taken.collect::<Result<_>>()?, self.segments[&id].size))
     }
-}
-
-/// A segment's live extents and whose they are, without reading the segment.
-pub fn live_extents(view: &View, segment: SegmentId) -> impl Iterator<Item = Result<(Extent, Key)>> + '_ {
-    let (start, end) = (schema::extent_key(segment.number, 0), schema::extent_key(segment.number + 1, 0));
-    view.range(Table::Extents, &start, Some(&end)).map(move |row| {
-        let (at, (blocks, key)) = row?;
-        Ok((Extent { segment, start: schema::number(&at) as u32, blocks }, key))
-    })
 }
