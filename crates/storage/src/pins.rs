@@ -24,6 +24,8 @@ pub struct Pins {
     pins: BTreeMap<PinId, Pin>,
     next: u64,
     held_keys: usize,
+    /// Blocks that several pins hold count once.
+    held_bytes: u64,
 }
 
 impl Pins {
@@ -40,6 +42,7 @@ impl Pins {
                 self.held_keys += 1;
             }
         }
+        self.held_bytes += shared.as_deref().map_or(0, space::total_bytes);
         shared.is_some()
     }
 
@@ -67,6 +70,7 @@ impl Store {
         let Some(pin) = self.pins.pins.remove(&id) else { return };
         self.pins.held_keys -= pin.held.len();
         for extents in pin.held.into_values().filter_map(Arc::into_inner) {
+            self.pins.held_bytes -= space::total_bytes(&extents);
             self.checkpoints.bury(&extents);
         }
     }
@@ -81,9 +85,9 @@ impl Store {
             oldest.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.unpin(id));
         }
 
-        let held_bytes: u64 = self.pins.pins.values().map(|pin| pin.held_bytes).sum();
-        let crowded = held_bytes + self.settings.log_reserve_bytes > self.space.available_bytes();
-        if self.pins.held_keys > Pins::MAX_HELD_KEYS || (held_bytes > 0 && crowded) {
+        // Blocks come back only with the last pin that holds them, so breaking one may give nothing.
+        let allowed_bytes = self.space.available_bytes().saturating_sub(self.settings.log_reserve_bytes);
+        while self.pins.held_keys > Pins::MAX_HELD_KEYS || self.pins.held_bytes > allowed_bytes {
             let costliest = self.pins.pins.iter().max_by_key(|(_, pin)| pin.held_bytes).map(|(&id, _)| id);
             self.unpin(costliest.expect("something is held"));
         }

@@ -1,6 +1,6 @@
 //! Whether the disk has room for more values: now, soon, or not until something is deleted.
 
-use crate::{Store, store::Task};
+use crate::{Store, space, store::Task};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Room {
@@ -31,6 +31,13 @@ impl Store {
         let frees_space = |task: &Task| matches!(task, Task::Resize(_) | Task::Checkpoint | Task::Sort(_));
         self.short_since.is_some_and(|since| self.now - since > self.settings.stall_after)
             && !self.tasks.values().any(frees_space)
+    }
+
+    /// Whether those who were told [`Room::Soon`] since the last flush need more than a new file and a checkpoint
+    /// can give.
+    pub fn is_short_of_room(&self) -> bool {
+        let in_prospect = self.space.growable_bytes().max(0) + space::total_bytes(self.checkpoints.extents()) as i64;
+        (self.log.queued_bytes + self.wanted_bytes) as i64 > self.space.totals().free + in_prospect
     }
 
     /// How much new puts may take.

@@ -84,6 +84,11 @@ impl Core {
                 break;
             }
             let verdict = match self.judge(&waiting, admitted_bytes, &mut disk_is_busy) {
+                Verdict::Wait
+                    if overdue && disk_is_busy && waiting.value_bytes().is_some() && self.store.is_short_of_room() =>
+                {
+                    Verdict::End(Fate::Refused(Error::NoSpace))
+                }
                 Verdict::Wait | Verdict::Propose { .. } if overdue => Verdict::End(Fate::Refused(Error::Overloaded)),
                 verdict => verdict,
             };

@@ -101,6 +101,20 @@ fn a_stalled_scan_still_gives_the_original_bytes_after_its_keys_are_deleted_and_
 }
 
 #[test]
+fn forgotten_scans_give_way_before_puts_lack_room() {
+    tell(Shape::tiny(), |cluster| {
+        let scan = Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None };
+        let page = PageSize { entries: 1, values: true, room_bytes: u32::MAX };
+        for _ in 0..40 {
+            fill(cluster, 0, 0..8, 16_000);
+            for _ in 0..60 {
+                cluster.submit(0, Request::Scan { scan: scan.clone(), page });
+            }
+        }
+    });
+}
+
+#[test]
 fn entries_that_wait_for_a_majority_survive_cleanup_and_a_restart() {
     tell(Shape::tiny(), |cluster| {
         fill(cluster, 0, 0..8, 9000);
