@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 /// A node begins every answer within ten seconds.
 const ANSWER_TIME: Duration = Duration::from_secs(12);
-/// An upload is given time for a link as slow as this.
+/// An upload is given time for a link as slow as this, or for its wait for the node's memory.
 const SLOWEST_BYTES_PER_S: f64 = 100e3;
 const LOOKUP_TIME: Duration = Duration::from_secs(1);
 /// After waiting this long, we check whether the node still leads.

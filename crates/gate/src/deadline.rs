@@ -1,6 +1,8 @@
-//! Every answer begins in time, however many calls to the store it takes. Time spent waiting for the client is free.
+//! Every answer begins in time, however many calls to the store it takes.
+//!
+//! The clock stands still while a body is on its way: while it waits for memory, or we wait for its client.
 
-use crate::Upload;
+use crate::{Caller, Upload};
 use http::Request;
 use oncekv_types::Error;
 use std::time::Duration;
@@ -14,25 +16,33 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(9300);
 
 /// When a request's time is up.
 #[derive(Clone, Copy)]
-pub(crate) enum Due {
+enum Due {
     At(Instant),
-    /// The clock stands still, with this much left, while the client is awaited.
+    /// With this much left.
     Paused(Duration),
 }
 
-impl Due {
-    pub fn start() -> watch::Sender<Self> {
-        watch::Sender::new(Self::At(Instant::now() + ANSWER_WITHIN))
-    }
+/// One request's time. It runs from when it is made.
+#[derive(Clone)]
+pub(crate) struct Clock(watch::Sender<Due>);
 
-    /// Says whether the clock has started again, which is the only change that its timer must be woken for.
-    pub fn set_paused(&mut self, paused: bool) -> bool {
-        *self = match (*self, paused) {
-            (Self::At(due), true) => Self::Paused(due.saturating_duration_since(Instant::now())),
-            (Self::Paused(left), false) => Self::At(Instant::now() + left),
-            _ => return false,
-        };
-        !paused
+impl Default for Clock {
+    fn default() -> Self {
+        Self(watch::Sender::new(Due::At(Instant::now() + ANSWER_WITHIN)))
+    }
+}
+
+impl Clock {
+    pub fn set_paused(&self, paused: bool) {
+        self.0.send_if_modified(|due| {
+            *due = match (*due, paused) {
+                (Due::At(at), true) => Due::Paused(at.saturating_duration_since(Instant::now())),
+                (Due::Paused(left), false) => Due::At(Instant::now() + left),
+                _ => return false,
+            };
+            // The timer need only be woken when the clock starts again.
+            !paused
+        });
     }
 }
 
@@ -42,7 +52,7 @@ pub async fn in_time<F: Future>(
     answer: impl FnOnce(Request<Upload>) -> F,
 ) -> Result<F::Output, Error> {
     let late = if request.method().is_safe() { Error::Unavailable } else { Error::OutcomeUnknown };
-    let due = request.body().due.clone();
+    let Clock(due) = request.extensions().get::<Caller>().expect("the gate names the caller").clock.clone();
     let overdue = async {
         let mut changes = due.subscribe();
         loop {

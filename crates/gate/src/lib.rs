@@ -5,7 +5,9 @@
 mod budget;
 mod deadline;
 mod download;
+mod ledger;
 mod listen;
+mod pace;
 mod pages;
 mod upload;
 
@@ -17,6 +19,7 @@ pub use pages::{Batch, Pages, Start};
 pub use upload::{Upload, UploadError};
 
 use budget::Budget;
+use ledger::Line;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -50,11 +53,12 @@ pub struct Gate {
 
 impl Gate {
     pub fn new(limits: Limits) -> Arc<Self> {
+        let draining = CancellationToken::new();
         Arc::new(Self {
             limits,
-            budget: Budget::new(limits.memory_bytes),
+            budget: Budget::new(limits.memory_bytes, draining.clone()),
             connections: Arc::new(Semaphore::new(limits.connections)),
-            draining: CancellationToken::new(),
+            draining,
             tasks: TaskTracker::new(),
         })
     }
@@ -80,8 +84,8 @@ impl Gate {
         self.budget.used_bytes()
     }
 
-    /// Room for bytes that a front end holds for itself. It waits briefly, then fails with `Overloaded`.
+    /// Room for bytes that a front end holds for itself. It may wait a few seconds, and fail with `Overloaded`.
     pub async fn reserve(&self, bytes: usize) -> Result<Lease, oncekv_types::Error> {
-        self.budget.reserve(bytes).await
+        self.budget.reserve(Line::Reads, bytes).await
     }
 }

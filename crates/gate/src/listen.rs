@@ -3,7 +3,7 @@
 //! A client that is refused while still sending gets to read why, and one that is busy when the node stops is told to
 //! reconnect before its connection closes.
 
-use crate::{Gate, MAX_HEAD_BYTES, Upload};
+use crate::{Gate, MAX_HEAD_BYTES, Upload, deadline::Clock};
 use http::{HeaderValue, Request, Response, header};
 use hyper::{
     body::{Body, Incoming},
@@ -15,7 +15,10 @@ use std::{
     convert::Infallible,
     error::Error,
     pin::pin,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 use tokio::{
@@ -25,7 +28,11 @@ use tokio::{
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
-use tokio_util::{either::Either, sync::CancellationToken};
+use tokio_util::{
+    either::Either,
+    io::{InspectReader, InspectWriter},
+    sync::CancellationToken,
+};
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// How long we go on discarding a refused upload. Closing sooner would reset the connection, and lose our answer.
@@ -34,10 +41,13 @@ const LINGER: Duration = Duration::from_secs(10);
 const LAST_CALL: Duration = Duration::from_millis(500);
 const TOO_MANY: &str = r#"{"error":"overloaded","message":"the node has too many connections; try again shortly"}"#;
 
-/// The connection that a request came on. It is among every request's extensions.
+/// Who a request came from. It is among every request's extensions.
 #[derive(Clone, Default)]
 pub struct Caller {
     pub(crate) hang_up: CancellationToken,
+    /// Counts the connection's traffic, both ways.
+    pub(crate) moved_bytes: Arc<AtomicUsize>,
+    pub(crate) clock: Clock,
 }
 
 impl Gate {
@@ -121,8 +131,9 @@ impl Gate {
     {
         let service = service_fn(|request: Request<Incoming>| {
             let (mut head, body) = request.into_parts();
-            let (upload, read_whole) = Upload::new(body, self.limits.idle);
-            head.extensions.insert(caller.clone());
+            let clock = Clock::default();
+            let (upload, read_whole) = Upload::new(body, self.limits.idle, clock.clone());
+            head.extensions.insert(Caller { clock, ..caller.clone() });
             let answer = handler(Request::from_parts(head, upload));
             async move {
                 let mut response = answer.await;
@@ -132,6 +143,8 @@ impl Gate {
                 Ok::<_, Infallible>(response)
             }
         });
+        let count = |bytes: &[u8]| _ = caller.moved_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
+        let stream = InspectReader::new(InspectWriter::new(stream, count), count);
         let mut connection = pin!(
             http1::Builder::new()
                 .timer(TokioTimer::new())

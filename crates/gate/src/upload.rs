@@ -1,6 +1,6 @@
 //! Request bodies: gathered with one copy, within the memory budget, from clients that keep sending.
 
-use crate::{Gate, Lease, deadline::Due};
+use crate::{Caller, Gate, Lease, deadline::Clock, ledger::Line};
 use bytes::{BufMut, Bytes};
 use futures_util::{Stream, StreamExt};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
@@ -15,7 +15,7 @@ use std::{
     task::{Context, Poll, ready},
     time::Duration,
 };
-use tokio::{sync::watch, time::Sleep};
+use tokio::time::Sleep;
 use tokio_util::sync::CancellationToken;
 
 /// A request's body. It fails with `TimedOut` if its client falls silent.
@@ -24,14 +24,14 @@ pub struct Upload {
     idle: Duration,
     silence: Option<Pin<Box<Sleep>>>,
     read_whole: Arc<AtomicBool>,
-    pub(crate) due: watch::Sender<Due>,
+    clock: Clock,
 }
 
 impl Upload {
     /// The flag is set once nothing of the body is left on the connection.
-    pub(crate) fn new(body: Incoming, idle: Duration) -> (Self, Arc<AtomicBool>) {
+    pub(crate) fn new(body: Incoming, idle: Duration, clock: Clock) -> (Self, Arc<AtomicBool>) {
         let read_whole = Arc::new(AtomicBool::new(body.is_end_stream()));
-        (Self { body, idle, silence: None, read_whole: read_whole.clone(), due: Due::start() }, read_whole)
+        (Self { body, idle, silence: None, read_whole: read_whole.clone(), clock }, read_whole)
     }
 }
 
@@ -41,7 +41,7 @@ impl Body for Upload {
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let polled = Pin::new(&mut self.body).poll_frame(cx);
-        self.due.send_if_modified(|due| due.set_paused(polled.is_pending()));
+        self.clock.set_paused(polled.is_pending());
         let Poll::Ready(frame) = polled else {
             let idle = self.idle;
             ready!(self.silence.get_or_insert_with(|| Box::pin(tokio::time::sleep(idle))).as_mut().poll(cx));
@@ -80,6 +80,7 @@ impl Gate {
     /// Reads a whole value, into a buffer of just its size. Keep the lease until the store has answered.
     pub async fn gather<E>(
         &self,
+        caller: &Caller,
         chunks: impl Stream<Item = Result<Bytes, E>>,
         declared_bytes: Option<u64>,
     ) -> Result<(Bytes, Lease), UploadError<E>> {
@@ -87,13 +88,15 @@ impl Gate {
             Some(bytes) if bytes > MAX_VALUE_BYTES as u64 => return Err(UploadError::TooLarge),
             declared => declared.map(|bytes| bytes as usize),
         };
-        let mut lease = self.reserve(declared_bytes.unwrap_or(0)).await.map_err(|_| UploadError::Overloaded)?;
+        caller.clock.set_paused(true);
+        let reserved = self.budget.reserve(Line::Uploads, declared_bytes.unwrap_or(0)).await;
+        caller.clock.set_paused(false);
+        let mut lease = reserved.map_err(|_| UploadError::Overloaded)?;
         let cut_off = CancellationToken::new();
-        lease.begin_transfer(cut_off.clone());
-        let read = cut_off.run_until_cancelled(read_all(chunks, declared_bytes, &mut lease)).await;
-        let value = read.ok_or(UploadError::Overloaded)??;
-        lease.end_transfer();
-        lease.try_resize(value.len());
+        lease.begin_transfer(caller, cut_off.clone());
+        let read = cut_off.run_until_cancelled(read_all(chunks, declared_bytes, lease)).await;
+        let (value, mut lease) = read.ok_or(UploadError::Overloaded)??;
+        lease.arrived(value.len());
         Ok((value, lease))
     }
 }
@@ -101,23 +104,25 @@ impl Gate {
 async fn read_all<E>(
     chunks: impl Stream<Item = Result<Bytes, E>>,
     declared_bytes: Option<usize>,
-    lease: &mut Lease,
-) -> Result<Bytes, UploadError<E>> {
-    let (mut chunks, mut value) = (pin!(chunks), ValueBuffer::with_capacity(lease.bytes()));
+    mut lease: Lease,
+) -> Result<(Bytes, Lease), UploadError<E>> {
+    let mut room_bytes = declared_bytes.unwrap_or(0);
+    let (mut chunks, mut value) = (pin!(chunks), ValueBuffer::with_capacity(room_bytes));
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(UploadError::Broken)?;
         let length = value.filled_bytes() + chunk.len();
-        if length > lease.bytes() {
+        if length > room_bytes {
             match declared_bytes {
                 Some(_) => return Err(UploadError::WrongLength),
                 None if length > MAX_VALUE_BYTES => return Err(UploadError::TooLarge),
-                None => lease.resize(length.next_power_of_two()).await.map_err(|_| UploadError::Overloaded)?,
+                None => room_bytes = length.next_power_of_two(),
             }
+            lease = lease.grow(room_bytes).await.map_err(|_| UploadError::Overloaded)?;
         }
         value.end().put_slice(&chunk);
     }
     match declared_bytes {
         Some(declared) if declared != value.filled_bytes() => Err(UploadError::WrongLength),
-        _ => Ok(value.finish()),
+        _ => Ok((value.finish(), lease)),
     }
 }

@@ -18,7 +18,7 @@ impl Api {
     pub(crate) async fn delete_many(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::ReadWrite)?;
         let declared_bytes = upload.size_hint().exact();
-        let (bytes, _lease) = self.gate.gather(upload.into_data_stream(), declared_bytes).await?;
+        let (bytes, _lease) = self.gate.gather(call.caller(), upload.into_data_stream(), declared_bytes).await?;
         // Counted before they are parsed, or millions of empty strings would take many times the body's memory.
         let Counted { keys } = parse(&bytes)?;
         if keys.len() > MAX_DELETE_KEYS {

@@ -23,7 +23,7 @@ impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
         let declared_bytes = upload.size_hint().exact();
-        let (bytes, _lease) = self.gate.gather(upload.into_data_stream(), declared_bytes).await?;
+        let (bytes, _lease) = self.gate.gather(call.caller(), upload.into_data_stream(), declared_bytes).await?;
         self.write(Write { change: Change::Put { value: Value::new(bytes), attributes }, ..write }).await
     }
 

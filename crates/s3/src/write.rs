@@ -75,7 +75,7 @@ impl Call<'_> {
     pub async fn receive(&self, body: Option<StreamingBlob>, claims: Claims) -> S3Result<(Digested, Lease)> {
         let declared_bytes = declared_bytes(&body);
         let chunks = body.unwrap_or_else(|| Body::empty().into());
-        let (bytes, lease) = self.store.gate.gather(chunks, declared_bytes).await.map_err(bad_upload)?;
+        let (bytes, lease) = self.store.gate.gather(&self.caller, chunks, declared_bytes).await.map_err(bad_upload)?;
         Ok((claims.verify(self, bytes).await?, lease))
     }
 

@@ -73,7 +73,9 @@ impl Call<'_> {
         let algorithm = algorithm_of(&record)?.or(claimed.first().map(|(algorithm, _)| *algorithm));
         let composite = kind == Some(COMPOSITE);
 
-        let _lease = self.store.gate.reserve(size_bytes).await.map_err(failed)?;
+        // All at once: completions that held some memory and waited for more could block each other.
+        let largest_bytes = parts.iter().map(|(_, part)| part.size_bytes()).max().unwrap_or(0) as usize;
+        let _lease = self.store.gate.reserve(size_bytes + largest_bytes).await.map_err(failed)?;
         let bytes = self.join(&parts, size_bytes).await?;
         let (value, whole) = digests::crunch(size_bytes, move || {
             let whole = algorithm.filter(|_| !composite).map(|algorithm| algorithm.checksum(&bytes));
@@ -132,10 +134,11 @@ impl Call<'_> {
     async fn join(&self, parts: &Parts, size_bytes: usize) -> S3Result<Bytes> {
         let mut bytes = Vec::with_capacity(size_bytes);
         for (key, checked) in parts {
-            let part = self.store.gate.get(&*self.store.service, key, &self.caller).await.map_err(failed)?;
+            let part = self.store.get(key, true).await?;
             // A late retry may have written the part again, which is harmless if its bytes are the same.
-            let part = part.filter(|part| part.item.fingerprint == checked.fingerprint).ok_or_else(invalid_part)?;
-            bytes.extend_from_slice(&part.bytes);
+            let same = part.filter(|(item, _)| item.fingerprint == checked.fingerprint);
+            let (_, value) = same.ok_or_else(invalid_part)?;
+            bytes.extend_from_slice(value.bytes());
         }
         Ok(bytes.into())
     }

@@ -1,0 +1,122 @@
+//! The budget's rules, on a paused clock.
+
+use super::*;
+use std::sync::atomic::Ordering;
+use tokio::{task::JoinSet, time::sleep};
+
+const MIB: usize = 1 << 20;
+
+fn budget() -> Arc<Budget> {
+    Budget::new(128 * MIB, CancellationToken::new())
+}
+
+async fn fill(budget: &Arc<Budget>, bytes: usize) -> Vec<Lease> {
+    let mut leases = Vec::new();
+    while let Ok(lease) = budget.reserve(Line::Reads, bytes).await {
+        leases.push(lease);
+    }
+    leases
+}
+
+/// Clients that upload one value after another to a disk of 100 MiB/s. Gives the longest wait for memory.
+async fn longest_wait(budget: &Arc<Budget>, sizes: impl Iterator<Item = usize>) -> Duration {
+    let (disk, mut clients) = (Arc::new(tokio::sync::Mutex::new(())), JoinSet::new());
+    for bytes in sizes {
+        let (budget, disk) = (budget.clone(), disk.clone());
+        clients.spawn(async move {
+            let mut longest = Duration::ZERO;
+            for _ in 0..20 {
+                let began = Instant::now();
+                let _lease = budget.reserve(Line::Uploads, bytes).await.expect("nobody is refused");
+                assert!(budget.used_bytes() <= (32 + 16 + 4) * MIB, "the queue for the disk stays short");
+                longest = longest.max(began.elapsed());
+                let _writing = disk.lock().await;
+                sleep(Duration::from_millis((10 * bytes / MIB) as u64)).await;
+            }
+            longest
+        });
+    }
+    clients.join_all().await.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_upload_among_smaller_ones_waits_only_for_those_ahead() {
+    let budget = budget();
+    let sizes = std::iter::repeat_n(2 * MIB, 200).chain([16 * MIB]);
+    let one_round = Duration::from_millis(200 * 20 + 160);
+    assert!(longest_wait(&budget, sizes).await < one_round.mul_f64(1.1));
+    assert_eq!(budget.used_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_uploads_and_reads_pass_a_long_line() {
+    let budget = budget();
+    let others = async {
+        sleep(Duration::from_secs(20)).await;
+        let began = Instant::now();
+        drop(budget.reserve(Line::Uploads, 2 * MIB).await.unwrap());
+        assert_eq!(began.elapsed(), Duration::ZERO);
+        drop(budget.reserve(Line::Reads, 16 * MIB).await.unwrap());
+        assert!(began.elapsed() <= Duration::from_millis(2 * 160));
+    };
+    let (longest, ()) = tokio::join!(longest_wait(&budget, std::iter::repeat_n(16 * MIB, 100)), others);
+    assert!(longest > Duration::from_secs(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_stands_still_or_a_stop_ends_the_wait() {
+    let budget = budget();
+    let (leases, began) = (fill(&budget, 16 * MIB).await, Instant::now());
+    assert!(budget.reserve(Line::Uploads, 16 * MIB).await.is_err());
+    assert_eq!(began.elapsed(), STANDSTILL);
+    budget.draining.cancel();
+    assert!(budget.reserve(Line::Uploads, 16 * MIB).await.is_err());
+    assert_eq!(began.elapsed(), STANDSTILL + LOOK_AGAIN);
+    drop(leases);
+    assert_eq!(budget.used_bytes(), 0);
+}
+
+/// Fills the budget with transfers of this speed, has one more wait, and tells which were cut off for it.
+async fn cut_off_at(mib_per_s: usize, before_the_wait: Duration) -> Vec<bool> {
+    let (budget, mut clients) = (budget(), Vec::new());
+    for mut lease in fill(&budget, 16 * MIB).await {
+        let (caller, cut_off) = (Caller::default(), CancellationToken::new());
+        lease.begin_transfer(&caller, cut_off.clone());
+        clients.push(cut_off.clone());
+        tokio::spawn(cut_off.run_until_cancelled_owned(async move {
+            while caller.moved_bytes.fetch_add(mib_per_s * MIB / 100, Ordering::Relaxed) < 16 * MIB {
+                sleep(Duration::from_millis(10)).await;
+            }
+            drop(lease);
+        }));
+    }
+    sleep(before_the_wait).await;
+    assert!(clients.iter().all(|client| !client.is_cancelled()), "nobody needed the memory yet");
+    assert!(budget.reserve(Line::Uploads, 16 * MIB).await.is_ok());
+    clients.iter().map(CancellationToken::is_cancelled).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiter_cuts_off_the_newest_slow_clients() {
+    for mib_per_s in [0, 2] {
+        let cut = cut_off_at(mib_per_s, Duration::from_secs(3)).await;
+        assert_eq!(cut, [false, false, false, false, true, true, true]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_are_slow_to_arrive_hold_nobody_up() {
+    let (budget, began, mut leases) = (budget(), Instant::now(), Vec::new());
+    for _ in 0..6 {
+        leases.push(budget.reserve(Line::Uploads, 16 * MIB).await.unwrap());
+        leases.last_mut().unwrap().begin_transfer(&Caller::default(), CancellationToken::new());
+    }
+    assert_eq!(began.elapsed(), 2 * LOOK_AGAIN);
+    leases.iter_mut().for_each(|lease| lease.arrived(16 * MIB));
+    assert!(budget.reserve(Line::Uploads, 16 * MIB).await.is_err(), "now they are queued for the disk");
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_share_a_gigabit_link_are_not_slow() {
+    assert_eq!(cut_off_at(15, Duration::ZERO).await, [false; 7]);
+}

@@ -1,0 +1,195 @@
+//! Who holds how much of the memory budget, and who gets the next share.
+//!
+//! Nobody starves: those who wait are served in the order that they came, with uploads and reads taking turns. Nor do
+//! small bodies wait behind large ones: an eighth of the budget is kept for those who go out of turn, and each of them
+//! may take half of what is free there.
+//!
+//! Uploads also wait while the store has enough of them queued. Here a wait costs nothing, whereas the store refuses
+//! what has waited too long, and then the body has been sent in vain.
+
+use std::collections::BTreeMap;
+use tokio::{sync::oneshot, time::Instant};
+
+const KEPT_SHARE: usize = 8;
+/// By default 32 MiB: a second's work for a leader that has a third of a 100 MB/s disk.
+const QUEUED_SHARE: usize = 4;
+/// Whoever goes out of turn to a busy disk slows the line down, so less is kept for that.
+const KEPT_QUEUED_SHARE: usize = 8 * QUEUED_SHARE;
+/// Only this many of a line's newest may go out of turn, which bounds the work for each change.
+const NEWEST: usize = 32;
+
+/// Names a lease. A lower ticket was drawn earlier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket(u64);
+
+/// Uploads hold their memory until the disks have caught up, so reads don't queue behind them.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Line {
+    Uploads,
+    Reads,
+}
+
+impl Line {
+    fn other(self) -> Self {
+        if self == Self::Uploads { Self::Reads } else { Self::Uploads }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Share {
+    in_turn_bytes: usize,
+    out_of_turn_bytes: usize,
+}
+
+struct Waiter {
+    bytes: usize,
+    granted: oneshot::Sender<()>,
+}
+
+pub(crate) struct Ledger {
+    total_bytes: usize,
+    used: Share,
+    shares: BTreeMap<Ticket, Share>,
+    lines: [BTreeMap<Ticket, Waiter>; 2],
+    /// The line that is served next, unless it is empty.
+    turn: Line,
+    /// Uploads that are with the store, or are expected there at once.
+    queued: BTreeMap<Ticket, usize>,
+    queued_bytes: usize,
+    next_ticket: u64,
+    /// When a waiter last had its turn.
+    pub moved: Instant,
+}
+
+impl Ledger {
+    pub fn new(total_bytes: usize) -> Self {
+        let (used, shares, lines, queued, queued_bytes, next_ticket) = Default::default();
+        let (turn, moved) = (Line::Reads, Instant::now());
+        Self { total_bytes, used, shares, lines, turn, queued, queued_bytes, next_ticket, moved }
+    }
+
+    pub fn draw(&mut self) -> Ticket {
+        self.next_ticket += 1;
+        Ticket(self.next_ticket)
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.used.in_turn_bytes + self.used.out_of_turn_bytes
+    }
+
+    pub fn held_bytes(&self, ticket: Ticket) -> usize {
+        let share = self.share(ticket);
+        share.in_turn_bytes + share.out_of_turn_bytes
+    }
+
+    /// The most that others may go on holding, if the next in turn is ever to fit.
+    pub fn bytes_beside_next(&self) -> usize {
+        self.in_turn_limit_bytes().saturating_sub(self.next().map_or(0, |(.., bytes)| bytes))
+    }
+
+    /// Fails only for a lease that grows, and would have to wait.
+    pub fn try_resize(&mut self, line: Line, ticket: Ticket, bytes: usize) -> bool {
+        if bytes > self.held_bytes(ticket) {
+            let has_turn = self.is_open(line) && self.next().is_none();
+            return (has_turn && self.take_in_turn(line, ticket, bytes)) || self.take_out_of_turn(line, ticket, bytes);
+        }
+        let in_turn_bytes = self.share(ticket).in_turn_bytes.min(bytes);
+        self.set(ticket, Share { in_turn_bytes, out_of_turn_bytes: bytes - in_turn_bytes });
+        self.serve();
+        true
+    }
+
+    /// The receiver hears once the lease has been resized.
+    pub fn join(&mut self, line: Line, ticket: Ticket, bytes: usize) -> oneshot::Receiver<()> {
+        let (granted, receiver) = oneshot::channel();
+        self.lines[line as usize].insert(ticket, Waiter { bytes, granted });
+        self.serve();
+        receiver
+    }
+
+    /// Gives up the lease's share, and its place in line.
+    pub fn leave(&mut self, line: Line, ticket: Ticket) {
+        self.lines[line as usize].remove(&ticket);
+        self.set_queued(ticket, false);
+        self.try_resize(line, ticket, 0);
+    }
+
+    /// After taking one off the store's queue, call `serve`.
+    pub fn set_queued(&mut self, ticket: Ticket, queued: bool) {
+        self.queued_bytes -= self.queued.remove(&ticket).unwrap_or(0);
+        if queued {
+            self.queued_bytes += self.held_bytes(ticket);
+            self.queued.insert(ticket, self.held_bytes(ticket));
+        }
+    }
+
+    /// Grants whatever can be granted now.
+    pub fn serve(&mut self) {
+        while let Some((line, ticket, bytes)) = self.next()
+            && self.take_in_turn(line, ticket, bytes)
+        {
+            (self.turn, self.moved) = (line.other(), Instant::now());
+            self.tell(line, ticket);
+        }
+        // The newest have the longest wait ahead of them, and a crowd of stalled clients is mostly older.
+        for line in [Line::Reads, Line::Uploads] {
+            let newest =
+                self.lines[line as usize].iter().rev().take(NEWEST).map(|(&ticket, waiter)| (ticket, waiter.bytes));
+            for (ticket, bytes) in newest.collect::<Vec<_>>() {
+                if self.take_out_of_turn(line, ticket, bytes) {
+                    self.tell(line, ticket);
+                }
+            }
+        }
+    }
+
+    /// The line, ticket and need of the waiter whose turn it is.
+    fn next(&self) -> Option<(Line, Ticket, usize)> {
+        [self.turn, self.turn.other()].into_iter().filter(|&line| self.is_open(line)).find_map(|line| {
+            self.lines[line as usize].first_key_value().map(|(&ticket, waiter)| (line, ticket, waiter.bytes))
+        })
+    }
+
+    fn is_open(&self, line: Line) -> bool {
+        line == Line::Reads || self.queued_bytes < self.total_bytes / QUEUED_SHARE
+    }
+
+    fn tell(&mut self, line: Line, ticket: Ticket) {
+        let _about_to_leave = self.lines[line as usize].remove(&ticket).expect("it was just in line").granted.send(());
+    }
+
+    fn in_turn_limit_bytes(&self) -> usize {
+        self.total_bytes - self.total_bytes / KEPT_SHARE
+    }
+
+    fn take_in_turn(&mut self, line: Line, ticket: Ticket, bytes: usize) -> bool {
+        let others_bytes = self.used.in_turn_bytes - self.share(ticket).in_turn_bytes;
+        let fits = bytes <= self.in_turn_limit_bytes() - others_bytes;
+        if fits {
+            self.set(ticket, Share { in_turn_bytes: bytes, out_of_turn_bytes: 0 });
+            self.set_queued(ticket, line == Line::Uploads);
+        }
+        fits
+    }
+
+    fn take_out_of_turn(&mut self, line: Line, ticket: Ticket, bytes: usize) -> bool {
+        let others_bytes = self.used.out_of_turn_bytes - self.share(ticket).out_of_turn_bytes;
+        let kept_bytes = self.total_bytes / if self.is_open(line) { KEPT_SHARE } else { KEPT_QUEUED_SHARE };
+        let fits = bytes <= kept_bytes.saturating_sub(others_bytes) / 2;
+        if fits {
+            self.set(ticket, Share { in_turn_bytes: 0, out_of_turn_bytes: bytes });
+        }
+        fits
+    }
+
+    fn share(&self, ticket: Ticket) -> Share {
+        self.shares.get(&ticket).copied().unwrap_or_default()
+    }
+
+    fn set(&mut self, ticket: Ticket, new: Share) {
+        let empty = new.in_turn_bytes + new.out_of_turn_bytes == 0;
+        let old = if empty { self.shares.remove(&ticket) } else { self.shares.insert(ticket, new) }.unwrap_or_default();
+        self.used.in_turn_bytes = self.used.in_turn_bytes - old.in_turn_bytes + new.in_turn_bytes;
+        self.used.out_of_turn_bytes = self.used.out_of_turn_bytes - old.out_of_turn_bytes + new.out_of_turn_bytes;
+    }
+}

@@ -1,0 +1,79 @@
+//! Finds the clients that hold memory and don't keep pace, and cuts off those that hold too much of it together.
+//!
+//! The newest go first, so that the others finish.
+
+use crate::{
+    Caller,
+    ledger::{Ledger, Ticket},
+};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+const TIME_TO_START: Duration = Duration::from_millis(300);
+/// A transfer keeps pace while it is on course to take no longer than this, from its start.
+const TIME_TO_FINISH: Duration = Duration::from_secs(2);
+pub(crate) const LOOK_AGAIN: Duration = Duration::from_millis(100);
+
+struct Transfer {
+    since: Instant,
+    /// The connection's count, and what it was at the start.
+    moved_bytes: Arc<AtomicUsize>,
+    earlier_bytes: usize,
+    cut_off: CancellationToken,
+}
+
+impl Transfer {
+    fn is_slow(&self, now: Instant, bytes: usize) -> bool {
+        let moved_bytes = self.moved_bytes.load(Ordering::Relaxed).wrapping_sub(self.earlier_bytes);
+        let done = moved_bytes.min(bytes) as f64 / bytes.max(1) as f64;
+        now - self.since >= TIME_TO_START + TIME_TO_FINISH.mul_f64(done)
+    }
+}
+
+/// The leases that wait for a client.
+#[derive(Default)]
+pub(crate) struct Transfers {
+    all: BTreeMap<Ticket, Transfer>,
+    last_look: Option<Instant>,
+}
+
+impl Transfers {
+    pub fn begin(&mut self, ticket: Ticket, caller: &Caller, cut_off: CancellationToken) {
+        let (moved_bytes, earlier_bytes) = (caller.moved_bytes.clone(), caller.moved_bytes.load(Ordering::Relaxed));
+        self.all.insert(ticket, Transfer { since: Instant::now(), moved_bytes, earlier_bytes, cut_off });
+    }
+
+    pub fn end(&mut self, ticket: Ticket) {
+        self.all.remove(&ticket);
+    }
+
+    /// Lets slow clients keep `allowed_bytes`, and has nobody wait behind an upload that is still far from the store.
+    pub fn review(&mut self, ledger: &mut Ledger, allowed_bytes: usize) {
+        let (now, mut slow_bytes) = (Instant::now(), 0);
+        if self.last_look.is_some_and(|last| now - last < LOOK_AGAIN / 2) {
+            return;
+        }
+        self.last_look = Some(now);
+        for (&ticket, transfer) in &self.all {
+            if now - transfer.since >= LOOK_AGAIN {
+                ledger.set_queued(ticket, false);
+            }
+            let bytes = ledger.held_bytes(ticket);
+            if transfer.is_slow(now, bytes) {
+                slow_bytes += bytes;
+                if slow_bytes > allowed_bytes {
+                    transfer.cut_off.cancel();
+                }
+            }
+        }
+        ledger.serve();
+    }
+}
