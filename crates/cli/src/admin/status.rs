@@ -6,10 +6,16 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use oncekv_types::{ClusterStatus, Health, NodeStatus, REPLICAS};
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 /// A disk with less than this share left gets a warning.
 const LOW_SPACE: f64 = 0.1;
+/// Nodes that have just started have elected their leaders, and reported, well within this time.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -20,11 +26,32 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let status = cluster.client.status().await?;
+        let status = settled(cluster, SETTLING_TIME, is_unexplained).await?;
         cluster.report(&status, render(&status))?;
         ensure!(status.health != Health::Unavailable, "some keys are unavailable");
         ensure!(status.health == Health::Healthy || !self.check, "the cluster is degraded");
         Ok(())
+    }
+}
+
+/// Whether the cluster is not healthy, though no node is down and no replica is known to be missing.
+fn is_unexplained(status: &ClusterStatus) -> bool {
+    status.health != Health::Healthy && status.ranges_at_risk == 0 && status.nodes.iter().all(|node| node.up)
+}
+
+/// Asks again, for up to `patience`, while the status is one that may be about to pass.
+pub async fn settled(
+    cluster: &Cluster,
+    patience: Duration,
+    may_pass: fn(&ClusterStatus) -> bool,
+) -> Result<ClusterStatus> {
+    let began = Instant::now();
+    loop {
+        let status = cluster.client.status().await?;
+        if !may_pass(&status) || began.elapsed() >= patience {
+            return Ok(status);
+        }
+        tokio::time::sleep(POLL).await;
     }
 }
 
@@ -94,6 +121,9 @@ impl Findings {
                 .add(format!("Repair has {} to copy, in about {}", bytes(status.repair_bytes), time(seconds)), None);
         }
         if status.health == Health::Unavailable {
+            if status.nodes.iter().all(|node| node.up) {
+                findings.steps.push("wait, if nodes have just started; otherwise read their logs".into());
+            }
             findings.steps.push("only if most of a range's disks are lost for good, preview `oncekv recover`".into());
         } else if status.health == Health::Degraded && findings.steps.is_empty() {
             findings.steps.push("nothing; the cluster is repairing itself".into());
@@ -106,6 +136,9 @@ fn verdict(status: &ClusterStatus) -> String {
     let ranges = counted(status.ranges, "range");
     match status.health {
         Health::Healthy => format!("HEALTHY: {ranges}, each with a leader and all its replicas"),
+        Health::Degraded if status.ranges_at_risk == 0 => {
+            format!("DEGRADED: {ranges}; all accept writes, but not every replica is known to be caught up")
+        }
         Health::Degraded => {
             format!("DEGRADED: {} of {ranges} lack a replica; all accept writes", status.ranges_at_risk)
         }

@@ -1,6 +1,6 @@
 //! `verify`. It succeeds only if every voter of every range has read its values, and all agree.
 
-use super::{Map, describe};
+use super::{Map, describe, status::settled};
 use crate::{
     connect::Cluster,
     output::{bytes, counted, progress, say},
@@ -18,6 +18,7 @@ const RANGES_PER_NODE: usize = 4;
 /// A check is void if a replica is catching up, or was replaced or restarted meanwhile.
 const ATTEMPTS: usize = 6;
 const PAUSE: Duration = Duration::from_secs(1);
+const SETTLING_TIME: Duration = Duration::from_secs(5);
 const STUCK_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -51,7 +52,7 @@ struct Check {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let status = settled_status(cluster).await?;
+        let status = settled(cluster, SETTLING_TIME, would_fail).await?;
         let hopeless = status.health == Health::Unavailable && self.prefix.is_none();
         ensure!(
             !hopeless,
@@ -96,15 +97,8 @@ impl Options {
 }
 
 /// An election, or a node that has only just started, is no reason to fail.
-async fn settled_status(cluster: &Cluster) -> Result<ClusterStatus> {
-    for _ in 1..ATTEMPTS {
-        let status = cluster.client.status().await?;
-        if status.health != Health::Unavailable && status.nodes.iter().all(|node| node.up || node.replicas == 0) {
-            return Ok(status);
-        }
-        tokio::time::sleep(PAUSE).await;
-    }
-    Ok(cluster.client.status().await?)
+fn would_fail(status: &ClusterStatus) -> bool {
+    status.health == Health::Unavailable || status.nodes.iter().any(|node| !node.up && node.replicas > 0)
 }
 
 impl Verifier<'_> {
