@@ -27,6 +27,9 @@ pub const MAX_DELETE_KEYS: usize = 1000;
 #[serde(deny_unknown_fields)]
 pub struct DeleteMany {
     pub keys: Vec<String>,
+    /// One for each key, if given. A key that has another version by now is left alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub versions: Option<Vec<String>>,
 }
 
 /// One key of a scan.

@@ -48,9 +48,9 @@ enum Command {
     /// Copy a file or a folder to the store, or from it
     Cp(data::copy::Options),
     /// Write the keys under a prefix, as of one moment, to a tar archive
-    Backup(data::backup::Backup),
+    Backup(data::backup::Options),
     /// Store the keys in an archive
-    Restore(data::backup::Restore),
+    Restore(data::restore::Options),
     /// Say how the cluster is, and what to do next
     Status(admin::status::Options),
     /// Have every replica read its values, and compare them

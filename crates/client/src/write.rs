@@ -1,7 +1,7 @@
 //! Puts and deletes.
 
 use crate::{
-    Attributes, Client, Error, MAX_VALUE_BYTES,
+    Attributes, Client, Error, MAX_VALUE_BYTES, Record,
     transport::{Call, version},
 };
 use bytes::Bytes;
@@ -35,11 +35,21 @@ impl Client {
     /// Deletes up to 1,000 keys in one request, though not at one moment. After [`Error::OutcomeUnknown`], any of them
     /// may be gone.
     pub async fn delete_many(&self, keys: &[String]) -> Result<(), Error> {
-        let body = serde_json::to_vec(&DeleteMany { keys: keys.into() }).map_err(Error::invalid)?.into();
+        self.send_deletes(DeleteMany { keys: keys.into(), versions: None }).await
+    }
+
+    /// Like [`Client::delete_many`], for keys from a scan. One that has been written since is left alone, so this is
+    /// tried again also when its outcome is unknown.
+    pub async fn delete_listed(&self, records: &[Record]) -> Result<(), Error> {
+        let (keys, versions) = records.iter().map(|record| (record.key.clone(), record.version.clone())).unzip();
+        self.send_deletes(DeleteMany { keys, versions: Some(versions) }).await
+    }
+
+    async fn send_deletes(&self, deletes: DeleteMany) -> Result<(), Error> {
         let call = Call {
-            body,
-            key: keys.first().cloned(),
-            repeatable: false,
+            body: serde_json::to_vec(&deletes).map_err(Error::invalid)?.into(),
+            key: deletes.keys.first().cloned(),
+            repeatable: deletes.versions.is_some(),
             ..Call::new(Method::POST, "/v1/delete".into())
         };
         self.0.fetch(&call).await.map(drop)

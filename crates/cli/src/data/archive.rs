@@ -1,7 +1,7 @@
 //! The backup format: a POSIX tar archive with one file a key.
 //!
 //! Each file's extended attributes hold its exact key, the value's attributes, and a checksum of all three. The last
-//! file's also hold the number of files, since tar itself can't tell an archive that was cut between two of them.
+//! file's also hold the number of files, so that none can go missing unseen.
 
 use super::{is_plain_path, read_value};
 use anyhow::{Context, Result, ensure};
@@ -10,10 +10,13 @@ use oncekv_api::{decode_pairs, decode_text, encode, encode_pairs};
 use oncekv_types::{Attributes, checksum};
 use std::{
     collections::BTreeMap,
-    io::{Read, Write},
+    io::{BufRead, Read, Write},
+    mem::ManuallyDrop,
 };
 use tar::{Builder, Header};
 
+pub const BUFFER_BYTES: usize = 128 << 10;
+const BLOCK_BYTES: usize = 512;
 const FIELD: &str = "SCHILY.xattr.user.oncekv.";
 /// What fits in a plain header. The whole path goes in the extended one.
 const SHORT_PATH_BYTES: usize = 100;
@@ -42,7 +45,8 @@ impl Saved {
 }
 
 pub struct Writer<W: Write> {
-    tar: Builder<W>,
+    /// Dropping it would write the end mark, and so make a failed backup look whole.
+    tar: ManuallyDrop<Builder<W>>,
     /// Held back until we know whether it is the last.
     latest: Option<Saved>,
     count: u64,
@@ -50,7 +54,7 @@ pub struct Writer<W: Write> {
 
 impl<W: Write> Writer<W> {
     pub fn new(out: W) -> Self {
-        Self { tar: Builder::new(out), latest: None, count: 0 }
+        Self { tar: ManuallyDrop::new(Builder::new(out)), latest: None, count: 0 }
     }
 
     pub fn add(&mut self, saved: Saved) -> Result<()> {
@@ -62,7 +66,7 @@ impl<W: Write> Writer<W> {
         if let Some(last) = self.latest.take() {
             self.append(last, Some(self.count))?;
         }
-        Ok(self.tar.into_inner()?)
+        Ok(ManuallyDrop::into_inner(self.tar).into_inner()?)
     }
 
     fn append(&mut self, saved: Saved, count: Option<u64>) -> Result<()> {
@@ -90,8 +94,8 @@ impl<W: Write> Writer<W> {
 }
 
 /// Hands over each file in turn. In an archive from another program, a file's path is its key.
-pub async fn read(source: impl Read, mut each: impl AsyncFnMut(Saved) -> Result<()>) -> Result<()> {
-    let mut tar = tar::Archive::new(source.take(u64::MAX));
+pub async fn read(source: impl BufRead, mut each: impl AsyncFnMut(Saved) -> Result<()>) -> Result<()> {
+    let mut tar = tar::Archive::new(source);
     let (mut count, mut expected) = (0u64, None);
     for entry in tar.entries()? {
         let mut entry = entry.context("the archive is damaged, or is no tar archive")?;
@@ -107,8 +111,19 @@ pub async fn read(source: impl Read, mut each: impl AsyncFnMut(Saved) -> Result<
         }
         each(saved).await?;
     }
-    ensure!(tar.into_inner().limit() < u64::MAX, "the archive is empty");
+    check_end(tar.into_inner())?;
     ensure!(expected.is_none_or(|last| last == Some(count.to_string())), "the archive is incomplete");
+    Ok(())
+}
+
+/// An archive ends with two blocks of zeros. The library stops after the first, or without a word where its input does.
+fn check_end(rest: impl BufRead) -> Result<()> {
+    let mut zero_bytes = 0;
+    for byte in rest.bytes() {
+        ensure!(byte? == 0, "the archive is damaged, or another follows it");
+        zero_bytes += 1;
+    }
+    ensure!(zero_bytes >= BLOCK_BYTES, "the archive is incomplete");
     Ok(())
 }
 
@@ -163,6 +178,15 @@ mod tests {
         for entry in tar::Archive::new(&archive[..]).entries().unwrap() {
             assert!(is_plain_path(entry.unwrap().path().unwrap().to_str().unwrap()));
         }
+    }
+
+    #[tokio::test]
+    async fn a_failed_backup_or_two_archives_in_a_row_never_pass() {
+        let ((all, archive), mut unfinished) = (sample(), Vec::new());
+        Writer::new(&mut unfinished).add(all[0].clone()).unwrap();
+        assert!(read_all(&unfinished).await.is_err());
+        assert!(read_all(&archive.repeat(2)).await.is_err());
+        assert_eq!(read_all(&Writer::new(Vec::new()).finish().unwrap()).await.unwrap(), []);
     }
 
     #[tokio::test]

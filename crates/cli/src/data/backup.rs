@@ -1,48 +1,32 @@
-//! `backup` and `restore`. A backup is one scan, so it is one point in the commit order; its file appears only whole.
+//! `backup`. A backup is one scan, so it is one point in the commit order; its file appears only whole.
 
 use super::{
-    archive::{self, Saved},
-    transfer::{Meter, Totals, Uploads},
+    archive::{self, BUFFER_BYTES, Saved},
+    transfer::{Meter, Totals},
 };
 use crate::{connect::Cluster, output::warn};
 use anyhow::{Context, Result, ensure};
 use oncekv_client::{Client, Entry};
-use oncekv_types::Key;
 use std::{
     fs::File,
-    io::{self, BufReader, BufWriter, IsTerminal, Read, Seek, Write},
+    io::{self, BufWriter, IsTerminal, Write},
     path::{self, PathBuf},
     time::SystemTime,
 };
 
-const BUFFER_BYTES: usize = 128 << 10;
-
 #[derive(clap::Args)]
-pub struct Backup {
+pub struct Options {
     /// Only the keys that begin with this; '' for all
     prefix: String,
     /// The tar archive to write; `-` for standard output
     #[arg(default_value = "-")]
     file: PathBuf,
-}
-
-#[derive(clap::Args)]
-pub struct Restore {
-    /// The tar archive to read; `-` for standard input
-    #[arg(default_value = "-")]
-    file: PathBuf,
-    /// Only the keys that begin with this
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: String,
-    /// Put this in place of --prefix, or in front of each key
-    #[arg(long, value_name = "PREFIX")]
-    into: Option<String>,
-    /// Leave a key alone if it has a value
+    /// Replace the file if it is there
     #[arg(long)]
-    keep_existing: bool,
+    overwrite: bool,
 }
 
-impl Backup {
+impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         if self.file.as_os_str() == "-" {
             ensure!(!io::stdout().is_terminal(), "name a file for the archive, or pipe it somewhere");
@@ -52,13 +36,15 @@ impl Backup {
         }
         let (folder, name) = (path::absolute(&self.file)?.with_file_name(""), self.file.display());
         ensure!(self.file.is_file() || !self.file.exists(), "{name} is not a regular file; use `-` for a stream");
+        // It may be the only copy of keys that have since been deleted.
+        ensure!(self.overwrite || !self.file.exists(), "{name} is there already; --overwrite replaces it");
         let partial = tempfile::NamedTempFile::new_in(&folder).with_context(|| format!("can't write {name}"))?;
         let totals = tokio::select! {
             totals = self.write(&cluster.client, partial.as_file()) => totals?,
             () = crate::run::told_to_stop()? => anyhow::bail!("interrupted; {name} was not written"),
         };
         partial.as_file().sync_all()?;
-        partial.persist(&self.file)?;
+        if self.overwrite { partial.persist(&self.file) } else { partial.persist_noclobber(&self.file) }?;
         File::open(folder)?.sync_all()?;
         cluster.report(totals, format_args!("Saved {totals} to {name}"))
     }
@@ -74,47 +60,5 @@ impl Backup {
         }
         writer.finish()?.flush()?;
         Ok(meter.finish())
-    }
-}
-
-impl Restore {
-    pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let source: Box<dyn Read> = match self.file.as_os_str() == "-" {
-            true => Box::new(io::stdin()),
-            false => Box::new(self.open_checked().await.context(self.file.display().to_string())?),
-        };
-        let (client, mut uploads) = (&cluster.client, Uploads::new());
-        let store = async |saved: Saved| {
-            let Some(key) = self.target(&saved.key)? else { return Ok(()) };
-            let (size, put) = (saved.value.len(), client.put(&key, saved.value).attributes(&saved.attributes));
-            uploads.start(key, size, if self.keep_existing { put.if_absent() } else { put }).await
-        };
-        archive::read(BufReader::with_capacity(BUFFER_BYTES, source), store).await?;
-        let totals = uploads.finish().await?;
-        cluster.report(totals, format_args!("Restored {totals}"))
-    }
-
-    /// Reads a file through once first, so that a damaged one changes nothing. A pipe can't be read twice.
-    async fn open_checked(&self) -> Result<File> {
-        let mut file = File::open(&self.file)?;
-        if file.metadata()?.is_file() {
-            let mut meter = Meter::new();
-            let check = async |saved: Saved| {
-                meter.count(saved.value.len());
-                self.target(&saved.key).map(drop)
-            };
-            archive::read(BufReader::with_capacity(BUFFER_BYTES, &file), check)
-                .await
-                .context("nothing was restored")?;
-            file.rewind()?;
-        }
-        Ok(file)
-    }
-
-    fn target(&self, key: &str) -> Result<Option<String>> {
-        let Some(rest) = key.strip_prefix(&self.prefix) else { return Ok(None) };
-        let target = format!("{}{rest}", self.into.as_ref().unwrap_or(&self.prefix));
-        Key::user(&target).with_context(|| format!("{target:?}"))?;
-        Ok(Some(target))
     }
 }

@@ -53,7 +53,7 @@ async fn start(uploads: &mut Uploads, client: &Client, key: String, path: &Path,
     if let Some(text) = content_type(path) {
         put = put.content_type(text);
     }
-    uploads.start(key, size, put).await
+    uploads.start(key, size, async { put.exactly_once().await.map(|_| true) }).await
 }
 
 async fn upload_file(client: &Client, path: &Path, key: &str) -> Result<Totals> {

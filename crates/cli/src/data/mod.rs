@@ -5,6 +5,7 @@ pub mod backup;
 pub mod copy;
 pub mod list;
 pub mod remove;
+pub mod restore;
 pub mod single;
 mod transfer;
 

@@ -3,9 +3,9 @@
 use crate::output::{bytes, counted, progress};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use oncekv_client::{Error, Write};
+use oncekv_client::Error;
 use serde::Serialize;
-use std::fmt;
+use std::{collections::HashMap, fmt};
 use tokio::task::JoinSet;
 
 const AT_ONCE: usize = 128;
@@ -54,35 +54,42 @@ impl Meter {
 
 pub struct Uploads {
     pub meter: Meter,
-    /// Each gives its size, and whether its condition held.
-    running: JoinSet<(usize, Result<bool>)>,
+    /// Each gives its key, and whether it was stored.
+    running: JoinSet<(String, Result<bool, Error>)>,
+    running_sizes: HashMap<String, usize>,
     running_bytes: usize,
 }
 
 impl Uploads {
     pub fn new() -> Self {
-        Self { meter: Meter::new(), running: JoinSet::new(), running_bytes: 0 }
+        Self { meter: Meter::new(), running: JoinSet::new(), running_sizes: HashMap::new(), running_bytes: 0 }
     }
 
-    /// Waits for room, and starts the put. It fails if an earlier one has.
-    pub async fn start(&mut self, key: String, size: usize, put: Write<String>) -> Result<()> {
-        while (self.running.len() >= AT_ONCE || self.running_bytes + size > BYTES_AT_ONCE) && self.collect_one().await?
-        {
-        }
+    /// Waits for room, and starts the put. It fails if an earlier one has. Puts of one key keep their order.
+    pub async fn start(
+        &mut self,
+        key: String,
+        size: usize,
+        put: impl Future<Output = Result<bool, Error>> + Send + 'static,
+    ) -> Result<()> {
+        while self.must_wait(&key, size) && self.collect_one().await? {}
         self.running_bytes += size;
-        self.running.spawn(async move {
-            match put.exactly_once().await {
-                Err(Error::ConditionFailed { .. }) => (size, Ok(false)),
-                answer => (size, answer.map(|_| true).with_context(|| format!("{key:?}"))),
-            }
-        });
+        self.running_sizes.insert(key.clone(), size);
+        self.running.spawn(async move { (key, put.await) });
         Ok(())
     }
 
+    fn must_wait(&self, key: &str, size: usize) -> bool {
+        self.running.len() >= AT_ONCE
+            || self.running_bytes + size > BYTES_AT_ONCE
+            || self.running_sizes.contains_key(key)
+    }
+
     async fn collect_one(&mut self) -> Result<bool> {
-        let Some((size, stored)) = self.running.join_next().await.transpose()? else { return Ok(false) };
+        let Some((key, stored)) = self.running.join_next().await.transpose()? else { return Ok(false) };
+        let size = self.running_sizes.remove(&key).expect("it was running");
         self.running_bytes -= size;
-        match stored.with_context(|| format!("stopped after {}", self.meter.totals))? {
+        match stored.with_context(|| format!("stopped at {key:?}, after {}", self.meter.totals))? {
             true => self.meter.count(size),
             false => self.meter.totals.skipped += 1,
         }

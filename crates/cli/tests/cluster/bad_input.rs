@@ -82,6 +82,7 @@ fn commands_say_what_is_wrong() {
     cluster.pipe(&vec![0; OVER_LIMIT], "put k").fails_with("16 MiB");
     cluster.run(&format!("put {}", "k".repeat(1025))).fails_with("1024");
     cluster.run("rm -r ''").fails_with("empty");
+    cluster.run("rm --prefix ''").fails_with("empty");
     cluster.run("node drain n9").fails_with("no node");
     cluster.run("node drain n1").fails_with("add a node");
     cluster.run("node forget n1").fails_with("stopped");

@@ -64,7 +64,8 @@ fn a_backup_restores_keys_values_and_attributes() {
         node.send("PUT", &kv(key), &headers, key.repeat(300).as_bytes());
     }
     assert_eq!(cluster.run("backup '' all.tar --json").json()["keys"], keys.len());
-    cluster.run("rm --prefix ''").text();
+    cluster.run("rm --all").text();
+    cluster.run("backup '' all.tar").fails_with("--overwrite");
 
     let archive = fs::read(cluster.path("all.tar")).unwrap();
     cluster.write("cut.tar", &archive[..archive.len() / 2]);
@@ -76,10 +77,38 @@ fn a_backup_restores_keys_values_and_attributes() {
         let answer = node.get(&kv(key));
         assert!(answer.text() == key.repeat(300) && headers.iter().all(|(name, text)| answer.header(name) == *text));
     }
+    node.put("a/b", "newer");
+    cluster.run("restore all.tar").fails_with("1 key had a value other");
+    assert_eq!(node.get(&kv("a/b")).text(), "newer");
+    cluster.run("restore all.tar --overwrite").text();
+    assert_eq!(node.get(&kv("a/b")).text(), "a/b".repeat(300));
+
     node.put("copy/b", "newer");
     let copied =
         cluster.pipe(&cluster.run("backup a/").out, "restore --prefix a/ --into copy/ --keep-existing --json").json();
     assert!(copied["keys"] == 2 && copied["skipped"] == 1 && node.get(&kv("copy/b")).text() == "newer");
+}
+
+#[test]
+fn of_two_files_with_one_name_in_an_archive_the_later_is_restored() {
+    let (cluster, mut tar) = (Cluster::start("--nodes 1"), tar::Builder::new(Vec::new()));
+    for value in [vec![b'x'; 8 << 20], b"later".into()] {
+        let mut header = tar::Header::new_gnu();
+        header.set_size(value.len() as u64);
+        tar.append_data(&mut header, "twice", &value[..]).unwrap();
+    }
+    cluster.pipe(&tar.into_inner().unwrap(), "restore --overwrite").text();
+    assert_eq!(cluster.run("get twice").text(), "later");
+}
+
+#[test]
+fn a_late_delete_of_listed_keys_spares_what_was_written_since() {
+    let cluster = Cluster::start("--nodes 1");
+    let put = |key: &str| cluster.pipe(b"text", &format!("put {key}")).text().trim().to_string();
+    let late = serde_json::json!({ "keys": ["a", "b"], "versions": [put("a"), put("b")] }).to_string();
+    put("b");
+    assert_eq!(cluster.node(1).send("POST", "/v1/delete", &[], late.as_bytes()).status, 204);
+    assert_eq!(cluster.run("ls").text(), "b\n");
 }
 
 #[test]
