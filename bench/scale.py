@@ -27,7 +27,7 @@ def workload(nodes: int, cluster: Cluster) -> str:
     load_bytes = int(FULL * cluster.options.disk_gib * 2**30 * nodes / 3)
     return (
         f"--workload=drafts --max=400KB --load={load_bytes} --sites={nodes // 3} "
-        f"--workers={WORKERS_PER_NODE * nodes} --timeout=60s"
+        f"--workers={WORKERS_PER_NODE * nodes} --timeout=5m"
     )
 
 
