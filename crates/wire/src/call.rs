@@ -44,6 +44,9 @@ pub enum Op {
     Report(Box<Report>),
     /// `Client(Done)`, once the callee has reported to the caller.
     ReportNow,
+    /// `Client(Done)` if the callee holds the span, as of this generation or later, and lacks no value in it. From a
+    /// former member, which keeps and lends its own values until then.
+    Vouch { span: Span, generation: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

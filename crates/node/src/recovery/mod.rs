@@ -9,7 +9,7 @@ pub mod source;
 
 use crate::core::Core;
 pub use force::force;
-use oncekv_types::{RangeId, Unique};
+use oncekv_types::{Moment, NodeId, RangeId, Unique};
 pub use repair::{lend, read_or_fetch, repair_forever};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +23,8 @@ pub struct Recovery {
     pub forced: BTreeSet<RangeId>,
     /// Ranges whose next replica starts in doubt.
     pub distrusted: BTreeSet<RangeId>,
+    /// Nodes that keep values of ranges that they have left, and until when to ask them too for a missing one.
+    pub former_members: BTreeMap<NodeId, Moment>,
     /// Snapshots that other nodes are comparing themselves with.
     sources: BTreeMap<Unique, source::Source>,
     pace: pace::Pace,
@@ -31,6 +33,7 @@ pub struct Recovery {
 impl Core {
     pub fn tick_recovery(&mut self) {
         self.recovery.sources.retain(|_, source| self.now.moment < source.expires);
+        self.recovery.former_members.retain(|_, until| self.now.moment < *until);
         self.tick_pace();
     }
 }

@@ -21,8 +21,9 @@ pub async fn lend(cx: &Cx, to: NodeId, wanted: Vec<(Key, Version)>) -> Served<Re
         let (mut held, mut located) = (Vec::new(), Vec::new());
         for (key, version) in &wanted {
             let record = core.store.view().item(key)?.filter(|record| record.item.version == *version);
-            held.push(record.is_some());
-            located.extend(record.map(|record| record.locate(key)));
+            let found = record.map(|record| record.locate(key)).or_else(|| core.store.locate_spare(key, *version));
+            held.push(found.is_some());
+            located.extend(found);
         }
         Ok((held, core.store.read(located)))
     })?;
@@ -66,7 +67,8 @@ pub async fn read_or_fetch(cx: &Cx, wanted: Vec<Located>) -> Served<Vec<Option<V
 impl Core {
     fn lenders(&self, key: &Key) -> Vec<NodeId> {
         let members = self.routes.find(key).into_iter().flat_map(|route| route.range.nodes());
-        members.filter(|&node| node != self.id && self.peers.is_up(node)).collect()
+        let former = self.recovery.former_members.keys().copied();
+        members.chain(former).filter(|&node| node != self.id && self.peers.is_up(node)).collect()
     }
 }
 

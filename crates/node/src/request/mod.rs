@@ -203,6 +203,7 @@ pub fn serve(cx: Cx, from: NodeId, op: Op) -> BoxFuture<'static, Served<Reply>> 
                 cx.core().freeze(range, generation);
                 Ok(DONE)
             }
+            Op::Vouch { span, generation } => cx.core().vouch(from, &span, generation).map(|()| DONE),
             Op::Report(report) => cx.core().on_report(from, *report),
             Op::ReportNow => cluster::report_to(&cx, from).await.map(|()| DONE),
         }

@@ -1,8 +1,8 @@
 //! Cases that random runs found, retold so that they don't depend on a seed.
 
-use crate::{fill, members, spoil, tell, time_to_write, version};
+use crate::{fill, members, route, spoil, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
-use oncekv_types::Request;
+use oncekv_types::{Error, Key, Request, Space};
 
 /// Leaves a put in the leader's log alone, and reboots the followers, which will then take that log as their floor.
 fn strand_a_put(cluster: &mut Cluster) -> [usize; 3] {
@@ -133,4 +133,31 @@ fn a_put_that_never_committed_does_not_displace_the_last_intact_copy_after_a_spl
         cluster.wait_until_healthy();
         assert_eq!(version(cluster.get(heir, "z")), written);
     });
+}
+
+#[test]
+fn a_node_that_was_replaced_while_away_hands_over_the_last_intact_copy() {
+    for applied in [true, false] {
+        let mut shape = Shape { nodes: 4, ..Shape::tiny() };
+        shape.settings.storage.cache_bytes = 0;
+        tell(shape, |cluster| {
+            let [leader, holder, absent] = members(cluster, "k");
+            cluster.kill(absent);
+            let written = version(cluster.put(leader, "k", 9000));
+            cluster.sleep(if applied { secs(1) } else { ms(0) });
+            cluster.kill(holder);
+            for _ in 0..20 {
+                cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
+            }
+            cluster.start(absent);
+            cluster.sleep(secs(20));
+            let holder_id = cluster.id(holder);
+            assert!(route(cluster, &Key::new(Space::User, "k")).range.member(holder_id).is_none());
+            assert_eq!(cluster.get(leader, "k"), Err(Error::Unreadable));
+
+            cluster.start(holder);
+            cluster.wait_until_healthy();
+            assert_eq!(version(cluster.get(leader, "k")), written);
+        });
+    }
 }

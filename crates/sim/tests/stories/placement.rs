@@ -21,6 +21,10 @@ fn a_new_node_takes_its_share_and_a_drained_one_gives_up_all() {
         wait_for(cluster, new, |status| status.replicas > 1);
         cluster.set_draining(0, true);
         wait_for(cluster, 0, |status| status.replicas == 0 && status.metrics.replicas == 0);
+        // Scans that clients have left open hold its values until then.
+        cluster.sleep(cluster.shape.settings.scan_life + secs(15));
+        let (used_bytes, storage) = (cluster.metrics(0).disk.used_bytes, &cluster.shape.settings.storage);
+        assert!(used_bytes < storage.journal_bytes + 2 * storage.max_segment_bytes, "it still uses {used_bytes} bytes");
     });
 }
 

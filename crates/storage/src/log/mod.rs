@@ -113,6 +113,11 @@ impl Log {
     }
 }
 
+fn locate(entry: &batch::Entry, key: &Key, version: Version) -> Option<Located> {
+    let Placed { fingerprint, place, .. } = entry.value.as_ref().filter(|placed| placed.version == version)?.clone();
+    Some(Located { key: key.clone(), version, fingerprint, place })
+}
+
 impl Store {
     /// Appends the group's term, vote and whatever else must be durable with them.
     pub fn append_ballot(&mut self, range: RangeId, ballot: Bytes) -> Lsn {
@@ -172,9 +177,11 @@ impl Store {
 
     /// Where the value of a synced entry that has not been taken is.
     pub fn locate_entry(&self, range: RangeId, index: u64, key: &Key, version: Version) -> Option<Located> {
-        let placed = self.groups().get(&range)?.entry(index)?.value.as_ref()?;
-        let Placed { fingerprint, place, .. } = Some(placed).filter(|placed| placed.version == version)?.clone();
-        Some(Located { key: key.clone(), version, fingerprint, place })
+        locate(self.groups().get(&range)?.entry(index)?, key, version)
+    }
+
+    pub fn locate_spare(&self, key: &Key, version: Version) -> Option<Located> {
+        self.spares().iter().find_map(|entry| locate(entry, key, version))
     }
 
     /// Makes spares of the group's entries up to `index`. None of its records may be unsynced.
