@@ -83,6 +83,11 @@ impl Node {
         self.cx.core().routes.clone()
     }
 
+    /// The members that replicas here have to hear from, since a disk may be old.
+    pub fn awaited(&self) -> Vec<oncekv_types::Member> {
+        self.cx.core().replicas.values().flat_map(|replica| replica.group.awaited()).collect()
+    }
+
     /// Checks the space accounts against the index. It reads every record.
     pub fn audit(&self) -> std::result::Result<(), String> {
         self.cx.core().store.audit()

@@ -10,7 +10,7 @@
 //! entry never leaves a log. The floor never sinks below an entry that anyone has reported as committed.
 
 use crate::{Group, Proposal, Surroundings};
-use oncekv_types::{Descriptor, Position, ReplicaId, Unique};
+use oncekv_types::{Descriptor, Member, Position, ReplicaId, Unique};
 use oncekv_wire::Body;
 use raft::INVALID_ID;
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,11 +47,25 @@ impl Doubt {
     pub fn range(&self) -> &Descriptor {
         &self.range
     }
+
+    fn unheard(&self, me: ReplicaId) -> Vec<Member> {
+        let members = self.range.members.iter().copied();
+        members
+            .filter(|member| member.replica != me && !self.heard.contains_key(&member.replica))
+            // A voter that is gone shows that the descriptor is old. Any other may be alone in knowing that it has left.
+            .filter(|member| member.role.votes() || !self.gone.contains(&member.replica))
+            .collect()
+    }
 }
 
 impl Group {
     fn inquiry(&mut self) -> Option<&mut Doubt> {
         self.doubt.as_mut().or(self.review.as_mut())
+    }
+
+    /// The members that it has to hear from before it takes part again, or lowers its floor.
+    pub fn awaited(&self) -> Vec<Member> {
+        self.doubt.as_ref().or(self.review.as_ref()).map_or(Vec::new(), |inquiry| inquiry.unheard(self.replica()))
     }
 
     /// Takes note of a descriptor of its range, so that it asks the right members.
@@ -102,13 +116,7 @@ impl Group {
     pub(crate) fn inquire(&mut self, around: &impl Surroundings) {
         let (me, own_term, own_proven) = (self.replica(), self.term(), self.ballot.proven);
         let Some(inquiry) = self.inquiry() else { return };
-        let members = inquiry.range.members.iter();
-        let unheard: Vec<_> = members
-            .filter(|member| member.replica != me && !inquiry.heard.contains_key(&member.replica))
-            // A voter that is gone shows that the descriptor is old. Any other may be alone in knowing that it has left.
-            .filter(|member| member.role.votes() || !inquiry.gone.contains(&member.replica))
-            .copied()
-            .collect();
+        let unheard = inquiry.unheard(me);
         if !unheard.is_empty() {
             if around.tick() >= inquiry.inquire_at {
                 inquiry.inquire_at = around.tick() + INQUIRE_EVERY_TICKS;

@@ -41,8 +41,6 @@ pub struct Cluster {
     pub coverage: Coverage,
     /// While this is set, it collects every message that is sent, encoded.
     pub overheard: Option<Vec<(Vec<u8>, Vec<bytes::Bytes>)>>,
-    /// How often a node has lost the proof that its disk is current, while keeping the disk.
-    pub(crate) reboots: u64,
     /// When something delicate last began, and between which nodes: a merge, a catch-up or a hand-over.
     pub(crate) delicate: (Duration, [usize; 2]),
     pub meddling_until: Duration,
@@ -66,7 +64,6 @@ impl Cluster {
             machines: Vec::new(),
             coverage: Coverage::default(),
             overheard: None,
-            reboots: 0,
             delicate: Default::default(),
             meddling_until: Duration::ZERO,
             calm: false,

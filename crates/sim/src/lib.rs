@@ -22,6 +22,7 @@ mod process;
 mod record;
 mod seeds;
 mod shape;
+mod takeover;
 
 pub use clients::Load;
 pub use cluster::Cluster;

@@ -138,7 +138,6 @@ impl Cluster {
         tracing::info!("n{node} fails: {error}");
         assert!(self.machines[node].may_fail, "unprovoked exit: n{node} ended with \"{error}\" on a sound disk");
         self.coverage.hit("node: exit on a disk error");
-        self.reboots += 1;
         self.end_process(node);
         if let DiskError::IndexDamaged(_) = error {
             self.machines[node].media().discard_index();
@@ -180,7 +179,6 @@ impl Cluster {
     pub fn cut_power(&mut self, node: usize) {
         tracing::info!("cut n{node}'s power");
         self.machines[node].powered = false;
-        self.reboots += 1;
         self.kill(node);
         self.machines[node].media().lose_power(&mut self.dice);
         self.machines[node].disk.drop_witness();

@@ -8,7 +8,7 @@ use crate::{
     faults::{self, crash, later, revive_later},
     ms, secs,
 };
-use oncekv_types::{RangeId, Role, Route, RouteTable};
+use oncekv_types::{RangeId, Route};
 use std::{collections::BTreeMap, time::Duration};
 
 type Fault = fn(&mut Nemesis, &mut Cluster, usize);
@@ -42,8 +42,6 @@ const FAULTS: [(&str, u32, Fault); 21] = [
 pub(crate) struct Nemesis {
     /// The node that may have lost something since the cluster was last whole.
     victim: Option<usize>,
-    /// If the victim has been destroyed: [`Cluster::reboots`] just after that, or zero if the cluster was not whole.
-    bereaved: Option<u64>,
     images: BTreeMap<usize, Media>,
     routes: BTreeMap<RangeId, Route>,
 }
@@ -53,7 +51,7 @@ impl Nemesis {
     fn choose_victim(&mut self, cluster: &mut Cluster, wanted: usize) -> Option<usize> {
         let all_up = cluster.machines.iter().all(|machine| machine.is_up() || machine.destroyed);
         if self.victim.is_some() && all_up && cluster.is_whole() {
-            (self.victim, self.bereaved) = (None, None);
+            self.victim = None;
         }
         Some(*self.victim.get_or_insert(wanted)).filter(|&node| !cluster.machines[node].destroyed)
     }
@@ -94,9 +92,7 @@ impl Nemesis {
         else {
             return;
         };
-        let whole = cluster.machines.iter().all(|machine| machine.is_up() || machine.destroyed) && cluster.is_whole();
         cluster.destroy(node);
-        self.bereaved = Some(if whole { cluster.reboots } else { 0 });
         cluster.join();
     }
 
@@ -154,27 +150,8 @@ impl Nemesis {
             }
         }
         cluster.end_faults();
-        self.replace_the_awaited(cluster);
+        cluster.replace_the_awaited();
         self.observe(cluster);
-    }
-
-    /// By design, a range waits for a dead member if it was one short already, or if another reboots before the repair.
-    /// That includes a learner that was chosen before its death was noticed. An operator then starts an empty node
-    /// under the dead one's name.
-    fn replace_the_awaited(&self, cluster: &mut Cluster) {
-        let unrepaired = self.victim.filter(|_| self.bereaved.is_some_and(|reboots| cluster.reboots > reboots));
-        let rebooted = cluster.reboots > cluster.machines.iter().filter(|machine| machine.destroyed).count() as u64;
-        let processes = cluster.machines.iter().flat_map(|machine| &machine.process).filter(|_| rebooted);
-        let tables: Vec<_> = processes.map(|process| process.node.routes()).collect();
-        let members = tables.iter().flat_map(RouteTable::iter).flat_map(|route| &route.range.members);
-        let learners = members.filter(|member| matches!(member.role, Role::Learner { .. }));
-        let awaited: Vec<_> = learners.map(|member| cluster.number(member.node)).chain(unrepaired).collect();
-        for node in awaited {
-            if std::mem::take(&mut cluster.machines[node].destroyed) {
-                cluster.coverage.hit("operator: dead node's name taken over");
-                cluster.start(node);
-            }
-        }
     }
 }
 
