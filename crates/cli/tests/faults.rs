@@ -7,7 +7,7 @@ macro_rules! scenarios {
         #[test]
         fn $test() -> anyhow::Result<()> {
             let (binary, folder) = (env!("CARGO_BIN_EXE_oncekv").into(), env!("CARGO_TARGET_TMPDIR").into());
-            Scenario::$scenario.run(&Bench { binary, folder, seed: 1, settings: Vec::new() })
+            Scenario::$scenario.run(&Bench { binary, folder, seed: 1, ..Bench::default() })
         }
     )*};
 }
@@ -25,4 +25,6 @@ scenarios! {
     a_full_cluster_refuses_puts_and_recovers: FullDisk,
     a_rolling_restart_fails_no_request: RollingRestart,
     overload_stays_within_memory: Overload,
+    faults_with_tls_and_credentials_keep_the_record_right: Secure,
+    ranges_serve_while_placement_has_no_majority: NoPlacement,
 }

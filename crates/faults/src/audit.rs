@@ -2,7 +2,7 @@
 
 use crate::{
     DEADLINE,
-    client::{Change, Client, Found, ScanPlan},
+    client::{BOTH, Change, Client, Found, ScanPlan},
     eventually,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -20,12 +20,17 @@ impl Client {
         Ok(status)
     }
 
-    pub fn must_write(&self, change: &Change) -> Result<()> {
-        let change = Change { idempotency_key: Some(format!("{:032x}", rand::random::<u128>())), ..change.clone() };
-        eventually(DEADLINE, || match self.write(&change) {
+    /// Sends a write once, and fails unless it succeeds.
+    pub fn granted(&self, change: &Change) -> Result<()> {
+        match self.write(change) {
             Outcome::Stored { .. } | Outcome::Deleted => Ok(()),
             other => bail!("a write of {:?} ended as {other:?}", change.key),
-        })
+        }
+    }
+
+    pub fn must_write(&self, change: &Change) -> Result<()> {
+        let change = Change { idempotency_key: Some(format!("{:032x}", rand::random::<u128>())), ..change.clone() };
+        eventually(DEADLINE, || self.granted(&change))
     }
 
     /// Makes the changes, several at a time.
@@ -42,6 +47,10 @@ impl Client {
         eventually(DEADLINE, || self.get(key).with_context(|| format!("{key:?} can't be read")))
     }
 
+    pub fn must_s3_get(&self, key: &str) -> Result<Option<Found>> {
+        eventually(DEADLINE, || self.s3_get(key).with_context(|| format!("{key:?} can't be read through S3")))
+    }
+
     /// Puts every byte under `prefix` in the record, and gives the keys.
     pub fn must_scan(&self, prefix: &str) -> Result<Vec<String>> {
         let scan = || self.scan(&ScanPlan::whole(prefix)).with_context(|| format!("{prefix:?} can't be scanned"));
@@ -50,17 +59,20 @@ impl Client {
 
     /// Reads all that [`crate::load::Crowd::mixed`] left under `prefix`, through each node.
     pub fn read_back(&self, prefix: &str) -> Result<()> {
-        (0..self.nodes()).try_for_each(|node| self.at(node).must_scan(&format!("{prefix}http/")).map(drop))?;
+        for (node, family) in (0..self.nodes()).flat_map(|node| [(node, "http"), (node, BOTH)]) {
+            self.at(node).must_scan(&format!("{prefix}{family}/"))?;
+        }
         for (turn, key) in self.s3_keys(prefix)?.iter().enumerate() {
-            eventually(DEADLINE, || self.at(turn).s3_get(key).with_context(|| format!("{key:?} can't be read")))?;
+            self.at(turn).must_s3_get(key)?;
         }
         Ok(())
     }
 
     /// Deletes all that [`crate::load::Crowd::mixed`] left under `prefix`.
     pub fn clear(&self, prefix: &str) -> Result<()> {
-        let keys = self.must_scan(&format!("{prefix}http/"))?.into_iter().chain(self.s3_keys(prefix)?);
-        self.must_write_all(&keys.map(|key| Change::delete(&key)).collect::<Vec<_>>())
+        let (http, both) = (format!("{prefix}http/"), format!("{prefix}{BOTH}/"));
+        let keys = [self.must_scan(&http)?, self.must_scan(&both)?, self.s3_keys(prefix)?].concat();
+        self.must_write_all(&keys.iter().map(|key| Change::delete(key)).collect::<Vec<_>>())
     }
 
     fn s3_keys(&self, prefix: &str) -> Result<Vec<String>> {
@@ -78,7 +90,9 @@ impl Client {
 
     /// Runs `oncekv verify` once.
     pub fn verify(&self, binary: &Path) -> Result<String> {
-        let output = Command::new(binary).args(["verify", "--endpoint", &self.endpoint().http]).output()?;
+        let mut command = Command::new(binary);
+        self.access.grant(&mut command);
+        let output = command.args(["verify", "--endpoint", &self.endpoint().http]).output()?;
         let told = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim().to_string();
         // Damage is repaired and may be asked about again. Replicas that differ are never acceptable.
         if told.contains("DISAGREE") {

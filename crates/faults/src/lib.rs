@@ -13,7 +13,8 @@ mod soak;
 mod timings;
 mod trial;
 
-pub use client::Endpoint;
+pub use client::{Access, Endpoint};
+pub use cluster::FileSystem;
 pub use load::Pace;
 pub use nemesis::Fault;
 pub use scenarios::Scenario;
@@ -21,14 +22,23 @@ pub use soak::{Soak, watch};
 pub use timings::{measure_timings, probe};
 pub use trial::Bench;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use std::{
+    process::Command,
     thread,
     time::{Duration, Instant},
 };
 
 /// How long a cluster without faults may take over anything. It tells a hang from a slow machine.
 const DEADLINE: Duration = Duration::from_secs(90);
+
+/// Runs a program, which must succeed.
+fn output_of(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("starting {:?}", command.get_program()))?;
+    let (program, complaint) = (command.get_program(), String::from_utf8_lossy(&output.stderr));
+    ensure!(output.status.success(), "{program:?} ended with {}: {}", output.status, complaint.trim());
+    Ok(String::from_utf8(output.stdout)?)
+}
 
 /// Tries until it works, or gives the last error.
 fn eventually<T>(within: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {

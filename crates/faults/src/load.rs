@@ -2,11 +2,11 @@
 //!
 //! Each stays with one node whatever it answers, so that a node that is cut off keeps being asked.
 
-use crate::client::{Change, Client, ScanPlan};
+use crate::client::{BOTH, Change, Client, ScanPlan, Upload};
 use oncekv_history::{Condition, Outcome, Span};
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -47,7 +47,8 @@ impl Crowd {
         }));
     }
 
-    /// Uses keys under `prefix`: `http/` through HTTP and, if the nodes have it, `s3/` through S3.
+    /// Uses keys under `prefix`: `http/` through HTTP and, if the nodes have it, `s3/` through S3 and `both/` through
+    /// either.
     pub fn mixed(client: &Client, prefix: &str, pace: Pace, seed: u64) -> Self {
         let mut crowd = Self::default();
         for id in 0..pace.clients {
@@ -57,9 +58,11 @@ impl Crowd {
                 client = client.giving_up_after(Duration::from_millis(700));
             }
             let s3 = role == 2 && client.endpoint().s3.is_some();
+            let both = format!("{prefix}{BOTH}/");
             let prefix = format!("{prefix}{}/", if s3 { "s3" } else { "http" });
             let rng = SmallRng::seed_from_u64(seed.wrapping_add(id as u64));
-            let mut user = User { client, prefix, s3, rng, versions: BTreeMap::new(), sent: Vec::new() };
+            let (versions, sent, abandoned) = Default::default();
+            let mut user = User { client, prefix, both, s3, rng, versions, sent, abandoned };
             crowd.add(move || {
                 let answered = user.step();
                 let rest_ms = if answered { user.rng.random_range(0..=pace.rest_ms * 2) } else { 50 };
@@ -78,15 +81,22 @@ impl Drop for Crowd {
     }
 }
 
+fn is_definite(outcome: &Outcome) -> bool {
+    !matches!(outcome, Outcome::Refused | Outcome::Unknown)
+}
+
 struct User {
     client: Client,
     prefix: String,
+    both: String,
     s3: bool,
     rng: SmallRng,
     /// The last version seen of each key.
     versions: BTreeMap<String, String>,
     /// Recent writes that had an idempotency key.
     sent: Vec<(Instant, Change)>,
+    /// Uploads that failed, and would take up space for a day.
+    abandoned: Vec<Upload>,
 }
 
 impl User {
@@ -95,11 +105,30 @@ impl User {
         let key = self.key();
         match self.rng.random_range(0..100) {
             0..40 => self.write(key, true),
-            40..50 => self.write(key, false),
-            50..54 if !self.s3 => self.replay(),
-            50..88 => self.get(key),
+            40..48 => self.write(key, false),
+            48 => self.delete_many(),
+            49..53 => self.replay(),
+            53..81 => self.get(key),
+            81..89 => self.use_both(),
             _ => self.scan(),
         }
+    }
+
+    fn delete_many(&mut self) -> bool {
+        let keys = Vec::from_iter((0..4).map(|_| self.key()).collect::<BTreeSet<_>>());
+        if self.s3 { self.client.s3_delete_many(&keys) } else { self.client.delete_many(&keys) }
+    }
+
+    fn use_both(&mut self) -> bool {
+        let key = format!("{}k{}", self.both, self.rng.random_range(0..8));
+        let s3 = self.client.endpoint().s3.is_some() && self.rng.random();
+        let change = match self.rng.random_range(0..20) {
+            0 => return self.client.scan(&ScanPlan::whole(&self.both)).is_some(),
+            1..10 => return (if s3 { self.client.s3_get(&key) } else { self.client.get(&key) }).is_some(),
+            10..12 => Change::delete(&key),
+            _ => Change::put(&key, self.size_bytes()),
+        };
+        is_definite(&if s3 { self.client.s3_write(&change) } else { self.client.write(&change) })
     }
 
     fn folder(&mut self) -> String {
@@ -126,11 +155,16 @@ impl User {
         let mut change = if put { Change::put(&key, self.size_bytes()) } else { Change::delete(&key) };
         change.condition = match (self.rng.random_range(0..10), self.versions.get(&key)) {
             (0, _) if put => Condition::Absent,
-            // In S3, a conditional delete of an absent key succeeds, so its answer would prove nothing.
-            (1 | 2, Some(version)) if put || !self.s3 => Condition::Version(version.clone()),
+            (1 | 2, Some(version)) => Condition::Version(version.clone()),
             _ => Condition::Always,
         };
-        if self.s3 || self.rng.random_bool(0.6) {
+        match self.rng.random_range(0..10) {
+            0 if self.s3 && put => return self.copy(&change),
+            1 if self.s3 && put => return self.upload(change),
+            _ => {}
+        }
+        // S3 judges the retry of a conditional write anew.
+        if (self.s3 && change.condition != Condition::Always) || self.rng.random_bool(0.6) {
             return self.send(&self.client.clone(), &change);
         }
         change.idempotency_key = Some(format!("{:032x}", self.rng.random::<u128>()));
@@ -141,22 +175,46 @@ impl User {
         self.send(&self.client.clone(), &change) || self.send(&self.client.at_next(), &change)
     }
 
+    /// Copies from a new key, so that no value is put to a key twice.
+    fn copy(&mut self, change: &Change) -> bool {
+        let source = Change::delete(&format!("{}source/{:016x}", self.prefix, self.rng.random::<u64>()));
+        let staged = self.client.at_next().s3_write(&Change { value: change.value.clone(), ..source.clone() });
+        let answered = is_definite(&staged) && self.learn(change, self.client.s3_copy(&source.key, change));
+        is_definite(&self.client.s3_write(&source)) && answered
+    }
+
+    fn upload(&mut self, mut change: Change) -> bool {
+        if self.rng.random_bool(0.05) {
+            change.value = Change::put(&change.key, (5 << 20) + self.size_bytes()).value;
+        }
+        let Some(upload) = self.client.s3_begin_upload(&change) else { return false };
+        let outcome = self.client.s3_finish_upload(&upload, &change);
+        if !matches!(outcome, Outcome::Stored { .. }) {
+            self.abandoned.push(upload);
+        }
+        self.abandoned.retain(|upload| !self.client.s3_abort(upload));
+        self.learn(&change, outcome)
+    }
+
     /// Sends an earlier write again, to another node, and now and then with another body.
     fn replay(&mut self) -> bool {
         self.sent.retain(|(first_sent, _)| first_sent.elapsed() < REPLAY_WITHIN);
         let Some((_, mut change)) = self.sent.choose(&mut self.rng).cloned() else { return true };
-        if self.rng.random_bool(0.2) {
+        if !self.s3 && self.rng.random_bool(0.2) {
             change.value = Change::put(&change.key, self.size_bytes()).value;
         }
         self.send(&self.client.at_next(), &change)
     }
 
     fn send(&mut self, client: &Client, change: &Change) -> bool {
-        let outcome = if self.s3 { client.s3_write(change) } else { client.write(change) };
+        self.learn(change, if self.s3 { client.s3_write(change) } else { client.write(change) })
+    }
+
+    fn learn(&mut self, change: &Change, outcome: Outcome) -> bool {
         if let Outcome::Stored { version } | Outcome::ConditionFailed { current: Some(version) } = &outcome {
             self.versions.insert(change.key.clone(), version.clone());
         }
-        !matches!(outcome, Outcome::Refused | Outcome::Unknown)
+        is_definite(&outcome)
     }
 
     fn get(&mut self, key: String) -> bool {

@@ -1,8 +1,8 @@
 //! The command behind `docs/faults.md`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use oncekv_faults::{Bench, Endpoint, Fault, Pace, Scenario, Soak};
+use oncekv_faults::{Access, Bench, Endpoint, Fault, FileSystem, Pace, Scenario, Soak};
 use std::{env, path::PathBuf};
 
 /// Checks oncekv's promises on real processes
@@ -20,6 +20,15 @@ struct Options {
     /// A line for each node's configuration, such as 'range.max_size = "1MiB"'
     #[arg(long = "set", global = true, value_name = "TOML")]
     settings: Vec<String>,
+    /// Turn on TLS and credentials
+    #[arg(long, global = true)]
+    secure: bool,
+    /// Give each node this file system, on a drive in memory that can lose power. Needs root
+    #[arg(long, global = true, value_name = "FILE_SYSTEM")]
+    disks: Option<FileSystem>,
+    /// Give each node a clock of its own, with this libfaketimeMT.so.1
+    #[arg(long, global = true, value_name = "LIBRARY")]
+    faketime: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -32,7 +41,7 @@ enum Command {
         nodes: u8,
         #[arg(long, default_value = "5m")]
         time: humantime::Duration,
-        /// Only these faults [default: all]
+        /// Only these faults [default: all that the options allow]
         #[arg(long, value_delimiter = ',')]
         faults: Vec<Fault>,
         #[command(flatten)]
@@ -53,7 +62,7 @@ enum Command {
     Probe(Target),
 }
 
-/// A running cluster that asks for neither credentials nor TLS.
+/// A running cluster.
 #[derive(Args)]
 struct Target {
     /// The nodes' HTTP URLs
@@ -64,43 +73,56 @@ struct Target {
     s3: Vec<String>,
     #[arg(long, default_value = "1m")]
     time: humantime::Duration,
+    /// A file with an admin token, if the cluster asks for credentials
+    #[arg(long)]
+    token_file: Option<PathBuf>,
+    /// The authority to trust, for https:// URLs
+    #[arg(long)]
+    ca: Option<PathBuf>,
 }
 
 impl Target {
+    fn access(&self) -> Result<Access> {
+        Access::read(self.token_file.as_deref(), self.ca.as_deref())
+    }
+
     fn endpoints(&self) -> Result<Vec<Endpoint>> {
         ensure!(self.s3.is_empty() || self.s3.len() == self.http.len(), "give an S3 URL for every node, or for none");
+        let scheme = if self.ca.is_some() { "https://" } else { "http://" };
         for url in self.http.iter().chain(&self.s3) {
-            ensure!(url.starts_with("http://") && url.parse::<ureq::http::Uri>().is_ok(), "{url} is no http:// URL");
+            ensure!(url.starts_with(scheme) && url.parse::<ureq::http::Uri>().is_ok(), "{url} is no {scheme} URL");
         }
         let endpoint = |(node, http): (usize, &String)| Endpoint { http: http.clone(), s3: self.s3.get(node).cloned() };
         Ok(self.http.iter().enumerate().map(endpoint).collect())
     }
 }
 
-/// What was named, or else everything.
-fn or_all<T: ValueEnum>(named: Vec<T>) -> Vec<T> {
-    if named.is_empty() { T::value_variants().into() } else { named }
+fn or_all<T>(named: Vec<T>, all: Vec<T>) -> Vec<T> {
+    if named.is_empty() { all } else { named }
 }
 
 fn main() -> Result<()> {
-    let Options { binary, dir, seed, settings, command } = Options::parse();
+    let Options { binary, dir, seed, settings, secure, disks, faketime, command } = Options::parse();
     let binary = binary.unwrap_or(env::current_exe()?.with_file_name("oncekv"));
-    let bench = Bench { binary, folder: dir, seed, settings };
+    // The loader would only warn of a library that is missing.
+    let faketime = faketime.map(|library| library.canonicalize()).transpose().context("--faketime")?;
+    let bench = Bench { binary, folder: dir, seed, settings, secure, disks, faketime };
     match command {
         Command::Soak { nodes, time, faults, pace } => {
-            Soak { nodes: nodes.into(), time: time.into(), pace, faults: or_all(faults) }.run(&bench)?
+            Soak { nodes: nodes.into(), time: time.into(), pace, faults: or_all(faults, Fault::possible(&bench)) }
+                .run(&bench)?
         }
         Command::Scenario { names } => {
-            for scenario in or_all(names) {
+            for scenario in or_all(names, Scenario::value_variants().into()) {
                 println!("== {scenario:?}");
                 scenario.run(&bench)?;
             }
         }
         Command::Timings => oncekv_faults::measure_timings(&bench)?,
         Command::Clients { target, pace } => {
-            oncekv_faults::watch(&bench, &target.endpoints()?, target.time.into(), pace)?
+            oncekv_faults::watch(&bench, &target.endpoints()?, &target.access()?, target.time.into(), pace)?
         }
-        Command::Probe(target) => oncekv_faults::probe(&target.endpoints()?, target.time.into())?,
+        Command::Probe(target) => oncekv_faults::probe(&target.endpoints()?, &target.access()?, target.time.into())?,
     }
     println!("PASSED");
     Ok(())

@@ -28,6 +28,7 @@ struct State {
     wrong: Vec<String>,
     late: Vec<(usize, Range<u64>, String)>,
     frozen: Vec<(usize, Range<u64>)>,
+    clock_wrong_until_us: BTreeMap<usize, u64>,
 }
 
 /// Counts since the start.
@@ -115,6 +116,22 @@ impl Record {
         for (_, pause) in self.state.lock().frozen.iter_mut().filter(|(frozen, _)| *frozen == node) {
             pause.end = pause.end.min(self.now_us());
         }
+    }
+
+    /// The network between the clients and the nodes may fail, so an answer's lateness proves nothing.
+    pub fn excuse_lateness(&self) {
+        let late = std::mem::take(&mut self.state.lock().late);
+        self.say(format_args!("{} requests waited over {ANSWER_BOUND:?}", late.len()));
+    }
+
+    pub fn note_clock(&self, node: usize, right: bool) {
+        // A node takes a second or two to notice.
+        let until_us = if right { self.now_us() + 3_000_000 } else { u64::MAX };
+        self.state.lock().clock_wrong_until_us.insert(node, until_us);
+    }
+
+    pub fn clock_was_wrong(&self, node: usize, since_us: u64) -> bool {
+        self.state.lock().clock_wrong_until_us.get(&node).is_some_and(|&until_us| since_us < until_us)
     }
 
     /// Notes an answer that is wrong whatever else happened.

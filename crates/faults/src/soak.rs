@@ -5,7 +5,7 @@
 
 use crate::{
     DEADLINE,
-    client::{BUCKET, Client, Endpoint, ScanPlan},
+    client::{Access, BUCKET, Client, Endpoint, ScanPlan},
     cluster::Shape,
     eventually,
     load::{Crowd, Pace},
@@ -41,6 +41,9 @@ fn round_prefix(round: u64) -> String {
 
 impl Soak {
     pub fn run(&self, bench: &Bench) -> Result<()> {
+        for fault in &self.faults {
+            ensure!(Fault::possible(bench).contains(fault), "{fault:?} needs another option; see `soak --help`");
+        }
         bench.trial(Shape::small(self.nodes), |trial| {
             trial.client.must_make_bucket()?;
             let (end, mut nemesis, mut deck) = (Instant::now() + self.time, Nemesis::default(), Vec::new());
@@ -60,7 +63,7 @@ impl Soak {
                 }
                 nemesis.cure(trial)?;
                 drop(crowd);
-                crash_in_a_lull(trial)?;
+                crash_in_a_lull(trial, self.faults.contains(&Fault::PowerCut))?;
                 end_round(trial, round)?;
                 if !unfinished(&nemesis) {
                     break;
@@ -73,7 +76,7 @@ impl Soak {
     }
 }
 
-fn crash_in_a_lull(trial: &mut Trial) -> Result<()> {
+fn crash_in_a_lull(trial: &mut Trial, cut_power: bool) -> Result<()> {
     let lull = Duration::from_millis(trial.rng.random_range(LULL_MS));
     trial.wait(lull)?;
     let status = trial.until(Client::status)?;
@@ -82,7 +85,8 @@ fn crash_in_a_lull(trial: &mut Trial) -> Result<()> {
     let (freed, rewritten) = (total(|disk| disk.freed_bytes_total), total(|disk| disk.rewritten_bytes_total));
     let ranges = status.ranges;
     trial.say(format_args!("kill all in a lull: {ranges} ranges; {freed} bytes freed, {rewritten} rewritten"));
-    trial.cluster.kill(trial.cluster.all())?;
+    let nodes: Vec<_> = trial.cluster.all().collect();
+    if cut_power { trial.cut_power(&nodes) } else { trial.cluster.kill(nodes) }?;
     trial.cluster.start_all()?;
     trial.settle().map(drop)
 }
@@ -106,11 +110,11 @@ fn end_round(trial: &mut Trial, round: u64) -> Result<()> {
     Ok(())
 }
 
-/// Runs clients against a cluster whose faults come from elsewhere. Those must end when `time` does, and must not freeze
-/// a node or cut it off from the clients, since its answers are still held to their bound.
-pub fn watch(bench: &Bench, endpoints: &[Endpoint], time: Duration, pace: Pace) -> Result<()> {
+/// Runs clients against a cluster whose faults come from elsewhere, and end when `time` does. Those may cut a node off
+/// from the clients, so late answers are only counted.
+pub fn watch(bench: &Bench, endpoints: &[Endpoint], access: &Access, time: Duration, pace: Pace) -> Result<()> {
     let (record, prefix) = (Arc::new(Record::new()), format!("{BUCKET}/{:016x}/", rand::random::<u64>()));
-    let client = Client::new(endpoints, record.clone());
+    let client = Client::new(endpoints, access, record.clone());
     eventually(DEADLINE, || client.healthy())?;
     client.must_make_bucket()?;
     let (crowd, began) = (Crowd::mixed(&client, &prefix, pace, bench.seed), Instant::now());
@@ -125,8 +129,10 @@ pub fn watch(bench: &Bench, endpoints: &[Endpoint], time: Duration, pace: Pace) 
         client.verify(&bench.binary)
     };
     let audited = audit();
+    record.excuse_lateness();
     let verdict = record.check().and(audited);
     if verdict.is_err() {
+        std::fs::create_dir_all(&bench.folder)?;
         record.save(&bench.folder.join("record.jsonl"))?;
     }
     record.say(format_args!("checked {}. {}", record.tally(), verdict?));

@@ -1,15 +1,16 @@
 //! Measures the promises that are about time. They depend on the machine, so they are reported and not asserted.
 
 use crate::{
-    client::{Change, Client, Endpoint},
+    client::{Access, Change, Client, Endpoint},
     cluster::Shape,
     load::{Crowd, Pace},
     record::Record,
     trial::{Bench, Trial},
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use oncekv_history::Outcome;
 use parking_lot::Mutex;
+use rand::RngExt;
 use std::{
     sync::Arc,
     thread,
@@ -53,8 +54,8 @@ fn longest_gap(clients: &[Client], time: Duration, fault: impl FnOnce() -> Resul
 }
 
 /// Reports the longest gap in writes to a cluster whose faults come from elsewhere.
-pub fn probe(endpoints: &[Endpoint], time: Duration) -> Result<()> {
-    let client = Client::new(endpoints, Arc::new(Record::new()));
+pub fn probe(endpoints: &[Endpoint], access: &Access, time: Duration) -> Result<()> {
+    let client = Client::new(endpoints, access, Arc::new(Record::new()));
     spread_probes(&client)?;
     client.record.say("probing");
     let clients: Vec<_> = (0..endpoints.len()).map(|node| client.at(node)).collect();
@@ -72,13 +73,22 @@ pub fn measure_timings(bench: &Bench) -> Result<()> {
             trial.cluster.isolate(node);
             Ok(())
         };
+        let before = failovers(trial)?;
         failover(trial, "isolation (goal 3s)", isolate, |_, _| Ok(()))?;
+        ensure!(failovers(trial)? >= before + REPEATS as u64, "lost leaders are not counted");
+        if bench.disks.is_some() {
+            let stall: Step = |it, node| it.cluster.set_stalled(node, true);
+            failover(trial, "disk stall (goal 3s)", stall, |it, node| it.cluster.set_stalled(node, false))?;
+        }
         trial.client.must_scan("probe/").map(drop)
     })?;
     bench.trial(Shape::sized(3, "1GiB", "1GiB"), |trial| {
         trial.client.must_make_bucket()?;
         let flat_out = Pace { clients: 64, rest_ms: 0 };
-        elections(trial, "at full load", |trial| Crowd::mixed(&trial.client, "faults/", flat_out, bench.seed))?;
+        elections(trial, "at full load", |trial| {
+            // A new seed for each crowd, or it would reuse the last one's idempotency keys.
+            Crowd::mixed(&trial.client, "faults/", flat_out, trial.rng.random())
+        })?;
         trial.cluster.slow_all_links(50_000_000);
         elections(trial, "with 2 MB puts on 50 Mbit/s links", |trial| {
             let mut crowd = Crowd::default();
@@ -109,21 +119,22 @@ fn failover(trial: &mut Trial, fault: &str, make: Step, undo: Step) -> Result<()
     Ok(())
 }
 
-/// Counts once the load has had time to split the ranges, since a new range's replicas may race for its first term.
-fn elections(trial: &mut Trial, under: &str, load: impl FnOnce(&Trial) -> Crowd) -> Result<()> {
-    let count = |trial: &mut Trial| -> Result<(u64, u64, u64)> {
-        let status = trial.until(Client::status)?;
-        let elections = status.nodes.iter().map(|node| node.metrics.elections_total).sum();
-        Ok((elections, status.ranges, trial.client.record.tally().stored_bytes))
-    };
-    let crowd = load(trial);
-    trial.wait(BUSY_TIME)?;
-    let before = count(trial)?;
-    trial.wait(BUSY_TIME)?;
-    let after = count(trial)?;
-    drop(crowd);
-    let (elections, speed) = (after.0 - before.0, (after.2 - before.2) as f64 / 1e6 / BUSY_TIME.as_secs_f64());
-    let ranges = format!("{} ranges became {}", before.1, after.1);
-    trial.say(format_args!("TIMING elections {under} (goal 0): {elections}, at {speed:.1} MB/s; {ranges}"));
+/// Elections that replaced a leader which had not handed over. Each process counts from its own start.
+fn failovers(trial: &mut Trial) -> Result<u64> {
+    let status = trial.until(Client::healthy)?;
+    Ok(status.nodes.iter().map(|node| node.metrics.failovers_total).sum())
+}
+
+fn elections(trial: &mut Trial, under: &str, load: impl Fn(&mut Trial) -> Crowd) -> Result<()> {
+    let (mut counts, mut speeds) = (Vec::new(), Vec::new());
+    let stored_bytes = |trial: &Trial| trial.client.record.tally().stored_bytes;
+    for _ in 0..REPEATS {
+        let (before, crowd, bytes_before) = (failovers(trial)?, load(trial), stored_bytes(trial));
+        trial.wait(BUSY_TIME)?;
+        speeds.push((stored_bytes(trial) - bytes_before) as f64 / 1e6 / BUSY_TIME.as_secs_f64());
+        drop(crowd);
+        counts.push(failovers(trial)? - before);
+    }
+    trial.say(format_args!("TIMING leaders lost {under} (goal 0): {counts:?}, at {speeds:.1?} MB/s"));
     Ok(())
 }

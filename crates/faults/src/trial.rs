@@ -1,19 +1,19 @@
 //! One cluster from its start to its verdict. A failed trial keeps its folder: data, logs and the record.
 
 use crate::{
-    DEADLINE,
+    DEADLINE, FileSystem,
     client::Client,
     cluster::{Cluster, Shape, name},
     eventually,
     record::Record,
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use oncekv_types::ClusterStatus;
 use rand::{SeedableRng, rngs::SmallRng};
 use std::{fmt::Display, path::PathBuf, sync::Arc, thread, time::Duration};
 
 /// What every trial needs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Bench {
     /// The `oncekv` to test.
     pub binary: PathBuf,
@@ -23,6 +23,12 @@ pub struct Bench {
     pub seed: u64,
     /// Lines for each node's configuration, which replace the trial's own for the same keys.
     pub settings: Vec<String>,
+    /// Whether TLS and credentials are on.
+    pub secure: bool,
+    /// Gives each node a file system of its own, on a drive that can lose power.
+    pub disks: Option<FileSystem>,
+    /// libfaketime, which gives each node a clock of its own.
+    pub faketime: Option<PathBuf>,
 }
 
 pub(crate) struct Trial {
@@ -53,13 +59,17 @@ impl Bench {
         let key = |line: &String| line.split('=').next().map(|key| key.trim().to_string());
         shape.settings.retain(|own| self.settings.iter().all(|given| key(given) != key(own)));
         shape.settings.extend(self.settings.iter().cloned());
-        let cluster = Cluster::launch(&self.binary, folder.path(), &shape, record.clone())?;
-        let client = Client::new(&cluster.endpoints(), record.clone());
+        let cluster = Cluster::launch(self, folder.path(), &shape, record.clone())?;
+        let client = Client::new(&cluster.endpoints(), &cluster.access, record.clone());
         let mut trial = Trial { cluster, client, rng: SmallRng::seed_from_u64(self.seed), binary: self.binary.clone() };
         let run = || {
             trial.settle()?;
+            if self.secure {
+                trial.use_stored_key()?;
+            }
             story(&mut trial)?;
-            trial.judge()
+            trial.judge()?;
+            trial.check_logs()
         };
         let Err(mut error) = { run }() else { return Ok(()) };
         // A dead node or a wrong answer is likelier to be the cause than the step that then failed.
@@ -68,7 +78,9 @@ impl Bench {
                 error = error.context(cause);
             }
         }
-        drop(trial);
+        if let Err(error) = trial.cluster.keep_data() {
+            record.say(format_args!("not all data was kept: {error:#}"));
+        }
         let folder = folder.keep();
         record.save(&folder.join("record.jsonl"))?;
         Err(error.context(format!("failed with seed {}; see {}", self.seed, folder.display())))
@@ -91,6 +103,24 @@ impl Trial {
             Ok(()) => attempt(&self.client).map(Ok),
             Err(death) => Ok(Err(death)),
         })?
+    }
+
+    /// Unlike the first admin key, a stored one depends on the cluster.
+    fn use_stored_key(&mut self) -> Result<()> {
+        let mut access = self.cluster.access.clone();
+        access.token = Some(self.until(Client::create_admin_key)?);
+        self.client = Client::new(&self.cluster.endpoints(), &access, self.client.record.clone());
+        Ok(())
+    }
+
+    fn check_logs(&self) -> Result<()> {
+        for access in [&self.cluster.access, &self.client.access].into_iter().filter(|it| it.token.is_some()) {
+            for node in self.cluster.all() {
+                let logged = self.cluster.log(node)?.contains(access.credentials().secret());
+                ensure!(!logged, "the log of {} holds a secret", name(node));
+            }
+        }
+        Ok(())
     }
 
     /// Waits until the cluster is healthy.

@@ -2,9 +2,10 @@
 
 use super::{Change, Client, Exchange, Found};
 use anyhow::{Context, Result, ensure};
-use oncekv_api::{ScanLine, encode, encode_pairs};
+use oncekv_api::{RouteHint, RouteHints, ScanLine, encode, encode_pairs};
 use oncekv_history::{Action, Entry, Outcome, Scan, Seen, Span};
 use oncekv_types::ClusterStatus;
+use serde_json::{Value, json};
 use std::{ops::Range, thread, time::Duration};
 use ureq::http::{Request, request::Builder};
 
@@ -33,7 +34,8 @@ enum PageEnd {
 
 impl Client {
     fn request(&self, method: &str, path: &str) -> Builder {
-        Request::builder().method(method).uri(format!("{}{path}", self.endpoint().http))
+        let request = Request::builder().method(method).uri(format!("{}{path}", self.endpoint().http));
+        self.access.token.iter().fold(request, |it, token| it.header("authorization", format!("Bearer {token}")))
     }
 
     fn on_key(&self, method: &str, key: &str) -> Builder {
@@ -42,13 +44,20 @@ impl Client {
 
     pub fn write(&self, change: &Change) -> Outcome {
         let idempotency = change.idempotency_key.clone().map(|name| ("idempotency-key", name));
-        let headers = change.condition_header().into_iter().chain(idempotency);
+        let headers = change.headers().chain(idempotency);
         let request = headers.fold(self.on_key(change.method(), &change.key), |it, (name, text)| it.header(name, text));
         self.add_write(change, &self.send(request, change.bytes()), |reply| match reply.status {
             412 => Some(Outcome::ConditionFailed { current: reply.etag() }),
             422 => Some(Outcome::IdempotencyMismatch),
             _ => None,
         })
+    }
+
+    /// Deletes several keys in one request. Says whether all are gone.
+    pub fn delete_many(&self, keys: &[String]) -> bool {
+        let sent = self.send(self.request("POST", "/v1/delete"), json!({ "keys": keys }).to_string().as_bytes());
+        let outcomes: Vec<_> = keys.iter().map(|key| self.add_write(&Change::delete(key), &sent, |_| None)).collect();
+        outcomes.iter().all(|outcome| *outcome == Outcome::Deleted)
     }
 
     /// `None` if it failed, and `Some(None)` if the key is absent.
@@ -110,11 +119,25 @@ impl Client {
 
     /// Sends a request that has no body, and gives the body of a success.
     pub fn call(&self, method: &str, path: &str) -> Result<String> {
-        let sent = self.send(self.request(method, path), &[]);
+        self.call_with(method, path, "")
+    }
+
+    fn call_with(&self, method: &str, path: &str, body: &str) -> Result<String> {
+        let sent = self.send(self.request(method, path), body.as_bytes());
         let reply = sent.reply.ok().with_context(|| format!("{} got no answer", sent.request))?;
         let text = String::from_utf8(reply.body)?;
         ensure!(reply.status < 300, "{} was answered {}: {text}", sent.request, reply.status);
         Ok(text)
+    }
+
+    /// Gives its token.
+    pub fn create_admin_key(&self) -> Result<String> {
+        let made: Value = serde_json::from_str(&self.call_with("POST", "/v1/keys", r#"{"role":"admin"}"#)?)?;
+        Ok(made["token"].as_str().context("the new key has no token")?.into())
+    }
+
+    pub fn routes(&self) -> Result<Vec<RouteHint>> {
+        Ok(serde_json::from_str::<RouteHints>(&self.call("GET", "/v1/routes")?)?.routes)
     }
 
     pub fn status(&self) -> Result<ClusterStatus> {

@@ -2,16 +2,21 @@
 //!
 //! It shares no logic with the project's own client crate, whose retries and routing would hide what a node said.
 
+mod access;
 mod http;
 mod s3;
+mod s3_writes;
 
+pub use access::Access;
 pub use http::ScanPlan;
 pub use s3::BUCKET;
+pub use s3_writes::Upload;
 
 use crate::record::Record;
-use oncekv_history::{Action, Body, Condition, Operation, Outcome};
+use oncekv_history::{Action, Body, Condition, Entry, Operation, Outcome, Seen, Write};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
+    borrow::Cow,
     io::{ErrorKind, Read},
     ops::Range,
     sync::{
@@ -21,12 +26,16 @@ use std::{
     time::Duration,
 };
 use ureq::{
-    Agent,
+    Agent, Timeout,
     http::{HeaderMap, request::Builder},
 };
 
 /// Longer than any answer may take to begin, so that a late one is seen to be late.
 const PATIENCE: Duration = Duration::from_secs(15);
+
+/// Names the folder whose keys are used through both APIs. Those name versions differently, so in the record a value's
+/// checksum stands for its version.
+pub const BOTH: &str = "both";
 
 /// One node's base URLs.
 #[derive(Clone, Debug)]
@@ -69,9 +78,20 @@ impl Change {
         }
     }
 
+    /// The headers that both APIs take alike.
+    fn headers(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let content_type = self.value.as_ref().map(|value| ("content-type", content_type(value)));
+        self.condition_header().into_iter().chain(content_type)
+    }
+
     fn method(&self) -> &'static str {
         if self.value.is_some() { "PUT" } else { "DELETE" }
     }
+}
+
+/// Each value has a content type of its own, which must stay with it.
+fn content_type(value: &[u8]) -> String {
+    format!("application/x-{:016x}", Body::of(value).checksum)
 }
 
 struct Reply {
@@ -83,8 +103,16 @@ struct Reply {
 }
 
 impl Reply {
+    fn header(&self, name: &str) -> Option<&str> {
+        self.headers.get(name)?.to_str().ok()
+    }
+
     fn etag(&self) -> Option<String> {
-        Some(self.headers.get("etag")?.to_str().ok()?.trim_matches('"').into())
+        Some(self.header("etag")?.trim_matches('"').into())
+    }
+
+    fn text(&self) -> Cow<'_, str> {
+        String::from_utf8_lossy(&self.body)
     }
 }
 
@@ -96,7 +124,8 @@ struct Exchange {
 }
 
 enum Silence {
-    NeverConnected,
+    /// No connection was made, or the signature was refused by a node with a wrong clock.
+    NeverTaken,
     Lost,
 }
 
@@ -104,6 +133,7 @@ enum Silence {
 pub struct Client {
     id: u32,
     pub record: Arc<Record>,
+    pub access: Access,
     endpoints: Arc<[Endpoint]>,
     node: usize,
     patience: Duration,
@@ -111,13 +141,14 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(endpoints: &[Endpoint], record: Arc<Record>) -> Self {
-        Self { id: 0, record, endpoints: endpoints.into(), node: 0, patience: PATIENCE, agent: agent() }
+    pub fn new(endpoints: &[Endpoint], access: &Access, record: Arc<Record>) -> Self {
+        let (agent, access) = (agent(access), access.clone());
+        Self { id: 0, record, access, endpoints: endpoints.into(), node: 0, patience: PATIENCE, agent }
     }
 
     /// Another client, with connections of its own.
     pub fn sibling(&self, id: usize) -> Self {
-        Self { id: id as u32, agent: agent(), ..self.at(id) }
+        Self { id: id as u32, agent: agent(&self.access), ..self.at(id) }
     }
 
     pub fn at(&self, node: usize) -> Self {
@@ -163,33 +194,35 @@ impl Client {
                 let whole = stream.into_reader().read_to_end(&mut body).is_ok();
                 Ok(Reply { status: head.status.as_u16(), headers: head.headers, body, whole })
             }
-            Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => Err(Silence::NeverConnected),
+            Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => Err(Silence::NeverTaken),
+            Err(ureq::Error::Timeout(Timeout::Connect)) => Err(Silence::NeverTaken),
             Err(_) => Err(Silence::Lost),
         };
         Exchange { during, reply, request: described }
     }
 
-    fn add(&self, during: &Range<u64>, action: Action) {
+    fn add(&self, during: &Range<u64>, mut action: Action) {
+        name_by_content(&mut action);
         self.record.add(Operation { client: self.id, sent_us: during.start, answered_us: during.end, action });
     }
 
-    /// Records a write. `decided` reads the answers that only one of the APIs gives.
+    /// Records a write. `decided` reads the answers that only its kind of request gets.
     fn add_write(&self, change: &Change, sent: &Exchange, decided: impl Fn(&Reply) -> Option<Outcome>) -> Outcome {
         let outcome = match &sent.reply {
-            Err(Silence::NeverConnected) => Outcome::Refused,
+            Err(Silence::NeverTaken) => Outcome::Refused,
             Err(Silence::Lost) => Outcome::Unknown,
-            Ok(reply) => match (reply.status, reply.etag(), change.value.is_some()) {
+            Ok(reply) => decided(reply).unwrap_or_else(|| match (reply.status, reply.etag(), change.value.is_some()) {
                 (200, Some(version), true) => Outcome::Stored { version },
                 (204, _, false) => Outcome::Deleted,
                 (429 | 503, _, _) | (507, _, true) => Outcome::Refused,
                 (504, _, _) => Outcome::Unknown,
-                _ => decided(reply).unwrap_or_else(|| {
+                _ => {
                     self.unexpected(sent);
                     Outcome::Unknown
-                }),
-            },
+                }
+            }),
         };
-        let write = oncekv_history::Write {
+        let write = Write {
             key: change.key.clone(),
             body: change.value.as_ref().map(|value| Body::of(value)),
             condition: change.condition.clone(),
@@ -205,7 +238,10 @@ impl Client {
         let reply = self.accepted(&sent, &[200, 404]).filter(|reply| reply.whole)?;
         let found =
             (reply.status == 200).then(|| Found { version: reply.etag().unwrap_or_default(), bytes: Vec::new() });
-        let seen = found.as_ref().map(|found| oncekv_history::Seen::with_bytes(found.version.clone(), &reply.body));
+        let seen = found.as_ref().map(|found| Seen::with_bytes(found.version.clone(), &reply.body));
+        if found.is_some() && reply.header("content-type") != Some(&content_type(&reply.body)) {
+            self.record.wrong(format_args!("{} gave the type {:?}", sent.request, reply.header("content-type")));
+        }
         self.add(&sent.during, Action::Get { key: key.into(), found: seen });
         let bytes = sent.reply.ok()?.body;
         Some(found.map(|found| Found { bytes, ..found }))
@@ -234,6 +270,28 @@ pub struct Found {
     pub bytes: Vec<u8>,
 }
 
-fn agent() -> Agent {
-    Agent::config_builder().http_status_as_error(false).proxy(None).max_idle_connections(64).build().new_agent()
+fn name_by_content(action: &mut Action) {
+    let in_both = |key: &str| key.split('/').any(|folder| folder == BOTH);
+    let rename = |key: &str, seen: &mut Seen| {
+        if in_both(key) {
+            seen.version = seen.checksum.expect("these keys are scanned with their values").to_string();
+        }
+    };
+    match action {
+        Action::Write(Write { key, body: Some(body), outcome: Outcome::Stored { version }, .. }) if in_both(key) => {
+            *version = body.checksum.to_string()
+        }
+        Action::Get { key, found: Some(seen) } => rename(key, seen),
+        Action::Scan(scan) => scan.entries.iter_mut().for_each(|entry| {
+            if let Entry::Item { key, seen } = entry {
+                rename(key, seen);
+            }
+        }),
+        _ => {}
+    }
+}
+
+fn agent(access: &Access) -> Agent {
+    let config = Agent::config_builder().http_status_as_error(false).proxy(None).max_idle_connections(64);
+    config.tls_config(access.tls()).build().new_agent()
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{RngExt, rngs::SmallRng, seq::IndexedRandom};
 use std::{
     fs::{self, File},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     process::Command,
 };
@@ -69,6 +69,10 @@ fn list(folder: &Path) -> Result<Vec<PathBuf>> {
     }
     files.sort();
     Ok(files)
+}
+
+pub fn allocated_bytes(folder: &Path) -> Result<u64> {
+    Ok(list(folder)?.iter().filter_map(|path| path.metadata().ok()).map(|file| file.blocks() * 512).sum())
 }
 
 /// The files of one kind that are not empty.

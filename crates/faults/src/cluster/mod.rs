@@ -1,10 +1,17 @@
 //! Real `oncekv serve` processes on loopback, and the things that can be done to them. None outlives its cluster.
 
+mod clock;
+mod disk;
+mod drive;
 pub mod files;
+mod machine;
 mod network;
 
-use crate::{client::Endpoint, record::Record};
+pub use disk::FileSystem;
+
+use crate::{Access, Bench, client::Endpoint, output_of, record::Record};
 use anyhow::{Context, Result, bail, ensure};
+use disk::Disk;
 use network::Network;
 use procfs::process::{FDTarget, Process};
 use rustix::process::{Pid, Signal, kill_process};
@@ -20,7 +27,11 @@ use std::{
 };
 
 /// Below the ports that the kernel gives to outgoing connections, so that a stopped node's stay free.
-const PORTS: Range<u16> = 24000..27000;
+const PORTS: Range<u16> = 20000..23000;
+
+/// The settings that turn on TLS and credentials, and the files of `oncekv secrets` that they name.
+const SECRETS: [(&str, &str); 4] =
+    [("tls.ca", "ca.crt"), ("tls.cert", "node.crt"), ("tls.key", "node.key"), ("auth.admin_key", "admin.key")];
 
 /// What a cluster is made of.
 #[derive(Clone, Debug)]
@@ -35,10 +46,15 @@ struct Node {
     endpoint: Endpoint,
     /// The files that it has been seen to keep on a memory file system.
     witnesses: BTreeSet<PathBuf>,
+    disk: Option<Disk>,
+    /// Its disk has failed, which is the one excuse for a node to exit.
+    may_exit: bool,
 }
 
 pub struct Cluster {
-    binary: PathBuf,
+    bench: Bench,
+    /// For the first admin key, if the cluster is secure.
+    pub access: Access,
     folder: PathBuf,
     nodes: Vec<Node>,
     pub network: Arc<Network>,
@@ -56,23 +72,32 @@ fn claim_ports() -> Result<(TcpListener, [SocketAddr; 4])> {
 }
 
 impl Cluster {
-    pub fn launch(binary: &Path, folder: &Path, shape: &Shape, record: Arc<Record>) -> Result<Self> {
-        let mut cluster =
-            Self { binary: binary.into(), folder: folder.into(), nodes: Vec::new(), network: Arc::default(), record };
+    pub fn launch(bench: &Bench, folder: &Path, shape: &Shape, record: Arc<Record>) -> Result<Self> {
+        let (mut settings, mut access, mut scheme) = (shape.settings.clone(), Access::default(), "http");
+        if bench.secure {
+            output_of(Command::new(&bench.binary).arg("secrets").arg(folder.join("secrets")).arg("127.0.0.1"))?;
+            let file = |name: &str| folder.join("secrets/127.0.0.1").join(name);
+            settings.extend(SECRETS.map(|(key, name)| format!("{key} = {:?}", file(name))));
+            (access, scheme) = (Access::read(Some(&file("admin.key")), Some(&file("ca.crt")))?, "https");
+        }
+        let (nodes, network) = (Vec::new(), Arc::default());
+        let mut cluster = Self { bench: bench.clone(), access, folder: folder.into(), nodes, network, record };
         let ports = (0..shape.nodes).map(|_| claim_ports()).collect::<Result<Vec<_>>>()?;
         let founders: Vec<_> = ports.iter().take(3).map(|(_, [proxy, ..])| proxy.to_string()).collect();
         for (node, (listener, [proxy, peer, http, s3])) in ports.into_iter().enumerate() {
             let (name, entry) = (name(node), if node < founders.len() { "founders" } else { "join" });
+            let disk = bench.disks.map(|kind| Disk::make(&cluster.file(node, "disk"), kind)).transpose()?;
+            let endpoint = Endpoint { http: format!("{scheme}://{http}"), s3: Some(format!("{scheme}://{s3}")) };
+            cluster.nodes.push(Node { process: None, endpoint, witnesses: BTreeSet::new(), disk, may_exit: false });
             let config = format!(
-                "name = \"{name}\"\ncluster = \"faults\"\ndir = \"{name}\"\n{entry} = {founders:?}\n\
+                "name = \"{name}\"\ncluster = \"faults\"\ndir = {:?}\n{entry} = {founders:?}\n\
                  http.listen = \"{http}\"\ns3.listen = \"{s3}\"\n\
                  peer.listen = \"{peer}\"\npeer.advertise = \"{proxy}\"\n{}\n",
-                shape.settings.join("\n")
+                cluster.data(node),
+                settings.join("\n")
             );
-            fs::write(cluster.data(node).with_extension("toml"), config)?;
+            fs::write(cluster.file(node, "toml"), config)?;
             cluster.network.serve(listener, node, peer)?;
-            let endpoint = Endpoint { http: format!("http://{http}"), s3: Some(format!("http://{s3}")) };
-            cluster.nodes.push(Node { process: None, endpoint, witnesses: BTreeSet::new() });
         }
         cluster.start_all()?;
         Ok(cluster)
@@ -91,20 +116,31 @@ impl Cluster {
     }
 
     pub fn data(&self, node: usize) -> PathBuf {
-        self.folder.join(name(node))
+        self.nodes[node].disk.as_ref().map_or(&self.folder, |disk| &disk.folder).join(name(node))
+    }
+
+    fn file(&self, node: usize, ending: &str) -> PathBuf {
+        self.folder.join(name(node)).with_extension(ending)
+    }
+
+    pub fn log(&self, node: usize) -> Result<String> {
+        Ok(fs::read_to_string(self.file(node, "log"))?)
     }
 
     /// Where an old copy of the node's data is kept.
     pub fn old_data(&self, node: usize) -> PathBuf {
-        self.data(node).with_extension("old")
+        self.file(node, "old")
     }
 
     pub fn start(&mut self, node: usize) -> Result<()> {
-        let log = File::options().create(true).append(true).open(self.data(node).with_extension("log"))?;
-        let mut command = Command::new(&self.binary);
-        command.args(["serve", "--config"]).arg(self.data(node).with_extension("toml"));
+        let log = File::options().create(true).append(true).open(self.file(node, "log"))?;
+        let mut command = Command::new(&self.bench.binary);
+        command.args(["serve", "--config"]).arg(self.file(node, "toml"));
+        if let Some(library) = &self.bench.faketime {
+            clock::follow(&mut command, library, &self.file(node, "clock"))?;
+        }
         let child = command.env("RUST_BACKTRACE", "1").stdout(log.try_clone()?).stderr(log).spawn();
-        let child = child.with_context(|| format!("starting {}", self.binary.display()))?;
+        let child = child.with_context(|| format!("starting {}", self.bench.binary.display()))?;
         self.network.set_pid(node, child.id());
         self.nodes[node].process = Some(child);
         Ok(())
@@ -125,10 +161,12 @@ impl Cluster {
     pub fn kill(&mut self, nodes: impl IntoIterator<Item = usize> + Clone) -> Result<()> {
         self.check_running()?;
         nodes.clone().into_iter().try_for_each(|node| self.signal(node, Signal::KILL))?;
-        for node in nodes {
-            self.nodes[node].process.take().map(|mut child| child.wait()).transpose()?;
-            self.record.thaw(node);
-        }
+        nodes.into_iter().try_for_each(|node| self.reap(node))
+    }
+
+    fn reap(&mut self, node: usize) -> Result<()> {
+        self.nodes[node].process.take().map(|mut child| child.wait()).transpose()?;
+        self.record.thaw(node);
         Ok(())
     }
 
@@ -192,12 +230,15 @@ impl Cluster {
         Ok(self.proc(node).context("the node is not running")?.status()?.vmhwm.context("it has no memory")? << 10)
     }
 
-    /// No fault is an excuse for a node to exit.
+    /// Fails if a node has exited, unless its disk failed and it said so without a panic.
     pub fn check_running(&mut self) -> Result<()> {
         for node in self.all() {
             if let Some(exit) = self.nodes[node].process.as_mut().map(Child::try_wait).transpose()?.flatten() {
                 self.nodes[node].process = None;
-                let log = fs::read_to_string(self.data(node).with_extension("log"))?;
+                if self.nodes[node].may_exit && exit.code() == Some(1) {
+                    continue;
+                }
+                let log = self.log(node)?;
                 let lines: Vec<_> = log.lines().collect();
                 let from = lines.iter().rposition(|line| line.contains("panicked")).unwrap_or(lines.len().max(5) - 5);
                 bail!("{} ended by itself with {exit}:\n{}", name(node), lines[from..].join("\n"));
@@ -205,16 +246,25 @@ impl Cluster {
         }
         Ok(())
     }
+
+    fn halt(&mut self) {
+        for node in self.all() {
+            let _ = (self.signal(node, Signal::KILL), self.set_stalled(node, false), self.reap(node));
+            self.lose_witness(node);
+        }
+    }
+
+    /// Ends the cluster, with all its data in its folder.
+    pub fn keep_data(mut self) -> Result<()> {
+        self.halt();
+        let mut on_disks = self.all().filter(|&node| self.nodes[node].disk.is_some());
+        on_disks.try_for_each(|node| files::copy(&self.data(node), &self.folder.join(name(node))))
+    }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        for node in self.all() {
-            if self.signal(node, Signal::KILL).is_ok() {
-                self.nodes[node].process.take().map(|mut child| child.wait());
-            }
-            self.lose_witness(node);
-        }
+        self.halt();
         self.network.close();
     }
 }

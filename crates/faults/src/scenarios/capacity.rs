@@ -17,8 +17,6 @@ use std::{
     time::Duration,
 };
 
-const MEMORY_BOUND_BYTES: u64 = 512 << 20;
-
 pub fn full_disk(bench: &Bench) -> Result<()> {
     bench.trial(Shape::sized(3, "96MiB", "8MiB"), |trial| {
         let mut keys = Vec::new();
@@ -80,7 +78,8 @@ pub fn rolling_restart(bench: &Bench) -> Result<()> {
 
 pub fn overload(bench: &Bench) -> Result<()> {
     const LARGEST_BYTES: usize = 16 << 20;
-    bench.trial(Shape::sized(3, "1GiB", "64MiB"), |trial| {
+    // Its slow clients speak plain HTTP.
+    Bench { secure: false, ..bench.clone() }.trial(Shape::sized(3, "1GiB", "64MiB"), |trial| {
         trial.client.must_write_all(&puts("large/", 4, LARGEST_BYTES))?;
         let address = trial.client.endpoint().http.trim_start_matches("http://").to_string();
         let (address, almost_all) = (&address, &vec![7; LARGEST_BYTES - 1]);
@@ -129,11 +128,7 @@ pub fn overload(bench: &Bench) -> Result<()> {
         trial.wait(Duration::from_secs(5))?;
         drop(crowd);
         trial.cluster.network.heal();
-        for node in trial.cluster.all() {
-            let peak_bytes = trial.cluster.peak_memory_bytes(node)?;
-            trial.say(format_args!("{} held at most {} MiB", name(node), peak_bytes >> 20));
-            ensure!(peak_bytes <= MEMORY_BOUND_BYTES, "that is over {} MiB", MEMORY_BOUND_BYTES >> 20);
-        }
+        trial.cluster.all().try_for_each(|node| trial.check_memory(node))?;
         ["large/", "greedy/"].iter().try_for_each(|prefix| trial.client.must_scan(prefix).map(drop))
     })
 }

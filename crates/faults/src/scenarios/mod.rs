@@ -1,14 +1,17 @@
 //! Named stories, each of which puts one promise where it is most likely to break.
 
 mod capacity;
+mod lasting;
+mod placement;
 mod quorum;
 mod repair;
 
-use crate::{Bench, Fault, Pace, Soak, client::Change};
-use anyhow::Result;
+use crate::{Bench, Fault, Pace, Soak, client::Change, cluster::name, trial::Trial};
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use std::time::Duration;
 
+const MEMORY_BOUND_BYTES: u64 = 512 << 20;
 /// Enough for two cores.
 const LIGHT: Pace = Pace { clients: 9, rest_ms: 20 };
 
@@ -38,16 +41,25 @@ pub enum Scenario {
     RollingRestart,
     /// Slow and greedy clients are refused or held back, within a node's memory
     Overload,
+    /// Crashes, partitions and an emptied disk under load, with TLS and credentials on
+    Secure,
+    /// While placement has no majority, every node serves the ranges that have one, and those elect and split
+    NoPlacement,
+    /// A write that is repeated after almost five minutes of faults takes effect once. Takes that long
+    OldRetries,
+    /// While a follower is frozen, cut off or dead, the others stay within their disks and memory. Takes minutes
+    LongAbsence,
 }
 
 impl Scenario {
     pub fn run(self, bench: &Bench) -> Result<()> {
-        let soak = |nodes, seconds, faults: &[Fault]| {
+        let soak = |bench, nodes, seconds, faults: &[Fault]| {
             Soak { nodes, time: Duration::from_secs(seconds), pace: LIGHT, faults: faults.into() }.run(bench)
         };
+        let secure = Bench { secure: true, ..bench.clone() };
         match self {
-            Self::Crashes => soak(3, 15, &[Fault::KillLeader, Fault::KillAll]),
-            Self::EveryFault => soak(4, 0, Fault::value_variants()),
+            Self::Crashes => soak(bench, 3, 15, &[Fault::KillLeader, Fault::KillAll]),
+            Self::EveryFault => soak(bench, 4, 0, &Fault::possible(bench)),
             Self::AnyTwo => quorum::any_two(bench),
             Self::CutOff => quorum::cut_off(bench),
             Self::EmptyDisk => quorum::forgetful(bench, quorum::Loss::Empty),
@@ -61,7 +73,20 @@ impl Scenario {
             Self::FullDisk => capacity::full_disk(bench),
             Self::RollingRestart => capacity::rolling_restart(bench),
             Self::Overload => capacity::overload(bench),
+            Self::Secure => soak(&secure, 4, 0, &[Fault::KillAll, Fault::Partition, Fault::EmptyDisk]),
+            Self::NoPlacement => placement::no_majority(&secure),
+            Self::OldRetries => lasting::old_retries(bench),
+            Self::LongAbsence => lasting::long_absence(bench),
         }
+    }
+}
+
+impl Trial {
+    fn check_memory(&self, node: usize) -> Result<()> {
+        let peak_bytes = self.cluster.peak_memory_bytes(node)?;
+        self.say(format_args!("{} held at most {} MiB", name(node), peak_bytes >> 20));
+        ensure!(peak_bytes <= MEMORY_BOUND_BYTES, "that is over {} MiB", MEMORY_BOUND_BYTES >> 20);
+        Ok(())
     }
 }
 

@@ -68,6 +68,7 @@ pub fn cut_off(bench: &Bench) -> Result<()> {
         all_refuse(&trial.client, &[leader])?;
         trial.client.at(leader + 1).must_write_all(&documents())?;
         all_refuse(&trial.client, &[leader])?;
+        ensure!(trial.client.at(leader).call("GET", "/readyz").is_err(), "it still says that it is ready");
         trial.cluster.network.heal();
         trial.client.at(leader).must_scan("doc/").map(drop)
     })

@@ -3,7 +3,10 @@
 //! Any nodes may crash, freeze, reboot or be cut off at any time. But once one has lost disk state, no other does
 //! until the cluster is healthy again and, after damage, until `verify` passes.
 
+mod machine;
+
 use crate::{
+    Bench,
     client::Change,
     cluster::{
         files::{self, Harm, Part},
@@ -47,6 +50,26 @@ pub enum Fault {
     Fill,
     /// A node is drained for a while, if the cluster has over three
     Drain,
+    /// Some or all nodes lose power, and their drives lose or tear what was not flushed. Needs --disks
+    PowerCut,
+    /// A node's drive stops answering for a while. Needs --disks
+    StallDisk,
+    /// A node's drive loses its cache and fails every request, until it is mounted again. Needs --disks
+    FailDisk,
+    /// The time of day jumps on some nodes. Needs --faketime
+    WrongClock,
+}
+
+impl Fault {
+    /// Those that can be made on this bench.
+    pub fn possible(bench: &Bench) -> Vec<Self> {
+        let possible = |fault: &Self| match fault {
+            Self::PowerCut | Self::StallDisk | Self::FailDisk => bench.disks.is_some(),
+            Self::WrongClock => bench.faketime.is_some(),
+            _ => true,
+        };
+        <Self as clap::ValueEnum>::value_variants().iter().copied().filter(possible).collect()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,6 +101,11 @@ impl Trial {
         let choices = [0..300, 300..2_500, 300..2_500, 2_500..7_000];
         let time_ms = choices.choose(&mut self.rng).cloned().expect("there are four");
         let time = Duration::from_millis(self.rng.random_range(time_ms));
+        self.wait(time)
+    }
+
+    fn moment(&mut self, most_ms: u64) -> Result<()> {
+        let time = Duration::from_millis(self.rng.random_range(0..most_ms));
         self.wait(time)
     }
 
@@ -155,7 +183,7 @@ impl Nemesis {
     /// Makes one fault, often beside a partition, and undoes it. `prefix` is where it may put keys.
     pub fn strike(&mut self, trial: &mut Trial, fault: Fault, prefix: &str) -> Result<()> {
         *self.drawn.entry(fault).or_default() += 1;
-        if matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::Damage) {
+        if matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::Damage | Fault::FailDisk) {
             self.cure(trial)?;
         }
         trial.say(format_args!("{fault:?}"));
@@ -185,8 +213,7 @@ impl Nemesis {
             Fault::KillSome => {
                 let nodes = trial.some_nodes(count - 1);
                 trial.bounce(&nodes, false)?;
-                let starting = Duration::from_millis(trial.rng.random_range(0..400));
-                trial.wait(starting)?;
+                trial.moment(400)?;
                 trial.bounce(&nodes, false)
             }
             Fault::KillAll => {
@@ -230,6 +257,13 @@ impl Nemesis {
                 trial.until(|client| client.call("DELETE", &path)).map(drop)
             }
             Fault::Drain => Ok(()),
+            Fault::PowerCut => trial.power_cuts(),
+            Fault::StallDisk => trial.stall_disk(node),
+            Fault::FailDisk => {
+                self.wound = Some(Wound::Loss);
+                trial.fail_disk(node)
+            }
+            Fault::WrongClock => trial.wrong_clocks(),
         }
     }
 
@@ -260,6 +294,8 @@ impl Nemesis {
                 trial.say(format_args!("  {told}"));
             }
         }
+        // Otherwise a power cut could add harm of its own to this.
+        trial.cluster.sync_disk(node)?;
         if running { trial.cluster.thaw(node) } else { trial.revive(&[node]) }
     }
 

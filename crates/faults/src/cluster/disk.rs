@@ -1,0 +1,71 @@
+//! A real file system of one node's own, on a loop device over a [`Drive`]. It needs root.
+
+use super::drive::Drive;
+use crate::{DEADLINE, eventually, output_of};
+use anyhow::{Context, Result};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+/// Above the capacity of any trial's node. Only what is written takes memory.
+const SIZE_BYTES: usize = 1280 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum FileSystem {
+    Ext4,
+    Xfs,
+}
+
+pub struct Disk {
+    pub drive: Drive,
+    image: PathBuf,
+    pub folder: PathBuf,
+}
+
+impl Disk {
+    pub fn make(folder: &Path, file_system: FileSystem) -> Result<Self> {
+        let image = folder.with_extension("drive");
+        let drive = Drive::appear_at(&image, SIZE_BYTES).context("disks need root")?;
+        let (program, options): (_, &[_]) = match file_system {
+            FileSystem::Ext4 => ("mkfs.ext4", &["-F", "-m0", "-Enodiscard,lazy_itable_init=0"]),
+            FileSystem::Xfs => ("mkfs.xfs", &["-K", "-dfile", "-ssize=512", "-dsize=1280m"]),
+        };
+        output_of(Command::new(program).arg("-q").args(options).arg(&image))?;
+        fs::create_dir(folder)?;
+        let disk = Self { drive, image, folder: folder.into() };
+        disk.mount()?;
+        Ok(disk)
+    }
+
+    /// `mount` takes a free loop device, which `umount` gives back.
+    fn mount(&self) -> Result<()> {
+        output_of(Command::new("mount").arg("-oloop").arg(&self.image).arg(&self.folder)).map(drop)
+    }
+
+    fn unmount(&self) -> Result<()> {
+        // The kernel may hold a dead process's files a little longer.
+        eventually(DEADLINE, || output_of(Command::new("umount").arg(&self.folder)))?;
+        // A loop device that is still there would be used again, with its cache.
+        eventually(DEADLINE, || {
+            let devices = output_of(Command::new("losetup").arg("--associated").arg(&self.image))?;
+            devices.is_empty().then_some(()).context(devices)
+        })
+    }
+
+    /// After the drive has lost power: forgets all that the kernel had cached, and has the file system recover.
+    pub fn reboot(&self) -> Result<()> {
+        self.unmount()?;
+        self.drive.power_on();
+        self.mount()
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        if let Err(error) = self.unmount() {
+            eprintln!("{} is still mounted: {error:#}", self.folder.display());
+        }
+    }
+}
