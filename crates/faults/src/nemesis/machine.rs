@@ -1,7 +1,7 @@
 //! The faults of a node's machine: its power, its drive and its clock.
 
-use crate::{cluster::name, trial::Trial};
-use anyhow::Result;
+use crate::{cluster::name, eventually, trial::Trial};
+use anyhow::{Context, Result};
 use rand::{RngExt, seq::IndexedRandom};
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ impl Trial {
     pub(super) fn power_cuts(&mut self) -> Result<()> {
         let count = self.cluster.all().len();
         let nodes = if self.rng.random() { self.cluster.all().collect() } else { self.some_nodes(count) };
+        self.await_writes();
         if self.rng.random_bool(0.2) {
             // The new processes may find, and trust, writes that the old ones never synced.
             self.crash(&nodes, false)?;
@@ -21,10 +22,20 @@ impl Trial {
         for _ in 0..self.rng.random_range(0..4) {
             self.cut_power(&nodes)?;
             self.cluster.start_all()?;
-            self.moment(3_000)?;
+            if self.rng.random_bool(0.7) {
+                self.await_writes();
+            }
+            self.moment(500)?;
         }
         self.cut_power(&nodes)?;
         self.revive(&nodes)
+    }
+
+    /// An idle drive has nothing to lose. A partition may keep it so.
+    fn await_writes(&self) {
+        let stored_bytes = || self.client.record.tally().stored_bytes;
+        let goal_bytes = stored_bytes() + 2_000_000;
+        let _ = eventually(Duration::from_secs(4), || (stored_bytes() >= goal_bytes).then_some(()).context("idle"));
     }
 
     pub(crate) fn cut_power(&mut self, nodes: &[usize]) -> Result<()> {
