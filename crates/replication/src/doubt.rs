@@ -78,8 +78,7 @@ impl Group {
     pub(crate) fn testify(&mut self, to: ReplicaId, round: Unique) {
         self.forget_progress(to);
         // Nothing commits on a learner's word, and it can't be elected to hand on what only it holds.
-        let votes = self.range.member(self.node).is_some_and(|me| me.role.votes());
-        let counts = votes || self.unapplied(self.committed()).any(|command| Proposal::reconfigures(command));
+        let counts = self.votes() || self.unapplied(self.committed()).any(|command| Proposal::reconfigures(command));
         let commit = self.commit_position().max(self.ballot.proven);
         self.say(
             to,

@@ -71,8 +71,7 @@ impl Group {
     }
 
     fn is_eligible(&self) -> bool {
-        let votes = self.range.member(self.node).is_some_and(|me| me.replica == self.replica() && me.role.votes());
-        votes
+        self.votes()
             && !self.has_disowned()
             && self.whole
             && !self.is_in_doubt()
@@ -80,10 +79,15 @@ impl Group {
             && self.last() >= self.ballot.floor
     }
 
-    /// How many voters that are up go before this one.
+    /// Orders the nodes, differently for each range.
+    pub(crate) fn ticket(&self, node: NodeId) -> u64 {
+        (node.0 ^ self.range.id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    /// How many voters that are able go before this one.
     fn turn(&self, around: &impl Surroundings) -> u64 {
-        let ticket = |node: NodeId| (node.0 ^ self.range.id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        self.range.voters().filter(|&node| around.is_able(node) && ticket(node) < ticket(self.node)).count() as u64
+        let own = self.ticket(self.node);
+        self.range.voters().filter(|&node| around.is_able(node) && self.ticket(node) < own).count() as u64
     }
 
     pub fn has_able_leader(&self, around: &impl Surroundings) -> bool {

@@ -5,8 +5,8 @@ use oncekv_types::{NodeId, Position, ReplicaId};
 use oncekv_wire::{Body, GroupMessage, Standing};
 
 impl Group {
-    /// `repairing` says that some of the range's values wait for repair. Returns true if the sender leads, and this replica can follow it only
-    /// by copying the difference.
+    /// `repairing` says that some of the range's values wait for repair. Returns true if the sender leads, and this
+    /// replica can follow it only by copying the difference.
     pub fn receive(
         &mut self,
         node: NodeId,

@@ -1,11 +1,11 @@
-//! A group's state, and the order in which its work reaches the disk and the network.
+//! A group's state, and what the node may ask of it.
 
 use crate::{convert, doubt::Doubt, leader::Follower, members, memory::MemoryLog, unreadable::Unreadable};
 use bytes::Bytes;
 use oncekv_storage::log::Lsn;
 use oncekv_types::{BootId, Descriptor, Epoch, NodeId, Position, ReplicaId, Route};
 use oncekv_wire::{Body, GroupMessage, Sight};
-use raft::{INVALID_ID, ProgressState, Raft, RaftState, StateRole, eraftpb::HardState};
+use raft::{Raft, RaftState, StateRole, eraftpb::HardState};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -35,12 +35,6 @@ pub struct Ballot {
     pub cleared: Epoch,
 }
 
-/// A record for the node's log.
-pub enum Durable {
-    Ballot(Ballot),
-    Entry { position: Position, commit: u64, command: Bytes },
-}
-
 pub struct Group {
     pub(crate) raft: Raft<MemoryLog>,
     pub(crate) range: Descriptor,
@@ -48,7 +42,7 @@ pub struct Group {
     pub(crate) applied: Position,
     /// Its term and vote are those last written. Raft has the current ones.
     pub(crate) ballot: Ballot,
-    written_ballot: Ballot,
+    pub(crate) written_ballot: Ballot,
     pub(crate) doubt: Option<Doubt>,
     /// Asks again, to see whether the floor is still needed.
     pub(crate) review: Option<Doubt>,
@@ -65,14 +59,17 @@ pub struct Group {
     /// It has followed a leader or been one, and has not been asked to take over since.
     pub(crate) was_led: bool,
     pub(crate) failovers: u64,
+    /// These three are ticks.
     pub(crate) aside_until: u64,
     pub(crate) heard_leader_at: u64,
     pub(crate) handover_until: u64,
+    /// Messages of our own, each with its term, that wait for [`Group::persist`].
     pub(crate) said: Vec<(ReplicaId, u64, Body)>,
     pub(crate) last_lsn: Lsn,
-    ballot_lsn: Lsn,
+    pub(crate) ballot_lsn: Lsn,
     pub(crate) unsynced: VecDeque<(Lsn, Position)>,
-    held: VecDeque<(Lsn, NodeId, GroupMessage)>,
+    /// Messages that wait for a record to be synced.
+    pub(crate) held: VecDeque<(Lsn, NodeId, GroupMessage)>,
     pub(crate) synced: Lsn,
 }
 
@@ -138,21 +135,9 @@ impl Group {
         Ballot { term: self.raft.term, vote: self.raft.vote, ..self.ballot }
     }
 
-    pub fn applied(&self) -> Position {
-        self.applied
-    }
-
-    pub fn committed(&self) -> u64 {
-        self.raft.raft_log.committed
-    }
-
-    pub fn last(&self) -> Position {
-        Position { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
-    }
-
-    pub(crate) fn commit_position(&self) -> Position {
-        let (index, term) = self.raft.raft_log.commit_info();
-        Position { term, index }
+    /// Whether its own descriptor makes it a voter.
+    pub(crate) fn votes(&self) -> bool {
+        self.range.member(self.node).is_some_and(|me| me.replica == self.replica() && me.role.votes())
     }
 
     pub fn is_leader(&self) -> bool {
@@ -185,11 +170,6 @@ impl Group {
         self.whole = whole;
     }
 
-    /// Whether everything that it has written is durable.
-    pub fn is_synced(&self) -> bool {
-        self.last_lsn <= self.synced && self.raft.raft_log.unstable_entries().is_empty()
-    }
-
     pub fn route(&self) -> Route {
         // A term without a leader says nothing of where to go, and must not displace one with a leader.
         Route { range: self.range.clone(), term: self.leader().map_or(0, |_| self.term()), leader: self.leader() }
@@ -200,60 +180,6 @@ impl Group {
         let commit = (self.is_leader() && self.raft.commit_to_current_term()).then(|| self.commit_position());
         let sight = Sight { replica: self.replica(), term: self.term(), generation: self.range.generation, commit };
         self.doubt.is_none().then_some(sight)
-    }
-
-    /// Learns that this entry is committed. Returns whether the log holds it, or has gone past it.
-    pub fn learn_commit(&mut self, commit: Position) -> bool {
-        if self.whole && !self.is_leader() {
-            self.raft.raft_log.maybe_commit(commit.index, commit.term);
-        }
-        self.committed() >= commit.index
-    }
-
-    /// The commands after the last applied one, up to `index`.
-    pub fn unapplied(&self, index: u64) -> impl Iterator<Item = &Bytes> {
-        (self.applied.index + 1..=index).map(|index| self.raft.store().get(index).expect("the log holds it").1)
-    }
-
-    /// The next entry that is both committed and synced. The caller applies it at once.
-    pub fn take_committed(&mut self) -> Option<(Position, Bytes)> {
-        let log = &self.raft.raft_log;
-        if !self.whole || self.applied.index >= log.committed.min(log.persisted) {
-            return None;
-        }
-        let (position, command) = self.raft.store().get(self.applied.index + 1).expect("a synced entry is in memory");
-        let command = command.clone();
-        self.applied = position;
-        self.raft.commit_apply(position.index);
-        Some((position, command))
-    }
-
-    pub fn retained_bytes(&self) -> u64 {
-        self.raft.store().bytes
-    }
-
-    /// Forgets applied entries, up to `index` at most. That frees no value.
-    pub fn trim(&mut self, index: u64, keep_bytes: u64) {
-        let index = index.min(self.applied.index);
-        self.raft.mut_store().trim(index, keep_bytes);
-    }
-
-    /// Goes on from a copy of the range as of `applied`. Returns the last index of the entries that it dropped.
-    pub fn restart_from(&mut self, range: Descriptor, applied: Position) -> u64 {
-        assert!(self.unsynced.is_empty() && applied.index >= self.committed(), "{applied:?} can't replace the log yet");
-        // Entries after the copy may have been acknowledged, so they stay if they belong to the same history.
-        let agrees = self.raft.raft_log.match_term(applied.index, applied.term);
-        let kept = (applied.index + 1..).map_while(|index| self.raft.store().get(index).filter(|_| agrees));
-        let vote = if self.term() >= applied.term { self.raft.vote } else { INVALID_ID };
-        let hard_state =
-            HardState { term: self.term().max(applied.term), vote, commit: applied.index, ..HardState::default() };
-        let leader = if hard_state.term == self.term() && !self.is_leader() { self.raft.leader_id } else { INVALID_ID };
-        let mut raft =
-            new_raft(&range, self.replica(), hard_state, applied, kept.map(|(at, command)| (at, command.clone())));
-        raft.leader_id = leader;
-        (self.raft, self.applied) = (raft, applied);
-        self.set_range(range);
-        if agrees { applied.index } else { u64::MAX }
     }
 
     /// For a change of bounds, or while it is not whole. Members change through [`Group::reconfigure`].
@@ -272,88 +198,9 @@ impl Group {
     pub(crate) fn say(&mut self, to: ReplicaId, body: Body) {
         self.said.push((to, self.term(), body));
     }
-
-    /// Hands new records to `write`. Messages made so far wait for them, and no longer.
-    pub fn persist(&mut self, mut write: impl FnMut(Durable) -> Lsn) {
-        self.ballot = self.ballot();
-        if self.ballot != self.written_ballot {
-            self.written_ballot = self.ballot;
-            self.ballot_lsn = write(Durable::Ballot(self.ballot));
-            self.last_lsn = self.ballot_lsn;
-        }
-        let (entries, committed) = (self.raft.raft_log.unstable_entries().to_vec(), self.committed());
-        if let Some(first) = entries.first() {
-            // Entries that have been overwritten must not count as synced, even if the same ones return later.
-            self.unsynced.retain(|(_, position)| position.index < first.index);
-            let last = self.last();
-            for entry in entries {
-                let position = Position { term: entry.term, index: entry.index };
-                self.raft.mut_store().append(position, entry.data.clone());
-                self.last_lsn =
-                    write(Durable::Entry { position, commit: committed.min(entry.index), command: entry.data });
-                self.unsynced.push_back((self.last_lsn, position));
-            }
-            self.raft.raft_log.stable_entries(last.index, last.term);
-        }
-
-        let mut said = Vec::new();
-        for message in std::mem::take(&mut self.raft.msgs) {
-            said.extend(
-                Some((ReplicaId(message.to), message.term))
-                    .zip(convert::from_raft(message))
-                    .map(|((to, term), body)| (to, term, body)),
-            );
-        }
-        said.append(&mut self.said);
-        said.into_iter().for_each(|(to, term, body)| self.hold(to, term, body));
-    }
-
-    fn hold(&mut self, to: ReplicaId, term: u64, mut body: Body) {
-        let Some(&node) = self.addresses.get(&to) else { return };
-        // A probe is sent again and again, so it goes without entries and their values.
-        if let Body::Append { entries, .. } = &mut body
-            && self.raft.prs().get(to.0).is_some_and(|progress| progress.state == ProgressState::Probe)
-        {
-            entries.clear();
-        }
-        let introduces =
-            matches!(body, Body::Beat { .. } | Body::Vote { .. } | Body::Inquire { .. } | Body::Testify { .. });
-        let newest = self.doubt.as_ref().map_or(&self.range, Doubt::range);
-        let descriptor = introduces.then(|| Box::new(newest.clone()));
-        // A leader's own write runs beside replication, and a beat's reply claims only what has been applied.
-        let early =
-            body.is_ordered() || matches!(body, Body::BeatReply { lacks: None, .. } | Body::TakeOver | Body::Resign);
-        let lsn = if early { self.ballot_lsn } else { self.last_lsn };
-        let message = GroupMessage { range: self.range.id, from: self.replica(), to, term, descriptor, body };
-        self.held.push_back((lsn, node, message));
-    }
-
-    /// Takes note of what the node's log has synced.
-    pub fn on_synced(&mut self, synced: Lsn) {
-        self.synced = synced;
-        let done = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced)).last();
-        if let Some((_, position)) = done {
-            self.raft.on_persist_entries(position.index, position.term);
-            self.count_held_acks();
-        }
-    }
-
-    /// The messages that may leave now.
-    pub fn take_messages(&mut self) -> Vec<(NodeId, GroupMessage)> {
-        let (ready, waiting) =
-            std::mem::take(&mut self.held).into_iter().partition::<VecDeque<_>, _>(|held| held.0 <= self.synced);
-        self.held = waiting;
-        ready.into_iter().map(|(_, node, message)| (node, message)).collect()
-    }
-
-    /// Whether [`Group::persist`] has anything to do.
-    pub fn has_news(&self) -> bool {
-        !(self.said.is_empty() && self.raft.msgs.is_empty() && self.raft.raft_log.unstable_entries().is_empty())
-            || self.ballot() != self.written_ballot
-    }
 }
 
-fn new_raft(
+pub(crate) fn new_raft(
     range: &Descriptor,
     replica: ReplicaId,
     hard_state: HardState,

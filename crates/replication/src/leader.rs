@@ -2,17 +2,13 @@
 
 use crate::{Group, Proposal, Surroundings, memory::raft_entry};
 use bytes::Bytes;
-use oncekv_types::{NodeId, Position, ReplicaId, Role};
+use oncekv_types::{NodeId, Position, ReplicaId};
 use oncekv_wire::{Body, Standing};
-use raft::{
-    INVALID_ID, ProgressState,
-    eraftpb::{Message, MessageType},
-};
+use raft::ProgressState;
 
 const BEAT_TICKS: u64 = 2;
 /// For a follower that has everything.
 const IDLE_BEAT_TICKS: u64 = 80;
-const HANDOVER_TICKS: u64 = 10;
 
 /// What a leader knows of a follower, beyond Raft's progress.
 #[derive(Default)]
@@ -56,45 +52,7 @@ impl Group {
         }
     }
 
-    /// The members that could take over now.
-    pub fn heirs(&self, around: &impl Surroundings) -> impl Iterator<Item = NodeId> {
-        let staying = self.range.members.iter().filter(|member| matches!(member.role, Role::Voter | Role::Incoming));
-        staying.map(|member| member.node).filter(|&node| node != self.node && self.keeps_up(node, around))
-    }
-
-    pub fn hand_over(&mut self, to: NodeId, around: &impl Surroundings) {
-        let Some(member) = self.range.member(to) else { return };
-        if self.takes_proposals() && self.heirs(around).any(|heir| heir == to) {
-            self.handover_until = around.tick() + HANDOVER_TICKS;
-            let message =
-                Message { msg_type: MessageType::MsgTransferLeader, from: member.replica.0, ..Message::default() };
-            self.raft.step(message).expect("it is a local message");
-        }
-    }
-
-    /// Stops leading or standing, and lets the others go first.
-    pub fn resign(&mut self) {
-        if self.is_leader() {
-            self.led_term = self.term();
-            self.announce_resignation();
-        }
-        if self.raft.state != raft::StateRole::Follower {
-            self.raft.become_follower(self.term(), INVALID_ID);
-        }
-    }
-
-    pub(crate) fn announce_resignation(&mut self) {
-        let term = self.led_term;
-        self.others().into_iter().for_each(|(replica, _)| self.said.push((replica, term, Body::Resign)));
-    }
-
-    /// Like [`Group::resign`], and it won't stand again for `ticks`.
-    pub fn stand_aside(&mut self, around: &impl Surroundings, ticks: u64) {
-        self.resign();
-        self.aside_until = around.tick() + ticks;
-    }
-
-    fn others(&self) -> Vec<(ReplicaId, NodeId)> {
+    pub(crate) fn others(&self) -> Vec<(ReplicaId, NodeId)> {
         self.range
             .members
             .iter()
@@ -239,18 +197,6 @@ impl Group {
             if self.matched_by(replica, self.term()).is_some_and(|matched| matched < held_ack) {
                 self.count_ack(replica, held_ack);
             }
-        }
-    }
-
-    /// The entries that are not known to be committed.
-    pub fn uncommitted(&self) -> impl Iterator<Item = (Position, &Bytes)> {
-        (self.committed() + 1..).map_while(|index| self.raft.store().get(index))
-    }
-
-    /// Followers that are catching up take no entry, so the leader may have no other way to learn what they know.
-    pub fn adopt_commit(&mut self, commit: Position) {
-        if self.is_leader() && commit.index <= self.raft.raft_log.persisted {
-            self.raft.raft_log.maybe_commit(commit.index, commit.term);
         }
     }
 

@@ -14,16 +14,20 @@
 mod command;
 mod convert;
 mod doubt;
+mod durable;
 mod election;
 mod follower;
 mod group;
+mod handover;
 mod leader;
+mod log;
 mod members;
 mod memory;
 mod unreadable;
 
 pub use command::{Command, Proposal, Put, WriteCommand};
-pub use group::{Ballot, Durable, Group, Surroundings};
+pub use durable::Durable;
+pub use group::{Ballot, Group, Surroundings};
 pub use members::Step;
 
 impl std::fmt::Debug for Group {

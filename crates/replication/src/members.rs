@@ -21,7 +21,7 @@ pub fn conf_state(range: &Descriptor) -> ConfState {
         range.members.iter().filter(|member| wanted(member.role)).map(|member| member.replica.0).collect()
     };
     ConfState {
-        voters: ids(|role| matches!(role, Role::Voter | Role::Incoming)),
+        voters: ids(Role::stays),
         learners: ids(|role| !role.votes()),
         voters_outgoing: if is_joint(range) {
             ids(|role| matches!(role, Role::Voter | Role::Outgoing))
@@ -59,7 +59,7 @@ impl Group {
         applied.unwrap_or_else(|error| panic!("{old:?} can't become {new:?}: {error}"));
         self.followers.retain(|replica, _| new.members.iter().any(|member| member.replica == *replica));
         self.set_range(new);
-        if !self.range.member(self.node).is_some_and(|me| me.role.votes()) {
+        if !self.votes() {
             self.resign();
         }
         self.start_leading();
@@ -140,7 +140,7 @@ impl Group {
             node if node == outgoing => Role::Outgoing,
             _ => member.role,
         });
-        let mut staying = members.iter().filter(|member| matches!(member.role, Role::Voter | Role::Incoming));
+        let mut staying = members.iter().filter(|member| member.role.stays());
         let joint = Descriptor { members: members.clone(), ..self.range.clone() };
         // A working replica is not given up while another lacks something.
         let needless_risk = outgoing.is_some_and(|node| self.keeps_up(node, around))

@@ -25,6 +25,11 @@ impl Role {
     pub fn votes(self) -> bool {
         matches!(self, Self::Voter | Self::Incoming | Self::Outgoing)
     }
+
+    /// Whether it votes, and still will once the change under way has ended.
+    pub fn stays(self) -> bool {
+        matches!(self, Self::Voter | Self::Incoming)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Applies changes of bounds and members. A node has one index, so none of them moves a value.
 
-use super::{Count, Holding, lifecycle::NEVER_AGAIN};
+use super::{Count, Holding};
 use crate::core::Core;
 use oncekv_replication::Command;
 use oncekv_storage::Result;
@@ -99,74 +99,6 @@ impl Core {
         if led {
             child.group.stand(&self.peers);
         }
-        Ok(())
-    }
-
-    /// Whether a follower may take a command.
-    ///
-    /// It acknowledges a merge, and what follows, only if it holds the upper range's last state. So whatever commits
-    /// is with a majority that can apply it, and no single node is left with the merged range.
-    pub(super) fn may_take(&mut self, range: RangeId, command: &Command, committed: bool) -> bool {
-        let lower = self.replicas.get(&range).filter(|lower| lower.group.is_whole());
-        let (&Command::Absorb { generation, frozen }, Some(lower)) = (command, lower) else {
-            return true;
-        };
-        let (Merge::Absorbing(right), true) = (&lower.merge, generation == lower.range().generation) else {
-            return generation < lower.range().generation;
-        };
-        let decided =
-            self.routes.find(&right.span.start).is_some_and(|route| route.range.generation > right.generation);
-        let id = right.id;
-        self.dirty.insert(id);
-        let ready =
-            self.replicas.get_mut(&id).is_some_and(|upper| upper.group.is_whole() && upper.group.learn_commit(frozen));
-        if committed && !ready {
-            self.need_merged_copy(range);
-        }
-        // A leader that doesn't know that it has been decided may need this acknowledgement to find out.
-        ready || (decided && !committed)
-    }
-
-    /// This node lacks the upper range's last state, so it has to copy the merged one.
-    fn need_merged_copy(&mut self, range: RangeId) {
-        let shape = self.unique();
-        let lower = self.replicas.get_mut(&range).expect("the caller found it");
-        (lower.holding, lower.shape, lower.changed) = (Holding::Partial, shape, true);
-        lower.watchers.clear();
-        lower.group.set_whole(false);
-    }
-
-    fn absorb(&mut self, range: RangeId, right: &Descriptor, frozen: Position) -> Result<()> {
-        if let Some(upper) = self.replicas.get_mut(&right.id) {
-            upper.group.learn_commit(frozen);
-            upper.group.on_synced(self.store.synced());
-            self.apply_committed(right.id)?;
-        }
-        let shape = self.unique();
-        let upper = self
-            .replicas
-            .get(&right.id)
-            .filter(|upper| upper.holding == Holding::Whole && upper.merge == Merge::Frozen(frozen));
-        let upper_count = upper.map(|upper| upper.count);
-        let Some(upper_count) = upper_count else {
-            self.need_merged_copy(range);
-            return Ok(());
-        };
-        let lower = self.replicas.get_mut(&range).expect("it is applying");
-        (lower.shape, lower.aged_at) = (shape, self.now.moment);
-
-        let old = lower.range().clone();
-        let (span, generation) =
-            (Span { end: right.span.end.clone(), ..old.span }, old.generation.max(right.generation) + 1);
-        lower.group.set_range(Descriptor { span, generation, ..old });
-        lower.merge = Merge::None;
-        let Count { keys, bytes, estimated } = lower.count;
-        lower.count = Count {
-            keys: keys + upper_count.keys,
-            bytes: bytes + upper_count.bytes,
-            estimated: estimated || upper_count.estimated,
-        };
-        self.drop_replica(right.id, NEVER_AGAIN);
         Ok(())
     }
 }

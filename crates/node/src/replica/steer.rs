@@ -1,106 +1,23 @@
-//! What replicas do as time passes, and what leaders do about their bounds and members.
+//! What a leader does about its range's bounds and members, by itself or on placement's orders.
 
 use super::{Replica, receipts};
 use crate::{TICK, core::Core};
-use oncekv_replication::{Command, Proposal, Step, Surroundings};
-use oncekv_storage::Result;
+use oncekv_replication::{Command, Step};
 use oncekv_types::{Key, NodeId, Order, RangeId};
-use oncekv_wire::{Merge, Op};
+use oncekv_wire::Merge;
 use rand::RngExt;
 use std::time::Duration;
 
 /// A change that has not been applied by now is proposed again.
 const STEER_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// Lets every replica of the upper range get its last entry, which saves it a copy. The range serves nothing meanwhile.
-const MERGE_PATIENCE: Duration = Duration::from_millis(500);
-/// How long a leader waits for followers with full disks to take an entry.
-const FULL_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Core {
-    pub fn tick_replicas(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.routes_changed) {
-            self.drop_obsolete();
-        }
-        let (now, each_second) = (self.now.moment, self.peers.tick.is_multiple_of(10));
-        let may_stand = !self.peers.own.stopping && !self.peers.own.stalled;
-        let (mut led, mut retained_bytes, mut partners) = (Vec::new(), 0, std::collections::BTreeSet::new());
-        for (&id, replica) in &mut self.replicas {
-            self.metrics.elections_total += u64::from(replica.group.tick(&self.peers, may_stand, &mut self.rng));
-            self.metrics.failovers_total += replica.group.take_failovers();
-            replica.watchers.retain(|_, watcher| now < watcher.deadline);
-            if each_second {
-                replica.meter.roll(replica.group.is_whole());
-                partners.extend(replica.group.partners());
-                let route = self.routes.find(&replica.range().span.start).filter(|route| route.range.id == id);
-                route.into_iter().for_each(|route| replica.group.learn_members(&route.range));
-            }
-            let group = &replica.group;
-            if group.committed() == group.last().index || group.committed() != replica.progress.0 {
-                replica.progress = (group.committed(), now);
-            }
-            if group.has_news() {
-                self.dirty.insert(id);
-            }
-            led.extend(group.is_leader().then_some(id));
-            retained_bytes += group.retained_bytes();
-        }
-        partners.into_iter().for_each(|node| self.watch(node));
-        led.into_iter().for_each(|range| self.steer(range));
-        self.trim_logs(retained_bytes);
-        if each_second { self.salvage() } else { Ok(()) }
-    }
-
-    /// Shortens the longest logs. One that a follower is about to need may grow until all are twice the limit.
-    fn trim_logs(&mut self, retained_bytes: u64) {
-        let limit_bytes = self.settings.retained_log_bytes;
-        if retained_bytes <= limit_bytes {
+    pub(super) fn steer(&mut self, range: RangeId) {
+        if self.unstick(range) {
             return;
         }
-        let mut sizes: Vec<_> = self.replicas.values().map(|replica| replica.group.retained_bytes()).collect();
-        sizes.sort_unstable();
-        let mut left_bytes = limit_bytes / 8 * 7;
-        let fair_bytes = (1..=sizes.len() as u64).rev().zip(sizes).find_map(|(sharing, bytes)| {
-            let fair_bytes = left_bytes / sharing;
-            left_bytes -= bytes.min(fair_bytes);
-            (bytes > fair_bytes).then_some(fair_bytes)
-        });
-        for (&id, replica) in &mut self.replicas {
-            let needed = self.recovery.needed_after(id).filter(|_| retained_bytes < 2 * limit_bytes);
-            replica.group.trim(needed.unwrap_or(u64::MAX), fair_bytes.unwrap_or(u64::MAX));
-        }
-    }
-
-    fn steer(&mut self, range: RangeId) {
         let now = self.now.moment;
         let replica = self.replicas.get_mut(&range).expect("it was just ticked");
-        if self.peers.own.stalled && replica.range().has_quorum(|node| self.peers.is_able(node)) {
-            // Its entries can't commit, and each one that it sends puts off the others' election.
-            replica.group.resign();
-            self.dirty.insert(range);
-            return;
-        }
-        if replica.stuck_for(now) > STEER_AGAIN_AFTER {
-            // If a split's new range exists, the split is committed. Followers that hold that range can't copy this
-            // one as it was before, and so can't help to commit it again.
-            let has_happened = |command: &[u8]| match Proposal::decode(command).map(|proposal| proposal.command) {
-                Some(Command::Split { at, right, .. }) => {
-                    self.routes.find(&at).is_some_and(|route| route.range.id == right)
-                }
-                _ => false,
-            };
-            let split = replica.group.uncommitted().find(|(_, command)| has_happened(command)).map(|(at, _)| at);
-            split.into_iter().for_each(|position| replica.group.adopt_commit(position));
-        }
-        let is_full = |node| self.peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes == 0);
-        if replica.stuck_for(now) > FULL_PATIENCE
-            && replica.range().voters().any(|node| node != self.id && is_full(node))
-        {
-            // Under another leader, the entry that they have no room for is dropped, and deletes get through.
-            replica.group.stand_aside(&self.peers, 20);
-            replica.progress.1 = now;
-            self.dirty.insert(range);
-            return;
-        }
         if now - replica.aged_at >= self.settings.receipt_life && replica.group.applied().term == replica.group.term() {
             replica.aged_at = now;
             let (generation, term) = (replica.range().generation, replica.group.term());
@@ -139,13 +56,10 @@ impl Core {
     /// The member that would best take over from this node.
     pub fn successor(&self, replica: &Replica) -> Option<NodeId> {
         let willing = |node| self.peers.vitals(node).is_some_and(|vitals| !vitals.stopping);
-        let fit = replica.group.heirs(&self.peers).filter(|&node| willing(node));
-        fit.max_by_key(|&node| {
-            (replica.group.matched(node), (node.0 ^ replica.range().id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
-        })
+        replica.group.successor(&self.peers, willing)
     }
 
-    fn take_step(&mut self, range: RangeId, step: Step) {
+    pub(super) fn take_step(&mut self, range: RangeId, step: Step) {
         let successor = self.successor(&self.replicas[&range]);
         let replica = self.replicas.get_mut(&range).expect("it was just looked at");
         self.dirty.insert(range);
@@ -204,36 +118,6 @@ impl Core {
                 }
             }
             _ => {}
-        }
-    }
-
-    /// The leader of the lower range has the upper one frozen, and then absorbs it.
-    fn drive_merge(&mut self, range: RangeId) {
-        let lower = &self.replicas[&range];
-        let Merge::Absorbing(right) = &lower.merge else { return };
-        let generation = lower.range().generation;
-        let Some(route) = self.routes.find(&right.span.start) else { return };
-        // A frozen range's generation never changes, so one that has changed was not frozen, and now can't be.
-        if route.range.generation > right.generation {
-            return self.take_step(range, Step::Propose(Command::Abandon { generation }));
-        }
-        match self.replicas.get(&right.id).map(|upper| (upper, &upper.merge)) {
-            Some((upper, &Merge::Frozen(frozen))) if upper.group.is_whole() => {
-                if self.now.moment - upper.frozen_at >= MERGE_PATIENCE {
-                    self.take_step(range, Step::Propose(Command::Absorb { generation, frozen }));
-                }
-            }
-            _ => {
-                if let Some(leader) = route.leader {
-                    self.tell(leader, Op::Freeze { range: right.id, generation: right.generation });
-                }
-            }
-        }
-    }
-
-    pub fn freeze(&mut self, range: RangeId, generation: u64) {
-        if self.may_reshape(range) && self.replicas[&range].range().generation == generation {
-            self.take_step(range, Step::Propose(Command::Freeze { generation }));
         }
     }
 }

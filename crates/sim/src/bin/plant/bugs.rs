@@ -10,7 +10,7 @@ pub const BUGS: [Bug; 6] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
-            "crates/replication/src/group.rs",
+            "crates/replication/src/durable.rs",
             "self.ballot_lsn } else { self.last_lsn }",
             "self.ballot_lsn } else { self.ballot_lsn }",
         ),
