@@ -19,10 +19,12 @@ def per_second(series: list[Figures], counter: str) -> float:
 
 
 def describe(figures: Figures) -> str:
-    if not figures.get("series") or not figures["counts"]:
-        return " ".join(f"{name}={value}" for name, value in figures.items() if name not in ("counts", "series"))
+    if not figures.get("series"):
+        return " ".join(f"{name}={value}" for name, value in figures.items() if name != "counts")
     series, words = figures["series"], [f"{figures['seconds']:.0f}s {figures['ops_per_s']:.0f}op/s"]
-    if figures["acked_bytes"]:
+    if not figures["counts"]:
+        words.append(f"put={figures['put_mb_per_s']:.1f}MB/s logged={figures['logged_per_acked_byte']}")
+    elif figures["acked_bytes"]:
         used = [max(disk["used_bytes"] for disk in series[at]["counts"]) / 1e9 for at in (len(series) // 2, -1)]
         words += [
             f"{figures['put_mb_per_s']:.1f}MB/s written={figures['written_per_acked_byte']}",

@@ -4,7 +4,7 @@
 //! nothing of its speed until the cap is spent, so now and then copies run flat out for a moment, and are timed.
 
 use crate::{TICK, core::Core, task::Cx};
-use oncekv_types::Moment;
+
 use std::time::Duration;
 
 const PART_OF_THE_DISK: f64 = 0.5;
@@ -12,7 +12,8 @@ const PART_OF_TRAFFIC: f64 = 0.125;
 /// No client waits for a node that leads nothing, as long as the other replicas are well.
 const FOLLOWER_HASTE: f64 = 3.0;
 const TRIAL_TICKS: u32 = 5;
-const TRIAL_HOLDS_FOR: Duration = Duration::from_secs(300);
+/// A trial delays clients, so the next comes only once copies have been held back for this many ticks.
+const TICKS_BETWEEN_TRIALS: u32 = 1200;
 /// Clients' writes queue behind a chunk, so it is no more than they write in this time.
 const CHUNK_OF_TRAFFIC: Duration = Duration::from_millis(40);
 
@@ -33,23 +34,27 @@ pub struct Pace {
     chunks_under_way: u32,
     /// The ticks in which a chunk was under way, and what was written in all, since the trial began.
     trial: (u32, f64),
-    /// The last trial's bytes a second, and when it ended.
-    speed: Option<(f64, Moment)>,
+    /// The last trial's bytes a second.
+    speed: f64,
+    ticks_to_trial: u32,
 }
 
 impl Pace {
-    fn tick(&mut self, now: Moment, duty: Duty, least_bytes_per_s: f64) {
+    fn tick(&mut self, duty: Duty, least_bytes_per_s: f64) {
         let traffic = duty.write_bytes_per_s;
         self.duty = duty;
         if self.bytes_per_s.is_none() && self.chunks_under_way > 0 {
             self.trial = (self.trial.0 + 1, self.trial.1 + traffic * TICK.as_secs_f64());
         }
         if self.trial.0 == TRIAL_TICKS {
-            self.speed = Some((std::mem::take(&mut self.trial).1 / (TICK * TRIAL_TICKS).as_secs_f64(), now));
+            self.speed = std::mem::take(&mut self.trial).1 / (TICK * TRIAL_TICKS).as_secs_f64();
+            self.ticks_to_trial = TICKS_BETWEEN_TRIALS;
         }
-        let speed = self.speed.filter(|&(_, at)| traffic > 0.0 && now - at < TRIAL_HOLDS_FOR);
-        self.bytes_per_s = speed.map(|(speed, _)| {
-            let share = (speed * PART_OF_THE_DISK - traffic).max(traffic * PART_OF_TRAFFIC).max(least_bytes_per_s);
+        if self.bytes_per_s.is_some() && self.credit_bytes <= 0.0 {
+            self.ticks_to_trial -= 1;
+        }
+        self.bytes_per_s = (traffic > 0.0 && self.ticks_to_trial > 0).then(|| {
+            let share = (self.speed * PART_OF_THE_DISK - traffic).max(traffic * PART_OF_TRAFFIC).max(least_bytes_per_s);
             share * if duty.leads { 1.0 } else { FOLLOWER_HASTE }
         });
         let tick_bytes = self.bytes_per_s.unwrap_or(0.0) * TICK.as_secs_f64();
@@ -81,7 +86,7 @@ impl Core {
             duty.write_bytes_per_s += replica.meter.per_second.write_bytes;
             duty.leads |= replica.group.is_leader();
         }
-        self.recovery.pace.tick(self.now.moment, duty, self.settings.least_copy_bytes_per_s as f64);
+        self.recovery.pace.tick(duty, self.settings.least_copy_bytes_per_s as f64);
     }
 
     /// A chunk ends with the value that brings it to this size.
@@ -113,12 +118,11 @@ mod tests {
     /// The MB/s that copies get over a minute, from a disk of 100 MB/s, after their first second.
     fn copied(traffic_mb: f64, leads: bool) -> f64 {
         const CHUNK_BYTES: u64 = 100_000;
-        let (mut pace, mut now, mut chunks) = (Pace::default(), Moment::default(), 0);
+        let (mut pace, mut chunks) = (Pace::default(), 0);
         let duty = Duty { write_bytes_per_s: traffic_mb * 1e6, leads };
         let mut under_way = pace.begin(CHUNK_BYTES);
         for tick in 0..610 {
-            now = now + TICK;
-            pace.tick(now, duty, 1e5);
+            pace.tick(duty, 1e5);
             for _ in 0..100 - traffic_mb as u64 {
                 if under_way {
                     pace.end(CHUNK_BYTES);

@@ -35,7 +35,7 @@ struct Rank {
     overfills: bool,
     awaited_links: usize,
     busy: bool,
-    /// Each node copies at its own pace, so a repair is quickest over many.
+    /// Each node copies at its own pace, so a repair is quickest over many. Clients count as one on a busy node.
     rivals: u64,
     surplus_links: usize,
     strain: f64,
@@ -115,7 +115,11 @@ impl Planner<'_> {
                 overfills: patient && node.excess_bytes() > 0.0,
                 awaited_links: if patient { surplus_links } else { 0 },
                 busy: !self.can_receive(node, range, haste),
-                rivals: if haste == Haste::Urgent { node.receiving.count } else { 0 },
+                rivals: if haste == Haste::Urgent {
+                    node.receiving.count + u64::from(self.outlook.heavy && node.excess_load() > 0.0)
+                } else {
+                    0
+                },
                 surplus_links,
                 strain: self.strain(node, range),
             };
