@@ -2,6 +2,7 @@
 
 import csv
 import os
+import random
 import signal
 import statistics
 import tempfile
@@ -18,28 +19,30 @@ FULL = 0.6
 WORKERS_PER_NODE = 8
 # Of the steady phase, left out of every figure, so that placement has met the uneven traffic.
 SETTLE_S = 40
+# After the last figure, so that of several clients none is measured while another has stopped.
+LINGER_S = 15
 LOSE_AT_S = 90
 REPAIR_AFTER_S = 10
 
 
 def workload(nodes: int, cluster: Cluster) -> str:
     """Drafts with Zipf keys. With a site for every three nodes, the hottest key takes an eighth of a disk."""
+    nodes //= cluster.options.clients
     load_bytes = int(FULL * cluster.options.disk_gib * 2**30 * nodes / 3)
-    return (
-        f"--workload=drafts --max=400KB --load={load_bytes} --sites={nodes // 3} "
-        f"--workers={WORKERS_PER_NODE * nodes} --timeout=5m"
-    )
+    size = f"--load={load_bytes} --sites={nodes // 3} --workers={WORKERS_PER_NODE * nodes}"
+    return f"--workload=drafts --max=400KB {size} --seed={random.getrandbits(32)} --timeout=5m"
 
 
 def scale(nodes: int, cluster: Cluster) -> Results:
     cluster.start(nodes)
-    results = cluster.bench(f"{workload(nodes, cluster)} --duration={SETTLE_S + (cluster.options.seconds or 60)}s")
+    end_s = SETTLE_S + (cluster.options.seconds or 60)
+    results = cluster.bench(f"{workload(nodes, cluster)} --duration={end_s + LINGER_S}s")
     if "steady" not in results:
         return results
-    settled, load = results["steady"]["series"][SETTLE_S:], results["load"]["series"]
+    settled, load = results["steady"]["series"][SETTLE_S:end_s], results["load"]["series"]
     mb_per_s = statistics.mean(second["put_mb_per_s"] for second in settled)
     figures = {
-        "mb_per_s_for_three_nodes": round(mb_per_s * 3 / nodes, 2),
+        "mb_per_s_for_three_nodes": round(mb_per_s * cluster.options.clients * 3 / nodes, 2),
         "ops_per_s": round(statistics.mean(second["ops_per_s"] for second in settled)),
         "load_spread_s": next((it["second"] for it in load if it["put_mb_per_s"] > 0.85 * mb_per_s), None),
         "ranges": cluster.status()["ranges"],
