@@ -2,7 +2,7 @@
 
 use crate::{
     Config,
-    config::{LEAST_CAPACITY, Size},
+    config::LEAST_CAPACITY,
     disk::RealDisk,
     driver::{self, Door, Driver},
     folder::{Charter, Folder},
@@ -101,8 +101,8 @@ impl Site {
         if admission.is_some() {
             RealDisk::discard(path, disk_id)?;
         }
-        let capacity_bytes =
-            self.config.storage.capacity.unwrap_or(LEAST_CAPACITY.max(Size(self.folder.identity.offered_bytes))).0;
+        // Reserves follow from this, so it is never more than the file system has, whatever the limit.
+        let capacity_bytes = self.folder.identity.offered_bytes.clamp(LEAST_CAPACITY.0, self.limit_bytes());
         let cache_bytes =
             self.config.storage.cache.map_or((capacity_bytes / 128).clamp(32 << 20, 128 << 20), |size| size.0);
         let disk = RealDisk::open(path, disk_id, cache_bytes)?;
@@ -117,11 +117,16 @@ impl Site {
         Ok((node, disk))
     }
 
+    /// Storage keeps its accounts in signed numbers.
+    fn limit_bytes(&self) -> u64 {
+        self.config.storage.capacity.map_or(u64::MAX, |size| size.0).min(i64::MAX as u64)
+    }
+
     fn settings(&self, capacity_bytes: u64) -> Settings {
         let (config, mut settings) = (&self.config, Settings::new(self.config.info(), capacity_bytes));
         let storage = &mut settings.storage;
         // Unless a limit is set, space that others give back later is the node's to use.
-        storage.capacity_bytes = config.storage.capacity.map_or(i64::MAX as u64, |size| size.0);
+        storage.capacity_bytes = self.limit_bytes();
         storage.scrub_bytes_per_s = config.storage.scrub.map_or(storage.scrub_bytes_per_s, |size| size.0);
         settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);
         settings.repair_after = config.repair.after.unwrap_or(settings.repair_after);

@@ -214,6 +214,16 @@ async fn a_damaged_index_is_kept_until_a_peer_can_refill_the_node() {
     stop_all(&hosts).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_capacity_beyond_any_disk_is_no_limit() {
+    let mut plan = Plan::new(1);
+    plan.nodes[0].set("storage.capacity=99999PiB").unwrap();
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    assert_saved(&hosts[0]).await;
+    stop_all(&hosts).await;
+}
+
 /// Reading it gives EIO, as a bad sector does.
 const BAD_SECTOR: &str = "/proc/self/mem";
 

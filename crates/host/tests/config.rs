@@ -38,6 +38,8 @@ fn errors_name_the_line_and_the_key() {
     assert_refused("[storage]\ncapacity = 'lots'", "line 6: storage.capacity: invalid value");
     assert_refused("[range]\nmax_size = '1KiB'", "line 6: range.max_size: must be at least 1MiB");
     assert_refused("[repair]\nafter = 10", "line 6: repair.after:");
+    assert_refused("[repair]\nafter = '1M'", "line 6: repair.after: must be from 1s to 30days");
+    assert_refused("[storage]\nscrub = 4", "line 6: storage.scrub: must be at least 1MiB");
     assert_refused("zone = 'a b'", "line 5: zone:");
     assert_refused("zone = east", "line 5");
     assert_refused("founders = ['http://kv1:9400']", "line 5: founders[0]: expected HOST:PORT");

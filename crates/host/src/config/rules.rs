@@ -69,6 +69,7 @@ impl Config {
     fn check_amounts(&self) -> Result<(), Fault> {
         let sizes = [
             ("storage.capacity", self.storage.capacity, LEAST_CAPACITY),
+            ("storage.scrub", self.storage.scrub, Size(1 << 20)),
             ("storage.cache", self.storage.cache, Size(8 << 20)),
             ("range.max_size", self.range.max_size, Size(1 << 20)),
             ("limits.memory", self.limits.memory, Size(64 << 20)),
@@ -76,14 +77,19 @@ impl Config {
         for (key, size, least) in sizes {
             require(size.is_none_or(|size| size >= least), key, format!("must be at least {least}"))?;
         }
-        let allowed = Duration::from_secs(1)..=Duration::from_secs(365 * 24 * 3600);
+        // Just under a month, so that `10M` can't pass for ten minutes.
+        let allowed = Duration::from_secs(1)..=Duration::from_secs(30 * 24 * 3600);
         let times = [
             ("repair.after", self.repair.after),
             ("limits.idle", self.limits.idle),
             ("s3.upload_lifetime", self.s3.upload_lifetime),
         ];
         for (key, time) in times {
-            require(time.is_none_or(|time| allowed.contains(&time)), key, "must be from 1s to 365days")?;
+            require(
+                time.is_none_or(|time| allowed.contains(&time)),
+                key,
+                "must be from 1s to 30days (`m` is minutes, and `M` months)",
+            )?;
         }
         let connections = self.limits.connections.is_none_or(|count| (1..=1_000_000).contains(&count));
         require(connections, "limits.connections", "must be from 1 to 1000000")
