@@ -6,17 +6,12 @@ use crate::{
     digests::Claims,
     screen::PostedBody,
 };
-use futures_util::{StreamExt, stream};
+use futures_util::future::join_all;
 use oncekv_access::Role;
 use oncekv_types::Change;
 use s3s::{S3Response, S3Result, dto::*, s3_error};
-use std::time::Duration;
-use tokio::time::Instant;
 
 const MAX_BATCH_KEYS: usize = 1000;
-pub const DELETES_AT_ONCE: usize = 128;
-/// No key of a batch is begun after this, so that an outage costs one wait and not one for each round.
-const BATCH_TIME: Duration = Duration::from_secs(3);
 
 impl Call<'_> {
     pub async fn delete_object(&self, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {
@@ -37,14 +32,9 @@ impl Call<'_> {
             return Err(s3_error!(MalformedXML, "a batch may name at most {MAX_BATCH_KEYS} objects"));
         }
 
-        let deadline = Instant::now() + BATCH_TIME;
-        let outcomes = stream::iter(objects).map(|object| async move {
-            let outcome = self.delete_listed(bucket, &object, deadline).await;
-            (Some(object.key), outcome)
-        });
-        let mut outcomes = outcomes.buffered(DELETES_AT_ONCE);
+        let outcomes = join_all(objects.iter().map(|object| self.delete_listed(bucket, object))).await;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-        while let Some((key, outcome)) = outcomes.next().await {
+        for (key, outcome) in objects.into_iter().map(|object| Some(object.key)).zip(outcomes) {
             match outcome {
                 Ok(()) if quiet == Some(true) => {}
                 Ok(()) => deleted.push(DeletedObject { key, ..Default::default() }),
@@ -57,13 +47,10 @@ impl Call<'_> {
         Ok(S3Response::new(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), request_charged: None }))
     }
 
-    async fn delete_listed(&self, bucket: &str, object: &ObjectIdentifier, deadline: Instant) -> S3Result {
+    async fn delete_listed(&self, bucket: &str, object: &ObjectIdentifier) -> S3Result {
         let ObjectIdentifier { key, e_tag, last_modified_time, size, version_id } = object;
         if last_modified_time.is_some() || size.is_some() || version_id.as_ref().is_some_and(|id| id != "null") {
             return Err(s3_error!(NotImplemented, "deleting by version, size or time is not supported"));
-        }
-        if Instant::now() > deadline {
-            return Err(s3_error!(SlowDown, "the batch ran out of time before this object; try it again"));
         }
         self.delete(bucket, key, &Conditions::if_match(e_tag.as_ref().map(ETag::value))).await
     }

@@ -1,13 +1,14 @@
 //! Removes uploads that have ended or been abandoned. Every node does this, and any step may be repeated or cut short.
 
 use super::{PARTS, RECORDS, Upload};
-use crate::{attributes::now_unix_ms, delete::DELETES_AT_ONCE, list::MAX_ENTRIES, store::Store};
+use crate::{attributes::now_unix_ms, list::MAX_ENTRIES, store::Store};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_types::{Change, Key, Space, Span};
 use s3s::S3Result;
 use std::{sync::Weak, time::Duration};
 
 const LEAST_INTERVAL: Duration = Duration::from_secs(1);
+const DELETES_AT_ONCE: usize = 128;
 
 /// Sweeps about 24 times in an upload's lifetime, at random so that nodes take turns, until the store is dropped.
 pub async fn keep_sweeping(store: Weak<Store>, lifetime: Duration) {
