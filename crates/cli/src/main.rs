@@ -10,6 +10,7 @@ mod run;
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use std::{io, process::ExitCode};
+use tokio::runtime::{Builder, Runtime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -96,15 +97,22 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
     }
 }
 
+fn runtime(command: &Command) -> io::Result<Runtime> {
+    let several = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS);
+    let workers = match command {
+        Command::Serve(options) => options.threads.get(),
+        Command::Cp(options) if options.uploads() => several,
+        Command::Restore(_) | Command::Bench(_) => several,
+        // Handing each piece of an answer to another thread would cost more than anything else that these do.
+        _ => return Builder::new_current_thread().enable_all().build(),
+    };
+    Builder::new_multi_thread().worker_threads(workers).enable_all().build()
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let json = arguments.client.json;
-    let workers = match &arguments.command {
-        Command::Serve(options) => options.threads.get(),
-        _ => std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS),
-    };
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build();
-    let outcome = runtime.map_err(Into::into).and_then(|runtime| {
+    let outcome = runtime(&arguments.command).map_err(Into::into).and_then(|runtime| {
         run::allow_many_files()?;
         let outcome = runtime.block_on(run(arguments));
         runtime.shutdown_background();

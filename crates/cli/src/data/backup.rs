@@ -11,8 +11,10 @@ use std::{
     fs::File,
     io::{self, BufWriter, IsTerminal, Write},
     path::{self, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
+
+const SYNC_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -41,6 +43,7 @@ impl Options {
         let partial = tempfile::NamedTempFile::new_in(&folder).with_context(|| format!("can't write {name}"))?;
         let totals = tokio::select! {
             totals = self.write(&cluster.client, partial.as_file()) => totals?,
+            failed = sync_meanwhile(partial.reopen()?) => return Err(failed.into()),
             () = crate::run::told_to_stop()? => anyhow::bail!("interrupted; {name} was not written"),
         };
         partial.as_file().sync_all()?;
@@ -60,5 +63,18 @@ impl Options {
         }
         writer.finish()?.flush()?;
         Ok(meter.finish())
+    }
+}
+
+/// Keeps the disk busy while the archive is written, so that little is left for the end. It returns only to fail.
+///
+/// `file` must be opened apart from the writer's, since Linux reports a failed sync once to each opening.
+async fn sync_meanwhile(file: File) -> io::Error {
+    let file = tokio::fs::File::from_std(file);
+    loop {
+        tokio::time::sleep(SYNC_EVERY).await;
+        if let Err(error) = file.sync_data().await {
+            return error;
+        }
     }
 }

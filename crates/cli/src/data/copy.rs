@@ -33,6 +33,10 @@ pub struct Options {
 }
 
 impl Options {
+    pub fn uploads(&self) -> bool {
+        self.to.starts_with(REMOTE)
+    }
+
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         let (client, from, to) = (&cluster.client, Path::new(&self.from), Path::new(&self.to));
         let totals = match (self.from.strip_prefix(REMOTE), self.to.strip_prefix(REMOTE)) {
