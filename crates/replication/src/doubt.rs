@@ -133,7 +133,7 @@ impl Group {
         self.ballot.floor = inquiry.heard.values().map(|said| said.last).fold(proven, Position::max);
         self.ballot.proven = proven;
         self.review = None;
-        self.disown_unreadable(self.ballot.floor);
+        self.note_best_elsewhere(self.ballot.floor);
         if self.doubt.take().is_some() {
             self.raft.become_follower(term, INVALID_ID);
             if self.raft.vote == INVALID_ID {

@@ -121,8 +121,7 @@ impl Group {
             *commit = Position::default();
         }
         if let Body::Vote { last, .. } = &mut body
-            && self.has_disowned()
-            && *last >= self.last_readable().max(self.ballot.floor)
+            && self.gives_way_to(*last)
         {
             *last = self.last().max(*last);
         }

@@ -1,8 +1,9 @@
 //! The rule for an entry whose value is damaged before it is known to be committed.
 //!
-//! A replica can't hand such an entry on, so nobody is made to wait for it. If it is committed, another member has it
-//! and can lead. If every other member says that it lacks it, it was never committed, and this replica disowns it: it
-//! votes as if its log ended just before, until a new leader overwrites the rest.
+//! A replica can't hand such an entry on, so nobody is made to wait for it. It asks every other member for the end of
+//! its log. What only this replica has was never committed, so it then gives way: it votes for a candidate that has the
+//! best of those logs, and all that comes before the entry. If none of them has the entry, it also stands no more,
+//! until a new leader has overwritten it.
 
 use crate::Group;
 use oncekv_types::Position;
@@ -10,12 +11,13 @@ use oncekv_types::Position;
 #[derive(Clone, Copy)]
 pub struct Unreadable {
     position: Position,
-    disowned: bool,
+    /// The best log of all the other members, reported since this replica last had or was a leader.
+    best_elsewhere: Option<Position>,
 }
 
 impl Group {
     pub fn note_unreadable(&mut self, index: u64) {
-        self.unreadable = self.position(index).map(|position| Unreadable { position, disowned: false });
+        self.unreadable = self.position(index).map(|position| Unreadable { position, best_elsewhere: None });
         self.review = None;
     }
 
@@ -24,13 +26,21 @@ impl Group {
         self.unreadable().into_iter().for_each(|position| self.note_unreadable(position.index));
     }
 
-    /// Takes the best log of all the other members, reported since this replica last had or was a leader.
-    pub(crate) fn disown_unreadable(&mut self, best: Position) {
-        self.unreadable = self.unreadable().map(|position| Unreadable { position, disowned: best < position });
+    pub(crate) fn note_best_elsewhere(&mut self, best: Position) {
+        self.unreadable = self.unreadable().map(|position| Unreadable { position, best_elsewhere: Some(best) });
+    }
+
+    /// Whether it would vote for a candidate whose log ends here, even if its own is longer.
+    pub(crate) fn gives_way_to(&self, last: Position) -> bool {
+        self.best_elsewhere().is_some_and(|best| last >= best.max(self.last_readable()))
     }
 
     pub(crate) fn has_disowned(&self) -> bool {
-        self.unreadable().is_some() && self.unreadable.is_some_and(|unreadable| unreadable.disowned)
+        self.best_elsewhere().is_some_and(|best| Some(best) < self.unreadable())
+    }
+
+    fn best_elsewhere(&self) -> Option<Position> {
+        self.unreadable().and(self.unreadable?.best_elsewhere)
     }
 
     pub(crate) fn unreadable(&self) -> Option<Position> {

@@ -1,7 +1,7 @@
 //! The simulated world: machines, the network between them, clients, and one agenda of what happens next.
 
 use crate::{
-    Coverage, Dice, Machine, Shape,
+    Coverage, Dice, Machine, Script, Shape,
     calls::Calls,
     clients::Clients,
     network::{Network, Packet},
@@ -39,6 +39,7 @@ pub struct Cluster {
     pub shape: Shape,
     pub machines: Vec<Machine>,
     pub coverage: Coverage,
+    pub script: Script,
     /// While this is set, it collects every message that is sent, encoded.
     pub overheard: Option<Vec<(Vec<u8>, Vec<bytes::Bytes>)>>,
     /// When something delicate last began, and between which nodes: a merge, a catch-up or a hand-over.
@@ -63,6 +64,7 @@ impl Cluster {
             dice: Dice::new(seed).fork(),
             machines: Vec::new(),
             coverage: Coverage::default(),
+            script: Script::default(),
             overheard: None,
             delicate: Default::default(),
             meddling_until: Duration::ZERO,

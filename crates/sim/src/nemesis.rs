@@ -38,8 +38,12 @@ const FAULTS: [(&str, u32, Fault); 21] = [
     ("fault: burst of load", 4, |_, cluster, node| faults::burst(cluster, node)),
 ];
 
+/// The faults of a run in which one disk decays all the time, so that values often have only one intact copy.
+const BESIDE_DECAY: [&str; 7] = ["kill", "pause", "partition", "full file system", "join", "drain", "burst of load"];
+
 #[derive(Default)]
 pub(crate) struct Nemesis {
+    decays: bool,
     /// The node that may have lost something since the cluster was last whole.
     victim: Option<usize>,
     images: BTreeMap<usize, Media>,
@@ -47,6 +51,18 @@ pub(crate) struct Nemesis {
 }
 
 impl Nemesis {
+    pub fn with_decay() -> Self {
+        Self { decays: true, ..Self::default() }
+    }
+
+    fn decay(&mut self, cluster: &mut Cluster, node: usize) {
+        let node = *self.victim.get_or_insert(node);
+        cluster.coverage.hit("fault: decay");
+        for _ in 0..8 {
+            cluster.machines[node].media().damage(&mut cluster.dice, Damage::FlipValueBits);
+        }
+    }
+
     /// The node that may lose its disk now: `wanted` if the cluster is whole, or else the last one again.
     fn choose_victim(&mut self, cluster: &mut Cluster, wanted: usize) -> Option<usize> {
         let all_up = cluster.machines.iter().all(|machine| machine.is_up() || machine.destroyed);
@@ -125,7 +141,10 @@ impl Nemesis {
 
     pub fn rampage(&mut self, cluster: &mut Cluster) {
         let percent = cluster.dice.pick(&[20, 50, 100]);
-        let chosen = FAULTS.iter().filter(|fault| fault.0.ends_with("load") || cluster.dice.chance(percent));
+        let chosen = FAULTS.iter().filter(|fault| match self.decays {
+            true => BESIDE_DECAY.iter().any(|name| fault.0.ends_with(name)),
+            false => fault.0.ends_with("load") || cluster.dice.chance(percent),
+        });
         let deck: Vec<_> = chosen.flat_map(|fault| std::iter::repeat_n(fault, fault.1 as usize)).collect();
         let longest_gap = cluster.dice.pick(&[secs(1), secs(3), secs(6)]);
         let end = cluster.now + cluster.shape.fault_time;
@@ -141,6 +160,9 @@ impl Nemesis {
             self.observe(cluster);
             if cluster.dice.chance(10) {
                 cluster.audit();
+            }
+            if self.decays {
+                self.decay(cluster, node);
             }
             let &(name, _, fault) = cluster.dice.pick(&deck);
             if !cluster.machines[node].destroyed {
@@ -171,6 +193,7 @@ impl Cluster {
     /// Mends every link and disk, and starts every node that has not been destroyed.
     pub fn end_faults(&mut self) {
         (self.calm, self.meddling_until) = (true, Duration::ZERO);
+        self.script = Default::default();
         self.heal_network();
         for node in self.nodes() {
             let machine = &mut self.machines[node];

@@ -157,6 +157,7 @@ impl Cluster {
             self.coverage.hit(name);
             self.delicate = (self.now, [from.node, to]);
         }
+        let censored = self.script.censor.as_mut().is_some_and(|censor| censor(from.node, to, &message));
         let lane = message.lane();
         let weight_bytes = (lane == Lane::Log).then(|| message.weight_bytes());
         let (head, values) = message.encode();
@@ -168,7 +169,7 @@ impl Cluster {
         let (link, dice) = (&mut self.network.links[from.node][to], &mut self.dice);
         let packet = Box::new(Packet { from, lane, to, connection: link.connection, head, values, weight_bytes });
         let Conditions { delay, bytes_per_s, loss_percent, duplicate_percent, late_percent } = link.conditions.clone();
-        if !addressed || dice.chance(loss_percent) {
+        if !addressed || censored || dice.chance(loss_percent) {
             return self.drain(&packet);
         }
         link.sent_bytes += size_bytes;

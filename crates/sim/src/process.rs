@@ -137,6 +137,7 @@ impl Cluster {
             self.drain(&packet);
             let (from, info) = (self.id(sender), introduces.then(|| self.machines[sender].settings.info.clone()));
             let mut message = packet.open();
+            self.dictate(life.node, &mut message);
             self.meddle(life.node, &mut message);
             tracing::trace!("from n{sender}: {message:?}");
             let node = &mut self.process(life).expect("it was just woken").node;
@@ -172,8 +173,9 @@ impl Cluster {
                 let commits = |job: &Job| matches!(job, Job::Commit(_));
                 assert!(!(commits(&job) && process.jobs.values().any(commits)), "contract: two commits at once");
                 let slowness = if commits(&job) { 4 } else { 1 };
-                process.jobs.insert(id, job);
-                let time = self.dice.spread(self.machines[life.node].disk_time.clone()) * slowness;
+                let drag = self.script.drag.as_ref().map_or(Duration::ZERO, |drag| drag(life.node, &job));
+                self.process(life).expect("it was just found").jobs.insert(id, job);
+                let time = self.dice.spread(self.machines[life.node].disk_time.clone()) * slowness + drag;
                 self.plan(self.now + time, Happening::Perform(life, id));
             }
             Effect::Stopped => {

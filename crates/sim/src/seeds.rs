@@ -58,6 +58,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         match kind {
             0 | 1 => cluster.suffer_outages(),
             2 => cluster.suffer_disaster(),
+            3 | 4 => Nemesis::with_decay().rampage(&mut cluster),
             _ => Nemesis::default().rampage(&mut cluster),
         }
         cluster.finish();

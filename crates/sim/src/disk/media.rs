@@ -37,6 +37,8 @@ pub struct Media {
     pub(super) index: Arc<Index>,
     /// Synced data has been harmed at some time.
     pub spoiled: bool,
+    /// What jobs have asked to read.
+    pub read_bytes: u64,
     /// What the file system lets the node have. Others may take some of it.
     pub room_bytes: u64,
 }
@@ -100,7 +102,10 @@ impl Media {
 
     pub fn perform(&mut self, job: Job) -> Done {
         let result = match job {
-            Job::Read(regions) => return Done::Read(regions.iter().map(|region| self.read(region)).collect()),
+            Job::Read(regions) => {
+                self.read_bytes += regions.iter().map(|region| region.len_bytes).sum::<u64>();
+                return Done::Read(regions.iter().map(|region| self.read(region)).collect());
+            }
             Job::Write(runs) => runs.iter().try_for_each(|run| self.write(run)),
             Job::Create { file, len_bytes } => self.create(file, len_bytes as usize / BLOCK),
             Job::Punch(regions) => regions.iter().try_for_each(|region| self.punch(region)),

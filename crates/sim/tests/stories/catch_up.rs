@@ -1,7 +1,8 @@
 //! Followers that fall behind the trimmed log.
 
-use crate::{fill, members, tell, time_to_write, version};
+use crate::{failovers, fill, members, tell, time_to_write, version};
 use oncekv_sim::{Load, Shape, ms, secs};
+use oncekv_storage::disk::Job;
 
 #[test]
 fn a_follower_that_missed_one_percent_is_sent_little_more_than_that() {
@@ -73,5 +74,55 @@ fn a_slow_follower_does_not_slow_its_group() {
         }
         assert!(cluster.now - began < secs(5), "it took {:?}", cluster.now - began);
         assert!(time_to_write(cluster, leader, "k") < ms(100));
+    });
+}
+
+/// A hundred ranges or so, all on the same three nodes.
+fn many_ranges() -> Shape {
+    let mut shape = Shape::default();
+    (shape.settings.range_max_keys, shape.settings.repair_after) = (1, secs(600));
+    shape
+}
+
+#[test]
+fn what_waits_on_a_throttled_link_does_not_grow_with_the_number_of_ranges() {
+    const BYTES_PER_S: u64 = 1_000_000;
+    let mut shape = many_ranges();
+    shape.settings.storage.capacity_bytes = 1 << 30;
+    tell(shape, |cluster| {
+        fill(cluster, 0, 0..100, 100);
+        cluster.sleep(secs(20));
+        assert!(cluster.wait_until_healthy().ranges >= 100);
+        let (began, before) = (cluster.now, cluster.received_bytes(2));
+        [0, 1].into_iter().for_each(|from| cluster.conditions(from, 2).bytes_per_s = BYTES_PER_S);
+        for number in 0..100 {
+            let [leader, ..] = members(cluster, &Load::key(number));
+            version(cluster.put(leader, &Load::key(number), 2 << 20));
+            let carried = 2 * BYTES_PER_S * (cluster.now - began).as_millis() as u64 / 1000;
+            let waiting = (cluster.received_bytes(2) - before).saturating_sub(carried);
+            assert!(waiting < 2 * (6 << 20), "{waiting} bytes wait on two links");
+        }
+    });
+}
+
+#[test]
+fn slow_reads_for_a_follower_s_catch_up_hold_up_no_write_and_cause_no_election() {
+    let mut shape = many_ranges();
+    shape.settings.storage.cache_bytes = 0;
+    tell(shape, |cluster| {
+        fill(cluster, 0, 0..12, 100);
+        cluster.sleep(secs(10));
+        cluster.kill(2);
+        cluster.sleep(secs(2));
+        fill(cluster, 0, 0..12, 2 << 20);
+        cluster.script.orders = Some(Vec::new());
+        cluster.script.drag = Some(Box::new(|_, job| ms(if matches!(job, Job::Read(_)) { 2000 } else { 0 })));
+        cluster.start(2);
+        let before = failovers(cluster);
+        while cluster.received_bytes(2) < 11 * (2 << 20) {
+            assert!(time_to_write(cluster, 0, &Load::key(11)) < ms(100));
+            cluster.sleep(ms(200));
+        }
+        assert_eq!(failovers(cluster), before);
     });
 }

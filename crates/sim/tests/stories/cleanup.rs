@@ -1,7 +1,7 @@
 //! Space: giving it back, running out of it, and never giving back too much.
 
 use crate::{fill, members, tell, version};
-use oncekv_sim::{Load, Shape, ms, secs};
+use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{Error, Key, PageSize, Request, Response, Scan, Space, Span};
 
 #[test]
@@ -74,7 +74,80 @@ fn writes_that_race_with_cleanup_on_a_slow_disk_win() {
 }
 
 #[test]
-fn a_stalled_scan_still_gives_the_original_bytes_after_its_keys_are_deleted_and_cleaned() {
+fn a_power_cut_at_any_step_of_cleanup_leaves_no_pointer_dangling() {
+    let mut shape = Shape::tiny();
+    (shape.settings.storage.idle_bytes_per_s, shape.settings.storage.cache_bytes) = (u64::MAX, 0);
+    tell(shape, |cluster| {
+        let steps = |cluster: &Cluster| -> u64 {
+            let jobs =
+                ["disk: write", "disk: checkpoint", "disk: punch", "disk: remove a file", "disk: new sorted file"];
+            jobs.iter().map(|job| cluster.coverage.times(job)).sum()
+        };
+        fill(cluster, 0, 0..48, 5000);
+        for step in 1..30 {
+            for number in (step % 3..48).step_by(3) {
+                cluster.eventually("no put", |cluster| {
+                    cluster.put(0, &Load::key(number), 5000).map_err(|error| error.to_string())
+                });
+            }
+            let last = steps(cluster) + step as u64;
+            cluster.run_until(secs(10), |cluster| steps(cluster) >= last);
+            cluster.nodes().for_each(|node| cluster.cut_power(node));
+            cluster.end_faults();
+            // A dangling pointer would count as damage on a sound disk, which fails the run.
+            cluster.eventually("not verified", Cluster::verify);
+        }
+        assert!(cluster.coverage.times("node: KiB rewritten by cleanup") > 0);
+    });
+}
+
+#[test]
+fn a_restart_reads_no_more_with_ten_times_the_data() {
+    tell(Shape::default(), |cluster| {
+        let read_bytes = [0..50, 50..500].map(|keys| {
+            fill(cluster, 0, keys, 200_000);
+            cluster.kill(0);
+            let before = cluster.machines[0].media().read_bytes;
+            cluster.start(0);
+            let read_bytes = cluster.machines[0].media().read_bytes - before;
+            cluster.wait_until_healthy();
+            read_bytes
+        });
+        assert!(read_bytes[0] > 0 && read_bytes[1] < read_bytes[0] * 3 / 2, "{read_bytes:?}");
+    });
+}
+
+#[test]
+fn dropping_half_the_data_under_load_gives_space_back_a_little_at_a_time() {
+    const FILE_BYTES: u64 = 1 << 20;
+    let mut shape = Shape::default();
+    (shape.settings.storage.min_segment_bytes, shape.settings.storage.max_segment_bytes) = (FILE_BYTES, FILE_BYTES);
+    tell(shape, |cluster| {
+        fill(cluster, 0, 0..800, 200_000);
+        cluster.set_load(Some(Load {
+            keys: 800..850,
+            write_percent: 100,
+            value_bytes: 100_000..200_000,
+            ..Load::default()
+        }));
+        cluster.sleep(secs(2));
+        let used_bytes = cluster.metrics(0).disk.used_bytes;
+        for number in (0..800).filter(|number| number % 200 < 100) {
+            let write = cluster.write(&Load::key(number), None);
+            cluster.submit(0, Request::Write(write));
+        }
+        for _ in 0..300 {
+            let before = cluster.machines[0].media().used_bytes();
+            cluster.sleep(ms(100));
+            let released = before.saturating_sub(cluster.machines[0].media().used_bytes());
+            assert!(released <= 8 * FILE_BYTES, "{released} bytes were released in a tick");
+        }
+        assert!(cluster.metrics(0).disk.used_bytes < used_bytes * 3 / 4);
+    });
+}
+
+#[test]
+fn a_stalled_scan_still_gives_the_original_bytes_after_its_keys_are_deleted_cleaned_and_moved() {
     tell(Shape::tiny(), |cluster| {
         fill(cluster, 0, 0..16, 9000);
         cluster.sleep(secs(3));
@@ -85,7 +158,10 @@ fn a_stalled_scan_still_gives_the_original_bytes_after_its_keys_are_deleted_and_
             cluster.delete(1, &Load::key(number)).unwrap();
         }
         fill(cluster, 1, 16..32, 9000);
-        cluster.sleep(secs(10));
+        cluster.join();
+        cluster.set_draining(0, true);
+        cluster.sleep(secs(20));
+        assert_eq!(cluster.metrics(0).replicas, 0);
         fill(cluster, 1, 16..32, 9000);
 
         let mut entries = got.entries.len();

@@ -80,3 +80,21 @@ fn a_node_whose_sync_fails_acknowledges_nothing_more() {
         time_to_write(cluster, b, "k");
     });
 }
+
+#[test]
+fn neither_cleanup_nor_a_copy_passes_on_damage() {
+    let mut shape = Shape::tiny();
+    (shape.settings.storage.cache_bytes, shape.settings.storage.scrub_bytes_per_s) = (0, 1);
+    tell(shape, |cluster| {
+        fill(cluster, 0, 0..48, 3000);
+        (0..6).for_each(|number| spoil(cluster, 0, &Load::key(number * 8), &[number % 3]));
+        for number in (0..48).filter(|number| number % 8 > 0) {
+            cluster.delete(0, &Load::key(number)).unwrap();
+        }
+        let new = cluster.join();
+        cluster.set_draining(0, true);
+        cluster.sleep(secs(30));
+        assert!(cluster.metrics(1).disk.rewritten_bytes_total > 0 && cluster.metrics(new).catch_up_bytes_total > 0);
+        assert_eq!(cluster.scan_all(new).unwrap().len(), 6);
+    });
+}

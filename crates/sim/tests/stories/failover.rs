@@ -1,6 +1,6 @@
 //! Leaders that crash, go silent or stall, and leaders that only seem to.
 
-use crate::{elections, fill, members, tell, time_to_write, version};
+use crate::{elections, failovers, fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Error, Key, Request, Space};
 use std::time::Duration;
@@ -102,12 +102,10 @@ fn large_values_on_slow_links_cause_no_election() {
 #[test]
 fn splits_and_hand_overs_count_as_no_failover_and_a_crash_as_one_for_each_range() {
     tell(Shape::tiny(), |cluster| {
-        let failovers =
-            |cluster: &Cluster| [1, 2].map(|node| cluster.metrics(node).failovers_total).iter().sum::<u64>();
         fill(cluster, 0, 0..64, 12_000);
         cluster.sleep(secs(20));
         assert!(cluster.wait_until_healthy().ranges > 8 && cluster.coverage.times("range: hand-over") > 0);
-        assert_eq!(failovers(cluster) + cluster.metrics(0).failovers_total, 0);
+        assert_eq!(failovers(cluster), 0);
         let led = cluster.metrics(0).leaders;
         cluster.kill(0);
         cluster.sleep(secs(3));
@@ -129,4 +127,18 @@ fn a_follower_that_comes_and_goes_disturbs_nobody() {
             assert!(time_to_write(cluster, leader, "k") < ms(100));
         }
     });
+}
+
+#[test]
+fn writes_take_at_most_four_seconds_however_slow_the_leader_s_disk_is() {
+    for sync_ms in [300, 1000, 1400, 1700, 3000] {
+        tell(Shape::default(), |cluster| {
+            let [leader, follower, _] = members(cluster, "k");
+            cluster.script.drag = Some(Box::new(move |node, _| ms(if node == leader { sync_ms } else { 0 })));
+            for _ in 0..10 {
+                let time = time_to_write(cluster, follower, "k");
+                assert!(time < secs(4), "a write took {time:?} with syncs of {sync_ms} ms");
+            }
+        });
+    }
 }

@@ -11,6 +11,7 @@ mod forced;
 mod lost_disks;
 mod placement;
 mod requests;
+mod reshaping;
 
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{Answer, Key, Outcome, Response, Route, Space, Version};
@@ -92,4 +93,10 @@ fn spoil(cluster: &mut Cluster, via: usize, key: &str, nodes: &[usize]) {
 
 fn elections(cluster: &Cluster) -> u64 {
     cluster.nodes().map(|node| cluster.metrics(node).elections_total).sum()
+}
+
+/// Of the nodes that are up.
+fn failovers(cluster: &Cluster) -> u64 {
+    let up = cluster.nodes().filter(|&node| cluster.machines[node].is_up());
+    up.map(|node| cluster.metrics(node).failovers_total).sum()
 }

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 6] = [
+pub const BUGS: [Bug; 7] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -39,5 +39,13 @@ pub const BUGS: [Bug; 6] = [
     Bug {
         name: "scan-at-different-moments",
         edit: ("crates/node/src/request/scan.rs", "if parts.len() == 1 && !hold {", "if !hold {"),
+    },
+    Bug {
+        name: "recover-drops-a-key",
+        edit: (
+            "crates/node/src/recovery/force.rs",
+            "self.store.needing_repair(span, usize::MAX)?",
+            "Vec::from_iter(self.store.view().items(span).flatten().take(1).map(|(key, _)| key))",
+        ),
     },
 ];

@@ -1,0 +1,254 @@
+//! Splits, merges and moves that are caught at their worst moment. Random runs found each of these.
+
+use crate::{fill, members, members_of, route, tell, time_to_write, version};
+use oncekv_replication::{Command, Proposal};
+use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
+use oncekv_storage::disk::Job;
+use oncekv_types::{Descriptor, Epoch, Key, Order, RangeId, Request, Space};
+use oncekv_wire::{Body, GroupMessage, Message, Op};
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+const LOW: &str = "000/0";
+const HIGH: &str = "z";
+
+fn range_of(cluster: &mut Cluster, key: &str) -> Descriptor {
+    route(cluster, &Key::new(Space::User, key)).range
+}
+
+fn concerns(message: &Message, wanted: RangeId) -> bool {
+    matches!(message, Message::Group(GroupMessage { range, .. }) if *range == wanted) || asks_to_copy(message, wanted)
+}
+
+fn asks_to_copy(message: &Message, wanted: RangeId) -> bool {
+    matches!(message, Message::Call { op: Op::OpenSource { range, .. }, .. } if *range == wanted)
+}
+
+fn carries(message: &Message, wanted: fn(&Command) -> bool) -> bool {
+    let Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) = message else { return false };
+    entries.iter().filter_map(|entry| Proposal::decode(&entry.command)).any(|proposal| wanted(&proposal.command))
+}
+
+/// Repeats the order until `done`. Placement's own orders stay off afterwards.
+fn order(cluster: &mut Cluster, order: Order, mut done: impl FnMut(&mut Cluster) -> bool) {
+    cluster.script.orders = Some(vec![order.clone()]);
+    let deadline = cluster.now + secs(20);
+    while !done(cluster) {
+        assert!(cluster.now < deadline, "{order:?} had no effect");
+        cluster.sleep(ms(5));
+    }
+    cluster.script.orders = Some(Vec::new());
+}
+
+/// Returns the users' range, with a leader that doesn't run placement: a node's orders to itself pass no network.
+fn prepare(cluster: &mut Cluster) -> Descriptor {
+    fill(cluster, 0, 0..8, 3000);
+    cluster.eventually("one leader", |cluster| {
+        let [coordinator, ..] = members_of(cluster, &Key::default());
+        if members(cluster, LOW)[0] != coordinator {
+            return Ok(());
+        }
+        cluster.kill(coordinator);
+        cluster.start(coordinator);
+        cluster.wait_until_healthy();
+        Err("it leads both ranges".into())
+    });
+    cluster.script.orders = Some(Vec::new());
+    range_of(cluster, LOW)
+}
+
+fn halve(range: &Descriptor) -> Order {
+    Order::Halve { range: range.id, generation: range.generation }
+}
+
+/// Splits the users' range, and returns the order that merges it again, and the upper half.
+fn split(cluster: &mut Cluster) -> (Order, RangeId) {
+    let whole = prepare(cluster);
+    order(cluster, halve(&whole), |cluster| range_of(cluster, HIGH).id != whole.id);
+    cluster.wait_until_healthy();
+    let (lower, right) = (range_of(cluster, LOW), range_of(cluster, HIGH));
+    (Order::Merge { range: lower.id, generation: lower.generation, right: right.clone() }, right.id)
+}
+
+/// Censors by `lost`, and tells whether a command has been sent.
+fn censor_and_watch(
+    cluster: &mut Cluster,
+    watched: fn(&Command) -> bool,
+    lost: impl Fn(usize, usize, &Message) -> bool + 'static,
+) -> Rc<Cell<bool>> {
+    let seen = Rc::new(Cell::new(false));
+    let shared = seen.clone();
+    cluster.script.censor = Some(Box::new(move |from, to, message| {
+        shared.set(shared.get() || carries(message, watched));
+        lost(from, to, message)
+    }));
+    seen
+}
+
+#[test]
+fn a_replica_without_the_upper_range_acknowledges_no_merge_and_so_no_write_is_stranded() {
+    tell(Shape::default(), |cluster| {
+        let (merge, upper) = split(cluster);
+        let ([leader, one, other], [upper_leader, ..]) = (members(cluster, LOW), members(cluster, HIGH));
+        let (lacking, absent) = if one == upper_leader { (other, one) } else { (one, other) };
+        let absorbs = |command: &Command| matches!(command, Command::Absorb { .. });
+        let sent = censor_and_watch(cluster, absorbs, move |from, to, message| {
+            ([from, to].contains(&lacking) && concerns(message, upper)) || (to == absent && carries(message, absorbs))
+        });
+        order(cluster, merge, |_| sent.get());
+        cluster.isolate(absent, Cut::Drop);
+        assert!(cluster.put(leader, LOW, 3000).is_err());
+        cluster.swap_disk(leader, None);
+    });
+}
+
+#[test]
+fn a_frozen_replica_that_falls_behind_does_not_copy() {
+    let mut shape = Shape::default();
+    shape.settings.retained_log_bytes = 0;
+    tell(shape, |cluster| {
+        let (merge, upper) = split(cluster);
+        let [upper_leader, behind, _] = members(cluster, HIGH);
+        let absorbs = |command: &Command| matches!(command, Command::Absorb { .. });
+        let sent = censor_and_watch(cluster, absorbs, move |_, _, message| carries(message, absorbs));
+        order(cluster, merge, |_| sent.get());
+        censor_and_watch(cluster, absorbs, move |from, to, message| {
+            carries(message, absorbs) || ([from, to].contains(&behind) && concerns(message, upper))
+        });
+        cluster.kill(upper_leader);
+        cluster.start(upper_leader);
+        cluster.sleep(secs(4));
+
+        censor_and_watch(cluster, absorbs, move |_, _, message| {
+            assert!(!asks_to_copy(message, upper), "the merge may be counting on that replica");
+            carries(message, absorbs)
+        });
+        cluster.sleep(secs(4));
+    });
+}
+
+#[test]
+fn a_split_that_only_a_lost_disk_knew_to_be_committed_is_finished() {
+    let mut shape = Shape::default();
+    shape.settings.retained_log_bytes = 0;
+    tell(shape, |cluster| {
+        let whole = prepare(cluster);
+        let (parent, [leader, unaware, copier]) = (whole.id, members(cluster, LOW));
+        let mut has_split = false;
+        cluster.script.censor = Some(Box::new(move |_, to, message| {
+            let splits = carries(message, |command| matches!(command, Command::Split { .. }));
+            let lost = to == unaware && has_split && concerns(message, parent);
+            has_split |= to == unaware && splits;
+            // The third replica begins to copy the lower half, and gets no further.
+            let stalls =
+                matches!(message, Message::Call { op: Op::ListItems { from, .. }, .. } if *from == whole.span.start);
+            lost || stalls || (to == copier && splits)
+        }));
+        let whole = range_of(cluster, LOW);
+        order(cluster, halve(&whole), |cluster| cluster.metrics(leader).replicas == 3);
+        cluster.sleep(secs(5));
+        version(cluster.put(leader, HIGH, 3000));
+
+        cluster.swap_disk(leader, None);
+        cluster.script.censor = Some(Box::new(move |_, _, message| asks_to_copy(message, parent)));
+        cluster.start(leader);
+        cluster.sleep(secs(5));
+        cluster.end_faults();
+        time_to_write(cluster, unaware, LOW);
+    });
+}
+
+fn movement(cluster: &mut Cluster, add: Option<(usize, Epoch)>, remove: Option<usize>) -> Order {
+    let Descriptor { id, generation, .. } = range_of(cluster, LOW);
+    let (add, remove) = (add.map(|(node, born)| (cluster.id(node), born)), remove.map(|node| cluster.id(node)));
+    Order::Move { range: id, generation, add, remove }
+}
+
+#[test]
+fn an_entry_that_only_a_learner_has_keeps_nobody_from_standing_after_a_reboot() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        prepare(cluster);
+        let voters @ [leader, one, other] = members(cluster, LOW);
+        let learner = cluster.nodes().find(|node| !voters.contains(node)).unwrap();
+        // While a voter that stays seems to lag, the move gets no further.
+        let range = range_of(cluster, LOW).id;
+        cluster.script.censor =
+            Some(Box::new(move |from, to, message| (from, to) == (other, leader) && concerns(message, range)));
+        version(cluster.put(leader, LOW, 3000));
+        cluster.sleep(secs(1));
+        let addition = movement(cluster, Some((learner, Epoch::default())), Some(one));
+        order(cluster, addition, |cluster| range_of(cluster, LOW).members.len() == 4);
+        cluster.sleep(secs(2));
+        version(cluster.put(leader, LOW, 3000));
+        cluster.sleep(secs(1));
+
+        let saved = cluster.metrics(learner).disk.saved_bytes_total;
+        [one, other].into_iter().for_each(|to| cluster.set_cut(leader, to, Some(Cut::Drop)));
+        cluster.machines[leader].stalled_until = cluster.now + secs(10);
+        let write = cluster.write(LOW, Some(40_000));
+        cluster.submit(leader, Request::Write(write));
+        cluster.sleep(ms(100));
+        assert!(cluster.metrics(learner).disk.saved_bytes_total > saved);
+        cluster.nodes().for_each(|node| cluster.cut_power(node));
+        cluster.end_faults();
+        time_to_write(cluster, one, LOW);
+    });
+}
+
+#[test]
+fn an_entry_of_a_dropped_replica_is_not_replayed_into_its_successor() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        let range = prepare(cluster);
+        let [leader, _, node] = members(cluster, LOW);
+        let born = range.member(cluster.id(node)).unwrap().born;
+        let slow =
+            move |at, job: &Job| if at == node && matches!(job, Job::Write(_)) { secs(12) } else { Duration::ZERO };
+        cluster.script.drag = Some(Box::new(slow));
+        // Its copy begins, and gets no further.
+        cluster.script.censor =
+            Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::ListItems { .. }, .. })));
+        let until = cluster.now + ms(12_100);
+        version(cluster.put(leader, &Load::key(1), 100));
+
+        let (removal, before) = (movement(cluster, None, Some(node)), cluster.metrics(node).replicas);
+        order(cluster, removal, |cluster| cluster.metrics(node).replicas < before);
+        let addition = movement(cluster, Some((node, born)), None);
+        order(cluster, addition, |cluster| cluster.metrics(node).replicas == before);
+        // A node checkpoints when it hears of a new peer.
+        cluster.sleep(secs(2));
+        cluster.join();
+        cluster.sleep(until - cluster.now);
+        cluster.kill(node);
+    });
+}
+
+#[test]
+fn of_two_voters_the_one_with_a_damaged_tail_gives_way_though_the_other_has_only_part_of_it() {
+    tell(Shape::default(), |cluster| {
+        prepare(cluster);
+        let [leader, heir, retired] = members(cluster, LOW);
+        // The move's last step stays uncommitted, and only the heir gets it and the next put.
+        let removes = |command: &Command| matches!(command, Command::Reconfigure { members, .. } if members.len() == 2);
+        let sent = Rc::new(Cell::new(false));
+        let shared = sent.clone();
+        cluster.script.censor = Some(Box::new(move |from, to, message| {
+            shared.set(shared.get() || carries(message, removes));
+            shared.get() && (from == heir || to == retired) && matches!(message, Message::Group(_))
+        }));
+        let removal = movement(cluster, None, Some(retired));
+        order(cluster, removal, |_| sent.get());
+        for _ in 0..2 {
+            let write = cluster.write(LOW, Some(9000));
+            cluster.submit(leader, Request::Write(write));
+            cluster.sleep(ms(50));
+            cluster.set_cut(leader, heir, Some(Cut::Drop));
+        }
+        cluster.kill(leader);
+        for _ in 0..20 {
+            cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
+        }
+        cluster.end_faults();
+        // So the leader always meets the damage first in a put that the heir has.
+        cluster.conditions(leader, heir).delay = ms(40)..ms(50);
+        time_to_write(cluster, heir, LOW);
+    });
+}
