@@ -9,11 +9,9 @@ use crate::{
 use base64::prelude::*;
 use oncekv_access::Role;
 use oncekv_types::{Folders, Key, Space, Span};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::{S3Response, S3Result, dto::*, s3_error};
 
 pub const MAX_ENTRIES: usize = 1000;
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
 /// All keys share one account.
 pub fn owner() -> Option<Owner> {
@@ -23,10 +21,6 @@ pub fn owner() -> Option<Owner> {
 pub fn limit(asked: Option<i32>, most: usize) -> S3Result<usize> {
     let asked = asked.map_or(Ok(most), usize::try_from);
     Ok(asked.map_err(|_| s3_error!(InvalidArgument, "a listing's limit can't be negative"))?.min(most))
-}
-
-pub fn url_encoded(text: &str) -> String {
-    utf8_percent_encode(text, ESCAPED).to_string()
 }
 
 /// Turns keys into the names that a listing gives.
@@ -49,7 +43,7 @@ impl Naming {
     }
 
     pub fn encode(&self, name: String) -> String {
-        if self.url { url_encoded(&name) } else { name }
+        if self.url { oncekv_api::encode(name) } else { name }
     }
 
     pub fn folders(&self, listing: &Listing) -> Option<CommonPrefixList> {

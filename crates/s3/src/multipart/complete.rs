@@ -7,7 +7,6 @@ use crate::{
     conditions::Conditions,
     digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, checksum_fields, with_checksum},
     error::{failed, too_large},
-    list::url_encoded,
 };
 use base64::prelude::*;
 use bytes::Bytes;
@@ -40,7 +39,7 @@ impl Call<'_> {
             tracing::warn!(%error, "a completed upload is left for the sweep");
         }
         let output = CompleteMultipartUploadOutput {
-            location: Some(format!("/{}", url_encoded(&object.name()))),
+            location: Some(format!("/{}", oncekv_api::encode(&*object.name()))),
             bucket: Some(input.bucket),
             key: Some(input.key),
             e_tag: attributes.get(ETAG).cloned().map(ETag::Strong),
