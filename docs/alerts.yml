@@ -40,7 +40,8 @@ groups:
         annotations: { summary: "The disk of {{ $labels.instance }} has damaged values, or has stalled" }
       - alert: OncekvPutsSlow
         expr: >
-          histogram_quantile(0.99, sum by (le) (rate(oncekv_http_request_seconds_bucket{operation="put"}[5m]))) > 0.25
+          histogram_quantile(0.99,
+          sum by (le) (rate(oncekv_http_request_seconds_bucket{operation=~"put|s3_put"}[5m]))) > 0.25
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "The slowest 1% of puts take over 250 ms" }

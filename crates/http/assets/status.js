@@ -36,6 +36,9 @@ function state({ up, draining, metrics }) {
 function verdict(status) {
   const of = (ranges) => `${count(ranges)} of ${count(status.ranges)} ranges`;
   if (status.health === "healthy") return "Healthy: every range has a leader and all its replicas";
+  if (status.health === "degraded" && !status.ranges_at_risk) {
+    return "Degraded: all ranges accept writes, but not every replica is known to be caught up";
+  }
   if (status.health === "degraded") return `Degraded: ${of(status.ranges_at_risk)} lack a replica; all accept writes`;
   return `Unavailable: ${of(status.ranges_unavailable)} have no leader or no majority`;
 }

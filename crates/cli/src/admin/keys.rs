@@ -4,7 +4,7 @@ use crate::{
     connect::Cluster,
     output::{printable, table},
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use oncekv_access::{KeyInfo, KeySpec, Role};
 use oncekv_client::Method;
 use serde::{Deserialize, Serialize};
@@ -21,9 +21,9 @@ pub enum Command {
         /// read-only, read-write or admin
         #[arg(long, default_value = "read-only")]
         role: Role,
-        /// Allow only the keys that begin with this
-        #[arg(long, default_value = "", hide_default_value = true)]
-        prefix: String,
+        /// Allow only the keys that begin with this [default: all keys]
+        #[arg(long)]
+        prefix: Option<String>,
     },
     /// List the access keys, without their secrets
     List,
@@ -47,7 +47,9 @@ impl Command {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         match self {
             Self::Create { name, role, prefix } => {
-                let spec = KeySpec { name, role, prefix };
+                // As when a script's variable is not set.
+                ensure!(prefix.as_deref() != Some(""), "the prefix is empty; to allow all keys, leave --prefix out");
+                let spec = KeySpec { name, role, prefix: prefix.unwrap_or_default() };
                 let created: Created = cluster.client.call_json(Method::POST, "/v1/keys", Some(&spec)).await?;
                 let Created { key: KeyInfo { id, .. }, secret, token } = &created;
                 let text = format!(

@@ -2,7 +2,7 @@
 
 use super::{content_type, read_file, read_value};
 use crate::{connect::Cluster, output::say};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use serde_json::json;
 use std::{
@@ -45,6 +45,8 @@ impl Put {
             Some(path) => read_file(path).context(path.display().to_string())?,
             None => read_value(io::stdin(), 0)?,
         };
+        // As when the command before ours in a pipeline has failed.
+        ensure!(file.is_some() || !value.is_empty(), "standard input is empty; for an empty value, name /dev/null");
         let size = value.len();
         let mut put = cluster.client.put(&self.key, value).exactly_once();
         if let Some(text) = self.content_type.as_deref().or_else(|| content_type(file.as_ref()?)) {

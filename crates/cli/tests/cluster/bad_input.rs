@@ -80,7 +80,9 @@ fn commands_say_what_is_wrong() {
     assert!(!cluster.path("out").exists());
     cluster.run("put k missing.txt").fails_with("missing.txt");
     cluster.pipe(&vec![0; OVER_LIMIT], "put k").fails_with("16 MiB");
-    cluster.run(&format!("put {}", "k".repeat(1025))).fails_with("1024");
+    cluster.run("put k").fails_with("empty");
+    cluster.run("key create --prefix ''").fails_with("empty");
+    cluster.run(&format!("put {} /dev/null", "k".repeat(1025))).fails_with("1024");
     cluster.run("rm -r ''").fails_with("empty");
     cluster.run("rm --prefix ''").fails_with("empty");
     cluster.run("node drain n9").fails_with("no node");

@@ -22,8 +22,8 @@ fn put_get_ls_and_rm() {
     assert_eq!(cluster.run("ls -d").text(), "a\na/\nab\n\"z\\u{1b}[2J\"\n");
     assert_eq!(cluster.run("ls a/n --json").json()["version"], version);
 
-    cluster.run("put a/note --if-absent").fails_with("condition");
-    cluster.run(&format!("put a/note --if-version {version}")).text();
+    cluster.run("put a/note note.txt --if-absent").fails_with("condition");
+    cluster.run(&format!("put a/note /dev/null --if-version {version}")).text();
     cluster.run(&format!("rm a/note --if-version {version}")).fails_with("condition");
     assert_eq!(cluster.run("rm -r a").text(), "Deleted 3 keys\n");
     assert_eq!(cluster.run("ls a").text(), "ab\n");
