@@ -10,6 +10,7 @@ use crate::{
     eventually,
     load::{Crowd, Pace},
     nemesis::{Fault, Nemesis},
+    output_of,
     record::Record,
     trial::{Bench, Trial},
 };
@@ -18,6 +19,8 @@ use oncekv_history::Span;
 use oncekv_types::DiskMetrics;
 use rand::{RngExt, seq::SliceRandom};
 use std::{
+    fs,
+    process::Command,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -113,6 +116,9 @@ fn end_round(trial: &mut Trial, round: u64) -> Result<()> {
 /// Runs clients against a cluster whose faults come from elsewhere, and end when `time` does. Those may cut a node off
 /// from the clients, so late answers are only counted.
 pub fn watch(bench: &Bench, endpoints: &[Endpoint], access: &Access, time: Duration, pace: Pace) -> Result<()> {
+    // The end of the run needs both.
+    fs::create_dir_all(&bench.folder).with_context(|| format!("making {}", bench.folder.display()))?;
+    output_of(Command::new(&bench.binary).arg("--version"))?;
     let (record, prefix) = (Arc::new(Record::new()), format!("{BUCKET}/{:016x}/", rand::random::<u64>()));
     let client = Client::new(endpoints, access, record.clone());
     eventually(DEADLINE, || client.healthy())?;
@@ -132,8 +138,8 @@ pub fn watch(bench: &Bench, endpoints: &[Endpoint], access: &Access, time: Durat
     record.excuse_lateness();
     let verdict = record.check().and(audited);
     if verdict.is_err() {
-        std::fs::create_dir_all(&bench.folder)?;
-        record.save(&bench.folder.join("record.jsonl"))?;
+        let path = bench.folder.join("record.jsonl");
+        record.say(format_args!("saving the record as {}: {:?}", path.display(), record.save(&path)));
     }
     record.say(format_args!("checked {}. {}", record.tally(), verdict?));
     client.clear(&prefix)

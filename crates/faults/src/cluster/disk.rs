@@ -2,8 +2,9 @@
 
 use super::drive::Drive;
 use crate::{DEADLINE, eventually, output_of};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use std::{
+    cell::Cell,
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -22,6 +23,7 @@ pub struct Disk {
     pub drive: Drive,
     image: PathBuf,
     pub folder: PathBuf,
+    mounted: Cell<bool>,
 }
 
 impl Disk {
@@ -34,23 +36,28 @@ impl Disk {
         };
         output_of(Command::new(program).arg("-q").args(options).arg(&image))?;
         fs::create_dir(folder)?;
-        let disk = Self { drive, image, folder: folder.into() };
+        let disk = Self { drive, image, folder: folder.into(), mounted: false.into() };
         disk.mount()?;
         Ok(disk)
     }
 
     /// `mount` takes a free loop device, which `umount` gives back.
     fn mount(&self) -> Result<()> {
-        output_of(Command::new("mount").arg("-oloop").arg(&self.image).arg(&self.folder)).map(drop)
+        output_of(Command::new("mount").arg("-oloop").arg(&self.image).arg(&self.folder))?;
+        self.mounted.set(true);
+        Ok(())
     }
 
     fn unmount(&self) -> Result<()> {
         // The kernel may hold a dead process's files a little longer.
-        eventually(DEADLINE, || output_of(Command::new("umount").arg(&self.folder)))?;
+        if self.mounted.replace(false) {
+            eventually(DEADLINE, || output_of(Command::new("umount").arg(&self.folder)))?;
+        }
         // A loop device that is still there would be used again, with its cache.
         eventually(DEADLINE, || {
             let devices = output_of(Command::new("losetup").arg("--associated").arg(&self.image))?;
-            devices.is_empty().then_some(()).context(devices)
+            ensure!(devices.is_empty(), "a mount namespace that was made meanwhile may hold {devices}");
+            Ok(())
         })
     }
 
