@@ -99,7 +99,8 @@ impl Coordinator {
 
         let (subjects, cursor) = self.atlas.feed.read(cursor, ration);
         let (routes, nodes, forgotten) = Default::default();
-        let mut update = Update { routes, nodes, forgotten, orders, answers, accepted, cursor };
+        let hurry = self.memory.is_hurried(now);
+        let mut update = Update { routes, nodes, forgotten, orders, hurry, answers, accepted, cursor };
         for subject in subjects {
             match subject {
                 Subject::Range(id) => update.routes.push(self.atlas.ranges[&id].route.clone()),

@@ -97,6 +97,8 @@ pub struct Update {
     pub nodes: Vec<NodeInfo>,
     pub forgotten: Vec<NodeId>,
     pub orders: Vec<Order>,
+    /// Ranges are leaving nodes whose load holds up the whole cluster, so copies should not be paced.
+    pub hurry: bool,
     /// The boot and serial of the report.
     pub answers: Unique,
     /// False if placement lacks the report's base, and needs complete lists.

@@ -14,6 +14,8 @@ pub use report::{report_forever, report_to};
 pub struct Cluster {
     reporter: Reporter,
     pub report_soon: bool,
+    /// Whether placement's last answer asked for copies to go unpaced.
+    pub hurry: bool,
     answered: bool,
     coordinating: Option<coordinate::Coordinating>,
 }
@@ -23,6 +25,7 @@ impl Cluster {
         Self {
             reporter: Reporter::new(settings.info.clone(), own.boot, own.epoch),
             report_soon: true,
+            hurry: false,
             answered: false,
             coordinating: None,
         }

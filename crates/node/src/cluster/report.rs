@@ -38,6 +38,7 @@ pub async fn report_to(cx: &Cx, coordinator: NodeId) -> Served<()> {
     let mut core = cx.core();
     core.cluster.reporter.on_update(&update);
     core.cluster.answered = true;
+    core.cluster.hurry = update.hurry;
     update.nodes.into_iter().for_each(|info| core.meet(info, false));
     update.forgotten.into_iter().for_each(|node| core.forget(node));
     update.routes.iter().for_each(|route| core.learn(route));

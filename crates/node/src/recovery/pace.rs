@@ -22,6 +22,8 @@ const CHUNK_OF_TRAFFIC: Duration = Duration::from_millis(40);
 struct Duty {
     write_bytes_per_s: f64,
     leads: bool,
+    /// Clients are held up elsewhere until the copies are done.
+    hurry: bool,
 }
 
 #[derive(Default)]
@@ -53,7 +55,7 @@ impl Pace {
         if self.bytes_per_s.is_some() && self.credit_bytes <= 0.0 {
             self.ticks_to_trial -= 1;
         }
-        self.bytes_per_s = (traffic > 0.0 && self.ticks_to_trial > 0).then(|| {
+        self.bytes_per_s = (traffic > 0.0 && !duty.hurry && self.ticks_to_trial > 0).then(|| {
             let share = (self.speed * PART_OF_THE_DISK - traffic).max(traffic * PART_OF_TRAFFIC).max(least_bytes_per_s);
             share * if duty.leads { 1.0 } else { FOLLOWER_HASTE }
         });
@@ -81,7 +83,7 @@ impl Pace {
 
 impl Core {
     pub(super) fn tick_pace(&mut self) {
-        let mut duty = Duty::default();
+        let mut duty = Duty { hurry: self.cluster.hurry, ..Duty::default() };
         for replica in self.replicas.values().filter(|replica| replica.meter.per_second.write_bytes > 0.0) {
             duty.write_bytes_per_s += replica.meter.per_second.write_bytes;
             duty.leads |= replica.group.is_leader();
@@ -119,7 +121,7 @@ mod tests {
     fn copied(traffic_mb: f64, leads: bool) -> f64 {
         const CHUNK_BYTES: u64 = 100_000;
         let (mut pace, mut chunks) = (Pace::default(), 0);
-        let duty = Duty { write_bytes_per_s: traffic_mb * 1e6, leads };
+        let duty = Duty { write_bytes_per_s: traffic_mb * 1e6, leads, hurry: false };
         let mut under_way = pace.begin(CHUNK_BYTES);
         for tick in 0..610 {
             pace.tick(duty, 1e5);

@@ -19,6 +19,8 @@ const SEARCHES: usize = 16;
 const OVERLOAD_TOLERANCES: f64 = 5.0;
 /// A node whose disk is behind holds up clients, so less excess is put up with.
 const BACKLOGGED_ALARM: f64 = 3.0;
+/// How long copies go unpaced after a brisk move is ordered.
+const HURRY: Duration = Duration::from_secs(10);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Candidate {
@@ -170,6 +172,9 @@ impl Planner<'_> {
             let to =
                 self.better_home(range, from).filter(|&to| self.can_receive(self.node(to), range, self.haste(from)));
             if to.is_some() {
+                if self.haste(from) == Haste::Brisk {
+                    self.memory.hurried_until = self.now + HURRY;
+                }
                 self.order_move(id, to, Some(from));
             }
         }

@@ -36,9 +36,15 @@ pub struct Memory {
     repairing_until: Moment,
     /// Until then replicas wait to leave a node that they should not be on. That may even things out, so balance waits.
     evacuating_until: Moment,
+    /// Until then ranges are leaving overloaded nodes.
+    hurried_until: Moment,
 }
 
 impl Memory {
+    pub fn is_hurried(&self, now: Moment) -> bool {
+        now < self.hurried_until && now >= self.repairing_until
+    }
+
     pub fn expire_orders(&mut self, atlas: &mut Atlas, now: Moment) {
         while let Some((_, id)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
             atlas.edit(now, id, |range| drop(range.pending.take_if(|pending| pending.expires <= now)));
