@@ -22,7 +22,7 @@ The promises have to hold under overlapping faults that a test on real processes
 
 ## Bugs found
 
-No seed has shown a wrong answer from the unplanted code. The first bug below lost an acknowledged value, in one of the first 25,000 seeds. The others cost availability or space, and the one about a merge left acknowledged writes out of reach.
+No seed has shown a wrong answer from the unplanted code. The first bug in this table lost an acknowledged value, in one of the first 25,000 seeds. The others cost availability or space, and the one about a merge left acknowledged writes out of reach.
 
 | What happened | Fix |
 |---|---|
@@ -59,7 +59,46 @@ A follower that copied a range which had split meanwhile could not know which ve
 
 Playing only committed entries would not do: the follower doesn't know which those are. So nothing is guessed now. Storage keeps the value of every entry that is dropped unapplied, as a spare. A spare goes only to a key that waits for just its version, and is given up once the key has a whole replica here, or belongs elsewhere. That also covers entries dropped while a node opens, which were not saved before.
 
+## The last intact copy, again
+
+Seed 705, on a commit that changed only the pacing of copies, lost two acknowledged values. Each was on two nodes. One node's copy was damaged; the other node was paused for longer than `repair.after`, was replaced, came back, and deleted its keys. 100,000 seeds had passed with this fault in the code.
+
+| Option | Verdict |
+|---|---|
+| Don't replace a silent voter while values are missing | The damage may not have been found yet, and a dead voter would then block repair for good |
+| The returning node asks the leader whether all is well | The leader's view of its followers is up to a beat old |
+| It asks the voters themselves, and needs two to say that they lack nothing | Chosen. One of them may have damage that it doesn't know of, but not both. A voter that says no also asks that node for what it lacks |
+
+The cost is one round trip before a moved range's space is freed. While a value has no copy at all, former members keep that range's space.
+
+Three of the losses so far needed damage on one node beside a long absence of another, which random decks seldom draw. So one run in eight now has just that. Its first 3,000 seeds found a range that could elect nobody: of two voters, one had a damaged tail and the other only the start of it. The first gave way only if nobody had its first damaged entry. It now votes for anyone who has the best log of the others.
+
+## Forced recovery
+
+The simulator had never forced a range. Its first 600 runs that did had 23 failures, none of them an unannounced loss.
+
+| What happened | Fix |
+|---|---|
+| A crash between the new replica's first vote and its checkpoint left the system range with no copy (a story; the reason for these runs) | A forced replica writes and says nothing until its checkpoint is durable |
+| The kept log held a split. Forcing applied it, and left the upper half unrecovered | The new range has exactly the span of the preview |
+| The old leader had survived with a learner, whose copy was chosen. It refused for ever, as it had a leader | A leader counts only if entries commit |
+| A kept copy lacked values that later writes had replaced. The range stayed degraded, and could not move | Those keys are removed, and logged |
+| All holders of the system range were gone and the rest had restarted, so nobody knew of it | The preview always has it |
+| The preview saw only replicas without a leader, so with placement down an old copy could be forced over a live range (by reading) | It lists all replicas |
+
+1.5% of such runs still need a second `recover` after the replacement nodes have started.
+
+## Why runs need an operator
+
+16.7% of runs used to end with an empty node started under a dead one's name. The rule was too generous: it applied after any death in a cluster that was not healthy, and so could have hidden a failure to heal. Now the cluster gets 30 s, and the operator steps in only if a replica is waiting for that very node.
+
+Of 5,000 runs, 372 then had a dead voter beside a rebooted one. That wait is needed: the rebooted node may be an old copy that has forgotten a write which only the dead one shared. 7 waited for a dead learner or retired voter. It could be ended by having each voter testify that its log holds no change of members, but that adds a case to the rule that safety rests on, and was left. No run was stuck for any other reason.
+
+## Failures known from other stores
+
+Reports about other stores gave 29 kinds of failure. The stories cover those of cleanup, catch-up, lost disks, damage, stalls, retries and scans. Awkward keys and chunked uploads are in the front ends' tests. Two are only partly tests, since the simulator has no clock for work and no heap limit: latency as a bucket grows a hundredfold is in [many-keys.md](many-keys.md), and for a throttled follower the story bounds the bytes in flight, not the process's memory. The stories added for these found no fault.
+
 ## What is left
 
-- The last three bugs each showed in about one seed of 25,000 to 50,000, so 100,000 clean seeds don't rule out others like them.
-- Not every bug above has a story. The last three, and most of those about merges, membership and space, are covered only by random runs.
+- Several bugs each showed in about one seed of 25,000 to 100,000, and one only after 100,000 had passed. Clean seeds don't rule out others like them.
+- Those that lost data, stranded it or stopped a node each have a story that fails without the fix. Most of those about space, and seed 60283's loop of moves, are covered only by random runs.
