@@ -86,7 +86,7 @@ The simulator had never forced a range. Its first 600 runs that did had 23 failu
 | All holders of the system range were gone and the rest had restarted, so nobody knew of it | The preview always has it |
 | The preview saw only replicas without a leader, so with placement down an old copy could be forced over a live range (by reading) | It lists all replicas |
 
-1.5% of such runs still need a second `recover` after the replacement nodes have started.
+53 of 4,000 such runs still needed a second `recover` after the replacement nodes have started.
 
 ## Why runs need an operator
 
