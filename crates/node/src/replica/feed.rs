@@ -15,6 +15,8 @@ const WINDOW_MESSAGES: u64 = 4;
 /// A follower may hold writes up for this many ticks on end, and for a quarter of the time.
 const PATIENCE_TICKS: i32 = 3;
 const PATIENCE: i32 = 3 * PATIENCE_TICKS;
+/// Long enough for a leader with a damaged entry to ask the others for their logs, and for one of them to be elected.
+const ASIDE_TICKS: u64 = 50;
 
 struct Parcel {
     message: GroupMessage,
@@ -106,7 +108,7 @@ impl Core {
         for (&node, feed) in &mut feeds {
             loop {
                 while let Some(parcel) = feed.loading.pop_front_if(|parcel| parcel.reading.is_none()) {
-                    if let Some(message) = self.seal(parcel) {
+                    if let Some(message) = self.seal(node, parcel) {
                         feed.sent_bytes += message.weight_bytes();
                         self.send(node, message);
                     }
@@ -155,7 +157,7 @@ impl Core {
     }
 
     /// The message, if it may still be sent.
-    fn seal(&mut self, Parcel { mut message, puts, .. }: Parcel) -> Option<Message> {
+    fn seal(&mut self, to: NodeId, Parcel { mut message, puts, .. }: Parcel) -> Option<Message> {
         let group = &mut self.replicas.get_mut(&message.range)?.group;
         if !group.is_leader() || group.term() != message.term {
             return None;
@@ -164,11 +166,14 @@ impl Core {
             // A follower takes a put without its value only as committed.
             *commit = group.committed();
             if let Some(index) = puts.iter().map(|(at, ..)| after.index + 1 + *at as u64).find(|index| index > commit) {
-                tracing::warn!(range = %message.range, "an uncommitted value is damaged; letting another replica lead");
-                group.note_unreadable(index);
-                group.stand_aside(&self.peers, 50);
-                self.dirty.insert(message.range);
                 entries.truncate((index - after.index - 1) as usize);
+                // Only what a voter lacks says where the log has to end. Any other member can wait.
+                if group.range().voters().any(|voter| voter == to) {
+                    tracing::warn!(range = %message.range, "an uncommitted value is damaged; letting another replica lead");
+                    group.note_unreadable(index);
+                    group.stand_aside(&self.peers, ASIDE_TICKS);
+                    self.dirty.insert(message.range);
+                }
             }
         }
         Some(Message::Group(message))

@@ -221,18 +221,19 @@ fn an_entry_of_a_dropped_replica_is_not_replayed_into_its_successor() {
     });
 }
 
-#[test]
-fn of_two_voters_the_one_with_a_damaged_tail_gives_way_though_the_other_has_only_part_of_it() {
+/// Leaves two voters and a retired member. The leader's last two puts are damaged, and one other has the first.
+fn damage_a_tail(voter_is_ahead: bool) {
     tell(Shape::default(), |cluster| {
         prepare(cluster);
         let [leader, heir, retired] = members(cluster, LOW);
-        // The move's last step stays uncommitted, and only the heir gets it and the next put.
+        let (ahead, behind) = if voter_is_ahead { (heir, retired) } else { (retired, heir) };
+        // The move's last step stays uncommitted.
         let removes = |command: &Command| matches!(command, Command::Reconfigure { members, .. } if members.len() == 2);
         let sent = Rc::new(Cell::new(false));
         let shared = sent.clone();
         cluster.script.censor = Some(Box::new(move |from, to, message| {
             shared.set(shared.get() || carries(message, removes));
-            shared.get() && (from == heir || to == retired) && matches!(message, Message::Group(_))
+            shared.get() && (from == ahead || to == behind) && matches!(message, Message::Group(_))
         }));
         let removal = movement(cluster, None, Some(retired));
         order(cluster, removal, |_| sent.get());
@@ -240,15 +241,21 @@ fn of_two_voters_the_one_with_a_damaged_tail_gives_way_though_the_other_has_only
             let write = cluster.write(LOW, Some(9000));
             cluster.submit(leader, Request::Write(write));
             cluster.sleep(ms(50));
-            cluster.set_cut(leader, heir, Some(Cut::Drop));
+            cluster.set_cut(leader, ahead, Some(Cut::Drop));
         }
         cluster.kill(leader);
         for _ in 0..20 {
             cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
         }
         cluster.end_faults();
-        // So the leader always meets the damage first in a put that the heir has.
+        // So the leader always meets the damage first in what it sends the retired member.
         cluster.conditions(leader, heir).delay = ms(40)..ms(50);
         time_to_write(cluster, heir, LOW);
     });
+}
+
+#[test]
+fn of_two_voters_one_is_elected_whatever_a_third_member_has_of_a_damaged_tail() {
+    damage_a_tail(true);
+    damage_a_tail(false);
 }
