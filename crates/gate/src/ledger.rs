@@ -41,6 +41,16 @@ struct Share {
     out_of_turn_bytes: usize,
 }
 
+/// Which end of a line is served next.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Order {
+    #[default]
+    Oldest,
+    Newest,
+    /// The newest has just been served, so the oldest is next whatever happens.
+    OldestFirmly,
+}
+
 struct Waiter {
     bytes: usize,
     granted: oneshot::Sender<()>,
@@ -53,6 +63,7 @@ pub(crate) struct Ledger {
     lines: [BTreeMap<Ticket, Waiter>; 2],
     /// The line that is served next, unless it is empty.
     turn: Line,
+    orders: [Order; 2],
     /// Uploads that are with the store, or are expected there at once.
     queued: BTreeMap<Ticket, usize>,
     queued_bytes: usize,
@@ -63,9 +74,9 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn new(total_bytes: usize) -> Self {
-        let (used, shares, lines, queued, queued_bytes, next_ticket) = Default::default();
+        let (used, shares, lines, orders, queued, queued_bytes, next_ticket) = Default::default();
         let (turn, moved) = (Line::Reads, Instant::now());
-        Self { total_bytes, used, shares, lines, turn, queued, queued_bytes, next_ticket, moved }
+        Self { total_bytes, used, shares, lines, turn, orders, queued, queued_bytes, next_ticket, moved }
     }
 
     pub fn draw(&mut self) -> Ticket {
@@ -123,12 +134,24 @@ impl Ledger {
         }
     }
 
+    /// For when a slow client has been cut off. Many who wait are then likely to be slow too, and it takes a while to
+    /// find each one out, so a newcomer gets a turn in between.
+    pub fn favour_newest(&mut self) {
+        for (order, line) in self.orders.iter_mut().zip(&self.lines) {
+            if *order == Order::Oldest && !line.is_empty() {
+                *order = Order::Newest;
+            }
+        }
+    }
+
     /// Grants whatever can be granted now.
     pub fn serve(&mut self) {
         while let Some((line, ticket, bytes)) = self.next()
             && self.take_in_turn(line, ticket, bytes)
         {
             (self.turn, self.moved) = (line.other(), Instant::now());
+            let order = &mut self.orders[line as usize];
+            *order = if *order == Order::Newest { Order::OldestFirmly } else { Order::Oldest };
             self.tell(line, ticket);
         }
         // The newest have the longest wait ahead of them, and a crowd of stalled clients is mostly older.
@@ -146,7 +169,8 @@ impl Ledger {
     /// The line, ticket and need of the waiter whose turn it is.
     fn next(&self) -> Option<(Line, Ticket, usize)> {
         [self.turn, self.turn.other()].into_iter().filter(|&line| self.is_open(line)).find_map(|line| {
-            self.lines[line as usize].first_key_value().map(|(&ticket, waiter)| (line, ticket, waiter.bytes))
+            let mut waiters = self.lines[line as usize].iter().map(|(&ticket, waiter)| (line, ticket, waiter.bytes));
+            if self.orders[line as usize] == Order::Newest { waiters.next_back() } else { waiters.next() }
         })
     }
 

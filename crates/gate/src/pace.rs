@@ -71,6 +71,7 @@ impl Transfers {
                 slow_bytes += bytes;
                 if slow_bytes > allowed_bytes {
                     transfer.cut_off.cancel();
+                    ledger.favour_newest();
                 }
             }
         }

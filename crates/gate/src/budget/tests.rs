@@ -105,6 +105,24 @@ async fn a_waiter_cuts_off_the_newest_slow_clients() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_newcomer_does_not_wait_for_a_whole_crowd_of_stalled_clients() {
+    let (budget, mut stalled) = (budget(), JoinSet::new());
+    for _ in 0..300 {
+        let budget = budget.clone();
+        stalled.spawn(async move {
+            let (mut lease, cut_off) = (budget.reserve(Line::Uploads, 16 * MIB).await.ok()?, CancellationToken::new());
+            lease.begin_transfer(&Caller::default(), cut_off.clone());
+            cut_off.cancelled().await;
+            Some(())
+        });
+    }
+    sleep(Duration::from_secs(2)).await;
+    let began = Instant::now();
+    assert!(budget.reserve(Line::Uploads, 16 * MIB).await.is_ok());
+    assert!(began.elapsed() < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn uploads_that_are_slow_to_arrive_hold_nobody_up() {
     let (budget, began, mut leases) = (budget(), Instant::now(), Vec::new());
     for _ in 0..6 {
