@@ -150,6 +150,7 @@ impl Gate {
                 .timer(TokioTimer::new())
                 .header_read_timeout(self.limits.idle)
                 .max_buf_size(MAX_HEAD_BYTES)
+                .max_header_size(MAX_HEAD_BYTES)
                 // A request whose client has left still runs to its end, so that its bytes stay counted.
                 .half_close(true)
                 // Bodies are queued and not copied, so that they hold their lease until they are sent.

@@ -2,7 +2,7 @@
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use oncekv_access::{Access, Credentials};
-use oncekv_gate::{Gate, Limits};
+use oncekv_gate::{Gate, Limits, MAX_HEAD_BYTES};
 use oncekv_memstore::MemStore;
 use oncekv_types::{
     Change, Cursor, Error, Key, MAX_VALUE_BYTES, PageSize, Request, Response, Scan, Service, Space, Span, Value, Write,
@@ -188,6 +188,13 @@ async fn silent_clients_are_dropped() {
     assert_eq!(status(&answer(server.begin("PUT /v1/kv/a", 10).await).await), "408");
     assert_eq!(answer(idle).await, "");
     until(|| server.gate.open_connections() == 0 && server.gate.body_bytes() == 0).await;
+}
+
+#[tokio::test]
+async fn a_head_just_over_its_limit_is_refused() {
+    let server = Server::start(Limits::default()).await;
+    assert_eq!(status(&server.ask(&format!("GET /healthz?{}", "a".repeat(MAX_HEAD_BYTES - 300)), b"").await), "200");
+    assert_eq!(status(&server.ask(&format!("GET /healthz?{}", "a".repeat(MAX_HEAD_BYTES - 30)), b"").await), "431");
 }
 
 #[tokio::test]
