@@ -99,7 +99,7 @@ impl Transport {
             let choice = self.routes().choose(call.key.as_deref(), call.reads());
             let attempt = tokio::select! {
                 attempt = self.attempt(&choice.url, call) => attempt,
-                () = self.deposed(&choice.url, call) => Err(Setback::InDoubt("it is slow to answer, and another node leads".into())),
+                () = self.deposed(&choice.url, call) => Err(Setback::InDoubt("it is slow to answer; it may be cut off from the leader, or from a majority".into())),
             };
             let setback = match attempt {
                 Ok(response) => match finish(response).await {

@@ -72,10 +72,14 @@ impl Findings {
         if !node.up {
             let step = match (available, node.replicas) {
                 (false, _) => format!("restart {name}"),
-                (true, 0) => format!("restart {name}, or `oncekv node forget {name}` if it is gone for good"),
+                (true, 0) => {
+                    format!("restart {name} (with an empty folder, after a `recover`), or `oncekv node forget {name}`")
+                }
                 (true, _) => format!("restart {name}, or preview `oncekv node drain {name} --dry-run`"),
             };
-            return self.add(format!("{name} unreachable for {}", time(node.silent_seconds)), Some(step));
+            // Only placement knows for how long.
+            let since = if node.silent_seconds > 0 { format!(" for {}", time(node.silent_seconds)) } else { "".into() };
+            return self.add(format!("{name} unreachable{since}"), Some(step));
         }
         let suspect = || Some(format!("check the disk of {name}; `oncekv node drain {name}` moves its data away"));
         let more_room = || Some("delete keys, or add nodes".into());

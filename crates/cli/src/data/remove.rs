@@ -49,10 +49,13 @@ impl Options {
             return if cluster.json { say(json!({ "key": key, "deleted": true })) } else { Ok(()) };
         }
         let prefix = if self.recursive { folder_prefix(key) } else { key.clone() };
-        let mut deleted = delete_span(client, &prefix, "").await?;
+        let mut deleted = 0;
+        // First, since an access key for the folder does not cover this one, and a refusal must change nothing.
         if prefix != *key {
-            deleted += delete_span(client, key, &format!("{key}\0")).await?;
+            let own = delete_span(client, key, &format!("{key}\0")).await;
+            deleted += own.with_context(|| format!("the key {key:?} itself (`rm -r {prefix}` leaves it out)"))?;
         }
+        deleted += delete_span(client, &prefix, "").await?;
         cluster.report(json!({ "deleted": deleted }), format_args!("Deleted {}", counted(deleted, "key")))
     }
 }
