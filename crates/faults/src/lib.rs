@@ -5,6 +5,7 @@
 mod audit;
 mod client;
 mod cluster;
+mod keys;
 mod load;
 mod nemesis;
 mod record;

@@ -7,7 +7,7 @@ use crate::{
     eventually,
     record::Record,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use oncekv_types::ClusterStatus;
 use rand::{SeedableRng, rngs::SmallRng};
 use std::{fmt::Display, path::PathBuf, sync::Arc, thread, time::Duration};
@@ -64,12 +64,10 @@ impl Bench {
         let mut trial = Trial { cluster, client, rng: SmallRng::seed_from_u64(self.seed), binary: self.binary.clone() };
         let run = || {
             trial.settle()?;
-            if self.secure {
-                trial.use_stored_key()?;
-            }
+            let revoked = self.secure.then(|| trial.make_keys()).transpose()?;
             story(&mut trial)?;
             trial.judge()?;
-            trial.check_logs()
+            revoked.map_or(Ok(()), |revoked| trial.check_keys(&revoked))
         };
         let Err(mut error) = { run }() else { return Ok(()) };
         // A dead node or a wrong answer is likelier to be the cause than the step that then failed.
@@ -103,24 +101,6 @@ impl Trial {
             Ok(()) => attempt(&self.client).map(Ok),
             Err(death) => Ok(Err(death)),
         })?
-    }
-
-    /// Unlike the first admin key, a stored one depends on the cluster.
-    fn use_stored_key(&mut self) -> Result<()> {
-        let mut access = self.cluster.access.clone();
-        access.token = Some(self.until(Client::create_admin_key)?);
-        self.client = Client::new(&self.cluster.endpoints(), &access, self.client.record.clone());
-        Ok(())
-    }
-
-    fn check_logs(&self) -> Result<()> {
-        for access in [&self.cluster.access, &self.client.access].into_iter().filter(|it| it.token.is_some()) {
-            for node in self.cluster.all() {
-                let logged = self.cluster.log(node)?.contains(access.credentials().secret());
-                ensure!(!logged, "the log of {} holds a secret", name(node));
-            }
-        }
-        Ok(())
     }
 
     /// Waits until the cluster is healthy.

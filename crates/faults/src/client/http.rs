@@ -136,6 +136,10 @@ impl Client {
         Ok(made["token"].as_str().context("the new key has no token")?.into())
     }
 
+    pub fn is_unauthorized(&self) -> bool {
+        self.send(self.request("GET", "/v1/routes"), &[]).reply.is_ok_and(|reply| reply.status == 401)
+    }
+
     pub fn routes(&self) -> Result<Vec<RouteHint>> {
         Ok(serde_json::from_str::<RouteHints>(&self.call("GET", "/v1/routes")?)?.routes)
     }
