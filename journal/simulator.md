@@ -71,7 +71,7 @@ Seed 705, on a commit that changed only the pacing of copies, lost two acknowled
 
 The cost is one round trip before a moved range's space is freed. While a value has no copy at all, former members keep that range's space.
 
-Three of the losses so far needed damage on one node beside a long absence of another, which random decks seldom draw. So one run in eight now has just that. Its first 3,000 seeds found a range that could elect nobody: of two voters, one had a damaged tail and the other only the start of it. The first gave way only if nobody had its first damaged entry. It now votes for anyone who has the best log of the others. Seed 313063 then showed the mirror image, with a learner ahead of the second voter, and with it the common cause: the leader took the end of its log from whichever member it happened to feed first. Only voters count for that now.
+Three of the losses so far needed damage on one node beside a long absence of another, which random decks seldom draw. So one run in eight now has just that. Its first 3,000 seeds found a range that could elect nobody: of two voters, one had a damaged tail and the other only the start of it. The first gave way only if nobody had its first damaged entry. It now votes for anyone who has the best log of the others. Seed 313063 then showed the mirror image, with a learner ahead of the second voter, and with it the common cause: the leader took the end of its log from whichever member it happened to feed first. Only voters count for that now. In seed 503659 the entries before the damaged one were lost on their way, and their holder never stood again to resend them. It now does, until someone has them.
 
 ## Forced recovery
 

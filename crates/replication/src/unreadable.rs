@@ -2,8 +2,8 @@
 //!
 //! A replica can't hand such an entry on, so nobody is made to wait for it. It asks every other member for the end of
 //! its log. What only this replica has was never committed, so it then gives way: it votes for a candidate that has the
-//! best of those logs, and all that comes before the entry. If none of them has the entry, it also stands no more,
-//! until a new leader has overwritten it.
+//! best of those logs, and all that comes before the entry. Once one of them has all of that, and none has the
+//! entry, it also stands no more, until a new leader has overwritten it.
 
 use crate::Group;
 use oncekv_types::Position;
@@ -36,7 +36,7 @@ impl Group {
     }
 
     pub(crate) fn has_disowned(&self) -> bool {
-        self.best_elsewhere().is_some_and(|best| Some(best) < self.unreadable())
+        self.best_elsewhere().is_some_and(|best| best >= self.last_readable() && Some(best) < self.unreadable())
     }
 
     fn best_elsewhere(&self) -> Option<Position> {

@@ -3,6 +3,7 @@
 use crate::{fill, members, route, spoil, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
 use oncekv_types::{Error, Key, Request, Space};
+use oncekv_wire::{Body, GroupMessage, Message};
 
 /// Leaves a put in the leader's log alone, and reboots the followers, which will then take that log as their floor.
 fn strand_a_put(cluster: &mut Cluster) -> [usize; 3] {
@@ -40,6 +41,28 @@ fn nobody_waits_for_an_uncommitted_entry_that_is_damaged() {
         for _ in 0..20 {
             cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
         }
+        cluster.end_faults();
+        time_to_write(cluster, one, "k");
+    });
+}
+
+#[test]
+fn the_entries_before_a_damaged_one_are_offered_again_if_they_are_lost_on_the_way() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        cluster.isolate(leader, Cut::Drop);
+        let small = cluster.write("small", Some(100));
+        cluster.submit(leader, Request::Write(small));
+        let [_, one, _] = strand_a_put(cluster);
+        cluster.kill(leader);
+        for _ in 0..20 {
+            cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
+        }
+        cluster.end_faults();
+        cluster.script.censor = Some(Box::new(
+            |_, _, message| matches!(message, Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) if !entries.is_empty()),
+        ));
+        cluster.sleep(secs(3));
         cluster.end_faults();
         time_to_write(cluster, one, "k");
     });
