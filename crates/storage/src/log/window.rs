@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-/// Well under the time that counts as a stall, and well over the waits that a capped disk makes.
-const MOMENT: Duration = Duration::from_millis(400);
+/// Well under the time that counts as a stall, and over the waits that a capped disk makes.
+const MOMENT: Duration = Duration::from_millis(200);
 /// The smallest window, as a part of the largest.
 const LEAST_PART: u64 = 16;
 
@@ -50,8 +50,8 @@ mod tests {
     fn it_follows_the_disk_without_overshooting() {
         let window = &mut Window::default();
         let (bytes, longest) = fill(window, 4e6);
-        assert!(bytes.abs_diff(1_600_000) < 10 && longest < 0.41, "{bytes} bytes, {longest} s");
+        assert!(bytes.abs_diff(800_000) < 10 && longest < 0.21, "{bytes} bytes, {longest} s");
         assert_eq!(fill(window, 100e6).0, MOST_BYTES);
-        assert!(fill(window, 4e6).0.abs_diff(1_600_000) < 10);
+        assert!(fill(window, 4e6).0.abs_diff(800_000) < 10);
     }
 }
