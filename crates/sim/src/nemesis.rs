@@ -39,7 +39,11 @@ const FAULTS: [(&str, u32, Fault); 21] = [
 ];
 
 /// The faults of a run in which one disk decays all the time, so that values often have only one intact copy.
-const BESIDE_DECAY: [&str; 7] = ["kill", "pause", "partition", "full file system", "join", "drain", "burst of load"];
+/// The first set gets members replaced, and the second leaves entries uncommitted.
+const BESIDE_DECAY: [&[&str]; 2] = [
+    &["kill", "pause", "partition", "full file system", "join", "drain", "burst of load"],
+    &["kill", "kill all", "power cut", "power cut of several", "partition", "bad links", "broken connections"],
+];
 
 #[derive(Default)]
 pub(crate) struct Nemesis {
@@ -141,9 +145,10 @@ impl Nemesis {
 
     pub fn rampage(&mut self, cluster: &mut Cluster) {
         let percent = cluster.dice.pick(&[20, 50, 100]);
-        let chosen = FAULTS.iter().filter(|fault| match self.decays {
-            true => BESIDE_DECAY.iter().any(|name| fault.0.ends_with(name)),
-            false => fault.0.ends_with("load") || cluster.dice.chance(percent),
+        let beside_decay = self.decays.then(|| cluster.dice.pick(&BESIDE_DECAY));
+        let chosen = FAULTS.iter().filter(|fault| match beside_decay {
+            Some(names) => names.iter().any(|name| fault.0.ends_with(name)),
+            None => fault.0.ends_with("load") || cluster.dice.chance(percent),
         });
         let deck: Vec<_> = chosen.flat_map(|fault| std::iter::repeat_n(fault, fault.1 as usize)).collect();
         let longest_gap = cluster.dice.pick(&[secs(1), secs(3), secs(6)]);
