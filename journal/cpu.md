@@ -17,6 +17,7 @@ while other work shared the machine, and are good to about 10%. Figures are CPU-
 | Value cache of 4 MiB, in the hope that buffers stay in the CPU's cache (*busy*) | 2.6 | 3.1 | no |
 | The allocator never gives pages back (*busy*) | 2.6 | 2.9 | no |
 | No huge pages in the allocator (*busy*) | 2.6 | 3.4 | no |
+| Batches at least 1.5 ms apart, unless large or from a lone writer (*busy*, on four cores, with `bench/run.py`; alternating runs, whose spread hides any gain) | 2.9, 2.4, 2.0 | 2.4, 2.1, 2.2 | no |
 
 `docs/performance.md` has the current figure.
 
@@ -30,5 +31,6 @@ core. Disk threads took 32% before AIO, and 8% after.
 ## What is left
 
 The kernel's TCP path is about 30%. User code is about 40%, and flat: the allocator is 6%, and no function of ours
-reaches 0.5%. A put is six messages and about seven system calls on each node. Getting to the goal would take fewer,
+reaches 0.5%. By callers, half of the user time is the node's loop, and its largest parts are applying entries (11% of user
+time) and choosing blocks (5%). A put is six messages and about seven system calls on each node. Getting to the goal would take fewer,
 larger messages, which costs latency, or one thread that owns the sockets, the node and the disk's completions.

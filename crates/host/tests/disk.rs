@@ -243,3 +243,19 @@ fn a_damaged_or_missing_table_never_gives_a_wrong_answer() {
     fs::remove_dir_all(table.parent().unwrap()).unwrap();
     assert!(matches!(read_all(), Err(DiskError::IndexDamaged(_))));
 }
+
+#[test]
+fn a_table_that_the_device_refuses_is_unreadable_for_as_long_as_it_does() {
+    let (scratch, model) = small_index();
+    let (table, aside) = (scratch.index_files(".table").remove(0), scratch.0.path().join("aside"));
+    let tables = scratch.open().unwrap().tables();
+    fs::rename(&table, &aside).unwrap();
+    // Reading this gives EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", &table).unwrap();
+    assert!(matches!(contents(&*tables), Err(DiskError::Unreadable(_))));
+    assert!(RealDisk::is_index_unreadable(scratch.0.path()));
+
+    fs::rename(&aside, &table).unwrap();
+    assert!(!RealDisk::is_index_unreadable(scratch.0.path()));
+    assert_eq!(contents(&*scratch.open().unwrap().tables()), Ok(model));
+}
