@@ -19,6 +19,7 @@ scenarios! {
     the_cut_off_side_refuses: CutOff,
     an_empty_disk_makes_no_majority: EmptyDisk,
     an_old_disk_makes_no_majority: OldDisk,
+    an_empty_node_frees_one_that_rebooted_beside_a_dead_one: RebootBesideDead,
     a_lagging_node_gets_only_the_difference: CatchUp,
     a_dead_node_is_replaced_and_returns_harmless: LostNode,
     damage_is_found_and_repaired: Damage,

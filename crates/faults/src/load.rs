@@ -116,7 +116,11 @@ impl User {
 
     fn delete_many(&mut self) -> bool {
         let keys = Vec::from_iter((0..4).map(|_| self.key()).collect::<BTreeSet<_>>());
-        if self.s3 { self.client.s3_delete_many(&keys) } else { self.client.delete_many(&keys) }
+        match self.versions.get(&keys[0]) {
+            _ if self.s3 => self.client.s3_delete_many(&keys),
+            Some(version) if self.rng.random() => self.client.delete_version(&keys[0], version),
+            _ => self.client.delete_many(&keys),
+        }
     }
 
     fn use_both(&mut self) -> bool {

@@ -3,7 +3,7 @@
 use super::{Change, Client, Exchange, Found};
 use anyhow::{Context, Result, ensure};
 use oncekv_api::{RouteHint, RouteHints, ScanLine, encode, encode_pairs};
-use oncekv_history::{Action, Entry, Outcome, Scan, Seen, Span};
+use oncekv_history::{Action, Condition, Entry, Outcome, Scan, Seen, Span};
 use oncekv_types::ClusterStatus;
 use serde_json::{Value, json};
 use std::{ops::Range, thread, time::Duration};
@@ -58,6 +58,19 @@ impl Client {
         let sent = self.send(self.request("POST", "/v1/delete"), json!({ "keys": keys }).to_string().as_bytes());
         let outcomes: Vec<_> = keys.iter().map(|key| self.add_write(&Change::delete(key), &sent, |_| None)).collect();
         outcomes.iter().all(|outcome| *outcome == Outcome::Deleted)
+    }
+
+    /// Deletes a key through the batch request, if it still has this version. The answer doesn't say whether it had.
+    pub fn delete_version(&self, key: &str, version: &str) -> bool {
+        let body = json!({ "keys": [key], "versions": [version] }).to_string();
+        let sent = self.send(self.request("POST", "/v1/delete"), body.as_bytes());
+        let change = Change { condition: Condition::Version(version.into()), ..Change::delete(key) };
+        self.add_write(&change, &sent, |reply| (reply.status == 204).then_some(Outcome::Unknown));
+        let done = sent.reply.is_ok_and(|reply| reply.status == 204);
+        if done && self.get(key).flatten().is_some_and(|found| found.version == version) {
+            self.record.wrong(format_args!("{key:?} still has {version}, which was deleted"));
+        }
+        done
     }
 
     /// `None` if it failed, and `Some(None)` if the key is absent.

@@ -29,6 +29,8 @@ pub enum Scenario {
     EmptyDisk,
     /// Nor does a node with an old copy of its disk, rebooted or not
     OldDisk,
+    /// A node that reboots while another is dead waits, and an empty node in the dead one's place loses nothing
+    RebootBesideDead,
     /// A node that missed changes to 1% of the data receives little more than those
     CatchUp,
     /// A dead node's replicas are rebuilt elsewhere, and it serves nothing stale when it returns
@@ -67,6 +69,7 @@ impl Scenario {
                 quorum::forgetful(bench, quorum::Loss::Old)?;
                 quorum::forgetful(bench, quorum::Loss::OldAndRebooted)
             }
+            Self::RebootBesideDead => quorum::reboot_beside_dead(bench),
             Self::CatchUp => repair::catch_up(bench),
             Self::LostNode => repair::lost_node(bench),
             Self::Damage => repair::damage(bench),

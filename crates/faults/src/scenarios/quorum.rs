@@ -74,6 +74,27 @@ pub fn cut_off(bench: &Bench) -> Result<()> {
     })
 }
 
+/// A and B hold writes that C lacks. B dies for good, and A reboots.
+pub fn reboot_beside_dead(bench: &Bench) -> Result<()> {
+    bench.trial(Shape::small(3), |trial| {
+        let [a, b, c] = [0, 1, 2];
+        trial.client.must_write_all(&documents())?;
+        trial.settle()?;
+        trial.cluster.kill([c])?;
+        trial.client.at(a).must_write_all(&documents())?;
+        trial.cluster.kill([a, b])?;
+        ensure!(trial.cluster.lose_witness(a), "the node kept no witness");
+        [a, c].into_iter().try_for_each(|node| trial.cluster.start(node))?;
+        trial.until(|client| [a, c].iter().try_for_each(|&node| client.at(node).call("GET", "/healthz").map(drop)))?;
+        all_refuse(&trial.client, &[a, c])?;
+
+        files::empty(&trial.cluster.data(b))?;
+        trial.cluster.lose_witness(b);
+        trial.cluster.start(b)?;
+        trial.cluster.all().try_for_each(|node| trial.client.at(node).must_scan("doc/").map(drop))
+    })
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
     Empty,
