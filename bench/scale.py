@@ -1,94 +1,127 @@
 """The experiments behind docs/sizing.md: throughput as nodes are added, and the loss of a node under load."""
 
 import csv
+import json
 import os
 import random
+import re
 import signal
 import statistics
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import pairwise
-from subprocess import CalledProcessError
+from urllib.request import Request, urlopen
 
 from cluster import Cluster, Figures, Results
 
 # Live values, as a part of what the disks hold.
 FULL = 0.6
 WORKERS_PER_NODE = 8
-# Of the steady phase, left out of every figure, so that placement has met the uneven traffic.
+# Left out of every figure once the last client has loaded, so that placement has met the uneven traffic.
 SETTLE_S = 40
-# After the last figure, so that of several clients none is measured while another has stopped.
-LINGER_S = 15
-LOSE_AT_S = 90
+# Measured before a node is lost, and then afterwards.
+MEASURE_S = 60
+# How much later than another one client may finish loading.
+SKEW_S = 100
 REPAIR_AFTER_S = 10
 
 
-def workload(nodes: int, cluster: Cluster) -> str:
-    """Drafts with Zipf keys. With a site for every three nodes, the hottest key takes an eighth of a disk."""
-    nodes //= cluster.options.clients
-    load_bytes = int(FULL * cluster.options.disk_gib * 2**30 * nodes / 3)
-    size = f"--load={load_bytes} --sites={nodes // 3} --workers={WORKERS_PER_NODE * nodes}"
-    return f"--workload=drafts --max=400KB {size} --seed={random.getrandbits(32)} --timeout=5m"
+class Run(threading.Thread):
+    """One client's part. Its thread takes the cluster's status over and over, once every client has loaded."""
+
+    def __init__(self, nodes: int, cluster: Cluster) -> None:
+        super().__init__(daemon=True)
+        cluster.start(nodes, setting=(f"repair.after={REPAIR_AFTER_S}s",))
+        self.nodes, self.cluster, self.ended = nodes, cluster, threading.Event()
+        self.seen: list[tuple[float, Figures]] = []
+        self.loaded_at = self.settled_at = 0.0
+
+    def ask(self, path: str, method: str = "GET") -> str:
+        request = Request(f"{self.cluster.endpoint.split(',')[0]}/v1/{path}", method=method)
+        with urlopen(request, b"" if method == "PUT" else None, timeout=15) as answer:
+            return str(answer.read().decode())
+
+    def run(self) -> None:
+        # Clients find each other's times in the store.
+        self.ask(f"kv/loaded/{self.loaded_at}", "PUT")
+        while len(times := re.findall(r"loaded/([0-9.]+)", self.ask("scan?prefix=loaded/"))) < self.clients:
+            time.sleep(1)
+        self.settled_at = max(map(float, times)) + SETTLE_S
+        while not self.ended.wait(1):
+            with suppress(OSError):
+                status = json.loads(self.ask("status"))
+                if status["complete"]:
+                    self.seen.append((time.time(), status))
+
+    @property
+    def clients(self) -> int:
+        return int(self.cluster.options.clients)
+
+    def bench(self, seconds: int, more: str = "", each_second: Callable[[], None] = lambda: None) -> Results:
+        """Drafts with Zipf keys. With a site for every three nodes, the hottest key takes an eighth of a disk."""
+
+        def on_second(figures: Figures) -> None:
+            if (figures["phase"], figures["second"]) == ("steady", 1):
+                self.loaded_at = time.time() - 1
+                self.start()
+            each_second()
+
+        nodes = self.nodes // self.clients
+        load_bytes = int(FULL * self.cluster.options.disk_gib * 2**30 * nodes / 3)
+        size = f"--load={load_bytes} --sites={nodes // 3} --workers={WORKERS_PER_NODE * nodes}"
+        duration_s = SETTLE_S + seconds + (SKEW_S if self.clients > 1 else 1)
+        shape = f"--workload=drafts --max=400KB --seed={random.getrandbits(32)} --timeout=5m"
+        results = self.cluster.bench(f"{shape} {size} --duration={duration_s}s {more}", on_second)
+        self.ended.set()
+        if "steady" in results and self.settled_at + seconds > self.loaded_at + duration_s:
+            raise RuntimeError("another client took too long to load")
+        return results
 
 
 def scale(nodes: int, cluster: Cluster) -> Results:
-    cluster.start(nodes)
-    end_s = SETTLE_S + (cluster.options.seconds or 60)
-    results = cluster.bench(f"{workload(nodes, cluster)} --duration={end_s + LINGER_S}s")
+    """Of several clients' figures, take the mean."""
+    run = Run(nodes, cluster)
+    results = run.bench(MEASURE_S)
     if "steady" not in results:
         return results
-    settled, load = results["steady"]["series"][SETTLE_S:end_s], results["load"]["series"]
+    settled = results["steady"]["series"][round(run.settled_at - run.loaded_at) :][:MEASURE_S]
     mb_per_s = statistics.mean(second["put_mb_per_s"] for second in settled)
+    (t0, first), *_, (t1, last) = (it for it in run.seen if 0 <= it[0] - run.settled_at <= MEASURE_S)
+    saved = [sum(node["metrics"]["disk"]["saved_bytes_total"] for node in it["nodes"]) for it in (first, last)]
+    spread = (it["second"] for it in results["load"]["series"] if it["put_mb_per_s"] > 0.85 * mb_per_s)
     figures = {
-        "mb_per_s_for_three_nodes": round(mb_per_s * cluster.options.clients * 3 / nodes, 2),
+        "acked_mb_per_s_for_three_nodes": round(mb_per_s * run.clients * 3 / nodes, 2),
+        # Lower, if followers are falling behind.
+        "logged_mb_per_s_a_node": round((saved[1] - saved[0]) / (t1 - t0) / nodes / 1e6, 2),
         "ops_per_s": round(statistics.mean(second["ops_per_s"] for second in settled)),
-        "load_spread_s": next((it["second"] for it in load if it["put_mb_per_s"] > 0.85 * mb_per_s), None),
-        "ranges": cluster.status()["ranges"],
+        "load_spread_s": next(spread, None),
+        "ranges": last["ranges"],
     }
     return results | {"settled": figures}
 
 
-class Watch(threading.Thread):
-    """Takes the cluster's status over and over, with its time."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        super().__init__(daemon=True)
-        self.cluster, self.ended = cluster, threading.Event()
-        self.seen: list[tuple[float, Figures]] = []
-
-    def run(self) -> None:
-        while not self.ended.wait(1):
-            with suppress(CalledProcessError):
-                status = self.cluster.status()
-                if status["complete"]:
-                    self.seen.append((time.time(), status))
-
-
 def loss(nodes: int, cluster: Cluster) -> Results:
-    """In an open loop, the fullest node goes silent. With `--endpoint`, destroy a machine when told to."""
-    cluster.start(nodes, setting=(f"repair.after={REPAIR_AFTER_S}s",))
-    watch = Watch(cluster)
+    """In an open loop, the fullest node goes silent. With `--endpoint`, destroy the machine that it names."""
+    run, lost = Run(nodes, cluster), []
 
-    def each_second(figures: Figures) -> None:
-        if (figures["phase"], figures["second"]) != ("steady", LOSE_AT_S):
+    def each_second() -> None:
+        if lost or not run.seen or time.time() < run.settled_at + MEASURE_S:
             return
-        members = cluster.status()["nodes"]
-        at = max(range(nodes), key=lambda at: members[at]["live_bytes"])
-        print(f"losing {members[at]['name']}", flush=True)
-        watch.start()
+        members = run.seen[-1][1]["nodes"]
+        lost.append(max(range(1, nodes), key=lambda at: members[at]["live_bytes"]))
+        print(f"losing {members[lost[0]]['name']}", flush=True)
         if cluster.pids:
-            os.kill(cluster.pids[at], signal.SIGSTOP)
-            cluster.callback(os.kill, cluster.pids[at], signal.SIGKILL)
+            os.kill(cluster.pids[lost[0]], signal.SIGSTOP)
+            cluster.callback(os.kill, cluster.pids[lost[0]], signal.SIGKILL)
 
     with tempfile.NamedTemporaryFile("r") as trace:
-        pace = f"--rate={cluster.options.rate} --duration={LOSE_AT_S + (cluster.options.seconds or 90)}s"
-        rest = f"--exactly-once --trace={trace.name} --read-back=0s"
-        results = cluster.bench(f"{workload(nodes, cluster)} {pace} {rest}", each_second)
+        more = f"--rate={cluster.options.rate} --exactly-once --trace={trace.name} --read-back=0s"
+        results = run.bench(MEASURE_S + (cluster.options.seconds or MEASURE_S), more, each_second)
         puts = [(float(it["began_unix_s"]), float(it["seconds"])) for it in csv.DictReader(trace) if it["kind"] == "put"]
-    watch.ended.set()
-    return results | {"loss": judge_loss(watch.seen, puts)} if watch.seen else results
+    return results | {"loss": judge_loss(run.seen, puts)} if lost else results
 
 
 def judge_loss(seen: list[tuple[float, Figures]], puts: list[tuple[float, float]]) -> Figures:
@@ -108,7 +141,7 @@ def judge_loss(seen: list[tuple[float, Figures]], puts: list[tuple[float, float]
         "lost_MB": lost["live_bytes"] // 10**6,
         "lost_replicas": lost["replicas"],
         "slowest_put_ms": put_ms(1, lost_at - 2, start),
-        "p99_ms_before": put_ms(0.99, lost_at - LOSE_AT_S + SETTLE_S, lost_at - 2),
+        "p99_ms_before": put_ms(0.99, lost_at - MEASURE_S, lost_at - 2),
         "p99_ms_in_repair": put_ms(0.99, start, end or seen[-1][0]),
         "repair_s": end and round(end - start, 1),
     }

@@ -86,9 +86,11 @@ impl Findings {
         if disk.stalled {
             self.add(format!("{name} has a stalled disk"), suspect());
         }
-        if disk.damaged_values_total > 0 || disk.missing_values > 0 {
+        if disk.damaged_values_total > 0 {
             let (found, left) = (counted(disk.damaged_values_total, "damaged value"), disk.missing_values);
             self.add(format!("{name} has found {found} since it started; {left} still to repair"), suspect());
+        } else if disk.missing_values > 0 && node.metrics.replicas_recovering == 0 {
+            self.add(format!("{name} has {} still to fetch", counted(disk.missing_values, "value")), None);
         }
         if disk.full {
             self.add(format!("{name} is full, and refuses puts"), more_room());
