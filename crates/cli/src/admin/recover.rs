@@ -133,6 +133,9 @@ impl Plan {
             lines.push(format!(
                 "Unreachable: {names}. If their disks can be brought back, do that instead: it loses nothing."
             ));
+            if self.unreachable.len() == 1 {
+                lines.push(format!("So does starting {names} with an empty folder, if no other disk was lost."));
+            }
             lines.push("Otherwise make sure that they are stopped, and never start them on those disks again.".into());
         }
         lines.push(format!("To go ahead: oncekv recover --accept-data-loss {}", self.code()));

@@ -71,7 +71,7 @@ impl Findings {
         let (name, disk) = (&node.name, &node.metrics.disk);
         if !node.up {
             let step = match (available, node.replicas) {
-                (false, _) => format!("restart {name}"),
+                (false, _) => format!("restart {name} (with an empty folder, only if its disk is gone)"),
                 (true, 0) => {
                     format!("restart {name} (with an empty folder, after a `recover`), or `oncekv node forget {name}`")
                 }
