@@ -3,13 +3,47 @@
 A node takes thousands of connections, each of which may carry 16 MiB, and clients may be slow on purpose. The bodies
 must fit in a fixed budget, and slow clients must not starve the others.
 
-## Sharing the budget
+## Keeping slow clients from holding it
 
 | Option | Why not, or why |
 |---|---|
-| A fair semaphore of bytes | Not built. Eight stalled uploads of 16 MiB would hold all 128 MiB, and small requests would queue behind large ones |
+| A fair semaphore of bytes, alone | Not built. Eight stalled uploads of 16 MiB would hold all 128 MiB, and small requests would queue behind large ones |
 | A least speed for every transfer | Not built. It cuts off honest clients on slow links even when memory is plentiful |
-| **A body takes at most half of what is free; while someone waits, slow transfers keep half of the budget** | Chosen. It needs no timer for each request, and does nothing until memory is short. The newest are cut off, so the others finish |
+| While someone waits, transfers older than 0.3 s keep half of the budget | The first version. Seven uploads of 16 MiB that share a gigabit link take a second each, so honest ones would be cut off. That was found by reading; loopback never showed it |
+| **The same, for transfers that are not on course to end within 2.3 s** | Chosen. It counts each connection's bytes, and does nothing until memory is short. The newest are cut off, so the others finish |
+
+## Who gets the memory next
+
+At first there was no order: a body could take half of what was free, waiters raced for it, and the losers got 429 after
+0.9 s. With values of 2 to 16 MiB from 32 clients, the large ones kept losing. Three of four runs ended with a put that
+failed after 10 s of that.
+
+Three nodes on capped disks (images in memory), a load of 2 GB and then 30 s of overwrites, on six cores of a busy
+machine. The disks take 17 such puts a second, so 32 clients wait 1.9 s on average whatever the order. Each row adds to
+the one above, and all ran at 93 to 104 MB/s.
+
+| Version | Put p99 in s: load, overwrites | Puts refused with 429 |
+|---|---|---|
+| A race | 6.1, 4.0; the other runs failed while loading, at 7.3 and 5.9 | 177 of 391, in the one run that counted them |
+| A line, with an eighth of the budget for those who go out of turn | 5.9, 5.6; 4.8, 4.0; 4.8, 4.0 | 122 of 941 |
+| Only 32 MiB may be queued for the disks | 5.4, 5.5 | 0 of 827 |
+| Only 4 MiB may go out of turn to a busy disk | 5.9, 4.1 | 0 of 821 |
+| **The final rules**, on a later main whose log also limits its backlog by the disk's speed | **3.5, 3.2; 3.1, 3.3** | **0 of 1,668** |
+
+- **The wrong guess was that a line would be enough.** It let 112 MiB into the store, where a leader that has a third of
+  the disks needs over 3 s for that, and the store refuses what has waited 3 s. So bodies were still sent in vain. Letting
+  the store wait longer would have left too little time to commit, and turned some 429s into 504s.
+- **Going out of turn is not free.** With 16 MiB for it, such uploads made up nearly half of the disks' queue. Put p50
+  fell to 1.0 s, and those in line paid for it.
+- **A wait may be long.** With 128 clients the line is 15 s long. Allowing 5 s a MB failed 6 puts of 922, and 10 s a MB
+  none of 947 (p99 14.9 s). So this wait is outside the 10 s in which an answer begins: the body has not been read yet.
+- **A strict line lets slow clients cost time.** Behind 300 stalled uploads of 16 MiB, an honest one waited 26 s while
+  each was found out. Now the newest waiter gets a turn after each cut, and it waited 0.3 s.
+
+What it costs: beside 500 stalled uploads of 2 MB, an honest one waits up to 0.35 s for as long as they stay in line,
+which is 22 s. Before, it waited up to 0.8 s, but they were all refused within one. With data in memory and no caps, three runs
+each, 1,000 clients put documents at 609 to 658 MB/s (before: 463 to 724), and 16 clients put 16 MiB values at 737 to 855
+(before: 710 to 1,079). That is too noisy to rule out a loss of a tenth.
 
 ## A wrong guess: counting a value once it has arrived
 
@@ -32,6 +66,7 @@ on one cluster, and a peak never falls:
 | Then 100 clients putting 16 MiB at full speed | | 466 MiB |
 
 Another client put 150 KB and got 2 MB in turn meanwhile. Of about 3,400 such requests, two got 429.
+With the line, the first three cases and 300 stalled uploads of 16 MiB peaked at 354 MiB, and none of 2,328 requests got 429.
 
 ## The allocator
 

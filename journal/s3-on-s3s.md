@@ -50,6 +50,9 @@ lock or leader.
 
 MD5 runs on the connection's thread up to 64 KiB and on the blocking pool above that. That matches the HTTP API on capped
 disks at a mean of 150 KB. At 40 KB, on a machine short of CPU, seven runs gave 89% while loading and 86% while overwriting,
-under the goal of 90%; three on a later build met it (`docs/s3.md`). No quiet machine was free to settle that.
-A profile of that case showed MD5 at 11% of a node's time, and no other S3 function above 0.5%. Moving the
+under the goal of 90%; three on a later build gave 96% and 105%. Those runs ranged from 17 to 94 MB/s, so they measured the
+machine. Five alternating pairs on six cores that no other test used settled it at 99%: HTTP gave 94.8 to 95.5 MB/s loading
+and 97.6 to 98.0 overwriting, and S3 93.7 to 94.7 and 96.0 to 97.2. S3 took 8.6 to 11.0 CPU-seconds a GB a replica while
+overwriting, and HTTP 7.3 to 8.2, so it does fall behind where CPU is the limit.
+A profile of the first case showed MD5 at 11% of a node's time, and no other S3 function above 0.5%. Moving the
 threshold to 8 KiB changed nothing that showed above the noise (93 against 86 MB/s loading, 79 against 85 overwriting).
