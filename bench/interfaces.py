@@ -4,6 +4,8 @@
 It checks every answer. It needs botocore to sign S3 requests, and free space for five times --bytes.
 """
 
+# mypy: disable-error-code="import-untyped"
+
 import argparse
 import base64
 import hashlib
@@ -71,7 +73,8 @@ class Nodes:
 
     def run(self, *words: str, keep: bool = True) -> bytes:
         out = subprocess.PIPE if keep else subprocess.DEVNULL
-        done = subprocess.run([self.options.binary, *words, *self.flags], stdout=out, stderr=subprocess.PIPE)
+        line = [self.options.binary, *words, *self.flags]
+        done = subprocess.run(line, stdout=out, stderr=subprocess.PIPE, check=False)
         assert done.returncode == 0, done.stderr
         return done.stdout
 
@@ -121,13 +124,22 @@ class Api:
 
 def limits(name: str, value: bytes, runs: int) -> None:
     """What the machine takes for a value: one synced write, and one trip over loopback."""
+
+    def write() -> None:
+        os.pwrite(file.fileno(), value, 0)
+        os.fdatasync(file)
+
+    def answer() -> None:
+        while far.recv(1):
+            far.sendall(value)
+
     with open("probe", "wb", buffering=0) as file:
-        timed(f"limit, synced write, {name}", lambda: (os.pwrite(file.fileno(), value, 0), os.fdatasync(file)), runs)
-    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
-        with socket.create_connection(server.getsockname()) as near, server.accept()[0] as far:
-            pool.submit(lambda: [far.sendall(value) for _ in range(runs) if far.recv(1)])
-            trip = lambda: (near.send(b"?"), near.recv(len(value), socket.MSG_WAITALL))
-            timed(f"limit, loopback, {name}", trip, runs)
+        timed(f"limit, synced write, {name}", write, runs)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        near, far = socket.create_connection(server.getsockname()), server.accept()[0]
+    with far, ThreadPoolExecutor() as pool, near:
+        pool.submit(answer)
+        timed(f"limit, loopback, {name}", lambda: (near.send(b"?"), near.recv(len(value), socket.MSG_WAITALL)), runs)
 
 
 def lone_values(nodes: Nodes) -> None:
@@ -189,7 +201,7 @@ def s3_delete(api: Api, prefix: str) -> int:
 
 def many_keys(nodes: Nodes) -> int:
     folder, shape = f"{BUCKET}/many/", [f"--size={SMALL_BYTES}", "--workers=256"]
-    keys = timed("keys, load", lambda: nodes.load(folder, nodes.options.keys * SMALL_BYTES, *shape))
+    keys: int = timed("keys, load", lambda: nodes.load(folder, nodes.options.keys * SMALL_BYTES, *shape))
     scan = Api(nodes, False).prepare("GET", f"/v1/scan?prefix={folder}")
     assert timed("keys, HTTP scan", scan, 3).count(b"\n") == keys + 1
     assert timed("keys, S3 list", lambda: sum(map(len, s3_pages(Api(nodes, True), "many/")))) == keys
