@@ -7,6 +7,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+REFERENCE_MIB_PER_S = 100
 CAP_OPS_PER_S = 3000
 SECTOR_BYTES = 512
 MKFS = {

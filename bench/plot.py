@@ -8,7 +8,7 @@ from typing import Any
 
 from matplotlib import pyplot
 
-from disk import CAP_BYTES_PER_S
+from disk import REFERENCE_MIB_PER_S
 
 REPLICAS = 3
 WINDOW_S = 5
@@ -41,7 +41,9 @@ def main() -> None:
     figure, axes = pyplot.subplots(3, sharex=True, figsize=(9, 7), layout="constrained")
     for path in options.results:
         draw(axes, path)
-    axes[0].axhline(CAP_BYTES_PER_S / 1e6, color="grey", linestyle="--", linewidth=1, label="the disk's cap")
+    axes[0].axhline(
+        REFERENCE_MIB_PER_S * 2**20 / 1e6, color="grey", linestyle="--", linewidth=1, label="the disk's cap"
+    )
     axes[0].legend(loc="lower left")
     axes[1].set_ylim(top=1.5)
     labels = ["MB/s acknowledged", f"Bytes written a byte\n(over {WINDOW_S} s)", "Put p99 of each second, ms"]

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from cases import CASES
 from cluster import Cluster, Figures, Results
-from disk import MKFS
+from disk import MKFS, REFERENCE_MIB_PER_S
 
 
 def per_second(series: list[Figures], counter: str) -> float:
@@ -60,7 +60,9 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `oncekv dev`")
     parser.add_argument("--fs", choices=MKFS, default="ext4", help="the file system")
     parser.add_argument("--disk-gib", type=float, default=4, help="each disk's size; the data is scaled to match")
-    parser.add_argument("--disk-mib-s", type=int, default=100, help="each disk's cap on reads, and on writes")
+    parser.add_argument(
+        "--disk-mib-s", type=int, default=REFERENCE_MIB_PER_S, help="each disk's cap on reads, and on writes"
+    )
     parser.add_argument("--endpoint", help="for the scale and loss cases: a running, empty cluster with such disks")
     parser.add_argument("--clients", type=int, default=1, help="with --endpoint: how many machines run this at once")
     parser.add_argument("--rate", type=int, help="for the loss cases: operations a second, from this client")

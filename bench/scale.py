@@ -53,6 +53,10 @@ class Run(threading.Thread):
         while not self.ended.wait(1):
             with suppress(OSError):
                 status = json.loads(self.ask("status"))
+                down = {node["http_url"] for node in status["nodes"] if not node["up"]}
+                if down:
+                    voters = [set(route["replicas"]) for route in json.loads(self.ask("routes"))["routes"]]
+                    status["ranges_short"] = sum(len(urls - down) < 3 for urls in voters)
                 if status["complete"]:
                     self.seen.append((time.time(), status))
 
@@ -105,7 +109,8 @@ def scale(nodes: int, cluster: Cluster) -> Results:
 
 def loss(nodes: int, cluster: Cluster) -> Results:
     """In an open loop, the fullest node goes silent. With `--endpoint`, destroy the machine that it names."""
-    run, lost = Run(nodes, cluster), []
+    run = Run(nodes, cluster)
+    lost: list[int] = []
 
     def each_second() -> None:
         if lost or not run.seen or time.time() < run.settled_at + MEASURE_S:
@@ -120,7 +125,9 @@ def loss(nodes: int, cluster: Cluster) -> Results:
     with tempfile.NamedTemporaryFile("r") as trace:
         more = f"--rate={cluster.options.rate} --exactly-once --trace={trace.name} --read-back=0s"
         results = run.bench(MEASURE_S + (cluster.options.seconds or MEASURE_S), more, each_second)
-        puts = [(float(it["began_unix_s"]), float(it["seconds"])) for it in csv.DictReader(trace) if it["kind"] == "put"]
+        puts = [
+            (float(it["began_unix_s"]), float(it["seconds"])) for it in csv.DictReader(trace) if it["kind"] == "put"
+        ]
     return results | {"loss": judge_loss(run.seen, puts)} if lost else results
 
 
@@ -132,11 +139,10 @@ def judge_loss(seen: list[tuple[float, Figures]], puts: list[tuple[float, float]
     def copied(status: Figures) -> list[int]:
         return [node["metrics"]["catch_up_bytes_total"] for node in status["nodes"]]
 
-    noticed, lost = next((at, node) for at, status in seen for node in status["nodes"] if not node["up"])
+    lost = next(node for _, status in seen for node in status["nodes"] if not node["up"])
     lost_at = min(at - node["silent_seconds"] for at, status in seen for node in status["nodes"] if not node["up"])
     start = lost_at + REPAIR_AFTER_S
-    whole = (at for at, status in seen if at > noticed and not status["ranges_at_risk"] + status["ranges_unavailable"])
-    end = next(whole, None)
+    end = next((at for at, status in seen if status.get("ranges_short") == 0), None)
     figures = {
         "lost_MB": lost["live_bytes"] // 10**6,
         "lost_replicas": lost["replicas"],
@@ -144,11 +150,14 @@ def judge_loss(seen: list[tuple[float, Figures]], puts: list[tuple[float, float]
         "p99_ms_before": put_ms(0.99, lost_at - MEASURE_S, lost_at - 2),
         "p99_ms_in_repair": put_ms(0.99, start, end or seen[-1][0]),
         "repair_s": end and round(end - start, 1),
+        "ranges_short": [status["ranges_short"] for at, status in seen if start <= at <= (end or at)][::4],
     }
     if end:
         # A peer's pace is that of its best stretch between two looks, so that waits and part seconds don't lower it.
         looks = [(at, copied(status)) for at, status in seen if start - 3 <= at <= end]
-        rates = [[(b - a) / (t1 - t0) for a, b in zip(was, now, strict=True)] for (t0, was), (t1, now) in pairwise(looks)]
+        rates = [
+            [(b - a) / (t1 - t0) for a, b in zip(was, now, strict=True)] for (t0, was), (t1, now) in pairwise(looks)
+        ]
         paces = [max(of_node) for of_node in zip(*rates, strict=True) if max(of_node) > 0]
         figures |= {
             "receivers": len(paces),
