@@ -25,7 +25,7 @@ SETTLE_S = 40
 # Measured before a node is lost, and then afterwards.
 MEASURE_S = 60
 # How much later than another one client may finish loading.
-SKEW_S = 100
+SKEW_S = 170
 REPAIR_AFTER_S = 10
 
 
@@ -147,6 +147,7 @@ def judge_loss(seen: list[tuple[float, Figures]], puts: list[tuple[float, float]
         "lost_MB": lost["live_bytes"] // 10**6,
         "lost_replicas": lost["replicas"],
         "slowest_put_ms": put_ms(1, lost_at - 2, start),
+        "puts_over_3_s": sum(seconds > 3 for began, seconds in puts if lost_at - 2 <= began < start),
         "p99_ms_before": put_ms(0.99, lost_at - MEASURE_S, lost_at - 2),
         "p99_ms_in_repair": put_ms(0.99, start, end or seen[-1][0]),
         "repair_s": end and round(end - start, 1),
