@@ -1,44 +1,19 @@
-# How long each command takes
+# How long each feature takes, through each interface
 
-The aim was to set each command beside its physical limit, and to close the worst gaps that lie in the HTTP API, the
-client or the commands.
+The aim was to set each one beside its physical limit, and to close the worst gaps. The current figures are in
+[Performance](../docs/performance.md#each-interface).
 
 ## Method, and how far to trust it
 
-`bench/interfaces.sh plain` and `bench/interfaces.sh tls` at 13e8de8, built for release without LTO. Three nodes and the
-client shared 22 cores of an AMD EPYC virtual machine and one uncapped disk, so each byte was written to that disk three
-times.
+A first round, at 13e8de8, timed only the commands, on a machine at a load of 55 to 195. The second used
+`bench/interfaces.py`, which adds HTTP, S3 and drains, measures the limits in the same run, and checks counts and bytes. It
+had six cores, but shared the disk and the kernel's threads with other work (load 25 to 75).
 
-**The machine was overloaded by other work (load average 55 to 195), and each column is one run.** A synced 8 KB `dd` took
-14 ms, and the same load of small keys ran at anything from 7,000 to 24,000 puts a second. So read these as upper bounds.
-Differences under about two times, including most of those between the columns, are within the noise.
+**So differences under two times are noise.** Loading a million keys took 49, 58, 81 and 78 s in four runs, and a synced
+write of 8 KB took 0.2 to 0.4 ms in five and 4.0 ms in one. The changes below were chosen from profiles, not from those times.
+From 200 MB to 2 GB, and from 100,000 keys to a million, most times grew 7 to 17 times. Ten million keys were not tried.
 
-| | Plain | TLS and a token | Beside it |
-|---|---|---|---|
-| Lone 8 KB put, client crate (median) | 1.7 ms | 1.6 ms | One round of syncs |
-| Lone 8 KB get, client crate (median) | 0.32 ms | 0.19 ms | Two loopback round trips |
-| `put`, 8 KB (median of 21) | 17 ms | 29 ms | `--version`: 7 to 10 ms |
-| `get`, 8 KB | 16 ms | 43 ms | The same |
-| `put`, 16 MiB | 76 ms | 145 ms | One synced copy by `dd`: 49 to 53 ms |
-| `get`, 16 MiB | 40 ms | 59 ms | |
-| `backup`, 1 GB of documents, to a synced file | 2.9 s | 3.0 s | `dd` reads it in 0.8 to 1.0 s, and the archive is written too |
-| `restore`, the same | 2.4 s | 4.4 s | `bench` loads as much in 4.0 to 4.3 s |
-| `cp -r` up | 1.8 s | 4.4 s | The same |
-| `cp -r` down | 2.8 s | 5.5 s | As `backup`, and 6,667 files to create |
-| `verify`, 1 GB | 1.7 s | 1.2 s | Three copies to read |
-| `rm -r`, its 6,667 keys | 0.25 s | 0.53 s | |
-| `ls`, a million keys | 1.7 s | 3.3 s | `curl` took 1.9 s where `ls` took 2.1 s, in an earlier run |
-| `ls -d`, their 10,000 folders | 0.19 s | 0.47 s | |
-| `backup`, a million keys of 100 B | 3.9 s | 4.8 s | It makes 2 GB of tar |
-| `verify`, the same | 6.9 s | 7.1 s | |
-| `rm -r`, the same | 35 s | 46 s | Putting them took 70 and 152 s |
-| `dev`, first start | 0.71 s | 0.67 s | |
-| `dev`, stop and restart, with a million keys | 0.59 and 0.29 s | 0.85 and 0.38 s | |
-
-Once each, by hand and without TLS: `dev --nodes 120` was ready in 14 s, and `node drain` moved 472 MB off one node of six
-in 5 s.
-
-## What was changed
+## The first round's changes
 
 **`rm -r` was the worst gap.** It sent one request a key, and the client alone used more CPU than a node did. It now sends
 250 keys a request, to `POST /v1/delete`. For 150,000 keys, old and new in turn on one cluster, twice:
@@ -54,10 +29,40 @@ has no range delete, and each value's space must still be counted as dead.
 **`verify` of small values** is paced by the nodes, at 4,000 keys a tick for each range. Checking four ranges at a time in
 place of two took a million keys from 13 s to 7 s.
 
+## The second round's
+
+| | Before | After, in three runs | Its limit in those four runs |
+|---|---|---|---|
+| `backup`, 2 GB | 6.5 s | 3.3, 4.7, 4.2 (TLS) | 3.1; 3.8, 3.1, 2.7 |
+| `cp -r` down, 2 GB | 7.4 s | 3.6, 3.6, 4.9 (TLS) | The same |
+| S3 batch deletes, a million keys | 66 s | 49, 51, 51 (TLS) | `rm -r`: 36; 33, 41, 37 |
+
+**Downloads spent their time changing threads.** A backup of 1 GB to `/dev/null` took 2.4 CPU-seconds where `curl` took 0.3
+for the same scan, and 40% of its profile was in futexes: each piece of the answer went from the connection's thread to the
+command's. Commands that don't upload now run on one thread. A wrong guess was page faults; with the allocator's purging
+off, the time was the same. A backup also syncs its file as it goes, where it used to leave all of that for the end.
+
+Part of the gain of `cp -r` may not be ours. Half of one profile was ext4 passing over recently deleted inodes.
+
+**S3's batch deletes** went in rounds of 128, each waiting for a sync. They now all go at once, as those of the HTTP API do.
+
+**`rm -r` was also unsafe.** After an unknown outcome it sent the same keys again, so the first request could still land
+after the command had returned, and delete what had been written since. An idempotency key would leave a record for each
+key. Each delete now names the version that was listed, which costs no record: 33 to 41 s for a million keys, and 35 s
+in the first round. This was found by reading.
+
 ## What was left
 
-- A backup reads one page of about 2 MiB ahead, so it gets about a third of this disk's speed. That is still over three
-  times a basic cloud volume's.
+- **A lone put of 8 KB** takes 1.5 to 1.9 ms, against 0.2 ms for a synced write. It crosses several threads on two nodes,
+  whose syncs share one disk here. It was not profiled.
+- **Tiny values cost CPU.** A delete takes about 23 µs on each replica, and the profile is flat: allocation 13%, copying 6%,
+  comparing keys 4%. Deleting a span in one entry would need a range delete in the index.
+- **`restore` of tiny values** takes 1.3 to 2 times as long as loading them, as each put also stores an idempotency record.
+  Without one, a late put could bring back a key that was deleted after the restore.
+- **A drain** takes five or six times as long as copying its data. Copies are paced, to keep clients' latency.
+- **An S3 put of 16 MiB** takes 13 to 32 ms more than one through HTTP without TLS, as its MD5 begins only once the body is whole.
+- **A command with TLS** takes 10 to 15 ms more than one without. The cause was not found.
+- A scan reads one page of about 2 MiB ahead, which gave `curl` 700 MB/s here.
 - A tar entry with its extended header takes at least 2 KiB, so archives of tiny values are large until compressed.
-- Starting a command costs about 7 ms more with the allocator's huge pages than without: see
+- Starting a command costs more with the allocator's huge pages than without: see
   [the front ends' memory](front-end-memory.md).
