@@ -15,10 +15,10 @@ must fit in a fixed budget, and slow clients must not starve the others.
 ## Who gets the memory next
 
 At first there was no order: a body could take half of what was free, waiters raced for it, and the losers got 429 after
-0.9 s. With values of 2 to 16 MiB from 32 clients, the large ones kept losing. Three of four runs ended with a put that
+0.9 s. With values of 2 to 16 MiB from 32 clients, the large ones kept losing. Two of three runs ended with a put that
 failed after 10 s of that.
 
-Three nodes on capped disks (images in memory), a load of 2 GB and then 30 s of overwrites, on six cores of a busy
+Three nodes on capped disks (images in memory), a load of 2 to 2.3 GB and then 30 s of overwrites, on six cores of a busy
 machine. The disks take 17 such puts a second, so 32 clients wait 1.9 s on average whatever the order. Each row adds to
 the one above, and all ran at 93 to 104 MB/s.
 
@@ -28,20 +28,24 @@ the one above, and all ran at 93 to 104 MB/s.
 | A line, with an eighth of the budget for those who go out of turn | 5.9, 5.6; 4.8, 4.0; 4.8, 4.0 | 122 of 941 |
 | Only 32 MiB may be queued for the disks | 5.4, 5.5 | 0 of 827 |
 | Only 4 MiB may go out of turn to a busy disk | 5.9, 4.1 | 0 of 821 |
-| **The final rules**, on a later main whose log also limits its backlog by the disk's speed | **3.5, 3.2; 3.1, 3.3** | **0 of 1,668** |
+| **The final rules**, on a later main, with other changes to the log | **3.5, 3.2; 3.1, 3.3** | **0 of 1,668** |
+| The same at 942d6bf, as `large-uniform-75` | 5.8, 4.0; 4.2, 3.9 | Not counted; no put failed |
+
+The line is each node's own, so a node that leads more ranges has a longer one. In the one run where that was watched, the
+nodes led 3, 59 and 28 ranges. That is the likely cause of the tail that is left.
 
 - **The wrong guess was that a line would be enough.** It let 112 MiB into the store, where a leader that has a third of
   the disks needs over 3 s for that, and the store refuses what has waited 3 s. So bodies were still sent in vain. Letting
   the store wait longer would have left too little time to commit, and turned some 429s into 504s.
-- **Going out of turn is not free.** With 16 MiB for it, such uploads made up nearly half of the disks' queue. Put p50
+- **Going out of turn is not free.** With 16 MiB for it, such uploads can make up nearly half of the disks' queue. Put p50
   fell to 1.0 s, and those in line paid for it.
 - **A wait may be long.** With 128 clients the line is 15 s long. Allowing 5 s a MB failed 6 puts of 922, and 10 s a MB
   none of 947 (p99 14.9 s). So this wait is outside the 10 s in which an answer begins: the body has not been read yet.
 - **A strict line lets slow clients cost time.** Behind 300 stalled uploads of 16 MiB, an honest one waited 26 s while
   each was found out. Now the newest waiter gets a turn after each cut, and it waited 0.3 s.
 
-What it costs: beside 500 stalled uploads of 2 MB, an honest one waits up to 0.35 s for as long as they stay in line,
-which is 22 s. Before, it waited up to 0.8 s, but they were all refused within one. With data in memory and no caps, three runs
+What it costs: beside 500 stalled uploads of 2 MB, an honest one waits up to 0.35 s for as long as they stay in line.
+Before, it waited up to 0.8 s, but they were all refused within one second. With data in memory and no caps, three runs
 each, 1,000 clients put documents at 609 to 658 MB/s (before: 463 to 724), and 16 clients put 16 MiB values at 737 to 855
 (before: 710 to 1,079). That is too noisy to rule out a loss of a tenth.
 

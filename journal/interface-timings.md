@@ -61,7 +61,8 @@ in the first round. This was found by reading.
   Without one, a late put could bring back a key that was deleted after the restore.
 - **A drain** takes five or six times as long as copying its data. Copies are paced, to keep clients' latency.
 - **An S3 put of 16 MiB** takes 13 to 32 ms more than one through HTTP without TLS, as its MD5 begins only once the body is whole.
-- **A command with TLS** takes 10 to 15 ms more than one without. The cause was not found.
+- **A command with TLS** takes 10 to 15 ms more than one without. A third of its profile is big-number arithmetic in `ring`,
+  for the handshake.
 - A scan reads one page of about 2 MiB ahead, which gave `curl` 700 MB/s here.
 - A tar entry with its extended header takes at least 2 KiB, so archives of tiny values are large until compressed.
 - Starting a command costs more with the allocator's huge pages than without: see
