@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, marker::PhantomData};
 const UNSEEN_PUTS: usize = 0;
 const ABSENT_READS: usize = 1;
 /// The others are for deletes.
-const QUEUES: usize = 8;
+const QUEUES: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Register<'a> {
@@ -136,7 +136,8 @@ pub(crate) fn finds_order<'a>(start: Register<'a>, steps: &[Step<'a>]) -> bool {
     }
     let queue_of = |step: &Step| match step.kind {
         Kind::Write { needs: None, leaves: leaves @ Some(_) } if !witnesses.contains_key(&leaves) => Some(UNSEEN_PUTS),
-        Kind::Read(None) => Some(ABSENT_READS),
+        // A delete that needed the key to be absent changed nothing, and so is one of these.
+        Kind::Read(None) | Kind::Write { needs: Some(None), leaves: None } => Some(ABSENT_READS),
         _ => None,
     };
     // One of these that spans another of its kind can always go right beside that one, so it needs no search.
