@@ -35,8 +35,9 @@ struct Rank {
     overfills: bool,
     awaited_links: usize,
     busy: bool,
-    /// Each node copies at its own pace, so a repair is quickest over many. Clients count as one on a busy node.
+    /// Each node copies at its own pace, so a repair is quickest over many, and least felt on the idler ones.
     rivals: u64,
+    loaded: bool,
     surplus_links: usize,
     strain: f64,
 }
@@ -94,7 +95,7 @@ impl Planner<'_> {
         suits: impl Fn(Slot, &Node) -> bool,
     ) -> Option<Slot> {
         let stayers = self.stayers(range, from);
-        let patient = haste == Haste::Patient;
+        let (patient, urgent) = (haste == Haste::Patient, haste == Haste::Urgent);
         let mut best: Option<(Rank, Slot)> = None;
         let count = self.atlas.nodes.all.len();
         let peers = stayers.iter().filter(|_| count > STRANGERS).flat_map(|stayer| stayer.peers.keys().copied());
@@ -115,11 +116,8 @@ impl Planner<'_> {
                 overfills: patient && node.excess_bytes() > 0.0,
                 awaited_links: if patient { surplus_links } else { 0 },
                 busy: !self.can_receive(node, range, haste),
-                rivals: if haste == Haste::Urgent {
-                    node.receiving.count + u64::from(self.outlook.heavy && node.excess_load() > 0.0)
-                } else {
-                    0
-                },
+                rivals: if urgent { node.receiving.count } else { 0 },
+                loaded: urgent && self.outlook.heavy && node.excess_load() > 0.0,
                 surplus_links,
                 strain: self.strain(node, range),
             };
