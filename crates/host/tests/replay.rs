@@ -4,7 +4,14 @@ use bytes::Bytes;
 use oncekv_host::disk::{DiskId, RealDisk};
 use oncekv_storage::{Room, Settings, Store, disk::*, log::NewEntry};
 use oncekv_types::{BootId, Epoch, Moment, Position, RangeId, Value, Version};
-use std::{fs, sync::Arc, time::Duration};
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
 use tempfile::TempDir;
 
 const RANGE: RangeId = RangeId(1);
@@ -111,4 +118,12 @@ fn a_start_that_lacks_memory_or_file_handles_loses_nothing() {
     assert_eq!(killed.open(|region| region.file == FileId::Journal, error.clone()), Err(error.clone()));
     assert_eq!(killed.open(|region| region.file != FileId::Journal, error.clone()), Err(error.clone()));
     assert_eq!(killed.open(|_| false, error), Ok((3, false)));
+}
+
+#[test]
+fn a_device_that_drops_out_during_a_start_loses_nothing() {
+    static READS: AtomicU32 = AtomicU32::new(0);
+    let (killed, gone) = (Killed::new(), || DiskError::Unreadable("input/output error".into()));
+    assert!(matches!(killed.open(|_| true, gone()), Err(DiskError::Io(_))));
+    assert_eq!(killed.open(|_| READS.fetch_add(1, Ordering::Relaxed) < 10, gone()), Ok((3, true)));
 }

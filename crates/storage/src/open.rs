@@ -97,10 +97,18 @@ fn read_journal(disk: &dyn Disk, blocks: u64) -> Result<Bytes> {
     if blocks == 0 {
         return Ok(Bytes::new());
     }
-    if let Some(whole) = read_regions(disk, vec![region(0, blocks)])?.remove(0) {
+    let read_whole = || read_regions(disk, vec![region(0, blocks)]).map(|mut regions| regions.remove(0));
+    if let Some(whole) = read_whole()? {
         return Ok(whole);
     }
     let pieces = read_regions(disk, (0..blocks).map(|block| region(block, 1)).collect())?;
+    // A device that drops out for a moment fails reads just as bad sectors do.
+    if let Some(whole) = read_whole()? {
+        return Ok(whole);
+    }
+    if pieces.iter().all(Option::is_none) {
+        return Err(DiskError::Io("no block of the journal can be read; check the device".into()));
+    }
     let zeros = Bytes::from_static(&[0; BLOCK_BYTES as usize]);
     Ok(pieces.into_iter().map(|piece| piece.unwrap_or_else(|| zeros.clone())).collect_vec().concat().into())
 }
