@@ -165,7 +165,7 @@ async fn copy(cx: &Cx, range: RangeId, shape: Unique, leader: NodeId) -> Served<
         while !span.is_empty() {
             let needed =
                 cx.with(|core| still_ours(core).and_then(|()| Ok(core.match_items(&mut span, &mut items)?)))?;
-            repair::copy_values(cx, leader, needed).await?;
+            repair::copy_values(cx, leader, needed, still_ours).await?;
             if !span.is_empty() {
                 cx.tick().await;
             }

@@ -49,7 +49,9 @@ impl Pace {
             self.trial = (self.trial.0 + 1, self.trial.1 + traffic * TICK.as_secs_f64());
         }
         if self.trial.0 == TRIAL_TICKS {
-            self.speed = std::mem::take(&mut self.trial).1 / (TICK * TRIAL_TICKS).as_secs_f64();
+            let written_bytes = std::mem::take(&mut self.trial).1;
+            // A trial may meet a source that hangs, so one alone can't undo what is known.
+            self.speed = (written_bytes / (TICK * TRIAL_TICKS).as_secs_f64()).max(self.speed / 2.0);
             self.ticks_to_trial = TICKS_BETWEEN_TRIALS;
         }
         if self.bytes_per_s.is_some() && self.credit_bytes <= 0.0 {

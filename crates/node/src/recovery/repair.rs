@@ -104,8 +104,14 @@ async fn store(cx: &Cx, wanted: Vec<Located>, values: Vec<Option<Value>>) -> Ser
 }
 
 /// Fetches values, in key order, straight into sorted files. One that the node no longer has stays missing.
-pub async fn copy_values(cx: &Cx, from: NodeId, mut wanted: Vec<Located>) -> Served<()> {
+pub async fn copy_values(
+    cx: &Cx,
+    from: NodeId,
+    mut wanted: Vec<Located>,
+    still_wanted: impl Fn(&mut Core) -> Served<()>,
+) -> Served<()> {
     while !wanted.is_empty() {
+        cx.with(&still_wanted)?;
         let chunk = next_chunk(cx, &mut wanted);
         let bytes = chunk.iter().map(|located| u64::from(located.fingerprint.size_bytes)).sum();
         let copy = async {
