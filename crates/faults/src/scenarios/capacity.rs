@@ -8,7 +8,7 @@ use crate::{
     load::Crowd,
     trial::Trial,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use oncekv_history::Outcome;
 use std::{
     io::{Read, Write},
@@ -76,6 +76,25 @@ pub fn rolling_restart(bench: &Bench) -> Result<()> {
     })
 }
 
+/// Large puts into the first range, through the nodes whose links to `slow` have little room.
+fn flood(trial: &mut Trial, slow: usize) -> Result<()> {
+    let (others, mut crowd) = (trial.cluster.others(slow), Crowd::default());
+    others.iter().for_each(|&from| trial.cluster.network.slow(from, slow, 20_000_000));
+    for id in 0..96 {
+        let client = trial.client.sibling(id).at(others[id % 2]).asking_first();
+        crowd.add(move || {
+            if !matches!(client.write(&Change::put(&format!("greedy/{id}"), 2_000_000)), Outcome::Stored { .. }) {
+                thread::sleep(Duration::from_millis(200));
+            }
+        });
+    }
+    trial.wait(Duration::from_secs(5))?;
+    drop(crowd);
+    trial.say(format_args!("with slow links to {}: {}", name(slow), trial.client.record.tally()));
+    trial.cluster.network.heal();
+    Ok(())
+}
+
 pub fn overload(bench: &Bench) -> Result<()> {
     const LARGEST_BYTES: usize = 16 << 20;
     // Its slow clients speak plain HTTP.
@@ -114,20 +133,14 @@ pub fn overload(bench: &Bench) -> Result<()> {
         trial.client.at(1).must_write(&Change::put("small", 8_000))?;
         drop(streams);
 
-        // Then more than the cluster can take, while one follower falls behind.
-        (0..2).for_each(|from| trial.cluster.network.slow(from, 2, 20_000_000));
-        let mut crowd = Crowd::default();
-        for id in 0..96 {
-            let client = trial.client.sibling(id).at(id % 2);
-            crowd.add(move || {
-                if !matches!(client.write(&Change::put(&format!("greedy/{id}"), 2_000_000)), Outcome::Stored { .. }) {
-                    thread::sleep(Duration::from_millis(200));
-                }
-            });
+        // Then more than the cluster can take: while the leader is hard to reach, and while a follower falls behind.
+        for past_leader in [0, 1] {
+            let leader = trial.until(|client| {
+                let url = client.routes()?.swap_remove(0).leader;
+                (0..3).find(|&node| Some(&client.at(node).endpoint().http) == url.as_ref()).context("no leader")
+            })?;
+            flood(trial, (leader + past_leader) % 3)?;
         }
-        trial.wait(Duration::from_secs(5))?;
-        drop(crowd);
-        trial.cluster.network.heal();
         trial.cluster.all().try_for_each(|node| trial.check_memory(node))?;
         ["large/", "greedy/"].iter().try_for_each(|prefix| trial.client.must_scan(prefix).map(drop))
     })
