@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-const WAIT_AT_MOST: Duration = Duration::from_secs(3);
+pub(super) const WAIT_AT_MOST: Duration = Duration::from_secs(3);
 
 /// What a waiting write takes in memory, beyond its value.
 const OVERHEAD_BYTES: u64 = 2048;

@@ -1,15 +1,13 @@
-//! Bounds the writes that a node has proposed and not yet answered, to what it has lately answered in half a second.
+//! Bounds the writes that are under way, to what has lately been answered in half a second.
 //!
-//! A proposal can't be taken back. Behind slow followers or links it would time out with its outcome unknown, where a
-//! write that still waits for admission can be refused.
+//! A write that has been proposed or forwarded can't be taken back. Behind slow followers or links it would time out
+//! with its outcome unknown, where one that still waits can be refused.
 
 use oncekv_types::{Moment, Version};
 use std::{collections::BTreeMap, time::Duration};
 
 /// Each tick.
 const FADE: f64 = 0.8;
-/// A range that can't commit must not hold up the others for long.
-const COUNTS_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Flight {
@@ -35,9 +33,10 @@ impl Flight {
         }
     }
 
-    pub fn tick(&mut self, now: Moment) {
+    /// Writes older than `counts_for` no longer hold others up.
+    pub fn tick(&mut self, now: Moment, counts_for: Duration) {
         self.answered_bytes *= FADE;
-        let old = self.open.extract_if(.., |_, (since, _)| now - *since > COUNTS_FOR);
+        let old = self.open.extract_if(.., |_, (since, _)| now - *since > counts_for);
         self.open_bytes -= old.map(|(_, (_, bytes))| bytes).sum::<u64>();
     }
 }

@@ -47,6 +47,8 @@ pub struct Requests {
     /// Ranges whose leader has been asked after since the last tick.
     located: BTreeSet<RangeId>,
     forwarded: BTreeMap<NodeId, Vec<(BootId, BTreeSet<u64>)>>,
+    /// This node's own, by the leader that they went to.
+    forwarding: BTreeMap<NodeId, flight::Flight>,
     stop_by: Option<Moment>,
     /// Taken at the end of a clean stop, so that the index of a stopped node has all that it applied.
     last_checkpoint: Option<u64>,
@@ -115,7 +117,9 @@ impl Core {
     pub fn tick_requests(&mut self) {
         let now = self.now.moment;
         self.requests.located.clear();
-        self.admission.flight.tick(now);
+        // A range that can't commit must not hold up the others for long.
+        self.admission.flight.tick(now, ANSWER_WITHIN / 4);
+        self.requests.forwarding.values_mut().for_each(|flight| flight.tick(now, ANSWER_WITHIN));
         let late = self.requests.open.extract_if(.., |_, (deadline, _)| now >= *deadline);
         self.effects.extend(late.map(|(id, (_, error))| Effect::Reply { id, answer: Err(error) }));
 

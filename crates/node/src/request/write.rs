@@ -3,18 +3,44 @@
 //! Each attempt has a version of its own, and is tied to one leader's term. The next attempt is made only once the
 //! last is known not to have applied: the leader refused it, or the log has moved on to a later term without it.
 
-use super::{ANSWER_WITHIN, FIND_WITHIN, route};
+use super::{ANSWER_WITHIN, FIND_WITHIN, admit::WAIT_AT_MOST, route};
 use crate::{
+    core::Core,
     replica::Fate,
     task::{Cx, Fail, Served},
 };
-use oncekv_types::{Change, Error, Outcome, RangeId, Response, Version, Write};
+use oncekv_types::{Change, Error, NodeId, Outcome, RangeId, Response, Version, Write};
 use oncekv_wire::{Op, Refusal, Reply};
 
+/// How many messages' worth of puts may always be on their way to one leader.
+const FORWARDED_MESSAGES: u64 = 6;
+
+impl Core {
+    fn is_jammed(&self, leader: NodeId) -> bool {
+        let least_bytes = FORWARDED_MESSAGES * self.settings.message_bytes;
+        self.requests.forwarding.get(&leader).is_some_and(|flight| flight.is_full(least_bytes))
+    }
+
+    fn end_forwarding(&mut self, leader: NodeId, version: Version) {
+        if self.is_jammed(leader) {
+            self.waiters.on_news();
+        }
+        self.requests.forwarding.entry(leader).and_modify(|flight| flight.end(version));
+    }
+}
+
 pub async fn write(cx: &Cx, write: Write) -> Served<Outcome> {
+    let forward_by = cx.now() + WAIT_AT_MOST;
     let (find_by, answer_by) = (cx.now() + FIND_WITHIN, cx.now() + ANSWER_WITHIN);
     loop {
         let (route, leader) = route::find_leader(cx, &write.key, find_by).await?;
+        if matches!(write.change, Change::Put { .. }) && cx.with(|core| core.is_jammed(leader)) {
+            if cx.now() >= forward_by {
+                return Err(Error::Overloaded.into());
+            }
+            cx.news().await;
+            continue;
+        }
         let (range, term) = (route.range.id, route.term);
         let (version, callee, own_view, kept) = cx.with(|core| {
             let (version, remote) = (core.unique(), leader != core.id);
@@ -28,11 +54,15 @@ pub async fn write(cx: &Cx, write: Write) -> Served<Outcome> {
                 Change::Put { value, .. } => own_view.is_some() && core.kept.keep(version, value, core.now.moment),
                 Change::Delete => false,
             };
+            if let (true, Change::Put { value, .. }) = (remote, &write.change) {
+                core.requests.forwarding.entry(leader).or_default().begin(version, value.size_bytes(), core.now.moment);
+            }
             (version, core.peers.vitals(leader).expect("it was just found up").boot, own_view, kept)
         });
 
         let result =
             cx.call(leader, Op::Write { callee, range, term, version, write: write.clone(), kept }, answer_by).await;
+        cx.core().end_forwarding(leader, version);
         let fate = match (result, own_view) {
             (Err(Fail::Lost | Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), Some(own_view)) => {
                 own_view.await.ok()
