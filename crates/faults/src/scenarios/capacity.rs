@@ -76,9 +76,18 @@ pub fn rolling_restart(bench: &Bench) -> Result<()> {
     })
 }
 
-/// Large puts into the first range, through the nodes whose links to `slow` have little room.
-fn flood(trial: &mut Trial, slow: usize) -> Result<()> {
-    let (others, mut crowd) = (trial.cluster.others(slow), Crowd::default());
+/// The node that leads the first range.
+fn first_leader(trial: &mut Trial) -> Result<usize> {
+    trial.until(|client| {
+        let url = client.routes()?.swap_remove(0).leader;
+        (0..client.nodes()).find(|&node| Some(&client.at(node).endpoint().http) == url.as_ref()).context("no leader")
+    })
+}
+
+/// Large puts into the first range, through the nodes whose links to `slow` have little room. Says whether they got
+/// 429 at least as often as 504.
+fn flood(trial: &mut Trial, slow: usize) -> Result<bool> {
+    let (others, mut crowd, before) = (trial.cluster.others(slow), Crowd::default(), trial.client.record.tally());
     others.iter().for_each(|&from| trial.cluster.network.slow(from, slow, 20_000_000));
     for id in 0..96 {
         let client = trial.client.sibling(id).at(others[id % 2]).asking_first();
@@ -90,9 +99,11 @@ fn flood(trial: &mut Trial, slow: usize) -> Result<()> {
     }
     trial.wait(Duration::from_secs(5))?;
     drop(crowd);
-    trial.say(format_args!("with slow links to {}: {}", name(slow), trial.client.record.tally()));
+    let after = trial.client.record.tally();
+    let counts = [200, 429, 503, 504].map(|status| after.count(&[status]) - before.count(&[status]));
+    trial.say(format_args!("with slow links to {}, the puts that got 200, 429, 503, 504: {counts:?}", name(slow)));
     trial.cluster.network.heal();
-    Ok(())
+    Ok(counts[3] <= counts[1])
 }
 
 pub fn overload(bench: &Bench) -> Result<()> {
@@ -134,13 +145,10 @@ pub fn overload(bench: &Bench) -> Result<()> {
         drop(streams);
 
         // Then more than the cluster can take: while the leader is hard to reach, and while a follower falls behind.
-        for past_leader in [0, 1] {
-            let leader = trial.until(|client| {
-                let url = client.routes()?.swap_remove(0).leader;
-                (0..3).find(|&node| Some(&client.at(node).endpoint().http) == url.as_ref()).context("no leader")
-            })?;
-            flood(trial, (leader + past_leader) % 3)?;
-        }
+        let leader = first_leader(trial)?;
+        ensure!(flood(trial, leader)?, "more puts were left in doubt than were refused");
+        let follower = (first_leader(trial)? + 1) % 3;
+        flood(trial, follower)?;
         trial.cluster.all().try_for_each(|node| trial.check_memory(node))?;
         ["large/", "greedy/"].iter().try_for_each(|prefix| trial.client.must_scan(prefix).map(drop))
     })
