@@ -103,12 +103,13 @@ impl Cluster {
         }
         let listed = |node: &usize| status.nodes.iter().any(|it| it.up && it.name == format!("n{node}"));
         let up: Vec<_> = self.nodes().filter(listed).collect();
+        let first_up = *up.first().ok_or("no node is up")?;
         let ranges = survivors::ranges(&self.routes(via), &self.survivors(via, &up)?, status.complete);
         let stuck = self.stuck(via, ranges)?;
         let found = self.survivors(via, &up)?;
         let rescue = |range: Descriptor| {
             let best = survivors::best(&range, &found).map(|it| self.number(it.node));
-            let home = up.iter().copied().find(|&node| range.member(self.id(node)).is_some()).unwrap_or(up[0]);
+            let home = up.iter().copied().find(|&node| range.member(self.id(node)).is_some()).unwrap_or(first_up);
             Rescue { node: best.unwrap_or(home), kept: best.is_some(), range }
         };
         Ok(stuck.into_iter().map(rescue).collect())
