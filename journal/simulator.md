@@ -98,6 +98,12 @@ Of 5,000 runs, 372 then had a dead voter beside a rebooted one. That wait is nee
 
 Reports about other stores gave 29 kinds of failure. The stories cover those of cleanup, catch-up, lost disks, damage, stalls, retries and scans. Awkward keys and chunked uploads are in the front ends' tests. Two are only partly tests, since the simulator has no clock for work and no heap limit: latency as a bucket grows a hundredfold is in [many-keys.md](many-keys.md), and for a throttled follower the story bounds the bytes in flight, not the process's memory. The stories added for these found no fault.
 
+## Two failures of the checks themselves
+
+On 942d6bf, 99,999 of seeds 0 to 99,999 passed. Seed 61824 ran out of time in Porcupine's search: one key had dozens of deletes at once, more than there were queues for them to take turns in. With 32 queues its history proved linearizable in 30 s. Counting a delete that needs an absent key as a read of absence brought that to 1.4 s.
+
+On d9389d8, seed 87738 panicked in the simulator's own preview of a recovery, when the status listed no node yet. It now refuses as the command does, and the run still has to recover within 90 s.
+
 ## What is left
 
 - Several bugs each showed in about one seed of 25,000 to 100,000, and one only after 100,000 had passed. Clean seeds don't rule out others like them.
