@@ -19,7 +19,7 @@ two separate rules, each could undo the other's moves. Against a plain mean, the
 
 **Peers are a preference, not a structure.** Fixed neighbourhoods on a ring would bound them strictly, but data would
 reach new nodes by several hops, against the limit of 1.2 times the necessary moves. This was reasoned, not tried. The
-preference holds through doubling (33 peers on average, 49 at most) and not through losing a zone (168).
+preference holds through doubling (33 peers on average, 63 at most) and not through losing a zone (174).
 
 ## Spreading a first load
 
@@ -45,20 +45,11 @@ arrives too busy for its new node too.
 | 120 lightly loaded processes kept about 100 ranges moving | Noise in rates of ten writes a second | Longer averages, and a margin that grows with the rate's square root |
 | Status said `unavailable` during hand-overs | The old leader's report came before the new one's | Two seconds of `degraded`, if a majority is up |
 | Ranges stayed on saturated nodes | Only ranges with no lagging member moved, and the saturated node is the one that lags | Lag on a node that is up doesn't count |
-| Put p99 of 1.7 s during repair, on 4 MiB/s disks | Four chunks of 2 MiB at once | Chunks follow the node's traffic: 0.6 s |
+| Put p99 of 1.7 s during repair, on 4 MiB/s disks | Four chunks of 2 MiB at once | Chunks follow the node's traffic: 0.6 s. Later, [one budget for a node](pacing.md) |
 | 1,063 nearly empty ranges after a soak | Each new coordinator began the 30 s wait again | Empty ranges wait 3 s. The soak was not repeated |
 
-## Goals missed, or not shown
+## Goals missed
 
-- **Separate machines.** None could be had, so throughput at 3, 12, 40 and 120 machines, and destroying one, are not
-  measured. On one machine, 12 and 39 capped nodes gave 91% and 90%; 120 capped nodes were not run, for lack of CPU.
-- **Put p99 during repair** was 4 to 7 times what it had been, against a goal of 2. Copies rest for as long as they
-  worked, but a capped disk answers at once until its cap is spent, so they still fill it. A budget in bytes for the whole
-  node is the next thing to try.
-- **Repair** was 5 times faster than one node's refill, against a goal of 10, with only 95 MB to copy and 39 nodes. The
-  model, with 120 nodes and 10 GB, gives 12 times.
-- **Writes within 3 s** of a silent failure: the slowest put took 3.4 s in that run, and 3.9 s in the one before.
-- **Under one core at 1,000 nodes** is shown only for an idle cluster.
-- On 10 MiB/s disks, some puts got 503 for 10 s while a new cluster spread a load with several times the clients that
-  three nodes need. None did on 40 MiB/s disks. The cause was not found; such a backlog does pass the 1.5 s at which a disk
-  counts as stalled.
+- **Under one core at 1,000 nodes** holds for an idle cluster. With all 200,000 ranges written to each second it is 1.6.
+- **Put p99 during repair**, and **spreading a first load** over 120 machines with slow disks: see [pacing.md](pacing.md).
+- Peers never fall again after a zone is lost.
