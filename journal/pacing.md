@@ -60,7 +60,7 @@ smaller margin for all had kept lightly loaded clusters moving, so it is a third
 ## Writes after a silent loss
 
 The slowest put took 3.4 s, though a new leader stood after 2. The client had asked the silent leader who leads. It now asks another
-member. In ten clients' runs on 120 machines the slowest put took 0.5 to 2.9 s, and in one 3.4 s, which is not explained.
+member. In ten clients' runs on 120 machines the slowest put took 0.5 to 2.9 s. In an eleventh it took 3.4 s, which is not explained.
 
 ## Measuring it
 
@@ -68,5 +68,7 @@ member. In ten clients' runs on 120 machines the slowest put took 0.5 to 2.9 s, 
 - The first repair seemed to take over 110 s. Under load some move always keeps a range "at risk" for a moment, so the end now comes from the routes.
   That run's p99 rose 1.6 to 2.1 times, over that longer stretch.
 - In two runs of four, one scan in 32,000 was broken off while the keys were read back at full speed. The cause was not found.
+- `loss-120` on one machine got through the loss with no error. Reading the keys back then used up `fs.aio-max-nr`, as each reading thread
+  takes 32 of it, and nodes exited. The run gave no figures, and was not repeated with a higher limit.
 - While 120 machines spread their first load, 38 leaders were replaced without a hand-over, though no peer was ever down. None was
   afterwards. Hand-overs whose votes waited for a saturated disk would fit, but that was not shown.

@@ -102,6 +102,8 @@ Reports about other stores gave 29 kinds of failure. The stories cover those of 
 
 On 942d6bf, 99,999 of seeds 0 to 99,999 passed. Seed 61824 ran out of time in Porcupine's search: one key had dozens of deletes at once, more than there were queues for them to take turns in. With 32 queues its history proved linearizable in 30 s. Counting a delete that needs an absent key as a read of absence brought that to 1.4 s. All 100,000 then passed on 5825b18, which has the same product code.
 
+On d9389d8, seed 87738 made the simulator's own copy of `recover` panic: a tenth of a second after the system range had begun empty, the status listed no node as up. The command refuses then, and now the copy does too. All 100,000 passed on 31a5e08.
+
 On d9389d8, seed 87738 panicked in the simulator's own preview of a recovery, when the status listed no node yet. It now refuses as the command does, and the run still has to recover within 90 s.
 
 ## What is left
