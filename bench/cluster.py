@@ -58,7 +58,8 @@ class Cluster(ExitStack):
         self.pids[0] = self.spawn("serve", f"--config={self.dir}/n1.toml").pid
 
     def command(self, *words: str) -> str:
-        return run(self.options.binary, *words, f"--endpoint={self.endpoint}", "--json")
+        """With the nodes' own build, since another may not read their status."""
+        return run(self.options.node_binary or self.options.binary, *words, f"--endpoint={self.endpoint}", "--json")
 
     def status(self) -> Figures:
         status: Figures = json.loads(self.command("status"))

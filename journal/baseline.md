@@ -20,5 +20,8 @@ There was no error and no wrong answer, and all replicas ended caught up. The la
 This is one run. Two other clusters shared the machine's real disk meanwhile, which slows syncs, so the speeds are
 lower than the baseline gets alone. The kernel's byte counts are for each loop device.
 
+Alone, and in turns with `942d6bf`, it reached the cap as well. So the comparison shows what the later work
+cost, which on these disks is no speed, and what it saved, which is over a quarter of the CPU.
+
 The tests with `kill -9` came a few commits later, and found faults in the baseline. It is a mark for speed, not a
 version to run.
