@@ -24,7 +24,8 @@ node now has no more proposed than it answered in the last half second, and at l
 of that, so it gets no puts after a second, and a proposal stops counting after two.
 
 **And a third place.** With the leader behind a 20 Mbit/s link, 90 of 96 forwarded puts of 2 MB ended as 504. The same rule for
-each leader, with at least 6 MiB, made that no 504 and 86 of 429.
+each leader, with at least 6 MiB, made that no 504 and 86 of 429. On reference disks, 32 clients that ignore routes kept their speed in two
+runs each way: 101 and 100 MB/s of documents, and 102 and 99 of large values against 100 and 101. One large put in 720 got 429.
 
 ## Copies
 
