@@ -1,38 +1,43 @@
 # Checking the promises from outside
 
-The list below was drawn from the brief and the API's description before the node's code was read, and later extended from `docs/`. The checks use only HTTP, S3, the commands, signals and the data folder's file names. [docs/faults.md](../docs/faults.md) describes them.
+The list below was drawn from the project's goals and its manual, without reading the node's code. The checks use only HTTP, S3, the commands, signals, the drive and the data folder's file names. [docs/faults.md](../docs/faults.md) describes them.
 
-Every run was on one 32-core virtual machine with ext4, beside builds and benchmarks (load average 25 to 230). **Nothing was run on separate machines, and no machine lost power**: none were to be had. "Unsynced writes dropped", below, is the nearest that one machine came.
+Unless marked, a run was on 4 to 7 cores of one 32-core virtual machine, beside builds and benchmarks (load average 20 to 250). No physical machine lost power.
 
 ## The promises
 
 | # | Promise | Check | Result |
 |---|---|---|---|
 | 1 | An acknowledged write survives any minority of crashes, restarts and lost disks | `soak`, `crashes`, `every-fault` | Held |
-| 2 | It is synced before it is acknowledged | Unsynced writes dropped | Held |
-| 3 | Reads and writes are linearizable for each key, through HTTP and S3 | Porcupine, on every run | Held |
+| 2 | It is synced before it is acknowledged, and torn writes stop no node from starting | `soak --disks`, on ext4 and XFS | Held |
+| 3 | Reads and writes are linearizable for each key, through HTTP, S3, and both at once | Porcupine, on every run | Held |
 | 4 | Conditions are decided in commit order; a version is never reused | The same | Held |
-| 5 | An idempotent write takes effect once, on any node; another body gets 422 | The same, with repeats up to two minutes later | Held |
+| 5 | An idempotent write, or an S3 SDK's retry, takes effect once on any node; another body gets 422 | The same; `old-retries`, at 4 min 51 s | Held |
 | 6 | A write that got 429, 503 or 507 was not applied | The same | Held |
-| 7 | A scan is one point in time, across ranges, pages and nodes; so is a page of an S3 listing | The scan checker, on every run | Held |
-| 8 | Cleanup neither loses nor revives a value | `soak`: cold keys and deleted keys are read back each minute | Held |
-| 9 | A side that is cut off refuses | `cut-off`; partitions in `soak` | Held |
-| 10 | An empty or old disk makes no majority with a stale peer, and refills unaided | `empty-disk`, `old-disk` | Held after fix A |
-| 11 | After `kill -9` of all nodes, any two of three serve | `any-two` | Held |
-| 12 | Catch-up at 1% changed takes at most 1.3 times the changed bytes, plus keys | `catch-up` | 1.10 times, all traffic included, after fix B |
-| 13 | Damage gives no wrong byte, is repaired, and is found by the scrub | `damage`; `soak` | Held |
-| 14 | A failed write or sync is never taken for success | Unsynced writes dropped | Held: the node exits, and recovers when restarted |
-| 15 | A full disk gives 507; reads and deletes go on; puts resume | `full-disk`; file systems filled by another program | Held, but at the edge a put can get 429 after 3 s |
-| 16 | A rolling restart fails no request | `rolling-restart` | Held after fix C |
-| 17 | Every answer begins within 10 s | Every request to a node that was not frozen | Held after fix E |
-| 18 | Slow and greedy clients are bounded, within 512 MiB | `overload` | Held. Writes forwarded over a slow link to their leader get 504, not 429 |
-| 19 | Writes resume within 1.5 s of a crash, and 3 s of silence | `timings` | Held; the figures are in the manual |
-| 20 | The same within 3 s of a disk's stalling | `probe`, with the file system frozen or capped at one operation a second | Held after fix D |
-| 21 | Full load and slow links cause no election | `timings` | **Not shown.** Of six measurements, four had none. The others had 2 and 3, during 5 and 12 splits; the counter can't tell a new range's first election from a lost leader |
-| 22 | A dead node's replicas are rebuilt, and it serves nothing stale on its return | `lost-node`; `soak` on five nodes | Held |
-| 23 | The cluster becomes healthy once faults end, and its replicas agree | After every scenario, and each minute of `soak` | Held after fix F |
+| 7 | Copies, multipart uploads, and batch and conditional deletes are writes like any other; a content type stays with its value | The same | Held |
+| 8 | A scan is one point in time, across ranges, pages and nodes; so is a page of an S3 listing | The scan checker, on every run | Held |
+| 9 | Cleanup neither loses nor revives a value | `soak`: cold keys and deleted keys are read back each minute | Held |
+| 10 | A side that is cut off refuses, and is not ready | `cut-off`; partitions in `soak` | Held |
+| 11 | An empty or old disk makes no majority with a stale peer, and refills unaided | `empty-disk`, `old-disk` | Held after fix A |
+| 12 | After `kill -9` of all nodes, any two of three serve | `any-two` | Held |
+| 13 | After a reboot beside a dead node, an empty node in its place loses nothing | `reboot-beside-dead` | Held |
+| 14 | Catch-up at 1% changed takes at most 1.3 times the changed bytes, plus keys | `catch-up` | 1.15 times, all traffic included, after fix B |
+| 15 | A follower's absence costs the others bounded disk and memory; it converges under writes, through a crash on each side | `long-absence`: 16 times the capacity written, thrice | Held, within 244 MiB |
+| 16 | Damage gives no wrong byte, is repaired, and is found by the scrub | `damage`; `soak` | Held |
+| 17 | A failed write or sync is never taken for success | `soak --disks` | Held |
+| 18 | A full disk gives 507; reads and deletes go on; puts resume | `full-disk`; a file system smaller than the capacity | Held |
+| 19 | A rolling restart fails no request | `rolling-restart` | Held after fix C |
+| 20 | Every answer begins within 10 s, after any wait for memory | Every request to a node that was not frozen | Held after fix E; see G |
+| 21 | Slow and greedy clients wait or get 429, within 512 MiB | `overload` | Held after fix G |
+| 22 | Writes resume within 1.5 s of a crash, and 3 s of silence or a stalled disk | `timings` | Held after fix D; the figures are in the manual |
+| 23 | Full load and slow links cost no leader | `timings` | None was lost in 25 periods of each. Candidacies that fail are not counted |
+| 24 | A dead node's replicas are rebuilt, and it serves nothing stale on its return | `lost-node`; `soak` on five nodes | Held |
+| 25 | Ranges serve, elect and split while placement has no majority | `no-placement` | Held |
+| 26 | None of this depends on the time of day | `soak --faketime` | Held. A node whose clock is far out refuses S3 signatures, as documented |
+| 27 | All of it holds with TLS and credentials; a revoked key stays so; no secret is logged | `secure`; `soak --secure` | Held |
+| 28 | The cluster becomes healthy once faults end, and its replicas agree | After every scenario, and each minute of `soak` | Held after fix F, **except for H** |
 
-Not checked here: real power cuts and torn sectors; wrong clocks; service while placement has no majority; faults with TLS and credentials on; S3 multipart, copy and conditional deletes under faults; that one value reads the same through both APIs under faults; idempotency keys between two and five minutes old; the leader's memory during a long absence; XFS.
+Not checked here: a monotonic clock that runs at the wrong rate; single unreadable sectors; `backup`, `recover`, `DeleteBucket`, `UploadPartCopy` and the Rust client's retries under faults.
 
 ## What failed
 
@@ -44,14 +49,18 @@ Not checked here: real power cuts and torn sectors; wrong clocks; service while 
 | D | With the leader's disk frozen, a key took no write for the last 7 s of one trial in 15 | Not reproduced. By reading: the leader went on sending entries, and a follower that is syncing one doesn't stand | A stalled leader resigns. Waiting for a new file counts as a stall too |
 | E | Two S3 puts were answered after 10.0 and 11.1 s | One request can make several calls to the store, each with its own deadline | Both APIs have one deadline for the whole request |
 | F | After 27 minutes, three moves stayed unfinished for 90 s, and one node kept standing for election | Not reproduced. It fits an absorbed replica that was never dropped, which the simulator had found meanwhile | 7e7d393 |
+| G | With the leader behind 20 Mbit/s links, 69 puts of 2 MB took over 10 s. Nine in ten ended in doubt, and none got 429 | Uploads had begun to wait for memory; and a node went on taking puts that it could not forward in time | d9389d8 holds them back: 84 to 134 got 429, up to 8 got 503, and none 504. Up to 12 still got 504 in the scenario's second flood, which slows the links to a follower |
+| H | On 07ba0fd, 90 s after a file was cut short, 21 of 183 ranges still lacked a replica | **Not known.** Links kept timing out with no fault on, and writes ran at a fifth of their rate. A run of 120 processes took the load average to 250 in those minutes | None. The record was right |
 
-No run gave a wrong byte, a stale read, a lost write or a torn scan. One report of a stale read was the check's own mistake: it took S3's 204 for a conditional delete to mean that the key had existed.
+G also changed a check. The manual now bounds an upload's wait for memory and its answer separately, so the greedy clients of `overload` send `Expect: 100-continue` and time each. That is less strict than 10 s from the first byte, to which every other request is still held. The scenario now always puts the leader behind the slow links, which used to be a matter of chance, and fails if 504s outnumber 429s, as they do on 07ba0fd.
+
+No run whose verdict is known gave a wrong byte, a stale read, a lost write or a torn scan. One report of a stale read was the check's own mistake: it took S3's 204 for a conditional delete to mean that the key had existed.
 
 On four nodes, ten minutes of faults once left 1,130 ranges for 250 keys, as merges waited 30 s under coordinators that kept changing. Empty ranges now merge sooner, and later runs on five nodes level off at about two hundred.
 
 ## The check can fail
 
-Each bug was planted alone in ac19cae, and caught by the first run.
+Each bug was planted alone: the first four in ac19cae, and the last two in 942d6bf.
 
 | Bug | Caught by | As |
 |---|---|---|
@@ -59,30 +68,53 @@ Each bug was planted alone in ac19cae, and caught by the first run.
 | Voting from an old disk | `old-disk` | A stale read |
 | Scanning ranges at different moments | `every-fault` | A scan that is no one point |
 | Freeing blocks before the checkpoint | `crashes` | A node's own assertion |
-| Never syncing the log | Unsynced writes dropped | Acknowledged values that no replica could read |
+| Acknowledging a batch that only the next one syncs | One minute of power cuts | A lost write on ext4, a stale read on XFS |
+| Never syncing the log | The same | A stale read on ext4; on XFS, a cluster that never became healthy |
 
-## Unsynced writes dropped
+The fifth passed a first run of 30 s, whose cuts mostly met idle drives. Cuts now wait for writes to flow.
 
-Three nodes each had an ext4 file system on a loop device, while `oncekv-faults clients` ran. Every few seconds the file systems of one, two or all three were shut down without a flush (`EXT4_IOC_SHUTDOWN`), which loses the page cache and the open journal transaction. The nodes were killed, or left to meet the errors, and then restarted on remounted disks, mostly without their witnesses. Direct writes that had reached the device stay, so this is gentler than a disk that loses its cache.
+## Losing a drive's cache
+
+| Way | Outcome |
+|---|---|
+| Shut the node's ext4 down unflushed (`EXT4_IOC_SHUTDOWN`) | Passed 87 times. It loses the page cache, but keeps direct writes, which is how oncekv writes its log |
+| Put the node's image in a second ext4, and shut that one down | Not built. It would lose direct writes, but can neither tear a write nor tell how much was lost |
+| **A drive in memory behind FUSE, which can undo each write since its last flush** | Chosen. It tears at sectors, counts what it lost, and can also stall or fail |
 
 ## Runs
 
-**No run lasted the hour that was planned**: the two that were started failed, and there was then time for 45 minutes.
+The product's last three commits are 942d6bf, 07ba0fd and d9389d8. "Everything" is `--secure --faketime` with all 17 kinds of fault. A cut is of one node, several or all.
 
 | Commit | Command | Requests | Result |
 |---|---|---|---|
-| 30921ea | `--seed 1 soak --nodes 5 --time 1h` | 255,058 | Failure F, after 27 minutes |
-| 30921ea | `soak --time 10m`, on 3 and on 4 nodes | 225,680 | Passed |
+| 30921ea | `--seed 1 soak --time 1h` | 255,058 | Failure F, after 27 minutes |
 | 6c9524c | `--seed 4 soak --nodes 3 --time 1h` | 90,005 | Failure E, after 9 minutes |
-| 6c9524c | `soak --time 8m`, with the punching cleaner and the copying one, both since removed | 174,169 | Passed; failure E |
-| 6c9524c | `soak --time 10m --faults empty-disk,old-disk,damage,reboot,drain` | 105,428 | Passed |
-| 69e0476 | Unsynced writes dropped 24 times, 12 of them on all nodes | 87,366 | Passed |
-| 69e0476 | `--seed 4 soak --nodes 3 --time 45m` | 589,310 | Passed, with 321 faults |
-| efa0255 | `--seed 1 soak --nodes 5 --time 44m` | 475,639 | Passed, with 293 faults |
-| efa0255 | `--seed 8 soak --nodes 5 --time 20m`, with the faults that led up to F | 183,465 | Passed |
-| cfd99d2 | `scenario`; `timings`; stalled disks and filled file systems | | Passed |
-| cfd99d2 | Unsynced writes dropped 39 times, 20 of them on all nodes | 163,963 | Passed |
-| cfd99d2 | `soak --time 12m`, on 5 and on 3 nodes | 432,893 | Passed |
-| 4abf123 | `scenario` | | All twelve passed |
-| 4abf123 | `soak --time 4m`, on 5 and on 3 nodes | 143,899 | Passed |
-| 4abf123 | Unsynced writes dropped 24 times, 12 of them on all nodes | 106,734 | Passed |
+| Up to 4abf123 | Other soaks, of up to 45 minutes | 2.3 million | Passed, but for failure E once more |
+| f0ad447 | `--seed 90117 soak --time 1h` | 947,778 | **Passed**, with 394 faults |
+| 72309fa to c0b51d3 | Power cuts, wrong clocks and everything, on ext4 and XFS, for 52 minutes | 584,034 | Passed, with 209 cuts |
+| 942d6bf | `--seed 1822 soak --time 1h --disks ext4`, everything | 706,462 | **Passed**, with 366 faults and 95 cuts |
+| 942d6bf | `--seed 1821 soak --time 1h` | 720,493 | Ended † after 54 minutes |
+| 942d6bf | `--seed 1823 soak --nodes 3 --time 20m --disks xfs --faults power-cut` | 199,808 | Passed, with 264 cuts |
+| 942d6bf | `scenario`; `timings`, also with `--disks ext4` | | All 17 passed; every goal met |
+| 07ba0fd | `--seed 1845 soak --nodes 3 --time 18m --disks ext4 --faults power-cut` | 176,295 | Passed, with 249 cuts |
+| 07ba0fd | The same on XFS, seed 1846 | 105,651 | Ended † after 14 minutes and 168 cuts |
+| 07ba0fd | `--seed 1847 soak --time 35m --disks xfs`, everything | 187,702 | **Failure H**, after 23 minutes |
+| 07ba0fd | `scenario`; `timings`, also with `--disks xfs` | | **Failure G**, and the other 16 passed; every goal met |
+| d9389d8 | `--seed 1906 soak --time 21m --disks ext4`, everything | 89,583 | Ended † after 12 minutes |
+| d9389d8 | `--seed 1910 soak --nodes 3 --time 15m --disks xfs --faults power-cut` | 45,842 | Ended † after 7 minutes and 78 cuts |
+| d9389d8 | `--seed 1847 soak --time 12m --disks xfs`, everything | 143,453 | Passed, with 76 faults and 22 cuts. It is half as long as the run that met H |
+| d9389d8 | `--seed 1920 soak --nodes 3 --time 12m --disks ext4 --faults power-cut` | 137,784 | Passed, with 182 cuts |
+| d9389d8 | `scenario`; `timings --disks ext4` | | All 17 passed, `long-absence` at its second try †; every goal met |
+
+† A run of 120 processes used up the machine's `fs.aio-max-nr`, and a node exited, naming that limit. The record was right up to then. A node asks for its share as it goes, so it can exit some seconds after it has started.
+
+### On separate machines
+
+Each node had a virtual machine with one core and ext4, and `oncekv-faults clients` had another. A power cut there ends the processes without closing their connections, and drops unsynced buffered writes, but keeps direct ones. The witness was removed at each restart. `clients` only counts late answers, as it can't tell them from a node that has lost power.
+
+| Commit | Cluster | Faults | Requests | Result |
+|---|---|---|---|---|
+| a37c7e2 | 3 nodes | 22 cuts of one node, 10 partitions | 71,342 | **Failed, and the reason was lost** when the record could not be saved. That build still failed for late answers, which is the likely cause. The cluster was healthy afterwards, and `verify` passed |
+| 77cdba0 | 3 nodes | 13 cuts of one node, 5 of all, 13 partitions | 43,237 | Passed; 32 waited over 10 s |
+| 942d6bf | 5 nodes, secure, both APIs | 16 cuts of one node, 7 of them long enough for repair; 4 of all; 9 pauses; 13 partitions | 79,989 | Passed; 70 waited |
+| 07ba0fd | 3 nodes, secure | 6 cuts of all, and 5 of one. Two of those came back with an old or empty disk, while the only other holder of the latest writes was cut off | 69,941 | Passed; 17 waited |
