@@ -99,11 +99,14 @@ The product's last three commits are 942d6bf, 07ba0fd and d9389d8. "Everything" 
 | 07ba0fd | `--seed 1845 soak --nodes 3 --time 18m --disks ext4 --faults power-cut` | 176,295 | Passed, with 249 cuts |
 | 07ba0fd | The same on XFS, seed 1846 | 105,651 | Ended † after 14 minutes and 168 cuts |
 | 07ba0fd | `--seed 1847 soak --time 35m --disks xfs`, everything | 187,702 | **Failure H**, after 23 minutes |
+| 07ba0fd | `--seed 1843 soak --time 1h` | 432,044 | Ended † after 33 minutes |
 | 07ba0fd | `scenario`; `timings`, also with `--disks xfs` | | **Failure G**, and the other 16 passed; every goal met |
 | d9389d8 | `--seed 1906 soak --time 21m --disks ext4`, everything | 89,583 | Ended † after 12 minutes |
 | d9389d8 | `--seed 1910 soak --nodes 3 --time 15m --disks xfs --faults power-cut` | 45,842 | Ended † after 7 minutes and 78 cuts |
 | d9389d8 | `--seed 1847 soak --time 12m --disks xfs`, everything | 143,453 | Passed, with 76 faults and 22 cuts. It is half as long as the run that met H |
 | d9389d8 | `--seed 1920 soak --nodes 3 --time 12m --disks ext4 --faults power-cut` | 137,784 | Passed, with 182 cuts |
+| d9389d8 | `--seed 1912 soak --nodes 4 --time 32m` | 89,873 | Ended † after 6 minutes |
+| d9389d8 | `--seed 1843 soak --time 26m` | 547,419 | Passed, with 196 faults |
 | d9389d8 | `scenario`; `timings --disks ext4` | | All 17 passed, `long-absence` at its second try †; every goal met |
 
 † A run of 120 processes used up the machine's `fs.aio-max-nr`, and a node exited, naming that limit. The record was right up to then. A node asks for its share as it goes, so it can exit some seconds after it has started.
