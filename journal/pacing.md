@@ -65,6 +65,8 @@ member. In ten clients' runs on 120 machines the slowest put took 0.5 to 2.9 s. 
 
 ## Measuring it
 
+- The clients' patience went from 10 s to a minute, and then to five. A new cluster has all of them on three nodes, and with 960 clients on
+  4 MiB/s disks two puts were still being refused after a minute. That starvation was not fixed.
 - The first 120-machine run was void: the clients finished loading 85 s apart, so the last was timed alone. They now agree on a minute.
 - The first repair seemed to take over 110 s. Under load some move always keeps a range "at risk" for a moment, so the end now comes from the routes.
   That run's p99 rose 1.6 to 2.1 times, over that longer stretch.
