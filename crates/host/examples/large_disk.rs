@@ -153,8 +153,13 @@ fn main() -> Result<()> {
                 Key::new(Space::User, &format!("u{:08}/d{:02}", number / 100, number % 100)),
                 Unique { boot: BootId(1), serial: index },
             );
-            let item =
-                Item { version, fingerprint: value.fingerprint(), modified_unix_ms: 0, attributes: Attributes::new() };
+            let item = Item {
+                version,
+                fingerprint: value.fingerprint(),
+                modified_unix_ms: 0,
+                attributes: Attributes::new(),
+                form: Default::default(),
+            };
             let (position, value) = (Position { term: 1, index }, Some((version, value.clone())));
             let entry = NewEntry { position, commit: index, command: Bytes::new(), key: Some(key.clone()), value };
             unapplied.push_back((store.append_entry(RANGE, entry), index, key, item));

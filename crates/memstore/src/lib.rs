@@ -145,7 +145,8 @@ impl State {
             return Outcome::Deleted;
         };
         let (version, modified_unix_ms) = (self.unique(), SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
-        let item = Item { version, fingerprint: value.fingerprint(), modified_unix_ms, attributes };
+        let item =
+            Item { version, fingerprint: value.fingerprint(), modified_unix_ms, attributes, form: Default::default() };
         self.items.insert(write.key, (item, value));
         Outcome::Stored { version, modified_unix_ms }
     }

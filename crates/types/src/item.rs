@@ -74,9 +74,62 @@ pub struct Item {
     /// By the clock of the leader that took the write. Nothing depends on it but `Last-Modified`.
     pub modified_unix_ms: u64,
     pub attributes: Attributes,
+    #[serde(skip)]
+    pub form: Form,
+}
+
+/// How a value is kept on disks and sent between nodes. It is the same on every replica, and clients never see it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    #[default]
+    Plain,
+    Compressed {
+        stored: Fingerprint,
+    },
+    /// Its difference from an earlier value of its key, which is kept with it.
+    Delta {
+        stored: Fingerprint,
+        base: Base,
+        /// What this and the earlier deltas from that base have taken. It decides when a new base is due.
+        spent_bytes: u32,
+    },
+}
+
+/// The value that a delta starts from. It is never a delta itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    pub blob: Blob,
+    /// Its length once it is decompressed. `None` if it is stored plain.
+    pub expanded_bytes: Option<u32>,
+}
+
+/// Stored bytes, named by the write that brought them. Storage, replication and repair deal only in these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blob {
+    pub version: Version,
+    pub fingerprint: Fingerprint,
 }
 
 impl Item {
+    /// What the item's own write stored.
+    pub fn blob(&self) -> Blob {
+        let fingerprint = match self.form {
+            Form::Plain => self.fingerprint,
+            Form::Compressed { stored } | Form::Delta { stored, .. } => stored,
+        };
+        Blob { version: self.version, fingerprint }
+    }
+
+    /// All that it takes to rebuild the value: its own blob, and then a delta's base.
+    pub fn blobs(&self) -> impl Iterator<Item = Blob> + use<> {
+        let base = if let Form::Delta { base, .. } = self.form { Some(base.blob) } else { None };
+        [self.blob()].into_iter().chain(base)
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.blobs().map(|blob| u64::from(blob.fingerprint.size_bytes)).sum()
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.fingerprint.size_bytes.into()
     }

@@ -87,6 +87,7 @@ impl Core {
                     fingerprint: put.fingerprint,
                     modified_unix_ms: put.unix_ms,
                     attributes: put.attributes,
+                    form: Default::default(),
                 };
                 replica.count.replace(old_item, Some(&item));
                 self.store.put(&key, old.as_ref(), item, place);
