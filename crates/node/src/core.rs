@@ -154,7 +154,7 @@ impl Core {
                             self.waiters.on_job(id, values);
                         }
                     }
-                    Some(Finished::Repaired) => self.waiters.on_job(id, Vec::new()),
+                    Some(Finished::Repaired | Finished::Worked) => self.waiters.on_job(id, Vec::new()),
                     None if self.store.synced() > synced => self.dirty.append(&mut self.syncing),
                     None => {}
                 }

@@ -39,7 +39,7 @@ impl Coverage {
     pub(crate) fn add_job(&mut self, job: &Job) {
         self.hit(match job {
             Job::Write(_) => "disk: write",
-            Job::Read(_) | Job::Warm(_) => "disk: read",
+            Job::Read(_) | Job::Warm(_) | Job::Work(_) => "disk: read",
             Job::Create { file: FileId::Segment(id), .. } if id.kind == SegmentKind::Sorted => "disk: new sorted file",
             Job::Create { .. } => "disk: new log file",
             Job::Punch(_) => "disk: punch",

@@ -195,7 +195,7 @@ impl Cluster {
         }
         let Some(job) = self.process(life).and_then(|process| process.jobs.remove(&id)) else { return };
         self.coverage.add_job(&job);
-        if !matches!(job, Job::Read(_) | Job::Warm(_)) {
+        if !matches!(job, Job::Read(_) | Job::Warm(_) | Job::Work(_)) {
             self.machines[life.node].changed_at = self.now;
         }
         let machine = &mut self.machines[life.node];

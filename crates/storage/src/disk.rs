@@ -3,6 +3,7 @@
 //! Slow work is asked for as a [`Job`], and its [`Done`] comes back later. Jobs may run side by side and finish in
 //! any order. Only lookups in the index are made in line.
 
+pub use crate::work::{Output, Work};
 use bytes::Bytes;
 use oncekv_types::Epoch;
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,8 @@ pub enum Job {
     Commit(Changes),
     /// Looks these keys up in the index, so that the next lookup finds them cached.
     Warm(Vec<Bytes>),
+    /// Work that reads the index, and so may wait for the disk.
+    Work(Work),
 }
 
 #[derive(Clone, Debug)]

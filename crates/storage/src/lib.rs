@@ -26,6 +26,7 @@ mod schema;
 mod settings;
 mod space;
 mod store;
+mod work;
 
 pub use index::View;
 pub use inspect::Inspection;

@@ -24,6 +24,7 @@ pub(crate) enum Task {
     Sort(Vec<Moved>),
     Resize(Resize),
     Checkpoint,
+    Work,
 }
 
 /// The end of a job that the caller started.
@@ -31,6 +32,7 @@ pub enum Finished {
     /// `None` for each value that is absent or damaged here.
     Read(Vec<Option<Value>>),
     Repaired,
+    Worked,
 }
 
 pub struct Store {
@@ -140,6 +142,11 @@ impl Store {
         self.last_job
     }
 
+    /// For work that reads a snapshot of the index. It ends as [`Finished::Worked`].
+    pub fn start_work(&mut self, work: crate::disk::Work) -> JobId {
+        self.start(Job::Work(work), Task::Work)
+    }
+
     /// Call about ten times a second. Until `tidy`, the store gives no space back, in case it has lost its index
     /// and nothing else has the values.
     pub fn tick(&mut self, now: Moment, tidy: bool) -> Result<()> {
@@ -182,6 +189,7 @@ impl Store {
     fn finish(&mut self, job: JobId, done: Done) -> Result<Option<Finished>> {
         match self.tasks.remove(&job).unwrap_or_else(|| panic!("{job:?} ended twice")) {
             Task::Batch(number) => done.into_result().and_then(|()| self.finish_batch(number))?,
+            Task::Work => return done.into_result().map(|()| Some(Finished::Worked)),
             Task::Checkpoint => self.finish_checkpoint(done.into_result())?,
             Task::Resize(resize) => self.finish_resize(resize, done.into_result())?,
             Task::Sort(moves) => {

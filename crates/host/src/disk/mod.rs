@@ -94,7 +94,7 @@ impl RealDisk {
             Job::Write(_) => &self.writes,
             Job::Read(_) => &self.reads,
             Job::Commit(_) => &self.commits,
-            Job::Warm(_) => &self.lookups,
+            Job::Warm(_) | Job::Work(_) => &self.lookups,
             Job::Create { .. } | Job::Punch(_) | Job::Remove(_) => &self.chores,
         };
         let disk = self.clone();
@@ -143,6 +143,10 @@ impl Disk for RealDisk {
             Job::Remove(file) => self.files.remove(file),
             Job::Commit(changes) => self.commit(&changes),
             Job::Warm(keys) => self.warm(&keys),
+            Job::Work(work) => {
+                work.run();
+                Ok(())
+            }
         };
         result.map_or_else(Done::Failed, |()| Done::Ok)
     }

@@ -121,6 +121,10 @@ impl Media {
                 })
             }
             Job::Warm(_) => Ok(()),
+            Job::Work(work) => {
+                work.run();
+                Ok(())
+            }
         };
         result.map_or_else(Done::Failed, |()| Done::Ok)
     }
