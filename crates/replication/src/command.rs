@@ -1,92 +1,133 @@
 //! What a range's log holds. Applying a command depends on nothing but the log before it.
 
 use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::format;
 use oncekv_types::{
     Attributes, Condition, Descriptor, Epoch, Fingerprint, Key, Member, NodeId, Position, RangeId, Span, Unique,
 };
-use serde::{Deserialize, Serialize};
 
 /// A command with a `generation` does nothing unless the range's descriptor still has that one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Command {
-    /// First, so that its tag can be read without decoding.
+    #[n(0)]
     Reconfigure {
+        #[n(0)]
         generation: u64,
+        #[n(1)]
         members: Vec<Member>,
     },
-    Write(WriteCommand),
+    #[n(1)]
+    Write(#[n(0)] WriteCommand),
     /// Does nothing. Once it is applied, so is everything proposed before it.
+    #[n(2)]
     Barrier,
     /// `epochs` are the members' nodes', as the leader knew them beforehand.
+    #[n(3)]
     Split {
+        #[n(0)]
         generation: u64,
+        #[n(1)]
         at: Key,
+        #[n(2)]
         right: RangeId,
+        #[n(3)]
         epochs: Vec<(NodeId, Epoch)>,
     },
     /// The first step of a merge, in the lower range. It then neither splits nor changes members.
+    #[n(4)]
     Intend {
+        #[n(0)]
         generation: u64,
+        #[n(1)]
         right: Descriptor,
     },
     /// The second, in the upper range. It can't be undone.
+    #[n(5)]
     Freeze {
+        #[n(0)]
         generation: u64,
     },
     /// The last, in the lower range.
+    #[n(6)]
     Absorb {
+        #[n(0)]
         generation: u64,
+        #[n(1)]
         frozen: Position,
     },
     /// The upper range changed before it could be frozen.
+    #[n(7)]
     Abandon {
+        #[n(0)]
         generation: u64,
     },
     /// Removes the next receipts that are aged, and ages the others.
+    #[n(8)]
     Age {
+        #[n(0)]
         generation: u64,
+        #[cbor(n(1), with = "format::bytes")]
         from: Bytes,
     },
     /// Has each replica read the span, as of this entry.
-    Check(Span),
+    #[n(9)]
+    Check(#[n(0)] Span),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct WriteCommand {
+    #[n(0)]
     pub key: Key,
     /// `None` deletes.
+    #[cbor(n(1), decode_with = "format::strict")]
     pub put: Option<Put>,
+    #[n(2)]
     pub condition: Condition,
+    #[n(3)]
     pub idempotency_key: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Put {
+    #[n(0)]
     pub fingerprint: Fingerprint,
+    #[n(1)]
     pub unix_ms: u64,
+    #[n(2)]
     pub attributes: Attributes,
 }
 
-/// An entry's contents. Bytes after them are ignored, which leaves a later release room for new fields.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// An entry's contents.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Proposal {
+    #[n(0)]
     pub command: Command,
     /// For a put, this is its version.
+    #[n(1)]
     pub id: Unique,
 }
 
 impl Proposal {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("commands always serialise").into_boxed_slice().into()
+        format::encode(self)
     }
 
-    /// `None` for the empty entry that a new leader appends.
+    /// For bytes from a peer or the disk. An entry that fails must be kept out of the log, since it can be neither
+    /// applied nor skipped.
+    pub fn check(bytes: &[u8]) -> Result<Option<Self>, format::Malformed> {
+        (!bytes.is_empty()).then(|| format::decode(bytes)).transpose()
+    }
+
+    /// For an entry of the log. `None` for the empty one that a new leader appends.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        // Every entry has passed a checksum, so one that can't be read must not be skipped.
-        (!bytes.is_empty()).then(|| postcard::from_bytes(bytes).expect("the entry is from a later release"))
+        Self::check(bytes).expect("entries are checked on their way into the log")
     }
 
+    /// Reads only the command's number.
     pub(crate) fn reconfigures(bytes: &[u8]) -> bool {
-        bytes.first() == Some(&0)
+        let mut decoder = minicbor::Decoder::new(bytes);
+        decoder.array().is_ok() && decoder.array().is_ok() && decoder.u32().is_ok_and(|number| number == 0)
     }
 }

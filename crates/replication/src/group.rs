@@ -2,6 +2,7 @@
 
 use crate::{convert, doubt::Doubt, leader::Follower, members, memory::MemoryLog, unreadable::Unreadable};
 use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::log::Lsn;
 use oncekv_types::{BootId, Descriptor, Epoch, NodeId, Position, ReplicaId, Route};
 use oncekv_wire::{Body, GroupMessage, Sight};
@@ -22,16 +23,22 @@ pub trait Surroundings {
 }
 
 /// What a replica must never forget.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Ballot {
+    #[n(0)]
     pub replica: ReplicaId,
+    #[n(1)]
     pub term: u64,
+    #[n(2)]
     pub vote: u64,
     /// It supports no candidate whose log ends before this, itself included.
+    #[n(3)]
     pub floor: Position,
     /// The latest entry that a peer has reported as committed. The floor is never below it.
+    #[n(4)]
     pub proven: Position,
     /// It is in doubt unless its node is still in this epoch.
+    #[n(5)]
     pub cleared: Epoch,
 }
 

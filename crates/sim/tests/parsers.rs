@@ -38,7 +38,7 @@ static CORPUS: LazyLock<Corpus> = LazyLock::new(|| {
 
     // A few of each kind and size, so that pings don't crowd out the rest.
     let heard = cluster.overheard.take().unwrap().into_iter();
-    let messages: BTreeMap<_, _> = heard.map(|message| ((message.0[0], message.0.len()), message)).collect();
+    let messages: BTreeMap<_, _> = heard.map(|message| ((message.0[1], message.0.len()), message)).collect();
     let salted = blocks.into_iter().filter_map(|block| Some((u64::from_le_bytes(*block.first_chunk()?), block)));
     let batches: Vec<_> = salted.filter(|(salt, block)| Batch::decode(block, *salt).is_some()).collect();
     assert!(messages.len() > 100 && batches.len() > 5 && rows.len() > 50);

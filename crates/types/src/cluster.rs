@@ -1,19 +1,25 @@
 //! Nodes, and what operators are told about them.
 
 use crate::{Key, NodeId, Space};
+use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// How a node describes itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct NodeInfo {
+    #[n(0)]
     pub name: String,
     /// `HOST:PORT`.
+    #[n(1)]
     pub peer_address: String,
     /// `http://HOST:PORT`, or `https`.
+    #[n(2)]
     pub http_url: String,
     /// A range's replicas never share a host.
+    #[n(3)]
     pub host: String,
     /// Empty if there are no zones.
+    #[n(4)]
     pub zone: String,
 }
 
@@ -33,101 +39,157 @@ pub fn drain_key(name: &str) -> Key {
     Key::new(Space::System, &format!("drain/{name}"))
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(index_only)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
     /// Every range has a leader, and all its replicas are caught up and may vote.
+    #[n(0)]
     Healthy,
+    #[n(1)]
     Degraded,
     /// Some range has no leader, or no majority.
+    #[n(2)]
     Unavailable,
 }
 
 /// Byte counts of the cluster are logical: they count one copy.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct ClusterStatus {
+    #[n(0)]
     pub health: Health,
     /// False if placement could not be reached, so that this is only what one node knows.
+    #[n(1)]
     pub complete: bool,
+    #[n(2)]
     pub ranges: u64,
     /// Ranges that take writes, but are short of a replica.
+    #[n(3)]
     pub ranges_at_risk: u64,
+    #[n(4)]
     pub ranges_unavailable: u64,
     /// Ranges whose members are being changed.
+    #[n(5)]
     pub ranges_moving: u64,
+    #[n(6)]
     pub keys: u64,
+    #[n(7)]
     pub live_bytes: u64,
     /// Still to be copied before no range is at risk.
+    #[n(8)]
     pub repair_bytes: u64,
+    #[n(9)]
     pub repair_seconds_left: Option<u64>,
+    #[n(10)]
     pub nodes: Vec<NodeStatus>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct NodeStatus {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub host: String,
+    #[n(2)]
     pub zone: String,
+    #[n(3)]
     pub http_url: String,
+    #[n(4)]
     pub up: bool,
+    #[n(5)]
     pub silent_seconds: u64,
+    #[n(6)]
     pub draining: bool,
     /// Whether every range would keep a caught-up majority without this node.
+    #[n(7)]
     pub safe_to_stop: bool,
+    #[n(8)]
     pub replicas: u64,
+    #[n(9)]
     pub leaders: u64,
+    #[n(10)]
     pub live_bytes: u64,
+    #[n(11)]
     pub used_bytes: u64,
     /// As last reported.
+    #[n(12)]
     pub metrics: NodeMetrics,
 }
 
 /// One node's own figures. Totals count from the start of its process.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct NodeMetrics {
     /// Whether it can reach a leader, and is not stopping.
+    #[n(0)]
     pub ready: bool,
     /// Lately, entries have come faster than its disk takes them.
+    #[n(1)]
     pub backlogged: bool,
+    #[n(2)]
     pub replicas: u64,
     /// Replicas that are copying their range, or may not vote yet.
+    #[n(3)]
     pub replicas_recovering: u64,
+    #[n(4)]
     pub leaders: u64,
     /// Times that a replica here has stood, in a new range too, and whether or not anyone supported it.
+    #[n(5)]
     pub elections_total: u64,
     /// Elections that a replica here has won to replace a leader that had not handed over to it.
+    #[n(6)]
     pub failovers_total: u64,
     /// Bytes of keys, versions and values received to catch up or to repair.
+    #[n(7)]
     pub catch_up_bytes_total: u64,
+    #[n(8)]
     pub open_scans: u64,
+    #[n(9)]
     pub disk: DiskMetrics,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct DiskMetrics {
+    #[n(0)]
     pub capacity_bytes: u64,
     /// What the node's files take on the file system.
+    #[n(1)]
     pub used_bytes: u64,
     /// What new values can still take, inside the node's files or outside.
+    #[n(2)]
     pub available_bytes: u64,
     /// Puts are refused.
+    #[n(3)]
     pub full: bool,
     /// A sync has been under way for too long.
+    #[n(4)]
     pub stalled: bool,
+    #[n(5)]
     pub files: u64,
+    #[n(6)]
     pub sorted_files: u64,
+    #[n(7)]
     pub index_bytes: u64,
     /// Values that are damaged or absent here, and wait for repair.
+    #[n(8)]
     pub missing_values: u64,
+    #[n(9)]
     pub damaged_values_total: u64,
     /// Bytes of values that entered the log.
+    #[n(10)]
     pub saved_bytes_total: u64,
     /// Bytes written to the log and by cleanup and catch-up, with padding. The index is not counted.
+    #[n(11)]
     pub written_bytes_total: u64,
+    #[n(12)]
     pub rewritten_bytes_total: u64,
+    #[n(13)]
     pub scrubbed_bytes_total: u64,
+    #[n(14)]
     pub freed_bytes_total: u64,
+    #[n(15)]
     pub freed_pieces_total: u64,
+    #[n(16)]
     pub batches_total: u64,
+    #[n(17)]
     pub checkpoints_total: u64,
 }

@@ -1,13 +1,15 @@
 //! Identifiers. Each has a type of its own, so that one can't stand in for another.
 
+use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        pub struct $name(pub u64);
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+        pub struct $name(#[n(0)] pub u64);
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -59,9 +61,13 @@ impl RangeId {
 }
 
 /// A name that no other write, scan or check anywhere ever gets.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode, CborLen,
+)]
 pub struct Unique {
+    #[n(0)]
     pub boot: BootId,
+    #[n(1)]
     pub serial: u64,
 }
 
@@ -97,8 +103,12 @@ impl FromStr for Unique {
 }
 
 /// A place in a Raft log. The greater position belongs to the more up-to-date log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen,
+)]
 pub struct Position {
+    #[n(0)]
     pub term: u64,
+    #[n(1)]
     pub index: u64,
 }

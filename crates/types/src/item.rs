@@ -1,7 +1,9 @@
 //! Values, and what is known about them.
 
 use crate::Version;
+use crate::format;
 use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
 
@@ -16,9 +18,11 @@ pub fn checksum(bytes: &[u8]) -> u64 {
 }
 
 /// A value's length and checksum, taken where it entered the cluster.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Fingerprint {
+    #[n(0)]
     pub size_bytes: u32,
+    #[n(1)]
     pub checksum: u64,
 }
 
@@ -26,10 +30,12 @@ pub struct Fingerprint {
 ///
 /// Only the fingerprint is serialised. The bytes travel after the message that names them, so that they are never
 /// copied into it; the receiver puts them back with [`Value::checked`].
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Value {
+    #[n(0)]
     fingerprint: Fingerprint,
     #[serde(skip)]
+    #[cbor(skip)]
     bytes: Bytes,
 }
 
@@ -67,46 +73,69 @@ impl fmt::Debug for Value {
 pub type Attributes = BTreeMap<String, String>;
 
 /// What every replica knows about a key's current value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Item {
+    #[n(0)]
     pub version: Version,
+    #[n(1)]
     pub fingerprint: Fingerprint,
     /// By the clock of the leader that took the write. Nothing depends on it but `Last-Modified`.
+    #[n(2)]
     pub modified_unix_ms: u64,
+    #[n(3)]
     pub attributes: Attributes,
     #[serde(skip)]
+    #[cbor(n(4), skip_if = "Form::is_plain", decode_with = "format::strict")]
     pub form: Form,
 }
 
 /// How a value is kept on disks and sent between nodes. It is the same on every replica, and clients never see it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Form {
     #[default]
+    #[n(0)]
     Plain,
+    #[n(1)]
     Compressed {
+        #[n(0)]
         stored: Fingerprint,
     },
     /// Its difference from an earlier value of its key, which is kept with it.
+    #[n(2)]
     Delta {
+        #[n(0)]
         stored: Fingerprint,
+        #[n(1)]
         base: Base,
         /// What this and the earlier deltas from that base have taken. It decides when a new base is due.
+        #[n(2)]
         spent_bytes: u32,
     },
 }
 
+impl Form {
+    pub fn is_plain(&self) -> bool {
+        *self == Self::Plain
+    }
+}
+
 /// The value that a delta starts from. It is never a delta itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Base {
+    #[n(0)]
     pub blob: Blob,
     /// Its length once it is decompressed. `None` if it is stored plain.
+    #[n(1)]
     pub expanded_bytes: Option<u32>,
 }
 
 /// Stored bytes, named by the write that brought them. Storage, replication and repair deal only in these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Blob {
+    #[n(0)]
     pub version: Version,
+    #[n(1)]
     pub fingerprint: Fingerprint,
 }
 

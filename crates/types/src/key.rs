@@ -1,6 +1,8 @@
 //! Keys and spans of keys.
 
+use crate::format;
 use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -19,8 +21,9 @@ pub enum Space {
 /// A [`Space`]'s tag, then a name. Keys are ordered by their bytes.
 ///
 /// A key that only bounds a span need not be valid UTF-8.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key(Bytes);
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct Key(#[cbor(n(0), with = "format::bytes")] Bytes);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a key must be 1 to {MAX_KEY_BYTES} bytes long, and this one has {0}")]
@@ -77,9 +80,11 @@ impl fmt::Debug for Key {
 }
 
 /// The keys from `start` up to, but not including, `end`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Span {
+    #[n(0)]
     pub start: Key,
+    #[n(1)]
     pub end: Key,
 }
 

@@ -1,10 +1,11 @@
 //! The vocabulary that every part of oncekv shares.
 //!
 //! Everything here means the same on every node. Disk locations don't, so they live in the storage crate.
-//! These types are stored and sent with `postcard`, which encodes by position: add enum variants at the end only.
+//! The numbers on fields and variants are what is stored and sent: see [`format`].
 
 mod buffer;
 mod cluster;
+pub mod format;
 mod ids;
 mod item;
 mod key;

@@ -1,23 +1,31 @@
 //! Ranges: which keys they hold, and on which nodes.
 
 use crate::{Epoch, NodeId, RangeId, ReplicaId, Span};
+use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// How many voters a range has, in a cluster with that many hosts.
 pub const REPLICAS: usize = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Role {
+    #[n(0)]
     Voter,
     /// Copying the range. Once it has caught up it becomes a voter, in place of the given node if there is one.
+    #[n(1)]
     Learner {
+        #[n(0)]
         replaces: Option<NodeId>,
     },
     /// A voter in the new half of a joint configuration only.
+    #[n(2)]
     Incoming,
     /// A voter in the old half of a joint configuration only.
+    #[n(3)]
     Outgoing,
     /// A former voter, about to be removed.
+    #[n(4)]
     Retired,
 }
 
@@ -32,24 +40,32 @@ impl Role {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Member {
+    #[n(0)]
     pub node: NodeId,
+    #[n(1)]
     pub replica: ReplicaId,
+    #[n(2)]
     pub role: Role,
     /// The node's epoch before this replica existed. A node still in that epoch can't have forgotten the replica.
+    #[n(3)]
     pub born: Epoch,
 }
 
 /// A range's bounds and members, as of some applied entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Descriptor {
+    #[n(0)]
     pub id: RangeId,
     /// A range keeps its start for life: it splits off its upper part, and absorbs its upper neighbour.
+    #[n(1)]
     pub span: Span,
     /// Rises with every split, merge and change of members. Of two descriptors that share a key, the one with the
     /// higher generation is the later.
+    #[n(2)]
     pub generation: u64,
+    #[n(3)]
     pub members: Vec<Member>,
 }
 
@@ -81,8 +97,10 @@ impl Descriptor {
 }
 
 /// A range's live keys, and the bytes of their values.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Tally {
+    #[n(0)]
     pub keys: u64,
+    #[n(1)]
     pub bytes: u64,
 }

@@ -1,51 +1,79 @@
 //! What nodes tell placement, and what it answers. Any of it may be lost, repeated or reordered.
 
 use crate::{BootId, Descriptor, Epoch, NodeId, NodeInfo, NodeMetrics, RangeId, Route, Tally, Unique};
+use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// A range as its leader sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct RangeReport {
+    #[n(0)]
     pub route: Route,
+    #[n(1)]
     pub tally: Tally,
+    #[n(2)]
     pub write_bytes_per_s: u64,
+    #[n(3)]
     pub writes_per_s: u64,
+    #[n(4)]
     pub reads_per_s: u64,
     /// Members that are down, behind, copying or may not vote.
+    #[n(5)]
     pub lagging: Vec<NodeId>,
     /// Whether recent traffic touches several keys.
+    #[n(6)]
     pub splittable: bool,
+    #[n(7)]
     pub merging: bool,
 }
 
 /// For a range's leader, which ignores it if the generation is stale or a change is under way.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Order {
     /// The leader drives every step, and hands over first if it is `remove`. If `remove` is down, it goes first.
+    #[n(0)]
     Move {
+        #[n(0)]
         range: RangeId,
+        #[n(1)]
         generation: u64,
+        #[n(2)]
         add: Option<(NodeId, Epoch)>,
+        #[n(3)]
         remove: Option<NodeId>,
     },
+    #[n(1)]
     Lead {
+        #[n(0)]
         range: RangeId,
+        #[n(1)]
         to: NodeId,
     },
     /// At the median of the keys in recent traffic.
+    #[n(2)]
     Split {
+        #[n(0)]
         range: RangeId,
+        #[n(1)]
         generation: u64,
     },
     /// Both ranges are settled, adjacent and on the same nodes.
+    #[n(3)]
     Merge {
+        #[n(0)]
         range: RangeId,
+        #[n(1)]
         generation: u64,
+        #[n(2)]
         right: Descriptor,
     },
     /// Splits in the middle of the range's bytes.
+    #[n(4)]
     Halve {
+        #[n(0)]
         range: RangeId,
+        #[n(1)]
         generation: u64,
     },
 }
@@ -62,46 +90,67 @@ impl Order {
 }
 
 /// How far a node has read one coordinator's numbered list of routes and nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct FeedCursor {
+    #[n(0)]
     pub coordinator: Unique,
     /// It has every entry from `backlog` up to this number.
+    #[n(1)]
     pub news: u64,
     /// It still lacks the entries below this number.
+    #[n(2)]
     pub backlog: u64,
 }
 
 /// What has changed on a node since a report that placement has acknowledged.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Report {
+    #[n(0)]
     pub info: NodeInfo,
+    #[n(1)]
     pub boot: BootId,
+    #[n(2)]
     pub epoch: Epoch,
     /// Rises with each report of this boot.
+    #[n(3)]
     pub serial: u64,
     /// The report that the lists build on, and who acknowledged it. Without one, they are complete.
+    #[n(4)]
     pub base: Option<(Unique, u64)>,
+    #[n(5)]
     pub cursor: Option<FeedCursor>,
+    #[n(6)]
     pub metrics: NodeMetrics,
+    #[n(7)]
     pub ranges: Vec<RangeReport>,
     /// Ranges of which nothing else changed.
+    #[n(8)]
     pub tallies: Vec<(RangeId, Tally)>,
     /// Ranges that it no longer leads.
+    #[n(9)]
     pub dropped: Vec<RangeId>,
 }
 
 /// Placement's answer to one [`Report`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Update {
+    #[n(0)]
     pub routes: Vec<Route>,
+    #[n(1)]
     pub nodes: Vec<NodeInfo>,
+    #[n(2)]
     pub forgotten: Vec<NodeId>,
+    #[n(3)]
     pub orders: Vec<Order>,
     /// Ranges are leaving nodes whose load holds up the whole cluster, so copies should not be paced.
+    #[n(4)]
     pub hurry: bool,
     /// The boot and serial of the report.
+    #[n(5)]
     pub answers: Unique,
     /// False if placement lacks the report's base, and needs complete lists.
+    #[n(6)]
     pub accepted: bool,
+    #[n(7)]
     pub cursor: FeedCursor,
 }

@@ -1,28 +1,43 @@
 //! What a front end can ask of any node, and what it gets back.
 
+use crate::format;
 use crate::{
     Attributes, ClusterStatus, Cursor, Descriptor, Item, Key, NodeId, NodeInfo, NodeMetrics, Page, PageSize, Position,
     Route, Scan, Span, Tally, Unique, Value, Version,
 };
+use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Change {
-    Put { value: Value, attributes: Attributes },
+    #[n(0)]
+    Put {
+        #[n(0)]
+        value: Value,
+        #[n(1)]
+        attributes: Attributes,
+    },
+    #[n(1)]
     Delete,
 }
 
 /// What must be true of the key, in commit order, for a write to take effect. The default is nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Condition {
+    #[cbor(n(0), decode_with = "format::strict")]
     pub if_match: Option<Versions>,
+    #[cbor(n(1), decode_with = "format::strict")]
     pub if_none_match: Option<Versions>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Versions {
+    #[n(0)]
     Any,
-    OneOf(Vec<Version>),
+    #[n(1)]
+    OneOf(#[n(0)] Vec<Version>),
 }
 
 impl Versions {
@@ -52,114 +67,215 @@ impl Condition {
 
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Write {
+    #[n(0)]
     pub key: Key,
+    #[n(1)]
     pub change: Change,
+    #[n(2)]
     pub condition: Condition,
     /// For five minutes or more, another write to this key with the same text gets this one's outcome.
+    #[n(3)]
     pub idempotency_key: Option<String>,
 }
 
 /// How a committed write ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Outcome {
+    #[n(0)]
     Stored {
+        #[n(0)]
         version: Version,
+        #[n(1)]
         modified_unix_ms: u64,
     },
+    #[n(1)]
     Deleted,
+    #[n(2)]
     ConditionFailed {
+        #[n(0)]
         current: Option<Version>,
     },
     /// The idempotency key was first used with another body. Nothing changed.
+    #[n(3)]
     IdempotencyMismatch,
 }
 
 /// Each variant names its [`Response`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Request {
     /// `Written`.
-    Write(Write),
+    #[n(0)]
+    Write(#[n(0)] Write),
     /// `Found` or `Absent`.
-    Get { key: Key, value: bool },
+    #[n(1)]
+    Get {
+        #[n(0)]
+        key: Key,
+        #[n(1)]
+        value: bool,
+    },
     /// `Page`. A scan with more pages stays open until it is closed, or unused for a minute.
-    Scan { scan: Scan, page: PageSize },
+    #[n(2)]
+    Scan {
+        #[n(0)]
+        scan: Scan,
+        #[n(1)]
+        page: PageSize,
+    },
     /// `Page`.
-    NextPage { cursor: Cursor, page: PageSize },
+    #[n(3)]
+    NextPage {
+        #[n(0)]
+        cursor: Cursor,
+        #[n(1)]
+        page: PageSize,
+    },
     /// `Done`.
-    CloseScan(Cursor),
+    #[n(4)]
+    CloseScan(#[n(0)] Cursor),
     /// `Status`, from a fresh round of reports. Without placement, it is what this node knows.
+    #[n(5)]
     Status,
     /// `Routes`: those that this node knows within the span, and every node that it knows.
-    Routes(Span),
+    #[n(6)]
+    Routes(#[n(0)] Span),
     /// `Metrics` of this node.
+    #[n(7)]
     Metrics,
     /// `CheckStarted`. Has each replica of the range that holds `span.start` read its part of the span.
-    StartCheck(Span),
+    #[n(8)]
+    StartCheck(#[n(0)] Span),
     /// `Check`: how far one replica is with that.
-    PollCheck { node: NodeId, check: Unique },
+    #[n(9)]
+    PollCheck {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        check: Unique,
+    },
     /// `Replicas`: those on one node.
-    Replicas { node: NodeId },
+    #[n(10)]
+    Replicas {
+        #[n(0)]
+        node: NodeId,
+    },
     /// `Done`. **May lose data.** Makes the node's replica of the range its only voter, or an empty range if the
     /// node has no copy. The new descriptor is later than `range`.
-    ForceRange { node: NodeId, range: Descriptor },
+    #[n(11)]
+    ForceRange {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        range: Descriptor,
+    },
     /// As `Get`, with the value only if it fits. So the caller can set memory aside before it is read.
-    GetWithin { key: Key, room_bytes: u32 },
+    #[n(12)]
+    GetWithin {
+        #[n(0)]
+        key: Key,
+        #[n(1)]
+        room_bytes: u32,
+    },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Response {
+    #[n(0)]
     Done,
-    Written(Outcome),
-    Found { item: Item, value: Option<Value> },
+    #[n(1)]
+    Written(#[n(0)] Outcome),
+    #[n(2)]
+    Found {
+        #[n(0)]
+        item: Item,
+        #[n(1)]
+        value: Option<Value>,
+    },
+    #[n(3)]
     Absent,
-    Page(Page),
-    Status(Box<ClusterStatus>),
-    Routes { routes: Vec<Route>, nodes: Vec<NodeInfo> },
-    Metrics(Box<NodeMetrics>),
-    CheckStarted { check: Unique, range: Descriptor },
-    Check(CheckProgress),
-    Replicas(Vec<ReplicaState>),
+    #[n(4)]
+    Page(#[n(0)] Page),
+    #[n(5)]
+    Status(#[n(0)] Box<ClusterStatus>),
+    #[n(6)]
+    Routes {
+        #[n(0)]
+        routes: Vec<Route>,
+        #[n(1)]
+        nodes: Vec<NodeInfo>,
+    },
+    #[n(7)]
+    Metrics(#[n(0)] Box<NodeMetrics>),
+    #[n(8)]
+    CheckStarted {
+        #[n(0)]
+        check: Unique,
+        #[n(1)]
+        range: Descriptor,
+    },
+    #[n(9)]
+    Check(#[n(0)] CheckProgress),
+    #[n(10)]
+    Replicas(#[n(0)] Vec<ReplicaState>),
 }
 
 /// One replica's reading of a span at one log index. Replicas agree if they finish with equal digests.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct CheckProgress {
+    #[n(0)]
     pub finished: bool,
+    #[n(1)]
     pub read: Tally,
+    #[n(2)]
     pub digest: u64,
     /// Values that this replica could not read. Their repair has been started.
+    #[n(3)]
     pub damaged: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct ReplicaState {
+    #[n(0)]
     pub range: Descriptor,
     /// The end of its log.
+    #[n(1)]
     pub last: Position,
     /// False if it holds no consistent copy of the range.
+    #[n(2)]
     pub whole: bool,
+    #[n(3)]
     pub tally: Tally,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen, thiserror::Error)]
+#[cbor(index_only)]
 pub enum Error {
     /// Not applied.
     #[error("the store is overloaded; nothing changed, so try again shortly")]
+    #[n(0)]
     Overloaded,
     /// Not applied.
     #[error("no majority of the key's replicas can be reached; nothing changed, so try again")]
+    #[n(1)]
     Unavailable,
     /// Possibly applied, now or later.
     #[error("the write may or may not have been applied; try again with the same idempotency key")]
+    #[n(2)]
     OutcomeUnknown,
     /// Not applied.
     #[error("the store is out of space; nothing changed, and reads and deletes still work")]
+    #[n(3)]
     NoSpace,
     #[error("the scan's point in time is gone; start the scan again")]
+    #[n(4)]
     ScanGone,
     #[error("no replica that can be reached has an intact copy of the value")]
+    #[n(5)]
     Unreadable,
 }
 

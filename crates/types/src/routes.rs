@@ -1,14 +1,18 @@
 //! Which range holds a key, and who leads it. Routes are hints: a stale one costs a hop, never an answer.
 
 use crate::{Descriptor, Key, NodeId, Span};
+use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Bound};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Route {
+    #[n(0)]
     pub range: Descriptor,
     /// The latest term known, and its leader if that is known too.
+    #[n(1)]
     pub term: u64,
+    #[n(2)]
     pub leader: Option<NodeId>,
 }
 

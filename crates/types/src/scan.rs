@@ -1,20 +1,25 @@
 //! Scans: a span of keys as of one point in the commit order, a page at a time.
 
 use crate::{Item, Key, NodeId, Span, Unique, Value};
+use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Scan {
+    #[n(0)]
     pub span: Span,
+    #[n(1)]
     pub folders: Option<Folders>,
 }
 
 /// Folds the keys of each subfolder into one entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Folders {
     /// The delimiter is looked for after this many bytes of a key's name.
+    #[n(0)]
     pub prefix_bytes: u32,
     /// Not empty.
+    #[n(1)]
     pub delimiter: String,
 }
 
@@ -27,12 +32,15 @@ impl Folders {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct PageSize {
     /// At least 1. A page may hold fewer, or none, and still be followed by another.
+    #[n(0)]
     pub entries: u32,
+    #[n(1)]
     pub values: bool,
     /// The most that its values may add up to. One that is larger by itself gets a page of its own, and is left out.
+    #[n(2)]
     pub room_bytes: u32,
 }
 
@@ -42,24 +50,39 @@ impl PageSize {
     pub const MAX_ENTRIES: u32 = 1000;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum ScanEntry {
-    Item { key: Key, item: Item, value: Option<Value> },
-    Folder(Key),
+    #[n(0)]
+    Item {
+        #[n(0)]
+        key: Key,
+        #[n(1)]
+        item: Item,
+        #[n(2)]
+        value: Option<Value>,
+    },
+    #[n(1)]
+    Folder(#[n(0)] Key),
 }
 
 /// Where a scan goes on. Any node takes it, any number of times, until its point in time is gone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Cursor {
     /// The node that keeps the scan open.
+    #[n(0)]
     pub node: NodeId,
+    #[n(1)]
     pub scan: Unique,
+    #[n(2)]
     pub next: Key,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Page {
+    #[n(0)]
     pub entries: Vec<ScanEntry>,
     /// `None` on the last page.
+    #[n(1)]
     pub cursor: Option<Cursor>,
 }

@@ -1,6 +1,8 @@
 //! What one node can ask of another. Values are named by key and version, never by place.
 
 use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::format;
 use oncekv_types::{
     BootId, Descriptor, Error, Fingerprint, Folders, Item, Key, Outcome, PageSize, Position, RangeId, ReplicaId,
     Report, Request, Response, Route, ScanEntry, Span, Unique, Update, Value, Version, Write,
@@ -8,111 +10,250 @@ use oncekv_types::{
 use serde::{Deserialize, Serialize};
 
 /// Each variant names its [`Reply`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Op {
     /// `Client`. Served by the callee itself, or refused.
-    Client(Request),
+    #[n(0)]
+    Client(#[n(0)] Request),
     /// `Client`. Proposed at most once, and only by this run of the callee while it leads in `term`.
     /// With `kept`, the caller needs the entry but not its value.
-    Write { callee: BootId, range: RangeId, term: u64, version: Version, write: Write, kept: bool },
+    #[n(1)]
+    Write {
+        #[n(0)]
+        callee: BootId,
+        #[n(1)]
+        range: RangeId,
+        #[n(2)]
+        term: u64,
+        #[n(3)]
+        version: Version,
+        #[n(4)]
+        write: Write,
+        #[n(5)]
+        kept: bool,
+    },
     /// Always refused, with the routes that the callee knows.
-    Locate(Key),
+    #[n(2)]
+    Locate(#[n(0)] Key),
     /// `Sight`: the callee's part in confirming a read.
-    Sight(RangeId),
+    #[n(3)]
+    Sight(#[n(0)] RangeId),
     /// `Values`, each `None` unless it is the key's current version at the callee, and intact.
-    Fetch(Vec<(Key, Version)>),
+    #[n(4)]
+    Fetch(#[n(0)] Vec<(Key, Version)>),
     /// `Part`. Takes a snapshot of as much of the span as its first range holds. With `hold`, the callee leads
     /// that range, and briefly holds back writes to the span.
-    OpenPart { part: Unique, span: Span, hold: bool },
+    #[n(5)]
+    OpenPart {
+        #[n(0)]
+        part: Unique,
+        #[n(1)]
+        span: Span,
+        #[n(2)]
+        hold: bool,
+    },
     /// `Client(Done)` if no write to the part has committed since its snapshot. Ends the hold.
-    ConfirmPart(Unique),
+    #[n(6)]
+    ConfirmPart(#[n(0)] Unique),
     /// `PartPage`.
-    ReadPart { part: Unique, from: Key, folders: Option<Folders>, size: PageSize },
+    #[n(7)]
+    ReadPart {
+        #[n(0)]
+        part: Unique,
+        #[n(1)]
+        from: Key,
+        #[n(2)]
+        folders: Option<Folders>,
+        #[n(3)]
+        size: PageSize,
+    },
     /// `Client(Done)`.
-    KeepParts(Vec<Unique>),
+    #[n(8)]
+    KeepParts(#[n(0)] Vec<Unique>),
     /// `Client(Done)`.
-    CloseParts(Vec<Unique>),
+    #[n(9)]
+    CloseParts(#[n(0)] Vec<Unique>),
     /// `Source`. The leader takes a snapshot, at `least_index` or later, for a replica to compare itself with.
-    OpenSource { range: RangeId, replica: ReplicaId, least_index: u64 },
+    #[n(10)]
+    OpenSource {
+        #[n(0)]
+        range: RangeId,
+        #[n(1)]
+        replica: ReplicaId,
+        #[n(2)]
+        least_index: u64,
+    },
     /// `Items`.
-    ListItems { source: Unique, from: Key },
+    #[n(11)]
+    ListItems {
+        #[n(0)]
+        source: Unique,
+        #[n(1)]
+        from: Key,
+    },
     /// `Receipts`. The last page closes the source.
-    ListReceipts { source: Unique, from: Bytes },
+    #[n(12)]
+    ListReceipts {
+        #[n(0)]
+        source: Unique,
+        #[cbor(n(1), with = "format::bytes")]
+        from: Bytes,
+    },
     /// `Client(Done)`. To the leader of a range that its lower neighbour wants to absorb.
-    Freeze { range: RangeId, generation: u64 },
+    #[n(13)]
+    Freeze {
+        #[n(0)]
+        range: RangeId,
+        #[n(1)]
+        generation: u64,
+    },
     /// `Update`.
-    Report(Box<Report>),
+    #[n(14)]
+    Report(#[n(0)] Box<Report>),
     /// `Client(Done)`, once the callee has reported to the caller.
+    #[n(15)]
     ReportNow,
     /// `Client(Done)` if the callee holds the span, as of this generation or later, and lacks no value in it. From a
     /// former member, which keeps and lends its own values until then.
-    Vouch { span: Span, generation: u64 },
+    #[n(16)]
+    Vouch {
+        #[n(0)]
+        span: Span,
+        #[n(1)]
+        generation: u64,
+    },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Reply {
-    Client(Response),
-    Sight(Sight),
-    Values(Vec<Option<Value>>),
-    Part(Span),
+    #[n(0)]
+    Client(#[n(0)] Response),
+    #[n(1)]
+    Sight(#[n(0)] Sight),
+    #[n(2)]
+    Values(#[n(0)] Vec<Option<Value>>),
+    #[n(3)]
+    Part(#[n(0)] Span),
     /// `next` is `None` at the part's end.
+    #[n(4)]
     PartPage {
+        #[n(0)]
         entries: Vec<ScanEntry>,
+        #[n(1)]
         next: Option<Key>,
     },
-    Source(Unique, Box<RangeState>),
+    #[n(5)]
+    Source(#[n(0)] Unique, #[n(1)] Box<RangeState>),
+    #[n(6)]
     Items {
+        #[n(0)]
         items: Vec<(Key, Item)>,
+        #[n(1)]
         next: Option<Key>,
     },
+    #[n(7)]
     Receipts {
+        #[cbor(n(0), with = "keyed_receipts")]
         receipts: Vec<(Bytes, Receipt)>,
+        #[cbor(n(1), with = "format::optional_bytes")]
         next: Option<Bytes>,
     },
-    Update(Box<Update>),
+    #[n(8)]
+    Update(#[n(0)] Box<Update>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Refusal {
     /// Nothing was done, and another node or a later try may do better.
-    Elsewhere(Option<Box<Route>>),
-    Failed(Error),
+    #[n(0)]
+    Elsewhere(#[cbor(n(0), decode_with = "format::strict")] Option<Box<Route>>),
+    #[n(1)]
+    Failed(#[n(0)] Error),
 }
 
 /// What a replica that may vote knew at some moment after a read began.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Sight {
+    #[n(0)]
     pub replica: ReplicaId,
+    #[n(1)]
     pub term: u64,
+    #[n(2)]
     pub generation: u64,
     /// From a leader that has committed in its term.
+    #[n(3)]
     pub commit: Option<Position>,
 }
 
 /// A range's replicated state, apart from its keys and receipts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct RangeState {
+    #[n(0)]
     pub range: Descriptor,
+    #[n(1)]
     pub applied: Position,
+    #[n(2)]
     pub merge: Merge,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Merge {
     #[default]
+    #[n(0)]
     None,
     /// It will absorb this neighbour, unless that changes before it is frozen.
-    Absorbing(Descriptor),
+    #[n(1)]
+    Absorbing(#[n(0)] Descriptor),
     /// It has served nothing since this entry, and never will again.
-    Frozen(Position),
+    #[n(2)]
+    Frozen(#[n(0)] Position),
 }
 
 /// The first committed outcome under an idempotency key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Receipt {
     /// `None` for a delete.
+    #[n(0)]
     pub body: Option<Fingerprint>,
+    #[n(1)]
     pub outcome: Outcome,
     /// The next round of ageing removes it.
+    #[n(2)]
     pub aged: bool,
+}
+
+/// Encodes each receipt's key as a string of bytes.
+mod keyed_receipts {
+    use super::{Bytes, CborLen, Decode, Encode, Receipt};
+    use minicbor::{
+        Decoder, Encoder,
+        bytes::ByteSlice,
+        decode::Error,
+        encode::{Error as EncodeError, Write},
+    };
+
+    fn borrowed(receipts: &[(Bytes, Receipt)]) -> Vec<(&ByteSlice, &Receipt)> {
+        receipts.iter().map(|(key, receipt)| (key[..].into(), receipt)).collect()
+    }
+
+    pub fn encode<C, W: Write>(
+        receipts: &[(Bytes, Receipt)],
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        borrowed(receipts).encode(encoder, context)
+    }
+
+    pub fn decode<C>(decoder: &mut Decoder<'_>, context: &mut C) -> Result<Vec<(Bytes, Receipt)>, Error> {
+        let receipts = Vec::<(&ByteSlice, Receipt)>::decode(decoder, context)?;
+        Ok(receipts.into_iter().map(|(key, receipt)| (Bytes::copy_from_slice(key), receipt)).collect())
+    }
+
+    pub fn cbor_len<C>(receipts: &[(Bytes, Receipt)], context: &mut C) -> usize {
+        borrowed(receipts).cbor_len(context)
+    }
 }

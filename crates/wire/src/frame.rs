@@ -2,7 +2,7 @@
 
 use crate::Message;
 use bytes::Bytes;
-use oncekv_types::{MAX_VALUE_BYTES, Value};
+use oncekv_types::{MAX_VALUE_BYTES, Value, format};
 
 pub const MAX_HEAD_BYTES: usize = 64 << 20;
 
@@ -11,8 +11,8 @@ pub const MAX_VALUES_BYTES: usize = 4 * MAX_VALUE_BYTES;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
-    #[error("a message can't be read: {0}")]
-    Malformed(#[from] postcard::Error),
+    #[error(transparent)]
+    Malformed(#[from] format::Malformed),
     #[error("a message names values that are too large")]
     TooLarge,
     #[error("a value was damaged on its way")]
@@ -22,7 +22,8 @@ pub enum WireError {
 impl Message {
     /// The head, and the values that follow it.
     pub fn encode(mut self) -> (Vec<u8>, Vec<Bytes>) {
-        let head = postcard::to_extend(&self, Vec::with_capacity(256)).expect("messages always serialise");
+        let mut head = Vec::with_capacity(256);
+        format::encode_onto(&self, &mut head);
         (head, self.values_mut().into_iter().map(|value| value.bytes().clone()).collect())
     }
 }
@@ -36,7 +37,7 @@ pub struct Partial {
 
 impl Partial {
     pub fn decode(head: &[u8]) -> Result<Self, WireError> {
-        let mut message: Message = postcard::from_bytes(head)?;
+        let mut message: Message = format::decode(head)?;
         let value_sizes: Vec<_> = message.values_mut().iter().map(|value| value.size_bytes() as usize).collect();
         if value_sizes.iter().any(|&size| size > MAX_VALUE_BYTES)
             || value_sizes.iter().sum::<usize>() > MAX_VALUES_BYTES

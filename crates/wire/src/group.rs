@@ -1,90 +1,141 @@
 //! Messages between the replicas of one range.
 
 use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::format;
 use oncekv_types::{Descriptor, Position, RangeId, ReplicaId, Unique, Value};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct GroupMessage {
+    #[n(0)]
     pub range: RangeId,
+    #[n(1)]
     pub from: ReplicaId,
+    #[n(2)]
     pub to: ReplicaId,
+    #[n(3)]
     pub term: u64,
     /// The sender's, on messages that may be the first that the receiver hears of the range.
+    #[cbor(n(4), decode_with = "format::strict")]
     pub descriptor: Option<Box<Descriptor>>,
+    #[n(5)]
     pub body: Body,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Entry {
+    #[n(0)]
     pub term: u64,
+    #[cbor(n(1), with = "format::bytes")]
     pub command: Bytes,
     /// A committed put comes without its value if that has since been overwritten.
+    #[n(2)]
     pub value: Option<Value>,
     /// The value is left out because the receiver forwarded it, and said that it would keep it.
+    #[n(3)]
     pub kept: bool,
 }
 
 /// How far a replica can be relied on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(index_only)]
 pub enum Standing {
     /// Its disk may have gone back in time, and it has not yet heard from every other member.
+    #[n(0)]
     InDoubt,
     /// It votes, but takes no entries until it has copied the difference.
+    #[n(1)]
     CatchingUp,
     /// It takes entries, but some of its values wait for repair.
+    #[n(2)]
     Repairing,
+    #[n(3)]
     Sound,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Body {
+    #[n(0)]
     Append {
+        #[n(0)]
         after: Position,
+        #[n(1)]
         commit: u64,
+        #[n(2)]
         entries: Vec<Entry>,
     },
     /// With `rejected`, `index` is the refused append's, and the position is where the logs may agree.
+    #[n(1)]
     Appended {
+        #[n(0)]
         index: u64,
+        #[n(1)]
         rejected: Option<Position>,
     },
     /// `trimmed` is the last entry that the leader can no longer send.
+    #[n(2)]
     Beat {
+        #[n(0)]
         commit: Position,
+        #[n(1)]
         trimmed: Position,
     },
     /// `lacks` is the beat's commit index, if the log doesn't hold that entry. `commit` is the latest that it knows of.
+    #[n(3)]
     BeatReply {
+        #[n(0)]
         standing: Standing,
+        #[n(1)]
         applied: u64,
+        #[n(2)]
         lacks: Option<u64>,
+        #[n(3)]
         commit: Position,
     },
+    #[n(4)]
     Vote {
+        #[n(0)]
         pre: bool,
+        #[n(1)]
         handover: bool,
+        #[n(2)]
         last: Position,
+        #[n(3)]
         commit: Position,
     },
+    #[n(5)]
     Voted {
+        #[n(0)]
         pre: bool,
+        #[n(1)]
         granted: bool,
+        #[n(2)]
         commit: Position,
     },
+    #[n(6)]
     TakeOver,
+    #[n(7)]
     Resign,
     /// From a replica in doubt.
+    #[n(8)]
     Inquire {
+        #[n(0)]
         round: Unique,
     },
     /// The sender's term and log, sent once they are durable.
+    #[n(9)]
     Testify {
+        #[n(0)]
         round: Unique,
+        #[n(1)]
         last: Position,
+        #[n(2)]
         commit: Position,
     },
     /// The replica that was asked has been dropped.
+    #[n(10)]
     Gone,
 }
 

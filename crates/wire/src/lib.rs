@@ -1,7 +1,7 @@
 //! The messages that nodes send each other. Any may be lost, repeated or late.
 //!
-//! A message is a `postcard` head, followed by the bytes of the values that it names, so a value is never copied
-//! on its way out. Bytes after the head's last field are ignored, and enums grow only at their end.
+//! A message is a CBOR head, followed by the bytes of the values that it names, so a value is never copied
+//! on its way out.
 
 mod call;
 mod frame;
@@ -10,20 +10,25 @@ mod group;
 pub use call::*;
 pub use frame::*;
 pub use group::*;
+use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{BootId, Change, Epoch, Request, Response, Route, ScanEntry, Unique, Value};
 use serde::{Deserialize, Serialize};
 
 /// The version of everything in this crate. Peers exchange it when they connect.
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = 2;
 
 /// Each pair of nodes has one ordered connection for each lane, each way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(index_only)]
 pub enum Lane {
     /// Small messages that never wait behind a value.
+    #[n(0)]
     Control,
     /// Entries. The receiver stops reading it while its disk is behind.
+    #[n(1)]
     Log,
     /// Forwarded requests, catch-up, and their answers.
+    #[n(2)]
     Request,
 }
 
@@ -32,38 +37,58 @@ impl Lane {
 }
 
 /// What a node says of itself when it is pinged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Vitals {
+    #[n(0)]
     pub boot: BootId,
+    #[n(1)]
     pub epoch: Epoch,
     /// How much new puts may take on its disk.
+    #[n(2)]
     pub spare_bytes: u64,
+    #[n(3)]
     pub stalled: bool,
     /// Lately, entries have come faster than its disk takes them.
+    #[n(4)]
     pub backlogged: bool,
+    #[n(5)]
     pub stopping: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Message {
+    #[n(0)]
     Ping {
+        #[n(0)]
         id: Unique,
     },
+    #[n(1)]
     Pong {
+        #[n(0)]
         id: Unique,
+        #[n(1)]
         vitals: Vitals,
     },
-    Group(GroupMessage),
+    #[n(2)]
+    Group(#[n(0)] GroupMessage),
+    #[n(3)]
     Call {
+        #[n(0)]
         id: Unique,
+        #[n(1)]
         op: Op,
     },
+    #[n(4)]
     Return {
+        #[n(0)]
         id: Unique,
+        #[n(1)]
         result: Result<Reply, Refusal>,
     },
     /// Tells a node that acts on an old descriptor of a later one.
-    Route(Route),
+    #[n(5)]
+    Route(#[n(0)] Route),
 }
 
 impl Message {
@@ -81,7 +106,7 @@ impl Message {
 
     /// Roughly its size on the wire.
     pub fn weight_bytes(&self) -> u64 {
-        let head_bytes = postcard::experimental::serialized_size(self).expect("messages always serialise");
+        let head_bytes = minicbor::len(self);
         values!(self, iter).into_iter().map(Value::size_bytes).sum::<u64>() + head_bytes as u64
     }
 
