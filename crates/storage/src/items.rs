@@ -53,6 +53,18 @@ impl Record {
         let Item { version, fingerprint, .. } = self.item;
         Located { key: key.clone(), version, fingerprint, place: self.place.clone() }
     }
+
+    pub fn locate_all(&self, key: &Key) -> impl Iterator<Item = Located> + use<> {
+        [self.locate(key)].into_iter()
+    }
+
+    pub fn locate_missing(&self, key: &Key) -> impl Iterator<Item = Located> + use<> {
+        self.needs_repair.then(|| self.locate(key)).into_iter()
+    }
+
+    pub fn locate_version(&self, key: &Key, version: oncekv_types::Version) -> Option<Located> {
+        self.locate_all(key).find(|located| located.version == version)
+    }
 }
 
 impl View {
@@ -72,6 +84,17 @@ impl Store {
     pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, place: Place) {
         let needs_repair = place.0 == Site::Nowhere;
         self.replace(key, old, Some(Record { item, place, needs_repair }));
+    }
+
+    /// Gives a place to the blob of `old` that has this version, and waits for repair.
+    pub fn supply(&mut self, key: &Key, old: &Record, version: oncekv_types::Version, place: Place) {
+        assert_eq!(old.item.version, version);
+        self.put(key, Some(old), old.item.clone(), place);
+    }
+
+    /// Whether any blob on this node waits for repair.
+    pub fn is_missing_any(&self) -> bool {
+        self.metrics.missing_values > 0
     }
 
     pub fn delete(&mut self, key: &Key, old: &Record) {
