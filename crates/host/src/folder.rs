@@ -6,8 +6,9 @@ use crate::{
     twin::{Twin, sync_folder},
 };
 use anyhow::{Context, Result, bail, ensure};
+use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, decode, encode};
 use oncekv_node::Genesis;
-use serde::{Deserialize, Serialize};
+use oncekv_types::format;
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
     os::unix::fs::DirBuilderExt,
@@ -17,32 +18,65 @@ use std::{
 };
 
 /// Of the folder's layout, the identity, and the index's files.
-const FORMAT: u16 = 1;
+const FORMAT: u16 = 2;
 /// A process that has been killed keeps its folder and ports until its last writes have ended.
 const EXIT_TIME: Duration = Duration::from_secs(1);
 
 /// Drawn at random when a cluster is founded, so that clusters with the same name stay apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterId(pub u128);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct ClusterId(#[n(0)] pub u128);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode, CborLen)]
 pub struct Charter {
+    #[n(0)]
     pub id: ClusterId,
     /// Kept for the founders that have yet to hear of it.
+    #[n(1)]
     pub genesis: Genesis,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode, CborLen)]
 pub struct Identity {
-    format: u16,
+    #[n(0)]
     pub cluster: String,
+    #[n(1)]
     pub name: String,
+    #[n(2)]
     pub disk: DiskId,
     /// Stored before the node sends or answers anything, so without it the node has never run.
+    #[cbor(n(3), decode_with = "format::strict")]
     pub charter: Option<Charter>,
     /// The most that the file system has had for this folder at any start. Default sizes follow from it, so that
     /// they don't shrink when a node restarts while something else fills its disk.
+    #[n(4)]
     pub offered_bytes: u64,
+}
+
+/// The format's number comes first, and by itself, so that any release can read it.
+struct Stamped(Identity);
+
+impl<C> Encode<C> for Stamped {
+    fn encode<W: encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        encoder.u16(FORMAT)?.encode_with(&self.0, context)?.ok()
+    }
+}
+
+impl<C> Decode<'_, C> for Stamped {
+    fn decode(decoder: &mut Decoder, context: &mut C) -> Result<Self, decode::Error> {
+        decoder.skip()?;
+        decoder.decode_with(context).map(Self)
+    }
+}
+
+impl<C> CborLen<C> for Stamped {
+    fn cbor_len(&self, context: &mut C) -> usize {
+        FORMAT.cbor_len(context) + self.0.cbor_len(context)
+    }
 }
 
 pub struct Folder {
@@ -64,7 +98,6 @@ impl Folder {
             sync_folder(&path.join("..")).with_context(|| format!("cannot sync the folder that holds {shown}"))?;
         }
         let mut identity = found.filter(|identity| identity.charter.is_some()).unwrap_or_else(|| Identity {
-            format: FORMAT,
             cluster: config.cluster.clone(),
             name: config.name.clone(),
             disk: DiskId(rand::random()),
@@ -78,7 +111,7 @@ impl Folder {
         }
         let offer = disk::offered_bytes(path, identity.offered_bytes);
         identity.offered_bytes = offer.with_context(|| format!("cannot read {shown}"))?;
-        identity_file(path).mend(&identity).with_context(|| format!("cannot write to {shown}"))?;
+        identity_file(path).mend(&Stamped(identity.clone())).with_context(|| format!("cannot write to {shown}"))?;
         Ok(Self { path: path.clone(), identity, _lock })
     }
 
@@ -96,7 +129,9 @@ impl Folder {
 
     pub fn enrol(&self, charter: Charter) -> Result<()> {
         let identity = Identity { charter: Some(charter), ..self.identity.clone() };
-        identity_file(&self.path).write(&identity).with_context(|| format!("cannot write to {}", self.path.display()))
+        identity_file(&self.path)
+            .write(&Stamped(identity))
+            .with_context(|| format!("cannot write to {}", self.path.display()))
     }
 }
 
@@ -122,7 +157,7 @@ fn read_identity(path: &Path) -> Result<Option<Identity>> {
     if let Some(format) = file.read::<u16>().with_context(failed)?.filter(|&format| format != FORMAT) {
         bail!("{} is in format {format}, and this release reads format {FORMAT}", path.display());
     }
-    file.read().with_context(failed)
+    Ok(file.read().with_context(failed)?.map(|Stamped(identity)| identity))
 }
 
 /// Storage removes files that it takes for its own, so it gets no folder that holds anyone else's.

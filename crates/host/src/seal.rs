@@ -1,8 +1,10 @@
 //! Small records that prove themselves whole: `length: u32 | CRC-64 of the body: u64 | body`, little-endian, with
-//! the body in `postcard`. Bytes after the body are ignored, and so are fields added at its end by a later release.
+//! the body in CBOR. Bytes after the body are ignored.
 
-use oncekv_types::checksum;
-use serde::{Serialize, de::DeserializeOwned};
+use oncekv_types::{
+    checksum,
+    format::{self, Encoded},
+};
 
 pub const PREFIX_BYTES: usize = 12;
 
@@ -17,14 +19,18 @@ pub fn body_len(prefix: &[u8; PREFIX_BYTES]) -> usize {
     u32::from_le_bytes([prefix[0], prefix[1], prefix[2], prefix[3]]) as usize
 }
 
-pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(value).expect("our records always serialise");
+pub fn seal(value: &impl Encoded) -> Vec<u8> {
+    let body = format::encode(value);
     [&prefix(&body)[..], &body].concat()
 }
 
 /// `None` if the record is torn or damaged.
-pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+pub fn unseal<T: Encoded>(bytes: &[u8]) -> Option<T> {
+    format::decode(body(bytes)?).ok()
+}
+
+/// `None` if the record is torn or damaged.
+pub fn body(bytes: &[u8]) -> Option<&[u8]> {
     let (given, rest) = bytes.split_first_chunk()?;
-    let body = rest.get(..body_len(given)).filter(|body| prefix(body) == *given)?;
-    postcard::from_bytes(body).ok()
+    rest.get(..body_len(given)).filter(|body| prefix(body) == *given)
 }

@@ -8,8 +8,8 @@ use crate::{
     errors::{if_present, is_media_error},
     seal::{seal, unseal},
 };
+use oncekv_types::format::Encoded;
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
-use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs::{self, File},
     io,
@@ -33,16 +33,21 @@ impl Twin {
 
     /// `None` if neither copy is whole, and an error if the device then refuses one. Write it back before acting on
     /// it, since the copies may differ.
-    pub fn read<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
-        match self.read_copy(0) {
-            Ok(None) => self.read_copy(1),
-            Err(error) if is_media_error(&error) => self.read_copy(1)?.map(Some).ok_or(error),
+    pub fn read<T: Encoded>(&self) -> io::Result<Option<T>> {
+        self.read_with(unseal)
+    }
+
+    /// As `read`, where `parse` is given a whole file.
+    pub fn read_with<T>(&self, parse: impl Fn(&[u8]) -> Option<T>) -> io::Result<Option<T>> {
+        match self.read_copy(0, &parse) {
+            Ok(None) => self.read_copy(1, &parse),
+            Err(error) if is_media_error(&error) => self.read_copy(1, &parse)?.map(Some).ok_or(error),
             first => first,
         }
     }
 
-    fn read_copy<T: DeserializeOwned>(&self, side: usize) -> io::Result<Option<T>> {
-        Ok(if_present(fs::read(&self.paths[side]))?.and_then(|bytes| unseal(&bytes)))
+    fn read_copy<T>(&self, side: usize, parse: impl Fn(&[u8]) -> Option<T>) -> io::Result<Option<T>> {
+        Ok(if_present(fs::read(&self.paths[side]))?.and_then(|bytes| parse(&bytes)))
     }
 
     /// Whether the device itself, and not the page cache, gives the start of either copy.
@@ -56,25 +61,25 @@ impl Twin {
     }
 
     /// Writes the record as it was read, ending with the copy that it came from, which may be the only whole one.
-    pub fn mend<T: Serialize + DeserializeOwned>(&self, record: &T) -> io::Result<()> {
-        let order = match self.read_copy::<T>(0) {
+    pub fn mend<T: Encoded>(&self, record: &T) -> io::Result<()> {
+        let order = match self.read_copy(0, unseal::<T>) {
             Ok(Some(_)) => [1, 0],
             Err(error) if !is_media_error(&error) => return Err(error),
             _ => [0, 1],
         };
         // Writing part of a block begins with reading it, so a copy that can't be read needs a new file.
-        if self.read_copy::<T>(order[0]).is_err_and(|error| is_media_error(&error)) {
+        if self.read_copy(order[0], unseal::<T>).is_err_and(|error| is_media_error(&error)) {
             fs::remove_file(&self.paths[order[0]])?;
         }
         self.write_in(order, record)
     }
 
     /// If this fails for lack of space, neither copy has changed.
-    pub fn write(&self, record: &impl Serialize) -> io::Result<()> {
+    pub fn write(&self, record: &impl Encoded) -> io::Result<()> {
         self.write_in([0, 1], record)
     }
 
-    fn write_in(&self, order: [usize; 2], record: &impl Serialize) -> io::Result<()> {
+    fn write_in(&self, order: [usize; 2], record: &impl Encoded) -> io::Result<()> {
         let bytes = seal(record);
         let files = [self.reserve(order[0], bytes.len())?, self.reserve(order[1], bytes.len())?];
         files.iter().try_for_each(|file| file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()))

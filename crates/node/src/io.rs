@@ -1,9 +1,9 @@
 //! What goes into a node, and what comes out.
 
+use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{Done, Job, JobId};
 use oncekv_types::{Answer, BootId, Moment, NodeId, NodeInfo, Request};
 use oncekv_wire::Message;
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// How often a node expects [`Event::Tick`].
@@ -16,8 +16,9 @@ pub struct Now {
 }
 
 /// The nodes that founded a cluster, each with the run in which it confirmed that it had never been in one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Genesis {
+    #[n(0)]
     pub founders: Vec<(NodeInfo, BootId)>,
 }
 

@@ -121,10 +121,13 @@ pub trait Tables: Send + Sync {
 }
 
 /// How far a node's disk had got, kept where no copy of the disk can bring it back: in the machine's memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode, minicbor::CborLen)]
 pub struct Witness {
+    #[n(0)]
     pub epoch: Epoch,
+    #[n(1)]
     pub batch: u64,
+    #[n(2)]
     pub checkpoint: u64,
 }
 

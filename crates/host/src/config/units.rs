@@ -1,6 +1,7 @@
 //! Sizes and addresses, as people write them.
 
 use bytesize::ByteSize;
+use minicbor::{CborLen, Decode, Encode};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize, Serializer};
 use std::{
@@ -37,10 +38,12 @@ impl Serialize for Size {
 }
 
 /// `HOST:PORT`, where the host is a DNS name, an IPv4 address, or an IPv6 address in brackets.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[serde(try_from = "String", into = "String")]
 pub struct Address {
+    #[n(0)]
     host: String,
+    #[n(1)]
     port: u16,
 }
 

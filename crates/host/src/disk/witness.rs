@@ -5,9 +5,9 @@ use crate::{
     errors::io_error,
     seal::{seal, unseal},
 };
+use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{DiskError, Witness};
 use rustix::{fs::OFlags, process::geteuid};
-use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File},
     io,
@@ -16,8 +16,9 @@ use std::{
 };
 
 /// Drawn at random when a folder is first used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskId(pub u128);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct DiskId(#[n(0)] pub u128);
 
 pub struct WitnessFile {
     path: PathBuf,

@@ -6,13 +6,15 @@ use super::{
     table::{Label, Shelf},
 };
 use crate::{errors::read_error, twin::Twin};
+use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::DiskError;
-use serde::{Deserialize, Serialize};
 use std::path::Path;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode, CborLen)]
 pub struct ListedRun {
+    #[cbor(n(0), with = "minicbor::bytes")]
     floor: Vec<u8>,
+    #[n(1)]
     pub tables: Vec<Label>,
 }
 

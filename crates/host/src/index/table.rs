@@ -3,8 +3,8 @@
 use super::Chore;
 use crate::errors::{if_present, io_error, read_error};
 use lsm_tree::{Cache, Checksum, CompressionType, DescriptorTable, InternalValue, table::Writer};
+use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::DiskError;
-use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
@@ -27,10 +27,13 @@ const TREE_ID: u64 = 0;
 pub type Entry = Result<InternalValue, DiskError>;
 
 /// How the manifest names a table.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode, CborLen)]
 pub struct Label {
+    #[n(0)]
     pub number: u64,
+    #[n(1)]
     pub len_bytes: u64,
+    #[n(2)]
     tail_checksum: u64,
 }
 

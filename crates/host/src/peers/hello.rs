@@ -8,9 +8,12 @@ use crate::{
     seal::seal,
 };
 use anyhow::{Result, ensure};
-use oncekv_types::{BootId, NodeId, NodeInfo};
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{
+    BootId, NodeId, NodeInfo,
+    format::{self, Encoded},
+};
 use oncekv_wire::{Lane, VERSION};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -18,73 +21,103 @@ const MAGIC: &[u8; 6] = b"oncekv";
 const MAX_RECORD_BYTES: usize = 1 << 20;
 
 /// One running process.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode, CborLen)]
 pub struct Card {
+    #[n(0)]
     pub info: NodeInfo,
+    #[n(1)]
     pub boot: BootId,
     /// Of two live nodes with one name, the one that has run for longer keeps it.
+    #[n(2)]
     pub uptime: Duration,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode, CborLen)]
 pub struct Hello {
+    #[n(0)]
     pub cluster: String,
+    #[n(1)]
     pub cluster_id: Option<ClusterId>,
+    #[n(2)]
     pub from: Card,
+    #[n(3)]
     pub purpose: Purpose,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Purpose {
     /// Who is at this address?
+    #[n(0)]
     Probe,
     /// Where does the callee stand, and may the caller have its name?
+    #[n(1)]
     Ask,
     /// Messages follow, from the caller only.
-    Link { to: NodeId, lane: Lane },
+    #[n(2)]
+    Link {
+        #[n(0)]
+        to: NodeId,
+        #[n(1)]
+        lane: Lane,
+    },
 }
 
 pub type Reply = Result<Welcome, Refusal>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode, CborLen)]
 pub struct Welcome {
+    #[n(0)]
     pub from: Card,
     /// Only in answer to [`Purpose::Ask`].
+    #[cbor(n(1), decode_with = "format::strict")]
     pub standing: Option<Standing>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode, CborLen)]
+#[cbor(flat)]
 pub enum Standing {
     /// It has never run, and would found a cluster with these, in sorted order.
+    #[n(0)]
     Fresh {
+        #[n(0)]
         founders: Vec<Address>,
     },
     /// It has a cluster, but is not running.
+    #[n(1)]
     Opening,
+    #[n(2)]
     Running {
+        #[n(0)]
         charter: Charter,
+        #[n(1)]
         members: Vec<NodeInfo>,
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, Encode, Decode, CborLen, thiserror::Error)]
+#[cbor(flat)]
 pub enum Refusal {
     #[error("it is in another cluster, named {0:?}")]
-    OtherCluster(String),
+    #[n(0)]
+    OtherCluster(#[n(0)] String),
     #[error("it is node {0:?} now")]
-    OtherNode(String),
+    #[n(1)]
+    OtherNode(#[n(0)] String),
     #[error("a node named {:?} is running already, at {}; give this one another name", .0.name, .0.peer_address)]
-    NameTaken(NodeInfo),
+    #[n(2)]
+    NameTaken(#[n(0)] NodeInfo),
     #[error("it is not running yet")]
+    #[n(3)]
     NotReady,
 }
 
-pub async fn send(stream: &mut (impl AsyncWrite + Unpin), record: &impl Serialize) -> Result<()> {
+pub async fn send(stream: &mut (impl AsyncWrite + Unpin), record: &impl Encoded) -> Result<()> {
     stream.write_all(&[&MAGIC[..], &VERSION.to_le_bytes(), &seal(record)].concat()).await?;
     Ok(stream.flush().await?)
 }
 
-pub async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {
+pub async fn receive<T: Encoded>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     ensure!(
@@ -93,5 +126,5 @@ pub async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin))
     );
     let version = stream.read_u16_le().await?;
     ensure!(version == VERSION, "it speaks version {version} of the peer protocol, and this release speaks {VERSION}");
-    Ok(postcard::from_bytes(&read_sealed(stream, MAX_RECORD_BYTES).await?)?)
+    Ok(format::decode(&read_sealed(stream, MAX_RECORD_BYTES).await?)?)
 }
