@@ -10,9 +10,12 @@ for a first-time member with an empty log, acknowledged writes are lost. No oper
 | Option | Why not |
 |---|---|
 | A flag for the first start | It stays in the file, and is wrong on the day that the disk is replaced |
-| An `init` command | Safe, but one more step, and it still has to check that no founder has run |
 | A majority of founders agrees | Two emptied founders would found a second cluster while the third is cut off |
-| **Every founder says, in one round, that it has never run** | All must be up once. Chosen |
+| Every founder says, in one round, that it has never run | The first release. With all founders' disks unmounted, they made an empty cluster and answered 404 for acknowledged keys |
+| **That, and `oncekv init` marks each founder's folder** | One more step, and all must be up once. Chosen |
+
+We had turned `init` down as one step too many. But nothing on an empty folder can tell a first day from a missing disk,
+so only an operator can. The mark is in the folder, not the settings, and goes when the folder enters a cluster.
 
 The founder whose name sorts first fixes the genesis. It names each founder's boot, which is drawn anew at each start,
 so the genesis can be stored and served for ever: only the very process that confirmed can use it.
@@ -29,9 +32,14 @@ anything. So a folder without a cluster in its identity has never run, and whate
 The first version stored the identity before the ranges' first checkpoint. Had every founder died in those few
 milliseconds, the cluster would have had members and no ranges. We found that by reading, not by a test.
 
-If all the founders of a larger cluster are emptied together, only a call from another member tells them of it. A node
-asks whoever has called it a member, but founders that hear from nobody in time found a new cluster. It has a new id, so
-the two refuse each other.
+If all the founders of a larger cluster are emptied together, only a call from another member tells them of it. So a node
+also asks whoever has called it a member.
+
+## All nodes at new addresses
+
+A node used to ask its configured addresses until one member answered, and left the rest to placement. Nodes could then
+pair off, with no majority of the system range in any pair. Now a node asks again while links fail, the asked node notes
+the caller's address, and the caller checks each address that it is told of before it uses it.
 
 ## Two processes with one name
 

@@ -32,6 +32,8 @@ struct Arguments {
 enum Command {
     /// Run a cluster on this machine, one process a node
     Dev(run::dev::Options),
+    /// Let a founder's empty folder found a new cluster. Run it once, before that node's first `serve`
+    Init(run::init::Options),
     /// Run one node
     Serve(run::serve::Options),
     /// Make a cluster's certificates and first admin key
@@ -73,6 +75,7 @@ enum Command {
 async fn run(Arguments { command, client }: Arguments) -> Result<()> {
     match command {
         Command::Dev(options) => options.run().await,
+        Command::Init(options) => options.run(client.json),
         Command::Serve(options) => options.run().await,
         Command::Secrets(options) => options.run(client.json),
         Command::Inspect(options) => options.run(client.json),

@@ -81,6 +81,10 @@ async fn main() -> Result<()> {
     let mut config = Config::new("n1", "many-keys", dir);
     config.peer.listen = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     config.founders = vec![config.peer_address()];
+    if !config.dir.exists() || config.dir.read_dir()?.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found"))
+    {
+        oncekv_host::init(&config)?;
+    }
 
     let began = Instant::now();
     let host = oncekv_host::start(&config).await?;

@@ -3,6 +3,7 @@
 use crate::{
     Config,
     config::LEAST_CAPACITY,
+    discovery,
     disk::RealDisk,
     driver::{self, Door, Driver},
     folder::{Charter, Folder},
@@ -11,10 +12,10 @@ use crate::{
     tls::PeerTls,
 };
 use anyhow::{Result, anyhow};
-use oncekv_node::{Event, Node, Settings, Start};
+use oncekv_node::{Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::BootId;
-use std::{future::pending, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 use tokio::{net::TcpListener, task::spawn_blocking};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -137,15 +138,10 @@ impl Site {
         let inbox = driver.inbox.clone();
         peers.admit(inbox.clone());
         self.door.lead_to(Some(inbox.clone()));
-        let introduce = async {
-            let mut member = founding::find_member(&self.config, peers).await?;
-            inbox.post(Event::Met(member.known.swap_remove(0)));
-            pending().await
-        };
         tokio::select! {
             biased;
             refusal = peers.ousted() => Err(refusal.into()),
-            stranded = introduce => stranded,
+            Err(stranded) = discovery::run(&self.config, peers) => Err(stranded),
             ended = AbortOnDropHandle::new(tokio::spawn(driver.run(self.stop.clone()))) => Ok(ended??),
         }
     }

@@ -19,6 +19,8 @@ use std::{
 
 /// Of the folder's layout, the identity, and the index's files.
 const FORMAT: u16 = 2;
+/// An empty file that `oncekv init` leaves. It lets the folder found a cluster, and goes once the folder has one.
+const FOUNDER_MARK: &str = "founder";
 /// A process that has been killed keeps its folder and ports until its last writes have ended.
 const EXIT_TIME: Duration = Duration::from_secs(1);
 
@@ -112,7 +114,31 @@ impl Folder {
         let offer = disk::offered_bytes(path, identity.offered_bytes);
         identity.offered_bytes = offer.with_context(|| format!("cannot read {shown}"))?;
         identity_file(path).mend(&Stamped(identity.clone())).with_context(|| format!("cannot write to {shown}"))?;
-        Ok(Self { path: path.clone(), identity, _lock })
+        let folder = Self { path: path.clone(), identity, _lock };
+        if folder.identity.charter.is_some() {
+            folder.unmark()?;
+        }
+        Ok(folder)
+    }
+
+    /// Lets the folder found a cluster, once.
+    pub fn mark_as_founder(&self) -> Result<()> {
+        let shown = self.path.display();
+        ensure!(self.identity.charter.is_none(), "{shown} is in a cluster already, and needs no `init`");
+        let mark = File::create(self.path.join(FOUNDER_MARK)).and_then(|_| sync_folder(&self.path));
+        mark.with_context(|| format!("cannot write to {shown}"))
+    }
+
+    pub fn is_marked_as_founder(&self) -> Result<bool> {
+        fs::exists(self.path.join(FOUNDER_MARK)).with_context(|| format!("cannot read {}", self.path.display()))
+    }
+
+    fn unmark(&self) -> Result<()> {
+        if !self.is_marked_as_founder()? {
+            return Ok(());
+        }
+        let removal = fs::remove_file(self.path.join(FOUNDER_MARK)).and_then(|()| sync_folder(&self.path));
+        removal.with_context(|| format!("cannot write to {}", self.path.display()))
     }
 
     /// A stopped node's folder, left as it is.
@@ -131,7 +157,8 @@ impl Folder {
         let identity = Identity { charter: Some(charter), ..self.identity.clone() };
         identity_file(&self.path)
             .write(&Stamped(identity))
-            .with_context(|| format!("cannot write to {}", self.path.display()))
+            .with_context(|| format!("cannot write to {}", self.path.display()))?;
+        self.unmark()
     }
 }
 

@@ -1,9 +1,12 @@
 //! How a node with an empty folder finds its cluster.
 //!
 //! An emptied node looks just like a new one. So it joins if any node that it asks is in a cluster, and a cluster is
-//! founded only when every founder says, in one round, that it has never run. The founder whose name sorts first then
-//! fixes the [`Genesis`], and the others fetch it from there. It names each founder's boot, so a founder that has
-//! restarted since can't take itself for a first-time member, and comes in as an emptied node does.
+//! founded only when every founder says, in one round, that `oncekv init` has marked its folder and that it has never
+//! run. The founder whose name sorts first then fixes the [`Genesis`], and the others fetch it from there. It names each
+//! founder's boot, so a founder that has restarted since can't take itself for a first-time member, and comes in as an
+//! emptied node does.
+//!
+//! On a folder with no mark, `Config::founders` is empty here: those addresses have become `Config::join`.
 
 use crate::{
     Config,
@@ -66,10 +69,16 @@ pub async fn enter(config: &Config, peers: &Peers) -> Result<Admission> {
             return found_cluster(found.fresh);
         }
         if Instant::now() >= next_report {
-            tracing::warn!(
-                obstacles = found.obstacles.join("; "),
-                "waiting for a running member, or for every founder"
-            );
+            let (obstacles, folder) = (found.obstacles.join("; "), config.dir.display());
+            if config.founders.is_empty() {
+                tracing::warn!(
+                    obstacles,
+                    "{folder} is empty, so this node waits for a running member. Is its disk mounted? \
+                     Only to found a new cluster, stop each founder and run `oncekv init` for it"
+                );
+            } else {
+                tracing::warn!(obstacles, "waiting for a running member, or for every founder");
+            }
             next_report = Instant::now() + REPORT_PAUSE;
         }
         sleep(ROUND_PAUSE).await;
@@ -119,6 +128,9 @@ async fn survey(config: &Config, peers: &Peers) -> Result<Admission, Survey> {
             }
             Ok((card, Standing::Running { charter, members })) => {
                 return Ok(Admission { charter, known: [card.info].into_iter().chain(members).collect() });
+            }
+            Ok((_, Standing::Fresh { founders })) if founders.is_empty() => {
+                found.obstacles.push(format!("{address}: its folder is empty, and `oncekv init` has not marked it"))
             }
             Ok((card, Standing::Fresh { founders })) if founders == peers.founders() => found.fresh.push(card),
             Ok((_, Standing::Fresh { .. })) => {

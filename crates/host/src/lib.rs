@@ -5,6 +5,7 @@
 
 mod boot;
 pub mod config;
+mod discovery;
 pub mod disk;
 mod driver;
 mod errors;
@@ -23,7 +24,7 @@ pub use config::Config;
 pub use inspect::{FolderReport, inspect};
 pub use secrets::make_secrets;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use boot::Site;
 use driver::Door;
 use folder::Folder;
@@ -39,6 +40,13 @@ pub struct Host {
     ended: Arc<SetOnce<Result<()>>>,
 }
 
+/// Marks a founder's empty folder, so that it may found a cluster. Without that, a node only ever joins one.
+pub fn init(config: &Config) -> Result<()> {
+    config.validate()?;
+    ensure!(!config.founders.is_empty(), "only founders need `init`; {} has `join`, so just start it", config.name);
+    Folder::claim(config)?.mark_as_founder()
+}
+
 /// Locks the folder, binds the peer port, and returns at once.
 /// Until the cluster has been founded or joined, calls are answered with `Unavailable`.
 pub async fn start(config: &Config) -> Result<Host> {
@@ -46,14 +54,17 @@ pub async fn start(config: &Config) -> Result<Host> {
     let tls = config.peer_tls()?;
     let claimed = config.clone();
     let folder = spawn_blocking(move || Folder::claim(&claimed)).await??;
+    let mut config = config.clone();
+    if !folder.is_marked_as_founder()? {
+        config.join.append(&mut config.founders);
+    }
     let address = config.peer.listen;
     let listener =
         TcpListener::bind(address).await.with_context(|| format!("peer.listen: can't listen on {address}"))?;
 
     let (door, stop, ended) = (Arc::<Door>::default(), CancellationToken::new(), Arc::new(SetOnce::new()));
     let host = Host { door: door.clone(), stop: stop.clone().drop_guard(), ended: ended.clone() };
-    let site =
-        Site { config: config.clone(), folder, listener: listener.into(), tls, door, stop, began: Instant::now() };
+    let site = Site { config, folder, listener: listener.into(), tls, door, stop, began: Instant::now() };
     let life = tokio::spawn(Arc::new(site).live());
     tokio::spawn(async move { ended.set(life.await.unwrap_or_else(|panic| Err(panic.into()))) });
     Ok(host)

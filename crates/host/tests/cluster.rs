@@ -1,6 +1,6 @@
 //! Nodes in one process, on real folders and sockets: how they found, join, refuse each other and recover.
 
-use oncekv_host::{Config, Host, inspect, make_secrets, start};
+use oncekv_host::{Config, Host, init, inspect, make_secrets, start};
 use oncekv_types::*;
 use std::{
     fs,
@@ -36,6 +36,7 @@ impl Plan {
         plan.nodes = (1..=founders).map(|number| plan.config(&format!("n{number}"))).collect();
         let addresses: Vec<_> = plan.nodes.iter().map(Config::peer_address).collect();
         plan.nodes.iter_mut().for_each(|config| config.founders = addresses.clone());
+        plan.nodes.iter().for_each(|config| init(config).unwrap());
         plan
     }
 
@@ -67,15 +68,17 @@ impl Plan {
 
 /// Asks until `accept` likes the answer.
 async fn until<T>(host: &Host, request: Request, accept: impl Fn(Response) -> Option<T>) -> T {
+    let mut last = None;
     let asking = async {
         loop {
-            if let Some(found) = host.service().call(request.clone()).await.ok().and_then(&accept) {
+            let answer = last.insert(host.service().call(request.clone()).await).clone();
+            if let Some(found) = answer.ok().and_then(&accept) {
                 return found;
             }
             sleep(Duration::from_millis(50)).await;
         }
     };
-    timeout(PATIENCE, asking).await.unwrap_or_else(|_| panic!("no good answer to {request:?}"))
+    timeout(PATIENCE, asking).await.unwrap_or_else(|_| panic!("no good answer to {request:?}: {last:?}"))
 }
 
 async fn healthy(host: &Host, nodes: usize) {
@@ -152,6 +155,58 @@ async fn a_cluster_is_founded_only_with_every_founder_and_only_once() {
     fs::create_dir_all(plan.nodes[0].dir.join("lost+found")).unwrap();
     let hosts = plan.start().await;
     assert_saved(&hosts[0]).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptied_founders_wait_for_their_cluster_and_found_no_other() {
+    for founders in [1, 3] {
+        let plan = Plan::new(founders);
+        let hosts = plan.start().await;
+        save(&hosts[0]).await;
+        stop_all(&hosts).await;
+        assert_says(&init(&plan.nodes[0]).unwrap_err().to_string(), "in a cluster already");
+        assert!(plan.nodes.iter().all(|config| !config.dir.join("founder").exists()));
+
+        let aside = |config: &Config| config.dir.with_file_name(&config.name);
+        plan.nodes.iter().for_each(|config| fs::rename(&config.dir, aside(config)).unwrap());
+        // One mark is not enough for three.
+        plan.nodes.iter().skip(1).take(1).for_each(|config| init(config).unwrap());
+        let emptied = futures_util::future::try_join_all(plan.nodes.iter().map(start)).await.unwrap();
+        assert_stays_out(&emptied[0]).await;
+        stop_all(&emptied).await;
+
+        for config in &plan.nodes {
+            fs::remove_dir_all(&config.dir).unwrap();
+            fs::rename(aside(config), &config.dir).unwrap();
+        }
+        let hosts = plan.start().await;
+        assert_saved(&hosts[0]).await;
+        stop_all(&hosts).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_nodes_may_come_back_at_new_addresses_or_at_each_others() {
+    let mut plan = Plan::new(3);
+    plan.nodes.extend([4, 5, 6].map(|number| plan.joiner(&format!("n{number}"))));
+    let mut hosts = plan.start().await;
+    save(&hosts[0]).await;
+    for round in 0..6 {
+        stop_all(&hosts).await;
+        let mut addresses: Vec<_> = plan.nodes.iter().map(|config| config.peer.listen).collect();
+        addresses.rotate_left(round);
+        if round % 2 == 0 {
+            addresses.fill_with(free_address);
+        }
+        for (config, &address) in plan.nodes.iter_mut().zip(&addresses) {
+            config.peer.listen = address;
+            let seeds = if config.join.is_empty() { &mut config.founders } else { &mut config.join };
+            *seeds = addresses[..3].iter().map(|&seed| seed.into()).collect();
+        }
+        hosts = plan.start().await;
+    }
+    assert_saved(&hosts[5]).await;
     stop_all(&hosts).await;
 }
 

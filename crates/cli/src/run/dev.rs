@@ -10,11 +10,13 @@ use oncekv_types::Health;
 use rustix::process::{Pid, Signal, kill_process};
 use std::{
     fs::{self, File},
+    io::{self, IsTerminal},
     process::{ExitStatus, Stdio},
     time::{Duration, Instant},
 };
 use tokio::{
     process::{Child, Command},
+    signal::unix::{SignalKind, signal},
     time::{sleep, timeout},
 };
 
@@ -42,9 +44,12 @@ impl Options {
         lock.try_lock().map_err(|_| anyhow!("{} is in use by another `oncekv dev`", dir.display()))?;
         let configs = self.layout.prepare()?;
         let (stop, mut processes) = (told_to_stop()?, Vec::new());
+        let mut hang_ups = signal(SignalKind::hangup())?;
         let outcome = tokio::select! {
             biased;
             () = stop => Ok(()),
+            // Its terminal has closed. Under `nohup` it has none, and goes on.
+            _ = hang_ups.recv(), if io::stderr().is_terminal() => Ok(()),
             outcome = self.supervise(&configs, &mut processes) => outcome,
         };
         join_all(processes.into_iter().map(Process::stop)).await;
@@ -57,9 +62,9 @@ impl Options {
         }
         tokio::select! {
             ready = until_ready(configs) => ready?,
+            () = self.explain_wait(&configs[0].name) => {}
             (name, status) = next_exit(processes) => {
-                let log = fs::read_to_string(self.layout.file(&name, "log")).unwrap_or_default();
-                return Err(anyhow!("{name} did not start ({status}): {}", log.lines().last().unwrap_or_default()));
+                return Err(anyhow!("{name} did not start ({status}): {}", self.last_words(&name)));
             }
         }
         let (first, nodes) = (&configs[0], counted(configs.len() as u64, "node"));
@@ -75,6 +80,19 @@ impl Options {
                 config.display()
             ));
         }
+    }
+
+    /// Never ends.
+    async fn explain_wait(&self, name: &str) {
+        loop {
+            sleep(2 * GRACE).await;
+            warn(format_args!("Not ready yet. {name} says: {}", self.last_words(name)));
+        }
+    }
+
+    fn last_words(&self, name: &str) -> String {
+        let log = fs::read_to_string(self.layout.file(name, "log")).unwrap_or_default();
+        log.lines().last().unwrap_or_default().into()
     }
 
     fn spawn(&self, name: &str) -> Result<Process> {

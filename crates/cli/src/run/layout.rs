@@ -71,6 +71,10 @@ impl Layout {
                 &Credentials::generate().expose_token(),
             )?;
         }
+        // Before the files exist, since a run that finds them never marks a folder.
+        for config in configs.iter().filter(|_| known.is_empty()) {
+            oncekv_host::init(&Config { dir: self.dir.join(&config.dir), ..config.clone() })?;
+        }
         let write = |(index, config): (usize, &Config)| {
             let path = self.file(&config.name, "toml");
             // A file that says the same already keeps its owner's comments.

@@ -1,8 +1,10 @@
 //! The commands that start nodes.
 
 pub mod dev;
+pub mod init;
 pub mod inspect;
 mod layout;
+mod logging;
 pub mod secrets;
 pub mod serve;
 

@@ -3,22 +3,15 @@
 //! A clean stop first finishes the clients' requests, while the node can still serve them, and then hands over
 //! leadership. So a rolling restart fails no request.
 
-use super::{bind, told_to_stop};
+use super::{bind, logging, told_to_stop};
 use anyhow::{Context, Result};
 use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits};
-use oncekv_host::{Config, config::LogFormat};
+use oncekv_host::Config;
 use oncekv_http::Api;
 use oncekv_s3::S3;
-use std::{
-    io::{self, IsTerminal},
-    path::PathBuf,
-    time::Duration,
-};
-use tracing_subscriber::{
-    filter::{LevelFilter, Targets},
-    prelude::*,
-};
+use std::{path::PathBuf, time::Duration};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Every answer begins within this time.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
@@ -35,8 +28,9 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self) -> Result<()> {
+        let _hang_ups = signal(SignalKind::hangup())?;
         let config = Config::load(&self.config)?;
-        start_logging(&config);
+        let _log = logging::start(&config.log);
         let stop = told_to_stop()?;
         let (tls, admin) = (config.client_tls()?, admin_key(&config)?);
         // This comes first, since it waits for a killed process to let go of the folder, and so of the ports.
@@ -82,15 +76,5 @@ fn limits(config: &Config) -> Limits {
         memory_bytes: config.limits.memory.map_or(default.memory_bytes, |size| size.0 as usize),
         connections: config.limits.connections.unwrap_or(default.connections),
         idle: config.limits.idle.unwrap_or(default.idle),
-    }
-}
-
-fn start_logging(config: &Config) {
-    let level = tracing::Level::from(config.log.level);
-    let filter = Targets::new().with_default(level).with_target(oncekv_s3::UNSAFE_LOG_TARGET, LevelFilter::OFF);
-    let logs = tracing_subscriber::fmt().with_max_level(level).with_writer(io::stderr);
-    match config.log.format {
-        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).finish().with(filter).init(),
-        LogFormat::Json => logs.json().flatten_event(true).finish().with(filter).init(),
     }
 }

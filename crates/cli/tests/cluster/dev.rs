@@ -18,7 +18,7 @@ impl Served {
 
 impl Drop for Served {
     fn drop(&mut self) {
-        kill_process(Pid::from_child(&self.0), Signal::KILL).unwrap();
+        self.0.kill().unwrap();
         self.0.wait().unwrap();
     }
 }
@@ -107,4 +107,43 @@ fn recovery_needs_its_code_and_keeps_what_is_left() {
         it["health"] == "healthy" && it["nodes"][2]["replicas"] == it["ranges"]
     });
     assert_eq!(cluster.run("verify --json").json()["keys"], 2);
+}
+
+#[test]
+fn a_node_founds_a_cluster_only_after_init() {
+    let mut cluster = Cluster::start("--nodes 1");
+    cluster.node(1).put("k", "lost with the disk");
+    assert!(cluster.stop());
+    cluster.run("init --config data/n1.toml").fails_with("in a cluster already");
+    std::fs::remove_dir_all(cluster.path("data/n1")).unwrap();
+
+    // `dev` finds its files, so it marks nothing.
+    let mut dev = cluster.command("dev --dir data").stdout(Stdio::null()).spawn().unwrap();
+    until("the node says why it waits", || cluster.read("data/n1.log").contains("Is its disk mounted?"));
+    assert_eq!(cluster.node(1).get(&kv("k")).status, 503);
+    kill_process(Pid::from_child(&dev), Signal::TERM).unwrap();
+    dev.wait().unwrap();
+
+    cluster.run("init --config data/n1.toml").text();
+    cluster.try_start("").unwrap();
+    assert_eq!(cluster.node(1).get(&kv("k")).status, 404);
+}
+
+#[test]
+fn a_node_outlives_a_hang_up_and_a_log_that_cannot_be_written() {
+    let mut cluster = Cluster::start("--nodes 1 --set log.level=trace");
+    assert!(cluster.stop());
+    let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let (_, closed) = std::io::pipe().unwrap();
+    let (_unread, mut stuffed) = std::io::pipe().unwrap();
+    let capacity = rustix::pipe::fcntl_getpipe_size(&stuffed).unwrap();
+    std::io::Write::write_all(&mut stuffed, &vec![b'\n'; capacity]).unwrap();
+    for log in [Stdio::from(full_disk), closed.into(), stuffed.into()] {
+        let mut node = cluster.command("serve --config data/n1.toml").stderr(log).spawn().map(Served).unwrap();
+        until("it serves", || cluster.run("status --check").ok);
+        kill_process(Pid::from_child(&node.0), Signal::HUP).unwrap();
+        cluster.node(1).put("k", "stored");
+        kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+        until("it has stopped cleanly", || node.0.try_wait().unwrap().is_some_and(|exit| exit.success()));
+    }
 }

@@ -97,6 +97,9 @@ impl Cluster {
                 settings.join("\n")
             );
             fs::write(cluster.file(node, "toml"), config)?;
+            if node < founders.len() {
+                output_of(Command::new(&bench.binary).args(["init", "--config"]).arg(cluster.file(node, "toml")))?;
+            }
             cluster.network.serve(listener, node, peer)?;
         }
         cluster.start_all()?;

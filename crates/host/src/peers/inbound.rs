@@ -62,6 +62,9 @@ impl Peers {
             Purpose::Link { lane, .. } => self.open_lane(&hello.from.info, lane).map(|way_in| Some((lane, way_in))),
             Purpose::Probe | Purpose::Ask => Ok(None),
         });
+        if verdict.is_ok() && matches!(hello.purpose, Purpose::Ask) && hello.cluster_id.is_some() {
+            self.introduce(hello.from.info.clone());
+        }
         let standing = matches!(hello.purpose, Purpose::Ask).then(|| self.standing());
         let reply: Reply = verdict.clone().map(|_| Welcome { from: self.card(), standing });
         hello::send(&mut stream, &reply).await?;

@@ -20,16 +20,20 @@ use crate::{
 };
 use anyhow::{Context, Result};
 use hello::{Hello, Purpose, Reply, Welcome};
+use oncekv_node::Event;
 use oncekv_types::{BootId, NodeId, NodeInfo};
 use oncekv_wire::Lane;
 use parking_lot::Mutex;
 use socket::Stream;
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::{sync::SetOnce, time::timeout};
+use tokio::{
+    sync::{Notify, SetOnce},
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,6 +49,7 @@ pub struct Peers {
     state: Mutex<State>,
     /// Set once a peer says that another process has this node's name.
     ousted: SetOnce<Refusal>,
+    link_failed: Notify,
 }
 
 #[derive(Default)]
@@ -54,6 +59,8 @@ struct State {
     inbox: Option<Inbox>,
     /// The addresses that the node has asked us to use.
     members: BTreeMap<NodeId, NodeInfo>,
+    /// Members to which a link is open, so that their addresses are surely right.
+    linked: BTreeSet<NodeId>,
     /// Members that have tried to link to this node.
     callers: BTreeMap<NodeId, NodeInfo>,
     /// Ends the connections that a peer has made since its last control connection began.
@@ -80,6 +87,7 @@ impl Peers {
             tls,
             state: Mutex::new(State { charter, ..State::default() }),
             ousted: SetOnce::new(),
+            link_failed: Notify::new(),
         })
     }
 
@@ -104,6 +112,26 @@ impl Peers {
 
     pub fn meet(&self, member: NodeInfo) {
         self.state.lock().members.insert(member.id(), member);
+    }
+
+    /// Whether this node has another address for the member, and no open link to it.
+    pub fn may_have_moved(&self, member: &NodeInfo) -> bool {
+        let state = self.state.lock();
+        !state.linked.contains(&member.id())
+            && state.members.get(&member.id()).is_some_and(|known| known.peer_address != member.peer_address)
+    }
+
+    /// Tells the running node what a member has said of itself, unless a link to that member is open.
+    pub fn introduce(&self, member: NodeInfo) {
+        let state = self.state.lock();
+        if let Some(inbox) = state.inbox.as_ref().filter(|_| !state.linked.contains(&member.id())) {
+            inbox.post(Event::Met(member));
+        }
+    }
+
+    /// Ends once a link has failed since it last ended.
+    pub async fn link_failure(&self) {
+        self.link_failed.notified().await;
     }
 
     pub fn callers(&self) -> Vec<NodeInfo> {

@@ -30,7 +30,7 @@ const MAX_QUEUED_BYTES: u64 = 128 << 20;
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: u64 = 1 << 20;
 
-type Queued = (Message, Receipt);
+type Queued = (Message, PlaceInQueue);
 
 /// Dropping it closes the connections at once.
 pub struct Link {
@@ -46,12 +46,12 @@ struct Backlog {
 }
 
 /// Dropped when its message has been written or given up, which is how the node hears of either exactly once.
-struct Receipt {
+struct PlaceInQueue {
     bytes: u64,
     backlog: Arc<Backlog>,
 }
 
-impl Drop for Receipt {
+impl Drop for PlaceInQueue {
     fn drop(&mut self) {
         self.backlog.bytes.fetch_sub(self.bytes, Relaxed);
         if self.backlog.lane == Lane::Log {
@@ -79,9 +79,9 @@ impl Link {
     pub fn send(&self, message: Message) {
         let lane = message.lane();
         let (queue, backlog) = self.queues.iter().find(|(_, backlog)| backlog.lane == lane).expect("each lane has one");
-        let receipt = Receipt { bytes: message.weight_bytes(), backlog: backlog.clone() };
-        if backlog.bytes.fetch_add(receipt.bytes, Relaxed) < MAX_QUEUED_BYTES {
-            let _ = queue.send((message, receipt));
+        let place = PlaceInQueue { bytes: message.weight_bytes(), backlog: backlog.clone() };
+        if backlog.bytes.fetch_add(place.bytes, Relaxed) < MAX_QUEUED_BYTES {
+            let _ = queue.send((message, place));
         }
     }
 
@@ -97,6 +97,7 @@ async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queu
     loop {
         let session = Session { peers: &peers, to: &to, wanted: SetOnce::new(), control_up: SetOnce::new() };
         let Err(error) = try_join_all(queues.iter_mut().map(|queue| session.pump(queue))).await else { return };
+        peers.link_failed.notify_one();
         let error = format!("{error:#}");
         if session.control_up.initialized() || error != last_error {
             tracing::info!(peer = to.name, address = to.peer_address, error, "no link to a peer");
@@ -107,6 +108,22 @@ async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queu
         }
         inbox.post(Event::LinkDown(to.id()));
         sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Lists a peer as linked for as long as it lives.
+struct OpenLink<'a>(&'a Peers, NodeId);
+
+impl<'a> OpenLink<'a> {
+    fn note(peers: &'a Peers, to: NodeId) -> Self {
+        peers.state.lock().linked.insert(to);
+        Self(peers, to)
+    }
+}
+
+impl Drop for OpenLink<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().linked.remove(&self.1);
     }
 }
 
@@ -135,19 +152,20 @@ impl Session<'_> {
         let purpose = Purpose::Link { to: self.to.id(), lane: queue.lane };
         let (mut stream, _) = self.peers.dial(&self.to.peer_address.parse()?, purpose).await?;
         let _ = self.control_up.set(());
+        let _open = is_control.then(|| OpenLink::note(self.peers, self.to.id()));
 
         loop {
-            let (mut messages, mut receipts, mut bytes) = (Vec::new(), Vec::new(), 0);
-            while let Some((message, receipt)) = next.take() {
-                bytes += receipt.bytes;
+            let (mut messages, mut places, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while let Some((message, place)) = next.take() {
+                bytes += place.bytes;
                 messages.push(message);
-                receipts.push(receipt);
+                places.push(place);
                 if bytes < BATCH_BYTES && messages.len() < BATCH_MESSAGES {
                     next = queue.messages.try_recv().ok();
                 }
             }
             frame::write_messages(&mut stream, messages).await?;
-            drop(receipts);
+            drop(places);
             next = tokio::select! {
                 biased;
                 // The peer never writes, so this ends only with the connection.
