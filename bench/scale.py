@@ -77,7 +77,7 @@ class Run(threading.Thread):
         load_bytes = int(FULL * self.cluster.options.disk_gib * 2**30 * nodes / 3)
         size = f"--load={load_bytes} --sites={nodes // 3} --workers={WORKERS_PER_NODE * nodes}"
         duration_s = SETTLE_S + seconds + (SKEW_S if self.clients > 1 else 1)
-        shape = f"--workload=drafts --max=400KB --seed={random.getrandbits(32)} --timeout=5m"
+        shape = f"--workload=drafts --max=400KB --seed={random.getrandbits(32)}"
         results = self.cluster.bench(f"{shape} {size} --duration={duration_s}s {more}", on_second)
         self.ended.set()
         if "steady" in results and self.settled_at + seconds > self.loaded_at + duration_s:

@@ -22,6 +22,9 @@
 //! whose outcome is unknown is tried again only if it has an idempotency key; otherwise it fails with
 //! [`Error::OutcomeUnknown`]. Such a key costs the store a record for five minutes, so only conditional writes get one
 //! unasked. [`Write::exactly_once`] asks for one.
+//!
+//! A node that goes silent, as when its machine is destroyed, is given up on after about a second. What was waiting for
+//! it is then tried again or fails, by those same rules.
 
 #![warn(missing_docs)]
 
@@ -31,6 +34,7 @@ mod read;
 mod routes;
 mod scan;
 mod transport;
+mod watch;
 mod write;
 
 pub use builder::Builder;

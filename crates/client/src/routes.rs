@@ -28,15 +28,23 @@ struct Route {
     readers: Arc<()>,
 }
 
+#[derive(Default)]
+struct Node {
+    answered: Option<Instant>,
+    failed: Option<Instant>,
+    probed: bool,
+    /// It fails probes that others answer.
+    silent: bool,
+}
+
 pub(crate) struct Routes {
     endpoints: Vec<Url>,
     /// If so, a token never goes to a node that names itself with plain `http`.
     secure: bool,
     by_start: BTreeMap<Vec<u8>, Route>,
-    /// Every node heard of, and when it last failed us.
-    nodes: HashMap<Url, Option<Instant>>,
+    /// Every node heard of.
+    nodes: HashMap<Url, Node>,
     lookups: Arc<()>,
-    pub has_answered: bool,
 }
 
 pub(crate) struct Choice {
@@ -51,8 +59,8 @@ pub(crate) struct Lookup {
 
 impl Routes {
     pub fn new(endpoints: Vec<Url>, secure: bool) -> Self {
-        let nodes = endpoints.iter().map(|url| (url.clone(), None)).collect();
-        Self { endpoints, secure, by_start: BTreeMap::new(), nodes, lookups: Arc::default(), has_answered: false }
+        let nodes = endpoints.iter().map(|url| (url.clone(), Node::default())).collect();
+        Self { endpoints, secure, by_start: BTreeMap::new(), nodes, lookups: Arc::default() }
     }
 
     fn find(&mut self, key: &[u8]) -> Option<&mut Route> {
@@ -86,22 +94,66 @@ impl Routes {
     }
 
     fn is_well(&self, url: &Url) -> bool {
-        self.nodes.get(url).copied().flatten().is_none_or(|failed| failed.elapsed() > SHUN_FOR)
+        self.nodes.get(url).is_none_or(|node| !node.silent && node.failed.is_none_or(|at| at.elapsed() > SHUN_FOR))
     }
 
     fn any_node(&self) -> Url {
         let well = |url: &&Url| self.is_well(url);
         let url = self.endpoints.iter().find(well).or_else(|| self.nodes.keys().filter(well).choose(&mut rand::rng()));
-        let longest_ago = || self.nodes.iter().min_by_key(|(_, failed)| **failed).expect("there is an endpoint").0;
+        let longest_ago =
+            || self.nodes.iter().min_by_key(|(_, node)| (node.silent, node.failed)).expect("there is an endpoint").0;
         url.unwrap_or_else(longest_ago).clone()
     }
 
-    pub fn shun(&mut self, url: &Url) {
-        self.nodes.insert(url.clone(), Some(Instant::now()));
+    fn node(&mut self, url: &Url) -> &mut Node {
+        self.nodes.entry(url.clone()).or_default()
     }
 
-    pub fn all_shunned(&self) -> bool {
-        !self.nodes.keys().any(|url| self.is_well(url))
+    pub fn shun(&mut self, url: &Url) {
+        self.node(url).failed = Some(Instant::now());
+    }
+
+    pub fn heard_from(&mut self, url: &Url) {
+        let node = self.node(url);
+        (node.answered, node.silent) = (Some(Instant::now()), false);
+    }
+
+    /// Whether every node has just failed us, and none has ever answered.
+    pub fn never_reached(&self) -> bool {
+        self.nodes.iter().all(|(url, node)| node.answered.is_none() && !self.is_well(url))
+    }
+
+    /// Whether the node has answered nothing for that long, and it is the caller's turn to probe it.
+    pub fn begin_probe(&mut self, url: &Url, quiet: Duration) -> bool {
+        let node = self.node(url);
+        node.answered.is_none_or(|at| at.elapsed() >= quiet) && !std::mem::replace(&mut node.probed, true)
+    }
+
+    pub fn end_probe(&mut self, url: &Url) {
+        self.heard_from(url);
+        self.node(url).probed = false;
+    }
+
+    pub fn mark_silent(&mut self, url: &Url) {
+        self.node(url).silent = true;
+    }
+
+    pub fn is_silent_beside_others(&self, url: &Url) -> bool {
+        self.nodes.get(url).is_some_and(|node| node.silent) && self.other_than(url).is_some()
+    }
+
+    /// Any that is not silent.
+    pub fn other_than(&self, url: &Url) -> Option<Url> {
+        let others = self.nodes.iter().filter(|(other, node)| *other != url && !node.silent);
+        others.choose(&mut rand::rng()).map(|(other, _)| other.clone())
+    }
+
+    pub fn forget(&mut self, url: &Url) {
+        self.node(url).probed = false;
+        if !self.endpoints.contains(url) {
+            self.nodes.remove(url);
+            self.by_start.values_mut().for_each(|route| route.replicas.retain(|replica| replica != url));
+        }
     }
 
     /// Whether the key's route is unknown or old, and it is the caller's turn to ask for it.

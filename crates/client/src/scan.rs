@@ -2,11 +2,10 @@
 
 use crate::{
     Client, Error, MAX_VALUE_BYTES, Record,
-    transport::{Call, next_chunk},
+    transport::{Call, Download},
 };
 use bytes::{Buf, Bytes};
 use http::Method;
-use hyper::body::Incoming;
 use oncekv_api::ScanLine;
 use std::{collections::BTreeMap, pin::Pin};
 
@@ -92,7 +91,7 @@ pub enum Entry {
 
 /// A scan under way. The node gives up on one that is not read for a minute.
 pub struct Scanner {
-    body: Incoming,
+    body: Download,
     /// Received and not yet parsed.
     chunk: Bytes,
     values: bool,
@@ -117,7 +116,7 @@ impl Scanner {
             ScanLine::End { done: true, count, cursor } if count == self.count => {
                 (self.done, self.cursor) = (true, cursor);
                 // Reading the body's end frees the connection for the next request.
-                let _end = next_chunk(&mut self.body).await;
+                let _end = self.body.next_chunk().await;
                 return Ok(None);
             }
             ScanLine::End { .. } => return Err(Error::protocol("the scan's count is wrong")),
@@ -133,7 +132,7 @@ impl Scanner {
 
     async fn fill(&mut self) -> Result<(), Error> {
         while self.chunk.is_empty() {
-            let chunk = next_chunk(&mut self.body).await.map_err(Error::ScanBroken)?;
+            let chunk = self.body.next_chunk().await.map_err(Error::ScanBroken)?;
             self.chunk = chunk.ok_or(Error::ScanBroken("its last line never came".into()))?;
         }
         Ok(())

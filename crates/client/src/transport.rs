@@ -10,7 +10,10 @@ use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::client::legacy::{
+    self,
+    connect::{HttpConnector, capture_connection},
+};
 use oncekv_api::ErrorBody;
 use oncekv_types::{Key, MAX_VALUE_BYTES};
 use std::{
@@ -24,11 +27,11 @@ const ANSWER_TIME: Duration = Duration::from_secs(12);
 /// An upload is given time for a link as slow as this, or for its wait for the node's memory.
 const SLOWEST_BYTES_PER_S: f64 = 100e3;
 const LOOKUP_TIME: Duration = Duration::from_secs(1);
-/// After waiting this long, we check whether the node still leads.
-const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// The store remembers an idempotency key for five minutes.
 const LONGEST_REPEAT: Duration = Duration::from_secs(240);
+
+const SILENT: &str = "the node fell silent";
 
 pub(crate) struct Transport {
     pub http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
@@ -58,13 +61,32 @@ impl Call {
         Ok(Self { key: Some(key.into()), ..Self::new(method, format!("/v1/kv/{}", oncekv_api::encode(key))) })
     }
 
-    fn reads(&self) -> bool {
+    pub fn reads(&self) -> bool {
         self.method.is_safe()
     }
 }
 
+/// An answer's body, as it arrives.
+pub(crate) struct Download {
+    body: Incoming,
+    transport: Arc<Transport>,
+    url: Url,
+}
+
+impl Download {
+    /// The next bytes, unless their sender fails or falls silent.
+    pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, String> {
+        tokio::select! {
+            biased;
+            chunk = next_chunk(&mut self.body) => chunk,
+            () = self.transport.until_silent(&self.url) => Err(SILENT.into()),
+        }
+    }
+}
+
 /// How an attempt failed.
-enum Setback {
+#[derive(Debug)]
+pub(crate) enum Setback {
     Unreachable(String),
     /// 429: the node is the right one, but busy.
     Busy(String),
@@ -80,32 +102,28 @@ impl Transport {
 
     /// The whole of a successful answer.
     pub async fn fetch(self: &Arc<Self>, call: &Call) -> Result<Response<Bytes>, Error> {
-        self.persist(call, read_whole).await
+        self.persist(call, async |response, _| read_whole(response).await).await
     }
 
     /// The beginning of a successful answer.
-    pub async fn open(self: &Arc<Self>, call: &Call) -> Result<Incoming, Error> {
-        self.persist(call, async |response| Ok(response.into_body())).await
+    pub async fn open(self: &Arc<Self>, call: &Call) -> Result<Download, Error> {
+        self.persist(call, async |response, url| {
+            Ok(Download { body: response.into_body(), transport: self.clone(), url })
+        })
+        .await
     }
 
     async fn persist<T, F: Future<Output = Result<T, Setback>>>(
         self: &Arc<Self>,
         call: &Call,
-        finish: impl Fn(Response<Incoming>) -> F,
+        finish: impl Fn(Response<Incoming>, Url) -> F,
     ) -> Result<T, Error> {
         let (began, mut pause, mut in_doubt) = (Instant::now(), Duration::from_millis(4), false);
         loop {
             self.refresh_route(call, None);
             let choice = self.routes().choose(call.key.as_deref(), call.reads());
-            let attempt = tokio::select! {
-                attempt = self.attempt(&choice.url, call) => attempt,
-                () = self.deposed(&choice.url, call) => Err(Setback::InDoubt("it is slow to answer; it may be cut off from the leader, or from a majority".into())),
-            };
-            let setback = match attempt {
-                Ok(response) => match finish(response).await {
-                    Ok(answer) => return Ok(answer),
-                    Err(setback) => setback,
-                },
+            let setback = match self.attempt(&choice.url, call, &finish).await {
+                Ok(answer) => return Ok(answer),
                 Err(setback) => setback,
             };
             if !matches!(setback, Setback::Busy(_) | Setback::Final(_)) {
@@ -114,7 +132,7 @@ impl Transport {
             }
             in_doubt |= matches!(setback, Setback::InDoubt(_)) && !call.reads();
             // A wrong address or certificate should not take the whole timeout to show.
-            let hopeless = matches!(setback, Setback::Unreachable(_)) && self.never_reached();
+            let hopeless = matches!(setback, Setback::Unreachable(_)) && self.routes().never_reached();
             let problem = match setback {
                 Setback::Final(error @ Error::Refused { status: 401 | 403 | 507, .. }) if in_doubt => {
                     return Err(Error::OutcomeUnknown(error.to_string()));
@@ -134,36 +152,47 @@ impl Transport {
         }
     }
 
-    fn never_reached(&self) -> bool {
-        let routes = self.routes();
-        !routes.has_answered && routes.all_shunned()
-    }
-
-    /// Ends once the node that keeps us waiting has been replaced as leader, if we may then ask another.
-    async fn deposed(self: &Arc<Self>, url: &Url, call: &Call) {
-        let leader = || call.key.as_deref().and_then(|key| self.routes().leader(key));
-        let led_before = leader();
-        sleep(SUSPECT_AFTER).await;
-        loop {
-            self.refresh_route(call, Some(url));
-            sleep(SUSPECT_AFTER / 8).await;
-            let replaced =
-                leader().is_some_and(|leader| leader != *url && (call.reads() || Some(leader) != led_before));
-            if call.repeatable && replaced {
-                return;
-            }
+    async fn attempt<T, F: Future<Output = Result<T, Setback>>>(
+        self: &Arc<Self>,
+        url: &Url,
+        call: &Call,
+        finish: impl Fn(Response<Incoming>, Url) -> F,
+    ) -> Result<T, Setback> {
+        let mut request = self.request(url, call)?;
+        let connection = capture_connection(&mut request);
+        let patience = ANSWER_TIME + Duration::from_secs_f64(call.body.len() as f64 / SLOWEST_BYTES_PER_S);
+        let exchange = async {
+            let response = tokio::select! {
+                biased;
+                response = timeout(patience, self.send(url, request)) => {
+                    response.map_err(|_| Setback::InDoubt("no answer came in time".into()))??
+                }
+                () = self.until_deposed(url, call), if call.repeatable => {
+                    let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
+                    return Err(Setback::InDoubt(why.into()));
+                }
+            };
+            finish(response, url.clone()).await
+        };
+        tokio::select! {
+            biased;
+            answer = exchange => answer,
+            () = self.until_silent(url) => Err(match *connection.connection_metadata() {
+                Some(_) => Setback::InDoubt(SILENT.into()),
+                None => Setback::Unreachable(SILENT.into()),
+            }),
         }
     }
 
     /// A `suspect` node is not the one to ask.
-    fn refresh_route(self: &Arc<Self>, call: &Call, suspect: Option<&Url>) {
+    pub fn refresh_route(self: &Arc<Self>, call: &Call, suspect: Option<&Url>) {
         let Some(key) = call.key.as_deref() else { return };
         let Some(lookup) = self.routes().begin_lookup(key, suspect.is_some()) else { return };
         let (transport, start) = (self.clone(), oncekv_api::encode(key));
         let url = self.routes().informant(key, suspect);
         tokio::spawn(async move {
             let call = Call::new(Method::GET, format!("/v1/routes?start={start}&end={start}%00"));
-            let ask = async { read_whole(transport.attempt(&url, &call).await?).await };
+            let ask = async { read_whole(transport.send(&url, transport.request(&url, &call)?).await?).await };
             match timeout(LOOKUP_TIME, ask).await.map(|answer| serde_json::from_slice(answer.ok()?.body()).ok()) {
                 Ok(Some(hints)) => transport.routes().learn(hints),
                 Ok(None) | Err(_) => transport.routes().shun(&url),
@@ -172,21 +201,22 @@ impl Transport {
         });
     }
 
-    async fn attempt(&self, url: &Url, call: &Call) -> Result<Response<Incoming>, Setback> {
+    pub fn request(&self, url: &Url, call: &Call) -> Result<Request<Full<Bytes>>, Setback> {
         let mut request = Request::new(Full::new(call.body.clone()));
         *request.uri_mut() =
             format!("{url}{}", call.path).parse().map_err(|why| Setback::Final(Error::invalid(why)))?;
         *request.method_mut() = call.method.clone();
         *request.headers_mut() = call.headers.clone();
         request.headers_mut().extend(self.authorization.clone().map(|token| (header::AUTHORIZATION, token)));
-        let patience = ANSWER_TIME + Duration::from_secs_f64(call.body.len() as f64 / SLOWEST_BYTES_PER_S);
-        let response = match timeout(patience, self.http.request(request)).await {
-            Ok(Ok(response)) => response,
-            Ok(Err(error)) if error.is_connect() => return Err(Setback::Unreachable(root_cause(&error))),
-            Ok(Err(error)) => return Err(Setback::InDoubt(root_cause(&error))),
-            Err(_) => return Err(Setback::InDoubt("no answer came in time".into())),
-        };
-        self.routes().has_answered = true;
+        Ok(request)
+    }
+
+    async fn send(&self, url: &Url, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Setback> {
+        let response = self.http.request(request).await.map_err(|error| match error.is_connect() {
+            true => Setback::Unreachable(root_cause(&error)),
+            false => Setback::InDoubt(root_cause(&error)),
+        })?;
+        self.routes().heard_from(url);
         if response.status().is_success() { Ok(response) } else { Err(setback(read_whole(response).await?)) }
     }
 }
@@ -210,10 +240,9 @@ pub(crate) fn version<B>(response: &Response<B>) -> Option<String> {
     Some(response.headers().get(header::ETAG)?.to_str().ok()?.trim_matches('"').into())
 }
 
-/// The next bytes of a body, unless its sender fails or falls silent.
-pub(crate) async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, String> {
+async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, String> {
     // A node may wait out an overload between the pages of a scan.
-    let frame = timeout(3 * ANSWER_TIME, body.frame()).await.map_err(|_| "the node fell silent")?;
+    let frame = timeout(3 * ANSWER_TIME, body.frame()).await.map_err(|_| SILENT)?;
     Ok(frame.transpose().map_err(|error| root_cause(&error))?.map(|frame| frame.into_data().unwrap_or_default()))
 }
 

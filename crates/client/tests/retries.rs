@@ -17,6 +17,8 @@ struct Script {
     /// After these, 200.
     statuses: VecDeque<u16>,
     leader: Option<String>,
+    /// How long a request for a key takes.
+    delay: Duration,
     /// The idempotency key of each request for a key.
     seen: Vec<Option<String>>,
 }
@@ -32,6 +34,9 @@ fn respond(script: &mut Script, request: Request<Upload>) -> Response<Full<Bytes
         let routes = serde_json::json!({ "routes": [{ "start": "", "leader": script.leader, "replicas": [] }] });
         return Response::new(routes.to_string().into());
     }
+    if request.uri().path() == "/healthz" {
+        return Response::default();
+    }
     script.seen.push(request.headers().get("idempotency-key").map(|text| text.to_str().unwrap().into()));
     let response = Response::builder().status(script.statuses.pop_front().unwrap_or(200)).header("etag", "\"v1\"");
     response.body(r#"{"error":"scripted","message":"as scripted"}"#.into()).unwrap()
@@ -43,7 +48,15 @@ impl Node {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let script = Arc::new(Mutex::new(Script { statuses: statuses.to_vec().into(), ..Script::default() }));
         let shared = script.clone();
-        gate.listen(listener, None, move |request| std::future::ready(respond(&mut shared.lock().unwrap(), request)));
+        gate.listen(listener, None, move |request| {
+            let mut script = shared.lock().unwrap();
+            let delay = if request.uri().path().starts_with("/v1/kv/") { script.delay } else { Duration::ZERO };
+            let response = respond(&mut script, request);
+            async move {
+                tokio::time::sleep(delay).await;
+                response
+            }
+        });
         Self { url, gate, script }
     }
 
@@ -89,6 +102,37 @@ async fn writes_go_to_the_leader_and_elsewhere_once_it_stops() {
     leader.gate.drain(Duration::from_secs(30)).await;
     client.put("k", "").exactly_once().await.unwrap();
     assert_eq!((first.seen().len(), leader.seen().len()), (1, 1));
+}
+
+/// A client of `node`, which names as the leader a socket that takes requests and never answers.
+async fn client_with_silent_leader(node: &Node) -> (Client, TcpListener) {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    node.script.lock().unwrap().leader = Some(format!("http://{}", silent.local_addr().unwrap()));
+    let client = Client::builder(&node.url).timeout(Duration::from_secs(10)).build().unwrap();
+    client.load_routes("").await.unwrap();
+    (client, silent)
+}
+
+#[tokio::test]
+async fn a_silent_node_is_given_up_on_and_then_avoided() {
+    let node = Node::start(&[]).await;
+    let (client, _silent) = client_with_silent_leader(&node).await;
+    let (plain, keyed) = tokio::join!(client.put("k", ""), client.put("k", "").exactly_once());
+    assert!(matches!(&plain, Err(Error::OutcomeUnknown(why)) if why.contains("fell silent")), "{plain:?}");
+    assert_eq!((keyed.unwrap(), node.seen().len()), ("v1".into(), 1));
+    // Longer than a node is avoided for a single failure.
+    tokio::time::sleep(Duration::from_millis(2200)).await;
+    assert_eq!(client.put("k", "").await.unwrap(), "v1");
+}
+
+#[tokio::test]
+async fn a_slow_node_is_waited_for() {
+    let (first, leader) = (Node::start(&[]).await, Node::start(&[]).await);
+    first.script.lock().unwrap().leader = Some(leader.url.clone());
+    leader.script.lock().unwrap().delay = Duration::from_secs(2);
+    let client = first.client();
+    client.load_routes("").await.unwrap();
+    assert_eq!((client.put("k", "").await.unwrap(), first.seen().len()), ("v1".into(), 0));
 }
 
 #[tokio::test]

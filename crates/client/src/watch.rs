@@ -1,0 +1,93 @@
+//! Notices that a node has gone silent, long before a request to it would time out.
+//!
+//! A destroyed machine closes no connections. So a node that keeps a request waiting, and has answered nothing else
+//! meanwhile, is probed. It counts as silent only if another node answers the same probe far sooner: a slow link, or a
+//! busy client, delays both.
+
+use crate::{
+    routes::Url,
+    transport::{Call, Transport},
+};
+use http::Method;
+use std::{
+    future::pending,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+use tokio::time::{sleep, timeout};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A node is probed once it has answered nothing for this long.
+const QUIET_FOR: Duration = Duration::from_millis(300);
+/// A node is given this long after the other's answer, and [`SLOWER_BY`] times as long as that took.
+const GRACE: Duration = Duration::from_millis(500);
+const SLOWER_BY: u32 = 4;
+const PROBE_TIME: Duration = Duration::from_secs(5);
+/// A silent node is probed this many times more, and is then forgotten.
+const PROBES: u32 = 120;
+/// After waiting this long, we check whether the node still leads.
+const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+
+impl Transport {
+    /// For one who waits for `url`. It ends once that has gone silent.
+    pub async fn until_silent(self: &Arc<Self>, url: &Url) {
+        sleep(QUIET_FOR).await;
+        // It may have been chosen for want of any other.
+        while !self.routes().is_silent_beside_others(url) {
+            if self.routes().begin_probe(url, QUIET_FOR) {
+                tokio::spawn(probe(Arc::downgrade(self), url.clone()));
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Ends once the node that keeps `call` waiting has been replaced as leader. It may answer probes, and yet be cut
+    /// off from its peers.
+    pub async fn until_deposed(self: &Arc<Self>, url: &Url, call: &Call) {
+        let leader = || call.key.as_deref().and_then(|key| self.routes().leader(key));
+        let led_before = leader();
+        sleep(SUSPECT_AFTER).await;
+        while !leader().is_some_and(|leader| leader != *url && (call.reads() || Some(leader) != led_before)) {
+            self.refresh_route(call, Some(url));
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Ends only with an answer, of any kind.
+    async fn ping(&self, url: &Url) {
+        let request = || self.request(url, &Call::new(Method::GET, "/healthz".into())).expect("a node's URL is valid");
+        while self.http.request(request()).await.is_err() {
+            sleep(GRACE / 2).await;
+        }
+    }
+}
+
+/// Goes on until the node answers, so that no request has to find out whether it is back.
+async fn probe(transport: Weak<Transport>, url: Url) {
+    for _ in 0..PROBES {
+        let Some(transport) = transport.upgrade() else { return };
+        let judge = async {
+            while !another_answers_far_sooner(&transport, &url).await {}
+            transport.routes().mark_silent(&url);
+            pending().await
+        };
+        let answered = async {
+            tokio::select! { biased; () = transport.ping(&url) => {}, () = judge => {} }
+        };
+        if timeout(PROBE_TIME, answered).await.is_ok() {
+            return transport.routes().end_probe(&url);
+        }
+    }
+    transport.upgrade().inspect(|transport| transport.routes().forget(&url));
+}
+
+async fn another_answers_far_sooner(transport: &Transport, url: &Url) -> bool {
+    let Some(other) = transport.routes().other_than(url) else { return pending().await };
+    let began = Instant::now();
+    // That one may be gone too.
+    if timeout(GRACE, transport.ping(&other)).await.is_err() {
+        return false;
+    }
+    sleep(GRACE + began.elapsed() * SLOWER_BY).await;
+    true
+}
