@@ -4,6 +4,7 @@ import json
 import time
 from collections.abc import Callable
 from functools import partial
+from urllib.request import urlopen
 
 from cluster import Cluster, Figures, Results
 from disk import run
@@ -18,6 +19,7 @@ SHAPES = {
     "8KB": "--size=8000",
     "8KiB": "--size=8KiB",
     "16KiB": "--size=16KiB",
+    "mixed-small": "--min=4KB --mean=16KB --max=256KB --sigma=0.8",
     "small": "--min=1KB --mean=2KB --max=4KB --sigma=0.5",
     "large": "--min=2MiB --mean=6MiB --max=16MiB --sigma=0.7",
     "churn": "--workload=drafts --mix=put=50,delete=40,get=5,list=5",
@@ -25,13 +27,85 @@ SHAPES = {
     "lone": "--workload=documents --workers=1",
     "crowd": "--workload=drafts --workers=256",
 }
+# Gigabytes to overwrite, for each of --steady-gb.
+TEXTS = {"autosave": 3, "text-drafts": 2.5, "half-text": 2}
+WORKERS = "--workers=128"
 # Operations a second that put 70 MB/s, when 70% of them are puts.
 RATES = {"documents": 667, "drafts": 2500}
 
 
-def sizes(cluster: Cluster, percent: int = 75) -> str:
+def sizes(cluster: Cluster, percent: int = 75, longer: float = 1) -> str:
     limit = f"--duration={cluster.options.seconds}s" if cluster.options.seconds else ""
-    return f"--load={cluster.gigabytes(FULL[percent])} --steady={cluster.gigabytes(cluster.options.steady_gb)} {limit}"
+    steady_bytes = cluster.gigabytes(cluster.options.steady_gb * longer)
+    return f"--load={cluster.gigabytes(FULL[percent])} --steady={steady_bytes} {limit}"
+
+
+def saves(shape: str, cluster: Cluster) -> str:
+    """The arguments for a workload of either kind, on disks that its own bytes would make 75% full."""
+    if shape not in TEXTS:
+        keys = KEYS["zipf" if shape in RATES else "uniform"]
+        return f"{SHAPES[shape]} {keys} {sizes(cluster)} {WORKERS}"
+    if not cluster.options.text:
+        raise SystemExit(f"{shape} needs --text")
+    return f"--workload={shape} --text={cluster.options.text} {sizes(cluster, longer=TEXTS[shape])} {WORKERS}"
+
+
+def flat_out(shape: str, cluster: Cluster) -> Results:
+    arguments = saves(shape, cluster)
+    cluster.start()
+    return cluster.bench(arguments)
+
+
+def at_70_percent(shape: str, cluster: Cluster) -> Results:
+    """Finds the highest rate, and then holds 70% of it on a fresh cluster."""
+    with Cluster(cluster.options) as first:
+        most = flat_out(shape, first)
+    if "FAILED" in most:
+        return most
+    cluster.start()
+    return {"flat-out": most["steady"]} | cluster.bench(
+        f"{saves(shape, cluster)} --rate={round(0.7 * most['steady']['ops_per_s'])}"
+    )
+
+
+def full_of_text(cluster: Cluster) -> Results:
+    """A first, small load shows how much of this text it takes to fill 75% of the disks."""
+    arguments, sample_bytes = saves("text-drafts", cluster), int(cluster.gigabytes(0.4))
+    with Cluster(cluster.options) as first:
+        first.start()
+        sample = first.bench(f"{arguments} --load={sample_bytes} --steady=0")["load"]
+    cluster.start()
+    # A load frees nothing, so all that it writes is its values' room, and a little for the journal and the index.
+    return cluster.bench(f"{arguments} --load={cluster.gigabytes(FULL[75] / sample['written_per_acked_byte'])}")
+
+
+def sorting_under_load(cluster: Cluster) -> Results:
+    """Cold 8 KiB values lie for two minutes beside 40 MB/s of saves, and are then scanned a folder at a time."""
+    cluster.start()
+    cold = f"--size=8KiB --load={cluster.gigabytes(0.8)} --steady=0 --prefix=cold/"
+    results = {"cold": cluster.bench(cold)["load"]}
+    results |= cluster.bench(f"--workload=drafts --load={cluster.gigabytes(1)} --rate=1430 --duration=120s")
+    before = [disk.counts() for disk in cluster.disks]
+    for user in range(0, results["cold"]["latency"]["put"]["ops"] // 100, 10):
+        with urlopen(f"{cluster.endpoint.split(',')[0]}/v1/scan?values=true&prefix=cold/u{user:08}/f0/") as folder:
+            folder.read()
+    after = [disk.counts() for disk in cluster.disks]
+    size, reads = (sum(b[it] - a[it] for a, b in zip(before, after, strict=True)) for it in ("read_bytes", "reads"))
+    return results | {"scans": {"KiB_a_read": round(size / max(reads, 1) / 1024, 1)}}
+
+
+def in_memory(shape: str, cluster: Cluster) -> Results:
+    """With the nodes' folders in memory, the processors are the limit."""
+    cluster.start_in_memory()
+    seconds = cluster.options.seconds or 20
+    return cluster.bench(f"{SHAPES[shape]} --load=1GB --mix=put=1 --sites=8 --workers=512 --duration={seconds}s")
+
+
+def many_keys(cluster: Cluster) -> Results:
+    """100 million small values. Give it --disk-gib 64 and --memory-gib 2."""
+    cluster.start(capped=False)
+    keys = "--size=100B --load=10GB --order=ascending --zipf=0 --workers=1024"
+    return cluster.bench(f"{keys} --mix=put=1,get=1 --rate=20000 --duration={cluster.options.seconds or 120}s")
 
 
 def steady(shape: str, keys: str, percent: int, cluster: Cluster) -> Results:
@@ -121,9 +195,16 @@ def fio(disks: int, cluster: Cluster) -> Results:
     return results
 
 
+SAVES = [*TEXTS, "documents", "drafts", "8KiB", "16KiB", "mixed-small"]
 CASES: dict[str, Callable[[Cluster], Results]] = {
     "baseline": baseline,
     "shift": shift,
+    "text-drafts-full": full_of_text,
+    "sorting-under-load": sorting_under_load,
+    "many-keys": many_keys,
+    **{s: partial(flat_out, s) for s in SAVES},
+    **{f"{s}-70": partial(at_70_percent, s) for s in SAVES},
+    **{f"{s}-memory": partial(in_memory, s) for s in ("8KiB", "drafts")},
     **{f"{s}-{k}-{p}": partial(steady, s, k, p) for s in SHAPES for k in KEYS for p in FULL},
     **{f"{s}-open": partial(open_loop, s, "put=70,get=25,list=5") for s in RATES},
     **{f"{s}-open-scans": partial(open_loop, s, "put=70,get=25,list=4,scan=1") for s in RATES},

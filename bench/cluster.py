@@ -7,8 +7,8 @@ import subprocess
 import tempfile
 import time
 from argparse import Namespace
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +16,18 @@ from disk import Disk, make_disk, run
 
 Figures = dict[str, Any]
 Results = dict[str, Figures]
+
+
+@contextmanager
+def memory_limit(gib: float) -> Iterator[Path]:
+    """A control group inside our own. Its limit counts the page cache too."""
+    own = Path("/proc/self/cgroup").read_text().split(":memory:")[1].splitlines()[0]
+    group = Path(tempfile.mkdtemp(prefix="oncekv-", dir=f"/sys/fs/cgroup/memory{own}"))
+    try:
+        (group / "memory.limit_in_bytes").write_text(str(int(gib * 2**30)))
+        yield group
+    finally:
+        group.rmdir()
 
 
 class Cluster(ExitStack):
@@ -37,12 +49,22 @@ class Cluster(ExitStack):
             self.endpoint = self.options.endpoint
             return
         self.make_disks(nodes, capped)
+        self.launch(nodes, setting)
+
+    def start_in_memory(self, nodes: int = 3) -> None:
+        self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="oncekv-", dir="/dev/shm")))
+        self.launch(nodes, (f"storage.capacity={int(self.options.disk_gib * 1024)}MiB",))
+
+    def launch(self, nodes: int, setting: tuple[str, ...]) -> None:
+        limits = [self.enter_context(memory_limit(gib)) for gib in [self.options.memory_gib] * nodes if gib]
         settings = [f"--set={it}" for it in (*setting, *self.options.set)]
         dev = self.spawn("dev", f"--nodes={nodes}", f"--dir={self.dir}", f"--port={self.options.port}", *settings)
         if not dev.stdout or not dev.stdout.readline().startswith("ready"):
             raise RuntimeError("the cluster did not start")
         self.endpoint = ",".join(f"http://127.0.0.1:{self.options.port + n}" for n in range(nodes))
-        self.pids = [int(disk.path.with_suffix(".pid").read_text()) for disk in self.disks]
+        self.pids = [int((self.dir / f"n{n + 1}.pid").read_text()) for n in range(nodes)]
+        for limit, pid in zip(limits, self.pids, strict=False):
+            (limit / "cgroup.procs").write_text(str(pid))
 
     def spawn(self, *words: str, client: bool = False) -> subprocess.Popen[str]:
         binary = self.options.binary if client else self.options.node_binary or self.options.binary

@@ -41,6 +41,7 @@ class Disk:
         space = os.statvfs(self.path)
         return {
             "read_bytes": stat[2] * SECTOR_BYTES,
+            "reads": stat[0] + stat[1],
             # The cap counts requests before the kernel merges them.
             "writes": stat[4] + stat[5],
             "written_bytes": stat[6] * SECTOR_BYTES,

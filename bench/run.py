@@ -58,6 +58,8 @@ def main() -> None:
     parser.add_argument("--dir", default="/var/tmp", help="where the disks' images go")
     parser.add_argument("--port", type=int, default=7400, help="as for `oncekv dev`")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `oncekv dev`")
+    parser.add_argument("--text", help="for the cases with text: a file or a folder, as for `oncekv bench`")
+    parser.add_argument("--memory-gib", type=float, help="a limit for each node, its page cache included")
     parser.add_argument("--fs", choices=MKFS, default="ext4", help="the file system")
     parser.add_argument("--disk-gib", type=float, default=4, help="each disk's size; the data is scaled to match")
     parser.add_argument(

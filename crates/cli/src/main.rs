@@ -101,11 +101,13 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
 }
 
 fn runtime(command: &Command) -> io::Result<Runtime> {
-    let several = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS);
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let several = cores.min(MAX_WORKERS);
     let workers = match command {
         Command::Serve(options) => options.threads.get(),
         Command::Cp(options) if options.uploads() => several,
-        Command::Restore(_) | Command::Bench(_) => several,
+        Command::Restore(_) => several,
+        Command::Bench(_) => cores.min(2 * MAX_WORKERS),
         // Handing each piece of an answer to another thread would cost more than anything else that these do.
         _ => return Builder::new_current_thread().enable_all().build(),
     };

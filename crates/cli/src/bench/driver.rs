@@ -1,4 +1,4 @@
-//! Sends a phase's operations at their pace, has each answer judged, and reports as it goes.
+//! Sends a phase's operations as they arrive, has each answer judged, and reports as it goes.
 
 use super::{
     check::{Checker, LOADED, Read, Seen},
@@ -29,9 +29,12 @@ const WRITE_ATTEMPTS: usize = 5;
 const COMPLAINTS_SHOWN: u64 = 10;
 const SECOND: Duration = Duration::from_secs(1);
 
+/// When the next operation begins.
 #[derive(Clone, Copy)]
-pub enum Pace {
+pub enum Arrivals {
+    /// As soon as one of this many has ended.
     Closed { workers: u32 },
+    /// On time, however slowly the store answers.
     Open { per_second: u32 },
 }
 
@@ -85,7 +88,7 @@ impl Driver {
         self: &Arc<Self>,
         name: &'static str,
         ops: impl Iterator<Item = Op>,
-        pace: Pace,
+        arrivals: Arrivals,
         limit: Duration,
     ) -> Result<()> {
         self.probe.sync()?;
@@ -94,7 +97,7 @@ impl Driver {
         self.state().phase = Tally::new();
         self.state().second = Tally::new();
         tokio::select! {
-            () = self.send_all(ops, pace, limit) => {}
+            () = self.send_all(ops, arrivals, limit) => {}
             failed = self.report_seconds(name) => failed?,
         }
         let mut figures = self.state().phase.figures(name);
@@ -155,10 +158,10 @@ impl Driver {
         Ok(())
     }
 
-    async fn send_all(self: &Arc<Self>, ops: impl Iterator<Item = Op>, pace: Pace, limit: Duration) {
-        let (at_once, per_second) = match pace {
-            Pace::Closed { workers } => (workers, None),
-            Pace::Open { per_second } => (OPEN_AT_ONCE, Some(per_second)),
+    async fn send_all(self: &Arc<Self>, ops: impl Iterator<Item = Op>, arrivals: Arrivals, limit: Duration) {
+        let (at_once, per_second) = match arrivals {
+            Arrivals::Closed { workers } => (workers, None),
+            Arrivals::Open { per_second } => (OPEN_AT_ONCE, Some(per_second)),
         };
         let (unused, began) = (self.slots.acquire_many(MOST_AT_ONCE - at_once).await, Instant::now());
         for (index, op) in ops.enumerate() {
@@ -216,11 +219,11 @@ impl Driver {
                 let in_doubt = if deletes {
                     self.write(|| client.delete(&key)).await?
                 } else {
-                    let value = Bytes::from(value::make(op.document, id, op.size));
+                    let value = Bytes::from(self.workload.value(op, id));
                     self.write(|| client.put(&key, value.clone())).await?
                 };
                 self.state().checker.acknowledge(op.document, id, in_doubt);
-                Ok(op.size as u64)
+                Ok(op.content.size as u64)
             }
             Kind::Get => {
                 let read = self.state().checker.begin_read(op.document);

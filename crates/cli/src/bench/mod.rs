@@ -4,6 +4,7 @@ mod check;
 mod driver;
 mod probe;
 mod report;
+mod text;
 mod trace;
 mod value;
 mod workload;
@@ -11,13 +12,14 @@ mod workload;
 use crate::{connect::Cluster, data::remove::delete_span, output::warn, run::told_to_stop};
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
-use driver::{Driver, Pace};
+use driver::{Arrivals, Driver};
 use oncekv_types::Key;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use trace::Trace;
 use workload::{Shape, Workload};
 
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 pub struct Options {
     #[command(flatten)]
     shape: Shape,
@@ -88,14 +90,14 @@ impl Options {
     }
 
     async fn phases(&self, driver: &Arc<Driver>) -> Result<()> {
-        let closed = Pace::Closed { workers: self.workers };
+        let closed = Arrivals::Closed { workers: self.workers };
         driver.phase("load", driver.workload.load(), closed, Duration::MAX).await?;
         let by_default = if self.duration.is_some() { u64::MAX } else { self.load.0.saturating_mul(3) };
         let steady_bytes = self.steady.map_or(by_default, |size| size.0);
         if steady_bytes > 0 {
-            let pace = self.rate.map_or(closed, |per_second| Pace::Open { per_second });
+            let arrivals = self.rate.map_or(closed, |per_second| Arrivals::Open { per_second });
             let limit = self.duration.map_or(Duration::MAX, Into::into);
-            driver.phase("steady", driver.workload.steady(steady_bytes), pace, limit).await?;
+            driver.phase("steady", driver.workload.steady(steady_bytes), arrivals, limit).await?;
         }
         if let Some(quiet) = self.read_back {
             driver.until_settled(*quiet).await?;

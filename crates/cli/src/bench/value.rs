@@ -1,16 +1,23 @@
-//! Incompressible values that say which write made them.
+//! Values that say which write made them.
 //!
-//! Layout, in little-endian u64s: the checksum of all that follows, the document, the write; then random bytes.
+//! Layout, in little-endian u64s: the checksum of all that follows, the document, the write; then text or random bytes.
 
+use super::text::{Draft, Text};
 use oncekv_types::checksum;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub const MIN_BYTES: usize = 24;
 
-pub fn make(document: u64, write: u64, size: usize) -> Vec<u8> {
-    let mut value = vec![0; size];
-    SmallRng::seed_from_u64(document.rotate_left(32) ^ write).fill_bytes(&mut value);
-    value[8..MIN_BYTES].copy_from_slice([document, write].map(u64::to_le_bytes).as_flattened());
+pub fn make(document: u64, write: u64, size: usize, draft: Option<(Draft, &Text)>) -> Vec<u8> {
+    let mut value = Vec::with_capacity(size);
+    value.extend_from_slice([0, document, write].map(u64::to_le_bytes).as_flattened());
+    match draft {
+        Some((draft, text)) => text.fill(&mut value, size, draft),
+        None => {
+            value.resize(size, 0);
+            SmallRng::seed_from_u64(document.rotate_left(32) ^ write).fill_bytes(&mut value[MIN_BYTES..]);
+        }
+    }
     let sum = checksum(&value[8..]);
     value[..8].copy_from_slice(&sum.to_le_bytes());
     value
@@ -28,7 +35,7 @@ mod tests {
 
     #[test]
     fn any_damage_shows() {
-        let value = make(3, 7, 100);
+        let value = make(3, 7, 100, None);
         assert_eq!((write_of(3, &value), write_of(4, &value)), (Some(7), None));
         for at in 0..value.len() {
             let mut flipped = value.clone();

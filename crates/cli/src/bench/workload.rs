@@ -1,21 +1,36 @@
-//! The operations of a benchmark. They follow from the seed, and take no memory for each key.
+//! The operations of a benchmark. They follow from the seed, and take memory only for drafts being edited.
 
-use super::value::MIN_BYTES;
+use super::{
+    text::{Draft, Text},
+    value::{self, MIN_BYTES},
+};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use oncekv_types::MAX_VALUE_BYTES;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::{StandardNormal, Zipf, weighted::WeightedIndex};
-use std::{fmt, ops::Range, str::FromStr};
+use std::{collections::HashMap, fmt, ops::Range, path::PathBuf, str::FromStr};
 
 const DOCUMENTS_PER_FOLDER: u64 = 20;
 const FOLDERS_PER_USER: u64 = 5;
+const SAVES_PER_SESSION: u32 = 20;
+/// One save in this many replaces a draft's text altogether.
+const SAVES_PER_REWRITE: u32 = 50;
 
 #[derive(clap::Args)]
 pub struct Shape {
-    /// Sets --mean and --sigma: 150 KB and 1.2 for documents, 40 KB and 1.0 for drafts
+    /// Sets --mean, --sigma and --text-share
     #[arg(long, default_value = "documents")]
     workload: Preset,
+    /// A file, or a folder of files, that text values are cut from; it may be given several times
+    #[arg(long, value_name = "PATH")]
+    text: Vec<PathBuf>,
+    /// The share of puts that hold text, from 0 to 1; the others hold random bytes
+    #[arg(long, value_name = "SHARE")]
+    text_share: Option<f64>,
+    /// For autosave: how many drafts are being edited at a time
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    sessions: u32,
     /// The mean of the values' log-normal sizes, after clipping to --min and --max
     #[arg(long, value_name = "SIZE")]
     mean: Option<ByteSize>,
@@ -45,10 +60,18 @@ pub struct Shape {
     seed: u64,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Preset {
+    /// Random bytes, with a mean of 150 KB
     Documents,
+    /// Random bytes, with a mean of 40 KB
     Drafts,
+    /// As documents, and half of them are text
+    HalfText,
+    /// As drafts, and each save is a new text
+    TextDrafts,
+    /// As text-drafts, and each save follows a few small edits. It takes no notice of --mix, --zipf and --sites
+    Autosave,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -105,10 +128,23 @@ impl Mix {
 pub struct Op {
     pub kind: Kind,
     pub document: u64,
-    /// Zero unless it is a put.
-    pub size: usize,
+    /// Empty unless it is a put.
+    pub content: Content,
     /// Whether this is the put that loads the document.
     pub loads: bool,
+}
+
+impl Op {
+    fn new(kind: Kind, document: u64, content: Content) -> Self {
+        Self { kind, document, content, loads: false }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Content {
+    pub size: usize,
+    /// `None` for random bytes.
+    draft: Option<Draft>,
 }
 
 #[derive(Clone, Copy)]
@@ -142,6 +178,10 @@ pub struct Workload {
     prefix: String,
     documents: u64,
     sizes: Sizes,
+    text: Text,
+    text_share: f64,
+    /// Only for autosave.
+    sessions: Option<u32>,
     order: Order,
     ranks: Zipf<f64>,
     sites: u64,
@@ -151,9 +191,11 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(shape: &Shape, load_bytes: u64, prefix: &str) -> Result<Self> {
-        let (mean, sigma) = match shape.workload {
-            Preset::Documents => (150_000, 1.2),
-            Preset::Drafts => (40_000, 1.0),
+        let (mean, sigma, text_share) = match shape.workload {
+            Preset::Documents => (150_000, 1.2, 0.0),
+            Preset::Drafts => (40_000, 1.0, 0.0),
+            Preset::HalfText => (150_000, 1.2, 0.5),
+            Preset::TextDrafts | Preset::Autosave => (40_000, 1.0, 1.0),
         };
         let (mean, sigma) = (shape.mean.unwrap_or(ByteSize(mean)), shape.sigma.unwrap_or(sigma));
         let [min, mean, max] = [shape.min, mean, shape.max].map(|size| shape.size.unwrap_or(size).0);
@@ -161,12 +203,24 @@ impl Workload {
         ensure!(min <= mean && mean <= max, "--mean must be from --min to --max");
         ensure!((0.0..=10.0).contains(&sigma), "--sigma must be from 0 to 10");
         ensure!((0.0..=10.0).contains(&shape.zipf), "--zipf must be from 0 to 10");
+        let (text, text_share) = (Text::read(&shape.text)?, shape.text_share.unwrap_or(text_share));
+        ensure!((0.0..=1.0).contains(&text_share), "--text-share must be from 0 to 1");
+        ensure!(text_share > 0.0 || shape.text.is_empty(), "--text needs a --workload with text, or a --text-share");
+        // A value that held a passage twice would compress better than the user's files do.
+        let (has, needs) = (text.size_bytes(), if text_share > 0.0 { max } else { 0 });
+        ensure!(
+            has >= needs,
+            "--text must name files with {needs} bytes or more, as the largest value has; it gave {has}"
+        );
         let documents = load_bytes.div_ceil(mean).max(1);
         ensure!(shape.sites <= documents, "--sites is more than the {documents} keys that --load makes");
         Ok(Self {
             prefix: prefix.into(),
             documents,
             sizes: Sizes { mu: 0.0, sigma, min: min as f64, max: max as f64 }.with_mean(mean as f64),
+            text,
+            text_share,
+            sessions: (shape.workload == Preset::Autosave).then_some(shape.sessions),
             order: shape.order,
             ranks: Zipf::new((documents / shape.sites) as f64, shape.zipf)?,
             sites: shape.sites,
@@ -199,15 +253,28 @@ impl Workload {
         walk.skip(1).find(|&number| number < self.documents).expect("the walk comes back to where it began")
     }
 
+    /// What a put sends.
+    pub fn value(&self, op: Op, write: u64) -> Vec<u8> {
+        value::make(op.document, write, op.content.size, op.content.draft.map(|draft| (draft, &self.text)))
+    }
+
+    fn new_content(&self, rng: &mut SmallRng) -> Content {
+        let draft = rng.random_bool(self.text_share).then(|| Draft { passage: rng.random(), edits: 0 });
+        Content { size: self.sizes.draw(rng), draft }
+    }
+
+    fn loaded_content(&self, document: u64) -> Content {
+        self.new_content(&mut SmallRng::seed_from_u64(self.seed.rotate_left(32) ^ document))
+    }
+
     pub fn load(&self) -> impl Iterator<Item = Op> {
-        let mut rng = SmallRng::seed_from_u64(self.seed);
         (0..self.documents).map(move |index| {
             let document = match self.order {
                 Order::Random => self.shuffle(index, self.seed),
                 Order::Ascending => index,
                 Order::Descending => self.documents - 1 - index,
             };
-            Op { kind: Kind::Put, document, size: self.sizes.draw(&mut rng), loads: true }
+            Op { kind: Kind::Put, document, content: self.loaded_content(document), loads: true }
         })
     }
 
@@ -215,19 +282,53 @@ impl Workload {
     pub fn read_back(&self) -> impl Iterator<Item = Op> {
         let documents = (0..self.documents).map(|index| self.shuffle(index, self.seed.wrapping_add(1)));
         let firsts = documents.filter(|document| document % DOCUMENTS_PER_FOLDER == 0);
-        firsts.map(|document| Op { kind: Kind::Scan, document, size: 0, loads: false })
+        firsts.map(|document| Op::new(Kind::Scan, document, Content::default()))
     }
 
     pub fn steady(&self, put_bytes: u64) -> impl Iterator<Item = Op> {
-        let (mut rng, mut left_bytes) = (SmallRng::seed_from_u64(!self.seed), put_bytes);
-        std::iter::from_fn(move || {
-            let kind = (left_bytes > 0).then(|| self.mix.kinds[rng.sample(&self.mix.shares)])?;
-            let size = if kind == Kind::Put { self.sizes.draw(&mut rng) } else { 0 };
-            left_bytes = left_bytes.saturating_sub(size as u64);
+        let (rng, mut sent_bytes) = (SmallRng::seed_from_u64(!self.seed), 0u64);
+        let endless: Box<dyn Iterator<Item = Op> + Send> = match self.sessions {
+            Some(sessions) => Box::new(self.autosaves(sessions, rng)),
+            None => Box::new(self.mixed(rng)),
+        };
+        endless.take_while(move |op| {
+            let before = sent_bytes;
+            sent_bytes += op.content.size as u64;
+            before < put_bytes
+        })
+    }
+
+    fn mixed(&self, mut rng: SmallRng) -> impl Iterator<Item = Op> {
+        std::iter::repeat_with(move || {
+            let kind = self.mix.kinds[rng.sample(&self.mix.shares)];
+            let content = if kind == Kind::Put { self.new_content(&mut rng) } else { Content::default() };
             let rank = (rng.sample(self.ranks) as u64).clamp(1, self.documents / self.sites);
             let index = (rank - 1) * self.sites + rng.random_range(0..self.sites);
-            Some(Op { kind, document: self.shuffle(index, !self.seed), size, loads: false })
+            Op::new(kind, self.shuffle(index, !self.seed), content)
         })
+    }
+
+    /// A session opens a draft with a list and a get, and then saves it whole after every one to four edits.
+    fn autosaves(&self, sessions: u32, mut rng: SmallRng) -> impl Iterator<Item = Op> {
+        let mut open: Vec<u64> = (0..sessions).map(|_| rng.random_range(0..self.documents)).collect();
+        let mut edited = HashMap::new();
+        let steps = std::iter::repeat_with(move || {
+            let document = &mut open[rng.random_range(0..sessions) as usize];
+            let opens = rng.random_ratio(1, SAVES_PER_SESSION);
+            if opens {
+                *document = rng.random_range(0..self.documents);
+            }
+            let content = edited.entry(*document).or_insert_with(|| self.loaded_content(*document));
+            if rng.random_ratio(1, SAVES_PER_REWRITE) {
+                *content = self.new_content(&mut rng);
+            }
+            if let Some(draft) = &mut content.draft {
+                draft.edits += rng.random_range(1..=4);
+            }
+            let read = |kind| opens.then(|| Op::new(kind, *document, Content::default()));
+            [read(Kind::List), read(Kind::Get), Some(Op::new(Kind::Put, *document, *content))]
+        });
+        steps.flatten().flatten()
     }
 }
 
@@ -256,8 +357,34 @@ mod tests {
             assert_eq!(workload.read_back().count() as u64, documents.div_ceil(DOCUMENTS_PER_FOLDER));
             let puts: Vec<_> = workload.steady(50_000 * mean).filter(|op| op.kind == Kind::Put).collect();
             assert!((48_500..51_500).contains(&puts.len()), "{} puts", puts.len());
-            assert!(puts.iter().all(|op| (8_000..=2_000_000).contains(&op.size)));
+            assert!(puts.iter().all(|op| (8_000..=2_000_000).contains(&op.content.size)));
         }
+    }
+
+    #[test]
+    fn autosave_edits_what_was_saved_before() {
+        let text = tempfile::NamedTempFile::new().unwrap();
+        let line = ["", "--workload", "autosave", "--sessions", "50", "--text", text.path().to_str().unwrap()];
+        let workload = || Workload::new(&Line::parse_from(line).shape, 40_000_000, "");
+        assert!(workload().is_err_and(|error| error.to_string().contains("2000000 bytes or more")));
+        text.as_file().set_len(2_000_000).unwrap();
+        let workload = workload().unwrap();
+        let mut saved: HashMap<_, _> = workload.load().map(|op| (op.document, op.content)).collect();
+        let (mut edited, mut rewritten, mut opened) = (0, 0, 0);
+        for op in workload.steady(400_000_000) {
+            if op.kind != Kind::Put {
+                opened += u32::from(op.kind == Kind::Get);
+                continue;
+            }
+            let [was, is] = [saved.insert(op.document, op.content).unwrap(), op.content].map(|it| it.draft.unwrap());
+            if was.passage == is.passage {
+                assert!((1..=4).contains(&(is.edits - was.edits)));
+                edited += 1;
+            } else {
+                rewritten += 1;
+            }
+        }
+        assert!((40..60).contains(&(edited / rewritten)) && (16..24).contains(&(edited / opened)));
     }
 
     #[test]

@@ -127,6 +127,19 @@ fn bench_checks_its_answers_and_verify_agrees() {
 }
 
 #[test]
+fn bench_saves_drafts_of_the_users_text() {
+    let (cluster, line) =
+        (Cluster::start("--nodes 1"), "bench --workload autosave --load 2MB --max 100KB --sessions 9");
+    cluster.run(line).fails_with("--text must name files");
+    cluster.write("text/sub/a.txt", "A sentence of the user's own. ".repeat(4000));
+    let steady = cluster.run(&format!("{line} --text text --prefix b/ --keep --trace ops.csv --json")).json();
+    assert!(steady["wrong"] == 0 && steady["latency"]["get"]["ops"].as_u64() > Some(0), "{steady}");
+    assert!(String::from_utf8_lossy(&cluster.run("get b/u00000000/f0/d00").out).contains("of the user's own"));
+    let puts = cluster.read("ops.csv").lines().filter(|line| line.starts_with("put,")).count() as u64;
+    assert_eq!(puts, 50 + steady["latency"]["put"]["ops"].as_u64().unwrap());
+}
+
+#[test]
 fn status_and_verify_notice_a_dead_node() {
     let cluster = Cluster::start("");
     assert!(cluster.run("status --check").text().starts_with("HEALTHY"));
