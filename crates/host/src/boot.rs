@@ -4,7 +4,7 @@ use crate::{
     Config,
     config::LEAST_CAPACITY,
     discovery,
-    disk::RealDisk,
+    disk::{self, RealDisk},
     driver::{self, Door, Driver},
     folder::{Charter, Folder},
     founding::{self, Admission},
@@ -32,6 +32,7 @@ pub struct Site {
 impl Site {
     /// Returns once the node has been stopped, or can't go on.
     pub async fn live(self: Arc<Self>) -> Result<()> {
+        disk::check_requirements(&self.folder.path)?;
         let (mut charter, mut damaged) = (self.folder.identity.charter.clone(), false);
         loop {
             let peers = Peers::new(&self.config, self.tls.clone(), self.began, charter.clone());
@@ -57,7 +58,9 @@ impl Site {
         match error {
             DiskError::IndexDamaged(_) => folder.is_within_reach(),
             DiskError::Unreadable(_) => {
-                folder.is_within_reach() && RealDisk::is_index_unreadable(&folder.path) && folder.is_within_reach()
+                folder.is_within_reach()
+                    && RealDisk::inspect_index(&folder.path) != Ok(Vec::new())
+                    && folder.is_within_reach()
             }
             DiskError::Full | DiskError::Io(_) => false,
         }

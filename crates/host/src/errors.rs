@@ -5,12 +5,47 @@ use rustix::io::Errno;
 use std::{
     fmt::Display,
     io::{self, ErrorKind},
+    thread,
+    time::Duration,
 };
 
 /// Whether the device, or the file system's own checks, refused the bytes.
 pub fn is_media_error(error: &io::Error) -> bool {
     const MEDIA: [Errno; 5] = [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN];
     Errno::from_io_error(error).is_some_and(|errno| MEDIA.contains(&errno))
+}
+
+/// Whether the system lacked something that others may give back: file handles, memory, locks or queue slots.
+pub fn is_shortage(error: &io::Error) -> bool {
+    const SHORTAGES: [Errno; 7] =
+        [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::NOBUFS, Errno::NOLCK, Errno::INTR];
+    Errno::from_io_error(error).is_some_and(|errno| SHORTAGES.contains(&errno))
+}
+
+/// Waits out a shortage. A sync that failed may have dropped its data, so an attempt that syncs must also write.
+pub fn patiently<T>(attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    retry_while(is_shortage, attempt)
+}
+
+/// Repeats the attempt, with growing pauses, for as long as it fails with an error that may pass.
+pub fn retry_while<T, E: Display>(
+    may_pass: impl Fn(&E) -> bool,
+    mut attempt: impl FnMut() -> Result<T, E>,
+) -> Result<T, E> {
+    const WARN_AT: Duration = Duration::from_millis(64);
+    let mut pause = Duration::from_millis(1);
+    loop {
+        match attempt() {
+            Err(error) if may_pass(&error) => {
+                if pause == WARN_AT {
+                    tracing::warn!(%error, "work on the disk is waiting for a shortage to pass");
+                }
+                thread::sleep(pause);
+                pause = (pause * 2).min(4 * WARN_AT);
+            }
+            result => return result,
+        }
+    }
 }
 
 pub fn read_error(place: impl Display, error: io::Error) -> DiskError {
@@ -38,6 +73,13 @@ pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shortages_are_waited_out_and_nothing_else_is() {
+        let mut errors = [Errno::MFILE, Errno::AGAIN, Errno::NOMEM, Errno::IO, Errno::MFILE].into_iter();
+        let result = patiently(|| errors.next().map_or(Ok(()), |errno| Err(errno.into())));
+        assert!(is_media_error(&result.unwrap_err()));
+    }
 
     #[test]
     fn a_failure_of_the_system_is_never_taken_for_damage() {

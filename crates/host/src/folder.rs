@@ -6,11 +6,12 @@ use crate::{
     twin::{Twin, sync_folder},
 };
 use anyhow::{Context, Result, bail, ensure};
-use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, decode, encode};
+use minicbor::{CborLen, Decode, Encode};
 use oncekv_node::Genesis;
 use oncekv_types::format;
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
+    io::ErrorKind,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     thread,
@@ -55,29 +56,10 @@ pub struct Identity {
     pub offered_bytes: u64,
 }
 
-/// The format's number comes first, and by itself, so that any release can read it.
-struct Stamped(Identity);
-
-impl<C> Encode<C> for Stamped {
-    fn encode<W: encode::Write>(
-        &self,
-        encoder: &mut Encoder<W>,
-        context: &mut C,
-    ) -> Result<(), encode::Error<W::Error>> {
-        encoder.u16(FORMAT)?.encode_with(&self.0, context)?.ok()
-    }
-}
-
-impl<C> Decode<'_, C> for Stamped {
-    fn decode(decoder: &mut Decoder, context: &mut C) -> Result<Self, decode::Error> {
-        decoder.skip()?;
-        decoder.decode_with(context).map(Self)
-    }
-}
-
-impl<C> CborLen<C> for Stamped {
-    fn cbor_len(&self, context: &mut C) -> usize {
-        FORMAT.cbor_len(context) + self.0.cbor_len(context)
+impl Identity {
+    /// The format's number comes first, and by itself, so that any release can read it.
+    fn to_bytes(&self) -> Vec<u8> {
+        [format::encode(&FORMAT), format::encode(self)].concat()
     }
 }
 
@@ -113,7 +95,13 @@ impl Folder {
         }
         let offer = disk::offered_bytes(path, identity.offered_bytes);
         identity.offered_bytes = offer.with_context(|| format!("cannot read {shown}"))?;
-        identity_file(path).mend(&Stamped(identity.clone())).with_context(|| format!("cannot write to {shown}"))?;
+        let (file, has_run) = (identity_file(path), identity.charter.is_some());
+        // Then only `offered_bytes` is new, which is not worth keeping a node down for.
+        let is_optional = has_run && file.is_settled();
+        match file.write(&identity.to_bytes()) {
+            Err(error) if is_optional && error.kind() == ErrorKind::StorageFull => {}
+            written => written.with_context(|| format!("cannot write to {shown}"))?,
+        }
         let folder = Self { path: path.clone(), identity, _lock };
         if folder.identity.charter.is_some() {
             folder.unmark()?;
@@ -156,7 +144,7 @@ impl Folder {
     pub fn enrol(&self, charter: Charter) -> Result<()> {
         let identity = Identity { charter: Some(charter), ..self.identity.clone() };
         identity_file(&self.path)
-            .write(&Stamped(identity))
+            .write(&identity.to_bytes())
             .with_context(|| format!("cannot write to {}", self.path.display()))?;
         self.unmark()
     }
@@ -181,10 +169,10 @@ fn lock(path: &Path) -> Result<File> {
 
 fn read_identity(path: &Path) -> Result<Option<Identity>> {
     let (file, failed) = (identity_file(path), || format!("cannot read the identity in {}", path.display()));
-    if let Some(format) = file.read::<u16>().with_context(failed)?.filter(|&format| format != FORMAT) {
-        bail!("{} is in format {format}, and this release reads format {FORMAT}", path.display());
-    }
-    Ok(file.read().with_context(failed)?.map(|Stamped(identity)| identity))
+    let Some(bytes) = file.read().with_context(failed)? else { return Ok(None) };
+    let format: u16 = format::decode(&bytes).with_context(failed)?;
+    ensure!(format == FORMAT, "{} is in format {format}, and this release reads format {FORMAT}", path.display());
+    format::decode(&bytes[minicbor::len(FORMAT)..]).map(Some).with_context(failed)
 }
 
 /// Storage removes files that it takes for its own, so it gets no folder that holds anyone else's.

@@ -1,6 +1,9 @@
 //! Reads a stopped node's folder through, and changes nothing in it.
 
-use crate::{disk::StoppedDisk, folder::Folder};
+use crate::{
+    disk::{RealDisk, StoppedDisk},
+    folder::Folder,
+};
 use anyhow::Result;
 use oncekv_storage::{Inspection, disk::DiskError};
 use serde::Serialize;
@@ -19,7 +22,11 @@ pub fn inspect(path: &Path, progress: impl Fn(u64)) -> Result<FolderReport> {
     let folder = Folder::visit(path)?;
     let mut found = Inspection::default();
     if folder.identity.charter.is_some() {
-        match StoppedDisk::open(path).and_then(|disk| found.run(&disk, |so_far| progress(so_far.live_bytes))) {
+        let mut run = || {
+            RealDisk::inspect_index(path)?.into_iter().for_each(|fault| found.note_fault(fault));
+            found.run(&StoppedDisk::open(path)?, |so_far| progress(so_far.live_bytes))
+        };
+        match run() {
             Err(damage @ (DiskError::IndexDamaged(_) | DiskError::Unreadable(_))) => found.note_fault(damage),
             other => other?,
         }

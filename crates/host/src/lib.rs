@@ -14,6 +14,7 @@ mod founding;
 mod index;
 mod inspect;
 mod peers;
+mod pool;
 mod seal;
 mod secrets;
 mod threads;

@@ -112,9 +112,39 @@ pub enum DiskError {
 
 pub type Pair = (Bytes, Bytes);
 
+/// A span of the index's keys in which damage has destroyed changes. Rows there may be missing, or out of date.
+///
+/// Whoever salvages an index records each as a row with no value. Storage removes those once it has dealt with them.
+#[derive(Clone, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode, minicbor::CborLen)]
+pub struct LostSpan {
+    #[cbor(n(0), with = "oncekv_types::format::bytes")]
+    pub start: Bytes,
+    /// The first key past it.
+    #[cbor(n(1), with = "oncekv_types::format::bytes")]
+    pub end: Bytes,
+}
+
+impl LostSpan {
+    pub const TAG: u8 = 0;
+
+    pub fn all() -> Self {
+        Self { start: Bytes::new(), end: Bytes::from_static(&[u8::MAX]) }
+    }
+
+    /// Of its own row.
+    pub fn key(&self) -> Bytes {
+        [&[Self::TAG], &oncekv_types::format::encode(self)[..]].concat().into()
+    }
+}
+
 /// The index as of one commit. It never changes, and reading it waits for no sync.
 pub trait Tables: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+
+    /// As `get`, if that needs no read from the device. Otherwise `None`, and `get` gives the answer or the error.
+    fn get_without_waiting(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        self.get(key).ok()
+    }
 
     /// From `start` up to, but not including, `end`, in order. `start` is below `end`.
     fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair, DiskError>> + '_>;

@@ -2,18 +2,28 @@
 //!
 //! A thread for each cost a third of a node's CPU in wake-ups. `io_uring` would do as well, but container runtimes
 //! forbid it by default.
+//!
+//! The kernel's queues are a shared and limited thing. Whatever they refuse, or leave half done, is done with plain
+//! system calls instead, one after another.
 
 #![expect(unsafe_code, reason = "no maintained crate wraps these four system calls")]
 
+use crate::errors::{is_shortage, patiently};
 use std::{
     cell::RefCell,
     fs::File,
     io::{self, ErrorKind, IoSlice},
-    os::fd::AsRawFd,
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    sync::Once,
+    time::{Duration, Instant},
 };
 
-/// How many operations one thread has under way.
-const DEPTH: usize = 32;
+/// How many operations one thread has under way. With its 8 writers and 16 readers, a node takes at most 512 of the
+/// machine's `fs.aio-max-nr`, whose default of 65,536 is then enough for 128 nodes.
+const WRITE_DEPTH: usize = 32;
+const READ_DEPTH: usize = 16;
+/// How long a thread that was refused a queue does without.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 pub enum Operation<'a> {
     Read { file: &'a File, offset_bytes: u64, into: &'a mut [u8] },
@@ -32,6 +42,26 @@ struct Completion {
 }
 
 impl Operation<'_> {
+    fn run_alone(&mut self) -> io::Result<()> {
+        match self {
+            Self::Read { file, offset_bytes, into } => patiently(|| file.read_exact_at(into, *offset_bytes)),
+            Self::Write { file, offset_bytes, from } => {
+                let (mut slices, mut at) = (from.to_vec(), *offset_bytes);
+                let mut left = &mut slices[..];
+                while !left.is_empty() {
+                    let bytes = patiently(|| Ok(rustix::io::pwritev(&file, left, at)?))?;
+                    if bytes == 0 {
+                        return Err(ErrorKind::WriteZero.into());
+                    }
+                    IoSlice::advance_slices(&mut left, bytes);
+                    at += bytes as u64;
+                }
+                Ok(())
+            }
+            Self::Sync(file) => file.sync_data(),
+        }
+    }
+
     /// The kernel's form of it, and how many bytes it must move.
     fn request(&mut self, number: usize) -> (libc::iocb, usize) {
         // The opcodes are `IOCB_CMD_PREAD`, `IOCB_CMD_PWRITEV` and `IOCB_CMD_FDSYNC`.
@@ -53,56 +83,62 @@ impl Operation<'_> {
     }
 }
 
-struct Context(libc::c_ulong);
+struct Context {
+    id: libc::c_ulong,
+    depth: usize,
+}
 
 fn checked(returned: libc::c_long) -> io::Result<usize> {
     usize::try_from(returned).map_err(|_| io::Error::last_os_error())
 }
 
 impl Context {
-    fn new() -> io::Result<Self> {
+    fn new(depth: usize) -> io::Result<Self> {
         let mut id: libc::c_ulong = 0;
         // SAFETY: the kernel writes one word to `id`.
-        let made = checked(unsafe { libc::syscall(libc::SYS_io_setup, DEPTH, &raw mut id) });
-        made.map(|_| Self(id))
-            .map_err(|error| io::Error::other(format!("io_setup (is fs.aio-max-nr used up?): {error}")))
+        checked(unsafe { libc::syscall(libc::SYS_io_setup, depth, &raw mut id) }).map(|_| Self { id, depth })
     }
 
-    fn run(&self, operations: &mut [Operation]) -> Vec<io::Result<()>> {
+    /// `None` for each operation that has yet to be done.
+    fn run(&self, operations: &mut [Operation]) -> Vec<Option<io::Result<()>>> {
+        let is_sync: Vec<_> = operations.iter().map(|each| matches!(each, Operation::Sync(_))).collect();
         let (mut requests, sizes): (Vec<_>, Vec<_>) =
             operations.iter_mut().enumerate().map(|(at, each)| each.request(at)).unzip();
         let pointers: Vec<*mut libc::iocb> = requests.iter_mut().map(std::ptr::from_mut).collect();
-        let mut results: Vec<io::Result<()>> = sizes.iter().map(|_| Ok(())).collect();
-        let (mut next, mut under_way, mut completions) = (0, 0, [Completion::default(); DEPTH]);
+        let mut results: Vec<_> = sizes.iter().map(|_| None).collect();
+        let (mut next, mut under_way, mut completions) = (0, 0, [Completion::default(); WRITE_DEPTH]);
         while next < pointers.len() || under_way > 0 {
-            while next < pointers.len() && under_way < DEPTH {
-                let count = (pointers.len() - next).min(DEPTH - under_way);
+            while next < pointers.len() && under_way < self.depth {
+                let count = (pointers.len() - next).min(self.depth - under_way);
                 // SAFETY: the requests point at memory that `operations` borrows, and this function neither returns
                 // nor unwinds until the kernel has reported each one that it took.
-                match checked(unsafe { libc::syscall(libc::SYS_io_submit, self.0, count, pointers[next..].as_ptr()) }) {
+                match checked(unsafe { libc::syscall(libc::SYS_io_submit, self.id, count, pointers[next..].as_ptr()) })
+                {
                     Ok(taken) => (next, under_way) = (next + taken, under_way + taken),
-                    Err(error) => {
-                        results[next] = Err(error);
-                        next += 1;
-                    }
+                    Err(_) => next += 1,
                 }
             }
+            if under_way == 0 {
+                break;
+            }
             let least = if next < pointers.len() { under_way.div_ceil(2) } else { under_way };
-            // SAFETY: there is room for `DEPTH` completions, and a null timeout means none.
+            // SAFETY: there is room for `WRITE_DEPTH` completions, and a null timeout means none.
             let got = match checked(unsafe {
-                libc::syscall(libc::SYS_io_getevents, self.0, least, DEPTH, completions.as_mut_ptr(), 0usize)
+                libc::syscall(libc::SYS_io_getevents, self.id, least, WRITE_DEPTH, completions.as_mut_ptr(), 0usize)
             }) {
                 Ok(got) => got,
-                Err(error) if error.kind() == ErrorKind::Interrupted => 0,
+                Err(error) if is_shortage(&error) => 0,
                 // The kernel may still write to the buffers, so they can't be handed back.
                 Err(_) => std::process::abort(),
             };
             under_way -= got;
             for &Completion { data, result, .. } in &completions[..got] {
-                results[data as usize] = match usize::try_from(result) {
-                    Ok(bytes) if bytes == sizes[data as usize] => Ok(()),
-                    Ok(_) => Err(ErrorKind::UnexpectedEof.into()),
-                    Err(_) => Err(io::Error::from_raw_os_error(-result as i32)),
+                let at = data as usize;
+                results[at] = match usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result as i32)) {
+                    Ok(bytes) => (bytes == sizes[at]).then_some(Ok(())),
+                    // A sync that failed is never tried again: the second may succeed with the data gone.
+                    Err(error) if is_shortage(&error) && !is_sync[at] => None,
+                    Err(error) => Some(Err(error)),
                 };
             }
         }
@@ -113,15 +149,53 @@ impl Context {
 impl Drop for Context {
     fn drop(&mut self) {
         // SAFETY: nothing is under way between two runs.
-        unsafe { libc::syscall(libc::SYS_io_destroy, self.0) };
+        unsafe { libc::syscall(libc::SYS_io_destroy, self.id) };
     }
 }
 
-/// Waits for them all, and returns one result for each. Moving fewer bytes than asked for is an error.
-pub fn run(operations: &mut [Operation]) -> io::Result<Vec<io::Result<()>>> {
-    thread_local!(static CONTEXT: RefCell<Option<Context>> = const { RefCell::new(None) });
-    CONTEXT.with_borrow_mut(|slot| {
-        let context = slot.take().map_or_else(Context::new, Ok)?;
-        Ok(slot.insert(context).run(operations))
+/// Waits for them all, and returns one result for each. A read that meets the end of its file is an error.
+pub fn run(operations: &mut [Operation]) -> Vec<io::Result<()>> {
+    let mut results = side_by_side(operations).into_iter();
+    operations.iter_mut().map(|each| results.next().flatten().unwrap_or_else(|| each.run_alone())).collect()
+}
+
+/// Does nothing if there is only one operation, or no queue is to be had.
+fn side_by_side(operations: &mut [Operation]) -> Vec<Option<io::Result<()>>> {
+    thread_local!(static CONTEXT: RefCell<Result<Context, Instant>> = RefCell::new(Err(Instant::now())));
+    static WARNED: Once = Once::new();
+    let depth = match operations {
+        [] | [_] => return Vec::new(),
+        [Operation::Read { .. }, ..] => READ_DEPTH,
+        _ => WRITE_DEPTH,
+    };
+    CONTEXT.with_borrow_mut(|context| {
+        if context.as_ref().is_err_and(|&ask_at| Instant::now() >= ask_at) {
+            *context = Context::new(depth).map_err(|error| {
+                WARNED
+                    .call_once(|| tracing::warn!(%error, "io_setup failed, so the disk is slower; see fs.aio-max-nr"));
+                Instant::now() + ASK_AGAIN_AFTER
+            });
+        }
+        context.as_ref().map_or(Vec::new(), |context| context.run(operations))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_the_queue_refuses_is_done_without_it() {
+        let file = tempfile::tempfile().unwrap();
+        let (from, mut into) = ([IoSlice::new(b"one "), IoSlice::new(b"two")], [0; 6]);
+        let mut operations = [
+            Operation::Write { file: &file, offset_bytes: 1, from: &from },
+            Operation::Sync(&file),
+            Operation::Read { file: &file, offset_bytes: 2, into: &mut into },
+        ];
+        // The kernel knows no such queue.
+        assert!(Context { id: 0, depth: 2 }.run(&mut operations).iter().all(Option::is_none));
+        operations.iter_mut().for_each(|each| each.run_alone().unwrap());
+        assert_eq!(into, *b"ne two");
+    }
 }

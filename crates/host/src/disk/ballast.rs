@@ -1,6 +1,8 @@
 //! Space held back for the index. Freeing space takes a checkpoint, and a checkpoint takes space, so without this a
 //! file system that something else has filled would stay full.
 
+use crate::errors::patiently;
+use oncekv_storage::disk::DiskError;
 use rustix::fs::{FallocateFlags, fallocate};
 use std::{
     fs::File,
@@ -18,7 +20,7 @@ pub struct Ballast {
 
 impl Ballast {
     pub fn open(folder: &Path) -> io::Result<Self> {
-        let file = File::options().write(true).create(true).truncate(false).open(folder.join("ballast"))?;
+        let file = patiently(|| File::options().write(true).create(true).truncate(false).open(folder.join("ballast")))?;
         Ok(Self { held: (file.metadata()?.len() >= BALLAST_BYTES).into(), file })
     }
 
@@ -26,8 +28,19 @@ impl Ballast {
         if self.held.load(Relaxed) { BALLAST_BYTES } else { 0 }
     }
 
+    /// If the work finds the file system full, gives up the ballast and tries it once more.
+    pub fn make_room_for<T>(&self, work: impl Fn() -> Result<T, DiskError>) -> Result<T, DiskError> {
+        match work() {
+            Err(DiskError::Full) if self.give_up() => {
+                tracing::warn!("the file system is full; using the space held back for the index");
+                work()
+            }
+            result => result,
+        }
+    }
+
     /// Whether there was any to give.
-    pub fn give_up(&self) -> bool {
+    fn give_up(&self) -> bool {
         // Freed blocks can't be used until the file system has committed their release.
         self.held.swap(false, Relaxed) && self.file.set_len(0).and_then(|()| self.file.sync_all()).is_ok()
     }

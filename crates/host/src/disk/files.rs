@@ -3,12 +3,14 @@
 use super::{
     aio::{self, Operation},
     buffers::Buffers,
+    requirements::open_file_limit,
 };
 use crate::{
-    errors::{if_present, io_error, read_error},
+    errors::{if_present, io_error, patiently, read_error},
     twin::sync_folder,
 };
 use bytes::Bytes;
+use itertools::Itertools;
 use lru::LruCache;
 use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Region, Run};
 use parking_lot::Mutex;
@@ -23,7 +25,7 @@ use std::{
     sync::Arc,
 };
 
-const MAX_OPEN_FILES: NonZero<usize> = NonZero::new(1024).unwrap();
+const MAX_OPEN_FILES: u64 = 1024;
 
 const BLOCK: usize = BLOCK_BYTES as usize;
 
@@ -39,10 +41,12 @@ pub struct Files {
 
 impl Files {
     pub fn new(folder: &Path, writable: bool) -> Self {
+        // Handles that are only kept in case must not be what uses up the process's limit.
+        let handles = (open_file_limit() / 4).min(MAX_OPEN_FILES) as usize;
         Self {
             folder: folder.into(),
             writable,
-            open: Mutex::new(LruCache::new(MAX_OPEN_FILES)),
+            open: Mutex::new(LruCache::new(NonZero::new(handles).unwrap_or(NonZero::<usize>::MIN))),
             buffers: Buffers::default(),
         }
     }
@@ -61,14 +65,13 @@ impl Files {
             offset_bytes: run.region.offset_bytes,
             from,
         });
-        for (run, result) in runs.iter().zip(self.run(writes.collect())?) {
+        for (run, result) in runs.iter().zip(aio::run(&mut writes.collect_vec())) {
             result.map_err(|error| self.failed(run.region, error))?;
         }
-        let synced = self.run(files.values().map(|file| Operation::Sync(file)).collect())?;
-        files
-            .keys()
-            .zip(synced)
-            .try_for_each(|(&id, result)| result.map_err(|error| io_error(self.path(id).display(), error)))
+        let synced = aio::run(&mut files.values().map(|file| Operation::Sync(file)).collect_vec());
+        // Even for lack of space, a failed sync is final.
+        let failed = |id, error| DiskError::Io(format!("{}: {error}", self.path(id).display()));
+        files.keys().zip(synced).try_for_each(|(&id, result)| result.map_err(|error| failed(id, error)))
     }
 
     /// Reads the regions side by side.
@@ -80,10 +83,7 @@ impl Files {
             let (file, buffer) = opened.as_mut().ok()?;
             Some(Operation::Read { file, offset_bytes: region.offset_bytes, into: buffer.as_mut() })
         });
-        let mut results = match self.run(reads.collect()) {
-            Ok(results) => results.into_iter(),
-            Err(error) => return Done::Failed(error),
-        };
+        let mut results = aio::run(&mut reads.collect_vec()).into_iter();
         let read = regions.iter().zip(opened).map(|(&region, opened)| {
             let filled =
                 opened.and_then(|(_, buffer)| results.next().expect("each read has a result").map(|()| buffer));
@@ -92,23 +92,18 @@ impl Files {
         Done::Read(read.collect())
     }
 
-    fn run(&self, mut operations: Vec<Operation>) -> Result<Vec<io::Result<()>>, DiskError> {
-        aio::run(&mut operations).map_err(|error| io_error(self.folder.display(), error))
-    }
-
     pub fn punch(&self, region: Region) -> Result<(), DiskError> {
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let punched =
-            self.get(region.file).and_then(|file| Ok(fallocate(file, mode, region.offset_bytes, region.len_bytes)?));
+        let punched = patiently(|| Ok(fallocate(self.get(region.file)?, mode, region.offset_bytes, region.len_bytes)?));
         punched.map_err(|error| self.failed(region, error))
     }
 
     pub fn create(&self, id: FileId, len_bytes: u64) -> Result<(), DiskError> {
         let path = self.path(id);
-        let is_new = !path.try_exists().map_err(|error| io_error(path.display(), error))?;
+        let is_new = !patiently(|| path.try_exists()).map_err(|error| io_error(path.display(), error))?;
         let reserve = || {
             let file = self.open(id, true)?;
-            fallocate(&file, FallocateFlags::empty(), 0, len_bytes)?;
+            patiently(|| Ok(fallocate(&file, FallocateFlags::empty(), 0, len_bytes)?))?;
             file.sync_all()?;
             sync_folder(&self.folder)
         };
@@ -123,7 +118,7 @@ impl Files {
         // Closing the last handle frees the blocks, which is slow, so it must not happen under the lock.
         let _handle = self.open.lock().pop(&id);
         let path = self.path(id);
-        if_present(fs::remove_file(&path)).map(drop).map_err(|error| io_error(path.display(), error))
+        if_present(patiently(|| fs::remove_file(&path))).map(drop).map_err(|error| io_error(path.display(), error))
     }
 
     pub fn list(&self) -> Result<Vec<FileInfo>, DiskError> {
@@ -141,7 +136,7 @@ impl Files {
             files.sort_unstable_by_key(|info| info.file);
             Ok(files)
         };
-        list().map_err(|error| io_error(self.folder.display(), error))
+        patiently(list).map_err(|error| io_error(self.folder.display(), error))
     }
 
     fn failed(&self, region: Region, error: io::Error) -> DiskError {
@@ -160,7 +155,7 @@ impl Files {
     fn open(&self, id: FileId, create: bool) -> io::Result<Arc<File>> {
         let mut options = File::options();
         options.read(true).write(self.writable).create(create).mode(0o600).custom_flags(OFlags::DIRECT.bits() as i32);
-        let file = Arc::new(options.open(self.path(id))?);
+        let file = Arc::new(patiently(|| options.open(self.path(id)))?);
         let _evicted = self.open.lock().push(id, file.clone());
         Ok(file)
     }

@@ -6,23 +6,24 @@ mod aio;
 mod ballast;
 mod buffers;
 mod files;
-mod pool;
+mod requirements;
 mod stopped;
 mod witness;
 
+pub(crate) use requirements::check as check_requirements;
 pub(crate) use stopped::StoppedDisk;
 pub use witness::DiskId;
 
 use crate::{
-    errors::{if_present, io_error},
-    index::Index,
+    errors::{if_present, io_error, retry_while},
+    index::{self, Index},
+    pool::Pool,
     twin::sync_folder,
 };
 use ballast::{BALLAST_BYTES, Ballast};
 use bytes::Bytes;
 use files::Files;
-use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, Tables, Usage, Witness};
-use pool::Pool;
+use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, Run, Tables, Usage, Witness};
 use std::{
     fs, io,
     os::unix::fs::MetadataExt,
@@ -55,17 +56,19 @@ impl RealDisk {
         if !folder.join(FileId::Journal.to_string()).try_exists().map_err(failed)? {
             Index::create_if_absent(&folder.join(INDEX))?;
         }
+        let pool = |name, threads| Pool::new(name, threads).map_err(|error| DiskError::Io(error.to_string()));
+        let ballast = Ballast::open(folder).map_err(failed)?;
         let disk = Self {
             folder: folder.into(),
             files: Files::new(folder, true),
             witness: WitnessFile::open(id)?,
-            ballast: Ballast::open(folder).map_err(failed)?,
-            index: Index::open(&folder.join(INDEX), cache_bytes)?,
-            writes: Pool::new("disk-write", 8),
-            reads: Pool::new("disk-read", 16),
-            commits: Pool::new("disk-commit", 1),
-            lookups: Pool::new("disk-lookup", 16),
-            chores: Pool::new("disk-chore", 4),
+            index: ballast.make_room_for(|| Index::open(&folder.join(INDEX), cache_bytes))?,
+            ballast,
+            writes: pool("disk-write", 8)?,
+            reads: pool("disk-read", 16)?,
+            commits: pool("disk-commit", 1)?,
+            lookups: pool("disk-lookup", 16)?,
+            chores: pool("disk-chore", 4)?,
         };
         disk.keep_ballast();
         Ok(Arc::new(disk))
@@ -75,7 +78,6 @@ impl RealDisk {
     pub fn discard(folder: &Path, id: DiskId) -> Result<(), DiskError> {
         WitnessFile::open(id)?.set(None)?;
         let discard = || {
-            Index::invalidate(&folder.join(INDEX))?;
             if_present(fs::remove_dir_all(folder.join(INDEX)))?;
             if_present(fs::remove_file(folder.join(FileId::Journal.to_string())))?;
             sync_folder(folder)
@@ -83,9 +85,24 @@ impl RealDisk {
         discard().map_err(|error| io_error(folder.display(), error))
     }
 
-    /// Reads every byte of a closed disk's index, and says whether the device refuses any.
-    pub fn is_index_unreadable(folder: &Path) -> bool {
-        Index::is_unreadable(&folder.join(INDEX))
+    /// Makes a closed disk's damaged index readable, and records in it what is lost. It gives nothing up unless
+    /// `is_reachable` holds before and after it has failed to read it.
+    pub fn salvage(folder: &Path, is_reachable: impl Fn() -> bool) -> Result<(), DiskError> {
+        if !is_reachable() {
+            return Err(DiskError::Io(format!("{} can't be reached; check its device and mount", folder.display())));
+        }
+        let ballast = Ballast::open(folder).map_err(|error| io_error(folder.display(), error))?;
+        ballast.make_room_for(|| index::salvage(&folder.join(INDEX), &is_reachable))
+    }
+
+    /// Describes each damaged table of a closed disk's index, and changes nothing.
+    pub fn inspect_index(folder: &Path) -> Result<Vec<String>, DiskError> {
+        Index::inspect(&folder.join(INDEX))
+    }
+
+    /// Fails once work in the background has found the index damaged beyond mending.
+    pub fn check_index(&self) -> Result<(), DiskError> {
+        self.index.check()
     }
 
     /// Starts a job, and calls `finished` from another thread.
@@ -110,13 +127,17 @@ impl RealDisk {
     }
 
     fn commit(&self, changes: &Changes) -> Result<(), DiskError> {
-        match self.index.commit(changes) {
-            Err(DiskError::Full) if self.ballast.give_up() => {
-                tracing::warn!("the file system is full; using the space held back for checkpoints");
-                self.index.commit(changes)
-            }
-            result => result.inspect(|()| self.keep_ballast()),
+        let held = self.ballast.held_bytes() > 0;
+        let result = self.ballast.make_room_for(|| self.index.commit(changes));
+        if result.is_ok() && !held {
+            self.keep_ballast();
         }
+        result
+    }
+
+    /// The blocks are reserved, but a file system that copies on write may still lack room for them.
+    fn write(&self, runs: &[Run]) -> Result<(), DiskError> {
+        retry_while(|error| *error == DiskError::Full && !self.writes.is_closed(), || self.files.write(runs))
     }
 
     fn keep_ballast(&self) {
@@ -137,7 +158,7 @@ impl Disk for RealDisk {
     fn run(&self, job: Job) -> Done {
         let result = match job {
             Job::Read(regions) => return self.files.read(&regions),
-            Job::Write(runs) => self.files.write(&runs),
+            Job::Write(runs) => self.write(&runs),
             Job::Create { file, len_bytes } => self.files.create(file, len_bytes),
             Job::Punch(regions) => regions.into_iter().try_for_each(|region| self.files.punch(region)),
             Job::Remove(file) => self.files.remove(file),

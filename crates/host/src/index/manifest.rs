@@ -1,66 +1,119 @@
 //! The list of runs that make up the index. Writing it is what commits a change.
 
-use super::{
-    policy::Shape,
-    snapshot::Run,
-    table::{Label, Shelf},
+use super::{folder::TableFolder, parity::Layout, records::Handle, snapshot::Run};
+use crate::{
+    errors::{io_error, read_error},
+    twin::Twin,
 };
-use crate::{errors::read_error, twin::Twin};
+use bytes::Bytes;
+use itertools::Itertools;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::DiskError;
-use std::path::Path;
+use oncekv_types::format;
+use std::path::{Path, PathBuf};
 
-#[derive(Encode, Decode, CborLen)]
+/// Of the manifest and the tables.
+const FORMAT: u16 = 2;
+
+#[derive(Debug, Encode, Decode, CborLen)]
+struct Record {
+    #[n(0)]
+    format: u16,
+    /// Newest first.
+    #[n(1)]
+    runs: Vec<ListedRun>,
+}
+
+#[derive(Debug, Encode, Decode, CborLen)]
 pub struct ListedRun {
-    #[cbor(n(0), with = "minicbor::bytes")]
-    floor: Vec<u8>,
+    #[cbor(n(0), with = "format::bytes")]
+    pub floor: Bytes,
     #[n(1)]
     pub tables: Vec<Label>,
 }
 
-/// Names one merge while the process runs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct MergeId(pub u64);
-
-/// A run, and the merge that is reading or writing it. One merge's runs are next to each other, its output first.
-#[derive(Clone)]
-pub struct Slot {
-    pub run: Run,
-    pub merge: Option<MergeId>,
+/// How the manifest names a table.
+#[derive(Clone, Copy, Debug, Encode, Decode, CborLen)]
+pub struct Label {
+    /// Rises with the latest commit that the table draws on. It is in the file's name, so that the tables can be put
+    /// in order without a manifest.
+    #[n(0)]
+    pub age: u64,
+    #[n(1)]
+    pub number: u64,
+    #[n(2)]
+    pub data_pages: u32,
+    #[n(3)]
+    pub root: Handle,
+    /// Its summary's.
+    #[n(4)]
+    pub checksum: u64,
 }
 
-impl Slot {
-    pub fn shape(&self) -> Shape {
-        let tables = || self.run.tables.iter();
-        Shape {
-            bytes: tables().map(|table| table.label.len_bytes).sum(),
-            entries: tables().map(|table| table.inner.metadata.item_count).sum(),
-            tombstones: tables().map(|table| table.inner.metadata.tombstone_count).sum(),
-            merging: self.merge.is_some(),
-        }
+impl Label {
+    pub fn layout(&self) -> Layout {
+        Layout { table: self.number, data_pages: self.data_pages as usize }
     }
 }
 
-pub fn file(folder: &Path) -> Twin {
-    Twin::new(folder, "manifest")
+pub struct Manifest {
+    folder: PathBuf,
+    file: Twin,
 }
 
-pub fn list(slots: &[Slot]) -> Vec<ListedRun> {
-    let listed = |run: &Run| ListedRun {
-        floor: run.floor.to_vec(),
-        tables: run.tables.iter().map(|table| table.label).collect(),
-    };
-    slots.iter().map(|slot| &slot.run).filter(|run| !run.tables.is_empty()).map(listed).collect()
+impl Manifest {
+    pub fn new(folder: &Path) -> Self {
+        Self { folder: folder.into(), file: Twin::new(folder, "manifest") }
+    }
+
+    pub fn read(&self) -> Result<Vec<ListedRun>, DiskError> {
+        let folder = self.folder.display();
+        let bytes = self.file.read().map_err(|error| read_error(&folder, error))?;
+        let bytes = bytes.ok_or_else(|| DiskError::IndexDamaged(format!("{folder} has no whole manifest")))?;
+        let record = format::decode::<Record>(&bytes).ok().filter(|record| record.format == FORMAT);
+        // Its checksum has passed, so this is no damage: nothing may be dropped for it.
+        let unknown = || DiskError::Io(format!("the manifest in {folder} is intact, but this release can't read it"));
+        record.map(|record| record.runs).ok_or_else(unknown)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.file.is_settled()
+    }
+
+    /// Opens every listed table.
+    pub fn load(&self, tables: &TableFolder) -> Result<Vec<Run>, DiskError> {
+        let open = |ListedRun { floor, tables: labels }| {
+            Ok(Run { floor, tables: labels.into_iter().map(|label| tables.open_table(label)).try_collect()? })
+        };
+        self.read()?.into_iter().map(open).collect()
+    }
+
+    /// Returns the bytes that the disk took. After a failure, this list or an earlier one may be read.
+    pub fn write<'a>(&self, runs: impl IntoIterator<Item = &'a Run>) -> Result<usize, DiskError> {
+        let listed = |run: &Run| ListedRun {
+            floor: run.floor.clone(),
+            tables: run.tables.iter().map(|table| table.label).collect(),
+        };
+        let runs = runs.into_iter().filter(|run| !run.tables.is_empty()).map(listed).collect();
+        let record = format::encode(&Record { format: FORMAT, runs });
+        self.file.write(&record).map_err(|error| io_error(self.folder.display(), error))?;
+        Ok(2 * record.len().next_multiple_of(4096))
+    }
 }
 
-/// Opens every listed table. Changes nothing on disk.
-pub fn load(folder: &Path, shelf: &Shelf) -> Result<Vec<Slot>, DiskError> {
-    let listed: Option<Vec<ListedRun>> = file(folder).read().map_err(|error| read_error(folder.display(), error))?;
-    let listed =
-        listed.ok_or_else(|| DiskError::IndexDamaged(format!("{} has no whole manifest", folder.display())))?;
-    let open = |listed: ListedRun| {
-        let tables = listed.tables.into_iter().map(|label| shelf.open(label)).collect::<Result<_, _>>()?;
-        Ok(Slot { run: Run { tables, floor: listed.floor.into() }, merge: None })
-    };
-    listed.into_iter().map(open).collect()
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_golden::Golden;
+    use oncekv_storage::disk::LostSpan;
+
+    #[test]
+    fn the_records_keep_their_bytes() {
+        let root = Handle { offset_bytes: 400, len_bytes: 5 };
+        let tables = vec![Label { age: 1, number: 2, data_pages: 8, root, checksum: 6 }];
+        let mut golden = Golden::default();
+        golden.record(Record { format: FORMAT, runs: vec![ListedRun { floor: "k".into(), tables }] });
+        golden.record(LostSpan { start: "a".into(), end: "b".into() });
+        insta::assert_snapshot!(golden);
+    }
 }

@@ -4,26 +4,24 @@
 //! merge of any size needs little spare space, and may stop or crash after any step.
 
 use super::{
-    Core, State,
-    manifest::{MergeId, Slot},
-    policy,
+    Shared, State, policy,
     snapshot::{Run, newest},
+    stack::{MergeId, Slot},
     table::Table,
 };
-use crate::threads;
+use bytes::Bytes;
 use itertools::Itertools;
-use lsm_tree::Slice;
 use oncekv_storage::disk::DiskError;
 use std::{sync::Arc, thread};
 
-/// Each table is synced in one piece, and the log's writes wait behind that.
-const TABLE_BYTES: (u64, u64) = (4 << 20, 32 << 20);
+/// Each table is laid out in memory and synced in one piece, and the log's writes wait behind that.
+const TABLE_BYTES: (u64, u64) = (2 << 20, 16 << 20);
 
-impl Core {
+impl Shared {
     /// Gives each merge that is due a thread, so that small ones go on beside a large one.
     pub(super) fn start_merges(self: &Arc<Self>, state: &mut State, idle: bool) {
         while !state.closed && !state.merge_failed {
-            let shapes: Vec<_> = state.slots.iter().map(Slot::shape).collect();
+            let shapes = state.stack.slots().iter().map(Slot::shape).collect_vec();
             let Some(window) = policy::choose(&shapes, idle) else { return };
             let input_bytes: u64 = shapes[window.clone()].iter().map(|shape| shape.bytes).sum();
             let table_bytes = (input_bytes / 64).clamp(TABLE_BYTES.0, TABLE_BYTES.1) as usize;
@@ -31,33 +29,30 @@ impl Core {
 
             state.merges_begun += 1;
             let id = MergeId(state.merges_begun);
-            let inputs: Vec<_> = state.slots[window.clone()].iter().map(|slot| slot.run.clone()).collect();
-            state.slots[window.clone()].iter_mut().for_each(|slot| slot.merge = Some(id));
-            state.slots.insert(window.start, Slot { run: Run::default(), merge: Some(id) });
-
-            let core = self.clone();
-            let work = move || core.finish_merge(id, core.merge(id, inputs, keep_tombstones, table_bytes));
-            threads::spawn("index-merge", work);
+            let inputs = state.stack.slots()[window.clone()].iter().map(|slot| slot.run.clone()).collect_vec();
+            state.stack.begin_merge(id, window);
+            let shared = self.clone();
+            self.merges.spawn(move || shared.finish_merge(id, shared.merge(id, inputs, keep_tombstones, table_bytes)));
         }
     }
 
     fn merge(&self, id: MergeId, inputs: Vec<Run>, keep_tombstones: bool, table_bytes: usize) -> Result<(), DiskError> {
+        let age = inputs.iter().flat_map(|run| &run.tables).map(|table| table.label.age).max().unwrap_or(0);
         let mut entries = newest(inputs.into_iter().map(Run::into_entries))
-            .filter_ok(|entry| keep_tombstones || !entry.key.is_tombstone())
+            .filter_ok(|(_, value)| keep_tombstones || value.is_some())
             .peekable();
         loop {
-            let written = entries.peek().is_some().then(|| self.shelf.write(&mut entries, table_bytes)).transpose()?;
-            let (table, sync_time) = written.unzip();
-            let next_key = entries.peek().cloned().transpose()?.map(|entry| Slice::new(&entry.key.user_key));
+            let (table, sync_time) = self.folder.write(age, &mut entries, table_bytes)?.unzip();
+            let next_key = entries.peek().cloned().transpose()?.map(|(key, _)| Bytes::copy_from_slice(&key));
 
             let mut state = self.state.lock();
-            let slots = after_step(&state.slots, id, table, next_key.as_ref());
+            let slots = after_step(state.stack.slots(), id, table, next_key.as_ref());
             self.install(&mut state, slots)?;
             if next_key.is_none() || state.closed {
                 return Ok(());
             }
             // Leave the disk to others for as long as we had it, unless merging is falling behind.
-            if let Some(pause) = sync_time.filter(|_| state.slots.len() <= policy::CROWDED_RUNS) {
+            if let Some(pause) = sync_time.filter(|_| state.stack.slots().len() <= policy::CROWDED_RUNS) {
                 drop(state);
                 thread::sleep(pause);
             }
@@ -66,14 +61,11 @@ impl Core {
 
     fn finish_merge(self: &Arc<Self>, id: MergeId, result: Result<(), DiskError>) {
         let mut state = self.state.lock();
-        state.slots.iter_mut().filter(|slot| slot.merge == Some(id)).for_each(|slot| slot.merge = None);
-        state.slots.retain(|slot| slot.merge.is_some() || !slot.run.tables.is_empty());
+        state.stack.end_merge(id);
         if let Err(error) = result {
             tracing::warn!(%error, "a merge of the index failed");
             state.merge_failed = true;
-            if matches!(error, DiskError::IndexDamaged(_) | DiskError::Unreadable(_)) {
-                state.broken = Some(error);
-            }
+            self.note_damage(error);
         }
         self.start_merges(&mut state, false);
         self.merge_ended.notify_all();
@@ -81,7 +73,7 @@ impl Core {
 }
 
 /// The runs once everything below `next_key` has been merged; everything, if there is no next key.
-fn after_step(slots: &[Slot], id: MergeId, table: Option<Arc<Table>>, next_key: Option<&Slice>) -> Vec<Slot> {
+fn after_step(slots: &[Slot], id: MergeId, table: Option<Arc<Table>>, next_key: Option<&Bytes>) -> Vec<Slot> {
     let mut slots = slots.to_vec();
     let mut runs = slots.iter_mut().filter(|slot| slot.merge == Some(id)).map(|slot| &mut slot.run);
     runs.next().expect("a merge has an output").tables.extend(table);

@@ -1,174 +1,172 @@
 //! The index on disk: a stack of sorted runs, newest first. Each commit adds one, and merges keep them few.
 //!
 //! Invariant: the manifest lists only tables that are synced, and a table is removed only once the manifest no
-//! longer lists it and no snapshot reads it. Readers never wait for a sync.
+//! longer lists it and no snapshot reads it. A reader waits for no sync, unless it meets damage.
+//!
+//! A table carries [`parity`], from which damage is mended in place. Beyond that, there is [`salvage`].
 
+mod block;
+mod file;
+mod filter;
+mod folder;
+mod janitor;
 mod manifest;
 mod merge;
+mod parity;
 mod policy;
+mod records;
+mod salvage;
 mod snapshot;
+mod stack;
 mod table;
+mod writer;
 
-use crate::{
-    errors::{io_error, is_media_error},
-    threads,
-    twin::sync_folder,
-};
-use lsm_tree::{InternalValue, ValueType};
-use manifest::Slot;
+pub use salvage::salvage;
+
+use crate::{errors::io_error, pool::Pool, threads, twin::sync_folder};
+use folder::TableFolder;
+use janitor::Chore;
+use manifest::Manifest;
 use oncekv_storage::disk::{Changes, DiskError, Tables};
 use parking_lot::{Condvar, Mutex};
 use snapshot::{Run, Snapshot};
+use stack::{Slot, Stack};
 use std::{
-    collections::HashSet,
-    fs, io, mem,
+    fs, mem,
     os::unix::fs::DirBuilderExt,
-    path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::Ordering::Relaxed,
-        mpsc::{self, Receiver},
-    },
+    path::Path,
+    sync::{Arc, OnceLock, mpsc},
     thread::JoinHandle,
-    time::{Duration, Instant},
+    time::Instant,
 };
-use table::{Label, Shelf, Table};
 
 /// At this many runs, a commit waits for a merge.
 const MAX_RUNS: usize = 32;
-const COMMIT_TABLE_BYTES: usize = 32 << 20;
-/// After this long without a commit the index is idle, and this often a merge that failed is tried again.
-const PATIENCE: Duration = Duration::from_secs(5);
+const COMMIT_TABLE_BYTES: usize = 16 << 20;
 
 pub struct Index {
-    core: Arc<Core>,
+    shared: Arc<Shared>,
     chores: mpsc::Sender<Chore>,
     janitor: Mutex<Option<JoinHandle<()>>>,
 }
 
-struct Core {
-    folder: PathBuf,
-    shelf: Shelf,
+/// What commits, merges and the janitor all work on.
+struct Shared {
+    folder: TableFolder,
     /// Held while the manifest is synced.
     state: Mutex<State>,
+    merges: Pool,
     merge_ended: Condvar,
     /// Never held for longer than it takes to copy the pointer.
     latest: Mutex<Arc<Snapshot>>,
+    /// Once set, nothing more is written.
+    broken: OnceLock<DiskError>,
 }
 
 struct State {
-    slots: Vec<Slot>,
+    stack: Stack,
     last_commit: Instant,
     merges_begun: u64,
     merge_failed: bool,
-    /// Once set, nothing more is written.
-    broken: Option<DiskError>,
     closed: bool,
-}
-
-impl State {
-    fn is_merging(&self) -> bool {
-        self.slots.iter().any(|slot| slot.merge.is_some())
-    }
-}
-
-enum Chore {
-    Remove(Label),
-    Stop,
 }
 
 impl Index {
     /// The folder appears only with its manifest in it, so a missing manifest always means damage.
     pub fn create_if_absent(folder: &Path) -> Result<(), DiskError> {
-        let create = || {
-            if folder.try_exists()? {
-                return Ok(());
-            }
-            let draft = folder.with_extension("new");
-            fs::DirBuilder::new().recursive(true).mode(0o700).create(&draft)?;
-            manifest::file(&draft).write(&manifest::list(&[]))?;
-            fs::rename(draft, folder)?;
-            sync_folder(&folder.with_file_name("."))
-        };
-        create().map_err(|error| io_error(folder.display(), error))
-    }
-
-    pub fn invalidate(folder: &Path) -> io::Result<()> {
-        manifest::file(folder).remove()
-    }
-
-    pub fn is_unreadable(folder: &Path) -> bool {
-        let read_through =
-            |entry: io::Result<fs::DirEntry>| io::copy(&mut fs::File::open(entry?.path())?, &mut io::sink());
-        let mut files = fs::read_dir(folder).into_iter().flatten();
-        files.any(|entry| read_through(entry).is_err_and(|error| is_media_error(&error)))
+        let (draft, failed) = (folder.with_extension("new"), |error| io_error(folder.display(), error));
+        if folder.try_exists().map_err(failed)? {
+            return Ok(());
+        }
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&draft).map_err(failed)?;
+        Manifest::new(&draft).write([])?;
+        fs::rename(draft, folder).and_then(|()| sync_folder(&folder.with_file_name("."))).map_err(failed)
     }
 
     /// Reads a closed index without changing it.
     pub fn read_only(folder: &Path, cache_bytes: u64) -> Result<Arc<dyn Tables>, DiskError> {
-        let shelf = Shelf::new(folder, cache_bytes, mpsc::channel().0);
-        Ok(snapshot(&manifest::load(folder, &shelf)?))
+        let tables = TableFolder::open(folder, cache_bytes, false, mpsc::channel().0)?;
+        Ok(Arc::new(Snapshot(Manifest::new(folder).load(&tables)?)))
     }
 
-    pub fn open(folder: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
-        let (chores, inbox) = mpsc::channel();
-        let shelf = Shelf::new(folder, cache_bytes, chores.clone());
-        let slots = manifest::load(folder, &shelf)?;
-        let listed: HashSet<_> = tables(&slots).map(|table| table.label.number).collect();
-        manifest::file(folder)
-            .mend(&manifest::list(&slots))
-            .and_then(|()| shelf.sweep(|number| listed.contains(&number)))
-            .map_err(|error| io_error(folder.display(), error))?;
+    /// Reads every page of a closed index without changing it, and describes the damage.
+    pub fn inspect(folder: &Path) -> Result<Vec<String>, DiskError> {
+        let tables = TableFolder::open(folder, 0, false, mpsc::channel().0)?;
+        let mut faults = Vec::new();
+        for table in Manifest::new(folder).load(&tables)?.iter().flat_map(|run| &run.tables) {
+            let (image, path) = (table.file.image()?, table.file.path.display());
+            let (damaged, lost) = (image.damaged.len(), image.lost.len());
+            if damaged > 0 {
+                faults.push(format!("{path} has damaged pages: {damaged}, of which {lost} can't be mended"));
+            }
+        }
+        Ok(faults)
+    }
 
-        let latest = Mutex::new(snapshot(&slots));
-        let last_commit = Instant::now();
-        let state = State { slots, last_commit, merges_begun: 0, merge_failed: false, broken: None, closed: false };
-        let core =
-            Arc::new(Core { folder: folder.into(), shelf, state: state.into(), merge_ended: Condvar::new(), latest });
-        let tended = core.clone();
-        let janitor = threads::spawn("index-tidy", move || tended.tidy(&inbox));
-        Ok(Self { core, chores, janitor: Mutex::new(Some(janitor)) })
+    pub fn open(path: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
+        let (chores, inbox) = mpsc::channel();
+        let folder = TableFolder::open(path, cache_bytes, true, chores.clone())?;
+        let stack = Stack::open(&folder)?;
+        let no_thread = |error: std::io::Error| DiskError::Io(error.to_string());
+        let shared = Arc::new(Shared {
+            folder,
+            latest: Mutex::new(stack.snapshot().into()),
+            state: State { stack, last_commit: Instant::now(), merges_begun: 0, merge_failed: false, closed: false }
+                .into(),
+            merges: Pool::new("index-merge", 8).map_err(no_thread)?,
+            merge_ended: Condvar::new(),
+            broken: OnceLock::new(),
+        });
+        let tended = shared.clone();
+        let janitor = threads::spawn("index-tidy", move || janitor::run(&tended, &inbox)).map_err(no_thread)?;
+        Ok(Self { shared, chores, janitor: Mutex::new(Some(janitor)) })
     }
 
     pub fn tables(&self) -> Arc<dyn Tables> {
-        self.core.latest.lock().clone()
+        self.shared.latest.lock().clone()
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.core.shelf.size_bytes()
+        self.shared.folder.size_bytes()
     }
 
-    /// Makes all the changes durable and visible, or none.
+    /// By commits and merges, since it was opened.
+    pub fn written_bytes(&self) -> u64 {
+        self.shared.folder.written_bytes()
+    }
+
+    /// Fails once a merge or the scrub has met damage that can't be mended.
+    pub fn check(&self) -> Result<(), DiskError> {
+        self.shared.check()
+    }
+
+    /// Makes all the changes durable and visible. After a failure none is visible, though a restart may find all.
     pub fn commit(&self, changes: &Changes) -> Result<(), DiskError> {
-        let core = &self.core;
-        let entry = |(key, value): (&bytes::Bytes, &Option<bytes::Bytes>)| {
-            let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
-            Ok(InternalValue::from_components(&key[..], value.as_deref().unwrap_or_default(), 0, kind))
-        };
-        let mut entries = changes.iter().map(entry).peekable();
-        let mut run = Run::default();
-        while entries.peek().is_some() {
-            run.tables.push(core.shelf.write(&mut entries, COMMIT_TABLE_BYTES)?.0);
+        let shared = &self.shared;
+        shared.state.lock().stack.settle(&shared.folder)?;
+        let mut entries = changes.iter().map(|(key, value)| Ok((key.clone(), value.clone()))).peekable();
+        let (age, mut run) = (shared.folder.next_age(), Run::default());
+        while let Some((table, _)) = shared.folder.write(age, &mut entries, COMMIT_TABLE_BYTES)? {
+            run.tables.push(table);
         }
         if run.tables.is_empty() {
             return Ok(());
         }
 
-        let mut state = core.state.lock();
-        core.merge_ended.wait_while(&mut state, |state| state.slots.len() >= MAX_RUNS && state.is_merging());
-        let slots = [&[Slot { run, merge: None }], &state.slots[..]].concat();
-        core.install(&mut state, slots)?;
+        let mut state = shared.state.lock();
+        let is_crowded = |state: &mut State| state.stack.slots().len() >= MAX_RUNS && state.stack.is_merging();
+        shared.merge_ended.wait_while(&mut state, |state| is_crowded(state) && !state.closed);
+        let slots = [&[Slot { run, merge: None }], state.stack.slots()].concat();
+        shared.install(&mut state, slots)?;
         state.last_commit = Instant::now();
-        core.start_merges(&mut state, false);
+        shared.start_merges(&mut state, false);
         Ok(())
     }
 
     /// Waits for each merge to finish its step. Snapshots can still be read.
     pub fn close(&self) {
-        let mut state = self.core.state.lock();
-        state.closed = true;
-        self.core.merge_ended.wait_while(&mut state, |state| state.is_merging());
-        drop(state);
+        self.shared.state.lock().closed = true;
+        self.shared.merges.close();
         if let Some(janitor) = self.janitor.lock().take() {
             self.chores.send(Chore::Stop).expect("the janitor runs until it is told to stop");
             janitor.join().expect("the janitor does not panic");
@@ -182,52 +180,23 @@ impl Drop for Index {
     }
 }
 
-impl Core {
-    fn install(&self, state: &mut State, slots: Vec<Slot>) -> Result<(), DiskError> {
-        state.broken.clone().map_or(Ok(()), Err)?;
-        let mark = |slots, listed| tables(slots).for_each(|table| table.listed.store(listed, Relaxed));
-        match manifest::file(&self.folder)
-            .write(&manifest::list(&slots))
-            .map_err(|e| io_error(self.folder.display(), e))
-        {
-            Ok(()) => {}
-            Err(DiskError::Full) => return Err(DiskError::Full),
-            Err(error) => {
-                // Either list may be the one on disk, so the tables of both must stay.
-                mark(&slots, true);
-                return Err(state.broken.insert(error).clone());
-            }
+impl Shared {
+    fn check(&self) -> Result<(), DiskError> {
+        self.broken.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// For an error in the background. Any that is not damage may pass, and the work is tried again later.
+    fn note_damage(&self, error: DiskError) {
+        if matches!(error, DiskError::IndexDamaged(_) | DiskError::Unreadable(_)) {
+            self.broken.get_or_init(|| error);
         }
-        mark(&state.slots, false);
-        mark(&slots, true);
-        let next = snapshot(&slots);
+    }
+
+    fn install(&self, state: &mut State, slots: Vec<Slot>) -> Result<(), DiskError> {
+        self.check()?;
+        state.stack.install(&self.folder, slots)?;
+        let next = Arc::new(state.stack.snapshot());
         let _previous = mem::replace(&mut *self.latest.lock(), next);
-        state.slots = slots;
         Ok(())
     }
-
-    fn tidy(self: &Arc<Self>, chores: &Receiver<Chore>) {
-        let mut next_look = Instant::now() + PATIENCE;
-        loop {
-            match chores.recv_timeout(next_look.saturating_duration_since(Instant::now())) {
-                Ok(Chore::Remove(label)) => self.shelf.remove(label),
-                Ok(Chore::Stop) => return,
-                Err(_) => {
-                    let mut state = self.state.lock();
-                    state.merge_failed = state.broken.is_some();
-                    let idle = state.last_commit.elapsed() >= PATIENCE;
-                    self.start_merges(&mut state, idle);
-                    next_look = Instant::now() + PATIENCE;
-                }
-            }
-        }
-    }
-}
-
-fn tables(slots: &[Slot]) -> impl Iterator<Item = &Arc<Table>> {
-    slots.iter().flat_map(|slot| &slot.run.tables)
-}
-
-fn snapshot(slots: &[Slot]) -> Arc<Snapshot> {
-    Arc::new(Snapshot(slots.iter().map(|slot| slot.run.clone()).filter(|run| !run.tables.is_empty()).collect()))
 }

@@ -1,9 +1,13 @@
-//! Threads for blocking work. They start when first needed, and sleep without spinning.
+//! Threads for blocking work. They sleep without spinning.
+//!
+//! One starts with the pool, and the others when first needed. So a system that is short of threads slows the work
+//! down, and never stops it.
 
 use crate::threads;
 use parking_lot::{Condvar, Mutex};
 use std::{
     collections::VecDeque,
+    io,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -33,8 +37,19 @@ struct State {
 }
 
 impl Pool {
-    pub fn new(name: &'static str, max_threads: usize) -> Self {
-        Self { name, max_threads, shared: Arc::default() }
+    pub fn new(name: &'static str, max_threads: usize) -> io::Result<Self> {
+        let pool = Self { name, max_threads, shared: Arc::default() };
+        pool.add_thread(&mut pool.shared.state.lock())?;
+        Ok(pool)
+    }
+
+    fn add_thread(&self, state: &mut State) -> io::Result<()> {
+        let shared = self.shared.clone();
+        threads::spawn(self.name, move || shared.work()).map(|_| state.threads += 1)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.shared.state.lock().closed
     }
 
     pub fn spawn(&self, task: impl FnOnce() + Send + 'static) {
@@ -44,10 +59,8 @@ impl Pool {
         }
         state.tasks.push_back(Box::new(task));
         if !self.shared.work_came.notify_one() && state.threads < self.max_threads {
-            state.threads += 1;
-            drop(state);
-            let shared = self.shared.clone();
-            threads::spawn(self.name, move || shared.work());
+            // Failing that, the task waits for a thread that is already there.
+            let _ = self.add_thread(&mut state);
         }
     }
 

@@ -1,5 +1,8 @@
 //! The real disk keeps the contract of `Disk`, also when it is killed or damaged.
 
+mod damage;
+mod shortages;
+
 use bytes::Bytes;
 use oncekv_host::disk::{DiskId, RealDisk};
 use oncekv_storage::disk::*;
@@ -9,7 +12,7 @@ use std::{
     collections::BTreeMap,
     env, fs,
     io::{BufRead, BufReader},
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Command, Stdio},
     sync::Arc,
     thread,
@@ -52,12 +55,19 @@ fn key(number: u32) -> Bytes {
     format!("key/{number:06}").into()
 }
 
+/// It doesn't compress.
+fn noise(random: &mut StdRng, len_bytes: std::ops::Range<usize>) -> Bytes {
+    let mut bytes = vec![0; random.random_range(len_bytes)];
+    random.fill(&mut bytes[..]);
+    bytes.into()
+}
+
 /// The same for a given round. Values are large enough that merges take several steps.
 fn changes(round: u64) -> Changes {
     let mut random = StdRng::seed_from_u64(round);
     let mut changes = Changes::unit("round".into(), Some(round.to_string().into()));
     for _ in 0..random.random_range(1..3000) {
-        let value = random.random_bool(0.7).then(|| round.to_le_bytes().repeat(random.random_range(0..256)).into());
+        let value = random.random_bool(0.7).then(|| noise(&mut random, 0..1024));
         changes.insert(key(random.random_range(0..30_000)), value);
     }
     changes
@@ -82,15 +92,10 @@ fn assert_holds(tables: &dyn Tables, model: &Model) {
     for number in (0..30_000).step_by(97) {
         let (start, end) = (key(number), key(number + 20));
         assert_eq!(tables.get(&start).unwrap().as_ref(), model.get(&start));
+        assert!(tables.get_without_waiting(&start).is_none_or(|found| found.as_ref() == model.get(&start)));
         let expected = model.range(start.clone()..end.clone()).map(|(key, value)| Ok((key.clone(), value.clone())));
         assert!(tables.range(&start, &end).eq(expected), "the span from {start:?} differs");
     }
-}
-
-fn flip(path: &Path, bit: usize) {
-    let mut bytes = fs::read(path).unwrap();
-    bytes[bit / 8] ^= 1 << (bit % 8);
-    fs::write(path, bytes).unwrap();
 }
 
 #[test]
@@ -194,68 +199,4 @@ fn a_killed_process_keeps_each_finished_commit_and_no_half_of_one() {
         applied = kept;
         assert_holds(&*disk.tables(), &model);
     }
-}
-
-fn small_index() -> (Scratch, Model) {
-    let scratch = Scratch::new();
-    let disk = scratch.open().unwrap();
-    run(&disk, Job::Create { file: FileId::Journal, len_bytes: 4096 });
-    let model: Model = (0..20).map(|number| (key(number), key(number + 1))).collect();
-    run(&disk, Job::Commit(model.iter().map(|(key, value)| (key.clone(), Some(value.clone()))).collect()));
-    (scratch, model)
-}
-
-#[test]
-fn damage_to_one_manifest_is_mended_and_to_both_is_reported() {
-    let (scratch, model) = small_index();
-    let copies = [".a", ".b"].map(|side| scratch.index_files(side).remove(0));
-    for bit in 0..40 * 8 {
-        flip(&copies[bit % 2], bit);
-        assert_eq!(contents(&*scratch.open().unwrap().tables()).as_ref(), Ok(&model), "bit {bit}");
-    }
-    copies.iter().for_each(|copy| flip(copy, 100));
-    assert!(matches!(scratch.open(), Err(DiskError::IndexDamaged(_))));
-    assert_eq!(scratch.index_files(".table").len(), 1);
-
-    RealDisk::discard(scratch.0.path(), scratch.1).unwrap();
-    assert_eq!(contents(&*scratch.open().unwrap().tables()), Ok(Model::new()));
-}
-
-#[test]
-fn a_damaged_or_missing_table_never_gives_a_wrong_answer() {
-    let (scratch, model) = small_index();
-    let table = scratch.index_files(".table").remove(0);
-    let whole = fs::read(&table).unwrap();
-    let read_all = || {
-        let tables = scratch.open()?.tables();
-        assert_eq!(tables.get(&key(3))?, Some(key(4)));
-        contents(&*tables).map(|found| assert_eq!(found, model))
-    };
-    for byte in 0..whole.len() {
-        flip(&table, byte * 8 + byte % 8);
-        assert!(matches!(read_all(), Ok(()) | Err(DiskError::IndexDamaged(_))), "byte {byte}");
-        fs::write(&table, &whole).unwrap();
-    }
-    fs::write(&table, &whole[..whole.len() - 1]).unwrap();
-    assert!(matches!(read_all(), Err(DiskError::IndexDamaged(_))));
-    fs::remove_file(&table).unwrap();
-    assert!(matches!(read_all(), Err(DiskError::IndexDamaged(_))));
-    fs::remove_dir_all(table.parent().unwrap()).unwrap();
-    assert!(matches!(read_all(), Err(DiskError::IndexDamaged(_))));
-}
-
-#[test]
-fn a_table_that_the_device_refuses_is_unreadable_for_as_long_as_it_does() {
-    let (scratch, model) = small_index();
-    let (table, aside) = (scratch.index_files(".table").remove(0), scratch.0.path().join("aside"));
-    let tables = scratch.open().unwrap().tables();
-    fs::rename(&table, &aside).unwrap();
-    // Reading this gives EIO.
-    std::os::unix::fs::symlink("/proc/self/mem", &table).unwrap();
-    assert!(matches!(contents(&*tables), Err(DiskError::Unreadable(_))));
-    assert!(RealDisk::is_index_unreadable(scratch.0.path()));
-
-    fs::rename(&aside, &table).unwrap();
-    assert!(!RealDisk::is_index_unreadable(scratch.0.path()));
-    assert_eq!(contents(&*scratch.open().unwrap().tables()), Ok(model));
 }

@@ -1,0 +1,159 @@
+//! A table's file. Every read is checked, and damage that its parity covers is mended on the way.
+
+use super::{
+    parity::{Layout, PAGE_BYTES, PAGES_PER_BLOCK},
+    records::Handle,
+};
+use crate::{
+    errors::{if_present, io_error, is_media_error, patiently},
+    twin::sync_folder,
+};
+use itertools::Itertools;
+use oncekv_storage::disk::DiskError;
+use rustix::{
+    fs::OFlags,
+    io::{ReadWriteFlags, preadv2},
+};
+use std::{
+    fs::File,
+    io::{self, ErrorKind, IoSliceMut},
+    ops::Range,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::PathBuf,
+};
+
+const BLOCK_BYTES: usize = PAGES_PER_BLOCK * PAGE_BYTES;
+
+/// It stays open, so that no lookup depends on a free file handle.
+pub struct TableFile {
+    pub path: PathBuf,
+    pub layout: Layout,
+    file: File,
+    /// A stopped node's files are left as they are.
+    writable: bool,
+}
+
+/// All of a file, with as much restored as its parity allows.
+pub struct Image {
+    pub bytes: Vec<u8>,
+    /// The pages that were damaged, and those that still are, in order.
+    pub damaged: Vec<usize>,
+    pub lost: Vec<usize>,
+    refused: bool,
+}
+
+impl TableFile {
+    /// `None` if it is missing.
+    pub fn open(path: PathBuf, layout: Layout, writable: bool) -> Result<Option<Self>, DiskError> {
+        let file = if_present(patiently(|| File::open(&path))).map_err(|error| io_error(path.display(), error))?;
+        Ok(file.map(|file| Self { path, layout, file, writable }))
+    }
+
+    pub fn read(&self, handle: Handle) -> Result<Vec<u8>, DiskError> {
+        let read = |pages: &mut [u8], at| patiently(|| self.file.read_exact_at(pages, at)).is_ok();
+        if let Some(record) = self.read_with(handle, read) {
+            return Ok(record);
+        }
+        let (image, pages) = (self.image()?, handle.pages());
+        if pages.end > self.layout.data_pages || image.lost.iter().any(|page| pages.contains(page)) {
+            return Err(self.loss(&image));
+        }
+        self.write_back(&image, &image.damaged);
+        Ok(handle.extract(&image.bytes[pages.start * PAGE_BYTES..pages.end * PAGE_BYTES]))
+    }
+
+    /// `None` unless the page cache has it, intact.
+    pub fn read_without_waiting(&self, handle: Handle) -> Option<Vec<u8>> {
+        self.read_with(handle, |pages, at| {
+            let len_bytes = pages.len();
+            preadv2(&self.file, &mut [IoSliceMut::new(pages)], at, ReadWriteFlags::NOWAIT) == Ok(len_bytes)
+        })
+    }
+
+    fn read_with(&self, handle: Handle, read: impl FnOnce(&mut [u8], u64) -> bool) -> Option<Vec<u8>> {
+        let pages = handle.pages();
+        let mut bytes = vec![0; pages.len() * PAGE_BYTES];
+        let whole = read(&mut bytes, (pages.start * PAGE_BYTES) as u64);
+        (whole && self.failing(pages, &bytes).next().is_none()).then(|| handle.extract(&bytes))
+    }
+
+    fn failing(&self, pages: Range<usize>, bytes: &[u8]) -> impl Iterator<Item = usize> {
+        let pages = pages.zip(bytes.chunks(PAGE_BYTES));
+        pages.filter(|&(number, page)| !self.layout.is_intact(number, page)).map(|(number, _)| number)
+    }
+
+    pub fn image(&self) -> Result<Image, DiskError> {
+        let mut bytes = vec![0; self.layout.len_bytes()];
+        let refused = read_all(&self.file, &mut bytes, 0).map_err(|error| io_error(self.path.display(), error))?;
+        let damaged = self.layout.damaged(&bytes);
+        self.layout.restore(&mut bytes, &damaged);
+        Ok(Image { lost: self.layout.damaged(&bytes), bytes, damaged, refused })
+    }
+
+    /// Checks these pages as the device has them, under the file's name, and mends them. They are whole blocks.
+    pub fn scrub(&self, pages: Range<usize>) -> Result<(), DiskError> {
+        let mut memory = vec![0; pages.len() * PAGE_BYTES + BLOCK_BYTES];
+        let start = memory.as_ptr().align_offset(BLOCK_BYTES);
+        let bytes = &mut memory[start..][..pages.len() * PAGE_BYTES];
+        let open = || File::options().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(&self.path);
+        let read = patiently(open).and_then(|file| read_all(&file, bytes, pages.start * PAGE_BYTES));
+        let damaged = match if_present(read).map_err(|error| io_error(self.path.display(), error))? {
+            Some(_) => self.failing(pages, bytes).collect_vec(),
+            None => (0..self.layout.pages()).collect(),
+        };
+        if damaged.is_empty() {
+            return Ok(());
+        }
+        let image = self.image()?;
+        if !image.lost.is_empty() {
+            return Err(self.loss(&image));
+        }
+        self.write_back(&image, &damaged.into_iter().merge(image.damaged.iter().copied()).collect_vec());
+        Ok(())
+    }
+
+    /// Overwrites the blocks that hold these pages. Failure leaves the file no worse, so it only costs a warning.
+    pub fn write_back(&self, image: &Image, pages: &[usize]) {
+        if !self.writable || pages.is_empty() {
+            return;
+        }
+        let block = |page: &usize| page / PAGES_PER_BLOCK;
+        let blocks = pages.iter().map(block).dedup().filter(|&at| !image.lost.iter().any(|page| block(page) == at));
+        let write = || {
+            let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+            for at in blocks.map(|block| block * BLOCK_BYTES) {
+                file.write_all_at(&image.bytes[at..][..BLOCK_BYTES], at as u64)?;
+            }
+            file.sync_data()?;
+            sync_folder(&self.path.with_file_name("."))
+        };
+        let (file, pages) = (self.path.display(), pages.iter().dedup().count());
+        match write() {
+            Ok(()) => tracing::warn!(%file, pages, "the index was damaged, and has been mended; the disk is suspect"),
+            Err(error) => tracing::warn!(%file, pages, %error, "the index is damaged, and is read through its parity"),
+        }
+    }
+
+    fn loss(&self, image: &Image) -> DiskError {
+        let (path, pages) = (self.path.display(), image.lost.len());
+        match image.refused {
+            true => DiskError::Unreadable(format!("{path}: the device refuses more than its parity covers")),
+            false => DiskError::IndexDamaged(format!("{path} has lost {pages} pages, more than its parity covers")),
+        }
+    }
+}
+
+/// Leaves zeros for what is past the file's end, or that the device refuses. Returns whether it refused any.
+fn read_all(file: &File, bytes: &mut [u8], offset_bytes: usize) -> io::Result<bool> {
+    match patiently(|| file.read_exact_at(bytes, offset_bytes as u64)) {
+        Ok(()) => Ok(false),
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+        Err(error) if is_media_error(&error) && bytes.len() <= BLOCK_BYTES => Ok(true),
+        Err(error) if is_media_error(&error) => {
+            let half = (bytes.len() / 2).next_multiple_of(BLOCK_BYTES);
+            let (front, back) = bytes.split_at_mut(half);
+            Ok(read_all(file, front, offset_bytes)? | read_all(file, back, offset_bytes + half)?)
+        }
+        Err(error) => Err(error),
+    }
+}

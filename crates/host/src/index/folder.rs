@@ -1,0 +1,154 @@
+//! The folder of tables, and the cache that they share.
+
+use super::{
+    block::Entry,
+    file::TableFile,
+    janitor::Chore,
+    manifest::Label,
+    parity::Layout,
+    table::{ByMemory, Cache, Table},
+    writer::TableWriter,
+};
+use crate::{
+    errors::{if_present, io_error, patiently},
+    twin::sync_folder,
+};
+use oncekv_storage::disk::DiskError;
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    iter::Peekable,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc::Sender,
+    },
+    time::{Duration, Instant},
+};
+
+pub struct TableFolder {
+    pub path: PathBuf,
+    writable: bool,
+    cache: Arc<Cache>,
+    next_number: AtomicU64,
+    size_bytes: AtomicU64,
+    written_bytes: AtomicU64,
+    chores: Sender<Chore>,
+}
+
+impl TableFolder {
+    pub fn open(path: &Path, cache_bytes: u64, writable: bool, chores: Sender<Chore>) -> Result<Self, DiskError> {
+        let last = list(path)?.into_iter().map(|(_, number)| number).max();
+        Ok(Self {
+            path: path.into(),
+            writable,
+            cache: Arc::new(Cache::with_weighter((cache_bytes >> 12) as usize, cache_bytes, ByMemory)),
+            next_number: (last.unwrap_or(0) + 1).into(),
+            size_bytes: 0.into(),
+            written_bytes: 0.into(),
+            chores,
+        })
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes.load(Relaxed)
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
+    }
+
+    pub fn count_written(&self, bytes: usize) {
+        self.written_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// Above the number and the age of every table so far.
+    pub fn next_age(&self) -> u64 {
+        self.next_number.load(Relaxed)
+    }
+
+    pub fn table_path(&self, age: u64, number: u64) -> PathBuf {
+        self.path.join(format!("{age:08}-{number:08}.table"))
+    }
+
+    /// `None` if it is missing.
+    pub fn open_file(&self, age: u64, layout: Layout) -> Result<Option<TableFile>, DiskError> {
+        self.next_number.fetch_max(layout.table + 1, Relaxed);
+        TableFile::open(self.table_path(age, layout.table), layout, self.writable)
+    }
+
+    pub fn open_table(&self, label: Label) -> Result<Arc<Table>, DiskError> {
+        let path = self.table_path(label.age, label.number);
+        let missing = || DiskError::IndexDamaged(format!("{} is missing", path.display()));
+        let file = self.open_file(label.age, label.layout())?.ok_or_else(missing)?;
+        let table = Table::open(file, label, self.cache.clone(), self.chores.clone())?;
+        self.size_bytes.fetch_add(label.layout().len_bytes() as u64, Relaxed);
+        Ok(Arc::new(table))
+    }
+
+    /// Durably writes entries from the front of a stream, about `max_bytes` of them, as a table that is not listed.
+    /// Also says how long the disk took. `None` if there are no entries.
+    pub fn write(
+        &self,
+        age: u64,
+        entries: &mut Peekable<impl Iterator<Item = Result<Entry, DiskError>>>,
+        max_bytes: usize,
+    ) -> Result<Option<(Arc<Table>, Duration)>, DiskError> {
+        let mut writer = TableWriter::default();
+        while let Some((key, value)) = entries.next_if(|_| writer.len_bytes() < max_bytes).transpose()? {
+            writer.push(&key, value.as_deref());
+        }
+        if writer.is_empty() {
+            return Ok(None);
+        }
+        let number = self.next_number.fetch_add(1, Relaxed);
+        let (written, path, began) = (writer.finish(number), self.table_path(age, number), Instant::now());
+        let data_pages = written.layout.data_pages as u32;
+        let label = Label { age, number, data_pages, root: written.root, checksum: written.checksum };
+        let stored = patiently(|| {
+            let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+            file.write_all(&written.bytes)?;
+            file.sync_data()?;
+            sync_folder(&self.path)
+        });
+        let table = stored.map_err(|error| io_error(path.display(), error)).and_then(|()| {
+            self.count_written(written.bytes.len());
+            // Nothing depends on the new table yet, so no fault in it is damage to the index.
+            self.open_table(label).map_err(|error| DiskError::Io(error.to_string()))
+        });
+        let table = table.inspect_err(|_| unlink(&path))?;
+        table.set_listed(false);
+        Ok(Some((table, began.elapsed())))
+    }
+
+    pub fn remove(&self, file: &TableFile) {
+        unlink(&file.path);
+        self.size_bytes.fetch_sub(file.layout.len_bytes() as u64, Relaxed);
+    }
+
+    /// Removes the tables that a crash left behind.
+    pub fn sweep(&self, is_listed: impl Fn(u64) -> bool) -> Result<(), DiskError> {
+        let unlisted = list(&self.path)?.into_iter().filter(|&(_, number)| !is_listed(number));
+        unlisted.for_each(|(age, number)| unlink(&self.table_path(age, number)));
+        Ok(())
+    }
+}
+
+/// The age and number of each table's file.
+pub fn list(folder: &Path) -> Result<Vec<(u64, u64)>, DiskError> {
+    let names = || fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
+    let names = if_present(patiently(names)).map_err(|error| io_error(folder.display(), error))?;
+    let parse = |name: &str| {
+        let (age, number) = name.strip_suffix(".table")?.split_once('-')?;
+        age.parse().ok().zip(number.parse().ok())
+    };
+    Ok(names.iter().flatten().filter_map(|name| parse(name.to_str()?)).collect())
+}
+
+fn unlink(path: &Path) {
+    if let Err(error) = if_present(fs::remove_file(path)) {
+        tracing::warn!(%error, file = %path.display(), "cannot remove an unused table of the index");
+    }
+}

@@ -1,0 +1,126 @@
+//! Lays a table out in memory. Its records are, in order:
+//!
+//! | Blocks | First entry, with an empty key | Other entries |
+//! |---|---|---|
+//! | Data | | The table's own |
+//! | Partitions | The filter of its data blocks' keys | For each data block: a key that none of its own exceed, and its [`Handle`] |
+//! | The root | The [`Summary`] | The same for each partition |
+
+use super::{
+    block::{BlockWriter, Kind},
+    filter::{self, KeyHash},
+    parity::Layout,
+    records::{Handle, Stream},
+};
+use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::format;
+use std::mem;
+
+const DATA_BLOCK_BYTES: usize = 4 << 10;
+/// A partition ends at either of these. Roots stay in memory, and take one entry for each.
+const PARTITION_KEYS: usize = 2048;
+const PARTITION_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Debug, Default, Encode, Decode, CborLen)]
+pub struct Summary {
+    #[cbor(n(0), with = "format::bytes")]
+    pub first: Bytes,
+    #[cbor(n(1), with = "format::bytes")]
+    pub last: Bytes,
+    #[n(2)]
+    pub entries: u64,
+    #[n(3)]
+    pub tombstones: u64,
+    /// Of all before the root. It tells this table from another with the same number.
+    #[n(4)]
+    pub checksum: u64,
+}
+
+pub struct Written {
+    pub layout: Layout,
+    pub bytes: Vec<u8>,
+    pub root: Handle,
+    pub checksum: u64,
+}
+
+#[derive(Default)]
+pub struct TableWriter {
+    stream: Stream,
+    block: BlockWriter,
+    last: Vec<u8>,
+    summary: Summary,
+    /// Of the partition that is being filled.
+    hashes: Vec<KeyHash>,
+    blocks: Vec<(Vec<u8>, Handle)>,
+    bound_bytes: usize,
+    /// Each one's bound and record.
+    partitions: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+impl TableWriter {
+    pub fn is_empty(&self) -> bool {
+        self.summary.entries == 0
+    }
+
+    pub fn len_bytes(&self) -> usize {
+        self.stream.len_bytes()
+    }
+
+    /// Keys come in rising order.
+    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+        assert!(*key > *self.last, "{key:?} is empty or out of order");
+        if self.is_empty() {
+            self.summary.first = Bytes::copy_from_slice(key);
+        }
+        if self.block.len_bytes() >= DATA_BLOCK_BYTES {
+            self.end_block(between(&self.last, key).to_vec());
+            if self.hashes.len() >= PARTITION_KEYS || self.bound_bytes >= PARTITION_BYTES {
+                self.end_partition();
+            }
+        }
+        self.block.push(key, value);
+        self.hashes.push(KeyHash::of(key));
+        key.clone_into(&mut self.last);
+        self.summary.entries += 1;
+        self.summary.tombstones += u64::from(value.is_none());
+    }
+
+    fn end_block(&mut self, bound: Vec<u8>) {
+        self.bound_bytes += bound.len();
+        self.blocks.push((bound, self.stream.append(&self.block.finish(Kind::Data))));
+    }
+
+    fn end_partition(&mut self) {
+        let record = directory(Kind::Partition, &filter::build(&self.hashes), &self.blocks);
+        self.partitions.push((self.blocks.pop().expect("it has a block").0, record));
+        self.hashes.clear();
+        self.blocks.clear();
+        self.bound_bytes = 0;
+    }
+
+    pub fn finish(mut self, table: u64) -> Written {
+        assert!(!self.is_empty(), "a table has an entry");
+        self.end_block(self.last.clone());
+        self.end_partition();
+        let partitions = mem::take(&mut self.partitions).into_iter();
+        let partitions: Vec<_> = partitions.map(|(bound, record)| (bound, self.stream.append(&record))).collect();
+        let summary = Summary { last: self.last.into(), checksum: self.stream.checksum(), ..self.summary };
+        let root = self.stream.append(&directory(Kind::Root, &format::encode(&summary), &partitions));
+        let (layout, bytes) = self.stream.finish(table);
+        Written { layout, bytes, root, checksum: summary.checksum }
+    }
+}
+
+fn directory(kind: Kind, head: &[u8], children: &[(Vec<u8>, Handle)]) -> Vec<u8> {
+    let mut block = BlockWriter::default();
+    block.push(&[], Some(head));
+    children.iter().for_each(|(bound, handle)| block.push(bound, Some(&format::encode(handle))));
+    block.finish(kind)
+}
+
+/// A short key that is at least `low`, and below `high`.
+fn between<'a>(low: &'a [u8], high: &'a [u8]) -> &'a [u8] {
+    let shared = low.iter().zip(high).take_while(|(low, high)| low == high).count();
+    if shared + 1 < high.len() { &high[..=shared] } else { low }
+}
