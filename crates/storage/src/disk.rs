@@ -167,6 +167,8 @@ pub struct Usage {
     pub free_bytes: u64,
     /// What the index takes, and any other file of the node's that has no [`FileId`].
     pub index_bytes: u64,
+    /// All that commits and merges have written since the disk was opened.
+    pub index_written_bytes: u64,
 }
 
 pub trait Disk: Send + Sync {

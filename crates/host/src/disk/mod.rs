@@ -186,6 +186,7 @@ impl Disk for RealDisk {
         Usage {
             free_bytes: free_bytes(&self.folder).unwrap_or(0).saturating_sub(BALLAST_BYTES - held_bytes),
             index_bytes: self.index.size_bytes() + held_bytes,
+            index_written_bytes: self.index.written_bytes(),
         }
     }
 

@@ -78,7 +78,11 @@ impl Media {
     }
 
     pub(super) fn usage(&self) -> Usage {
-        Usage { free_bytes: self.room_bytes.saturating_sub(self.used_bytes()), index_bytes: self.index.size_bytes }
+        Usage {
+            free_bytes: self.room_bytes.saturating_sub(self.used_bytes()),
+            index_bytes: self.index.size_bytes,
+            ..Usage::default()
+        }
     }
 
     pub(super) fn list(&self) -> Vec<FileInfo> {
