@@ -61,6 +61,8 @@ enum Command {
     /// Drain, forget or check a node
     #[command(subcommand)]
     Node(admin::node::Command),
+    /// Once every node runs the new release, start using its format. After that, none can be rolled back
+    FinishUpgrade(admin::upgrade::Options),
     /// After losing most of a range's disks for good, go on with what is left. This may lose data
     Recover(admin::recover::Options),
     /// Create, list or revoke access keys
@@ -89,6 +91,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Status(options) => options.run(&client.connect()?).await,
         Command::Verify(options) => options.run(&client.connect()?).await,
         Command::Node(command) => command.run(&client.connect()?).await,
+        Command::FinishUpgrade(options) => options.run(&client.connect()?).await,
         Command::Recover(options) => options.run(&client.connect()?).await,
         Command::Key(command) => command.run(&client.connect()?).await,
         Command::Bench(options) => options.run(&client.connect()?).await,

@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_replication as today;
-use oncekv_types::{Epoch, Key, NodeId, RangeId, ReplicaId, format};
+use oncekv_types::{Epoch, Format, Key, NodeId, RangeId, ReplicaId, format};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ pub fn command(bytes: &[u8]) -> Result<Bytes, Error> {
         return Ok(Bytes::new());
     }
     let Proposal { command, id } = decode(bytes)?;
-    Ok(today::Proposal { command: command.into(), id: id.into() }.encode())
+    Ok(today::Proposal { command: command.into(), id: id.into() }.encode(Format(2)))
 }
 
 /// A ballot in today's bytes.

@@ -5,17 +5,17 @@ use crate::{
     config::LEAST_CAPACITY,
     discovery,
     disk::{self, RealDisk},
-    driver::{self, Door, Driver},
+    driver::{self, Door, Driver, Inbox},
     folder::{Charter, Folder},
     founding::{self, Admission},
     peers::Peers,
     tls::PeerTls,
 };
 use anyhow::{Result, anyhow};
-use oncekv_node::{Node, Settings, Start};
+use oncekv_node::{Event, Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::BootId;
-use std::{sync::Arc, time::Instant};
+use std::{convert::Infallible, sync::Arc, time::Instant};
 use tokio::{net::TcpListener, task::spawn_blocking};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -81,7 +81,9 @@ impl Site {
             () = self.stop.cancelled() => return Ok(()),
             admission = admission => admission?,
         };
+        peers.learn_formats(self.folder.formats());
         if let Some(admission) = &admission {
+            peers.learn_formats(admission.formats);
             peers.enrol(charter.insert(admission.charter.clone()).clone());
         }
 
@@ -111,12 +113,15 @@ impl Site {
             self.config.storage.cache.map_or((capacity_bytes / 128).clamp(32 << 20, 128 << 20), |size| size.0);
         let disk = RealDisk::open(path, disk_id, cache_bytes)?;
 
+        let formats = admission
+            .as_ref()
+            .map_or(self.folder.formats(), |admission| admission.formats.merge(self.folder.formats()));
         let (charter, known) = admission.map(|admission| (admission.charter, admission.known)).unzip();
         let genesis = charter.as_ref().map(|charter| charter.genesis.clone());
-        let start = Start { boot, known: known.unwrap_or_default(), genesis };
+        let start = Start { boot, known: known.unwrap_or_default(), genesis, formats };
         let node = Node::open(self.settings(capacity_bytes), disk.clone(), start, driver::now(self.began));
         let node = node.inspect_err(|_| disk.close())?;
-        charter.map(|charter| self.folder.enrol(charter)).transpose()?;
+        charter.map(|charter| self.folder.enrol(charter, formats)).transpose()?;
         tracing::info!(name = self.config.name, capacity_bytes, "the node is running");
         Ok((node, disk))
     }
@@ -137,7 +142,20 @@ impl Site {
         settings
     }
 
-    async fn run(&self, driver: Driver, peers: &Peers) -> Result<()> {
+    /// Makes each later format that the node hears of durable, and tells it so.
+    async fn store_formats(self: &Arc<Self>, peers: &Peers, inbox: &Inbox) -> Result<Infallible> {
+        let mut heard = peers.formats.subscribe();
+        loop {
+            let stored = self.folder.formats();
+            let formats = *heard.wait_for(|formats| *formats != stored).await?;
+            let site = self.clone();
+            spawn_blocking(move || site.folder.store_formats(formats)).await??;
+            tracing::info!(required = %formats.required, active = %formats.active, "the cluster's format has risen");
+            inbox.post(Event::FormatsStored(formats));
+        }
+    }
+
+    async fn run(self: &Arc<Self>, driver: Driver, peers: &Peers) -> Result<()> {
         let inbox = driver.inbox.clone();
         peers.admit(inbox.clone());
         self.door.lead_to(Some(inbox.clone()));
@@ -145,6 +163,7 @@ impl Site {
             biased;
             refusal = peers.ousted() => Err(refusal.into()),
             Err(stranded) = discovery::run(&self.config, peers) => Err(stranded),
+            Err(error) = self.store_formats(peers, &inbox) => Err(error),
             ended = AbortOnDropHandle::new(tokio::spawn(driver.run(self.stop.clone()))) => Ok(ended??),
         }
     }

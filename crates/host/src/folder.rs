@@ -8,7 +8,8 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_node::Genesis;
-use oncekv_types::format;
+use oncekv_types::{Format, Formats, Release, format};
+use parking_lot::Mutex;
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
     io::ErrorKind,
@@ -18,8 +19,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Of the folder's layout, the identity, and the index's files.
-const FORMAT: u16 = 2;
 /// An empty file that `oncekv init` leaves. It lets the folder found a cluster, and goes once the folder has one.
 const FOUNDER_MARK: &str = "founder";
 /// A process that has been killed keeps its folder and ports until its last writes have ended.
@@ -54,18 +53,28 @@ pub struct Identity {
     /// they don't shrink when a node restarts while something else fills its disk.
     #[n(4)]
     pub offered_bytes: u64,
+    /// Unknown until it has a charter.
+    #[n(5)]
+    pub formats: Formats,
 }
 
 impl Identity {
+    /// What a release must have to open the folder.
+    fn format(&self) -> Format {
+        self.formats.required.max(Format::OLDEST)
+    }
+
     /// The format's number comes first, and by itself, so that any release can read it.
     fn to_bytes(&self) -> Vec<u8> {
-        [format::encode(&FORMAT), format::encode(self)].concat()
+        [format::encode(&self.format()), format::encode(self)].concat()
     }
 }
 
 pub struct Folder {
     pub path: PathBuf,
+    /// As it was found.
     pub identity: Identity,
+    latest: Mutex<Identity>,
     _lock: File,
 }
 
@@ -87,6 +96,7 @@ impl Folder {
             disk: DiskId(rand::random()),
             charter: None,
             offered_bytes: 0,
+            formats: Formats::default(),
         });
         for (what, stored, wanted) in
             [("cluster", &identity.cluster, &config.cluster), ("node", &identity.name, &config.name)]
@@ -102,7 +112,7 @@ impl Folder {
             Err(error) if is_optional && error.kind() == ErrorKind::StorageFull => {}
             written => written.with_context(|| format!("cannot write to {shown}"))?,
         }
-        let folder = Self { path: path.clone(), identity, _lock };
+        let folder = Self { path: path.clone(), latest: identity.clone().into(), identity, _lock };
         if folder.identity.charter.is_some() {
             folder.unmark()?;
         }
@@ -133,7 +143,7 @@ impl Folder {
     pub fn visit(path: &Path) -> Result<Self> {
         let _lock = lock(path)?;
         let identity = read_identity(path)?.with_context(|| format!("{} is not a node's folder", path.display()))?;
-        Ok(Self { path: path.into(), identity, _lock })
+        Ok(Self { path: path.into(), latest: identity.clone().into(), identity, _lock })
     }
 
     /// False once the file system has been unmounted, or while its device fails every read.
@@ -141,12 +151,25 @@ impl Folder {
         identity_file(&self.path).is_within_reach()
     }
 
-    pub fn enrol(&self, charter: Charter) -> Result<()> {
-        let identity = Identity { charter: Some(charter), ..self.identity.clone() };
-        identity_file(&self.path)
-            .write(&identity.to_bytes())
-            .with_context(|| format!("cannot write to {}", self.path.display()))?;
+    pub fn enrol(&self, charter: Charter, formats: Formats) -> Result<()> {
+        self.latest.lock().charter = Some(charter);
+        self.store_formats(formats)?;
         self.unmark()
+    }
+
+    pub fn formats(&self) -> Formats {
+        self.latest.lock().formats
+    }
+
+    /// Afterwards, a release that lacks the required format refuses the folder.
+    pub fn store_formats(&self, formats: Formats) -> Result<()> {
+        let mut latest = self.latest.lock();
+        let identity = Identity { formats: latest.formats.merge(formats), ..latest.clone() };
+        Release::this().check(identity.formats)?;
+        let written = identity_file(&self.path).write(&identity.to_bytes());
+        written.with_context(|| format!("cannot write to {}", self.path.display()))?;
+        *latest = identity;
+        Ok(())
     }
 }
 
@@ -170,9 +193,10 @@ fn lock(path: &Path) -> Result<File> {
 fn read_identity(path: &Path) -> Result<Option<Identity>> {
     let (file, failed) = (identity_file(path), || format!("cannot read the identity in {}", path.display()));
     let Some(bytes) = file.read().with_context(failed)? else { return Ok(None) };
-    let format: u16 = format::decode(&bytes).with_context(failed)?;
-    ensure!(format == FORMAT, "{} is in format {format}, and this release reads format {FORMAT}", path.display());
-    format::decode(&bytes[minicbor::len(FORMAT)..]).map(Some).with_context(failed)
+    let (format, shown, name) = (format::decode(&bytes).with_context(failed)?, path.display(), Release::this().name);
+    ensure!(Format::NEWEST >= format, "{shown} is in format {format}, which release {name} lacks; install a later one");
+    ensure!(Format::OLDEST <= format, "{shown} is in format {format}; `oncekv serve` converts it");
+    format::decode(&bytes[minicbor::len(format)..]).map(Some).with_context(failed)
 }
 
 /// Storage removes files that it takes for its own, so it gets no folder that holds anyone else's.

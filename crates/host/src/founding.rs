@@ -18,7 +18,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use itertools::Itertools;
 use oncekv_node::Genesis;
-use oncekv_types::NodeInfo;
+use oncekv_types::{Formats, NodeInfo};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -31,6 +31,7 @@ pub struct Admission {
     pub charter: Charter,
     /// The member that answered comes first.
     pub known: Vec<NodeInfo>,
+    pub formats: Formats,
 }
 
 /// What one round of asking found, if it found no running member.
@@ -91,8 +92,10 @@ fn found_cluster(founders: Vec<Card>) -> Result<Admission> {
     let hosts = known.iter().map(|info| &info.host).unique().count();
     ensure!(hosts >= known.len().min(3), "replicas never share a `host`, and the founders have only {hosts}");
     tracing::info!(founders = known.iter().map(|info| &info.name).join(", "), "founding a new cluster");
+    let newest = founders.iter().map(|card| card.release.newest_format).min().expect("this node is one");
+    let formats = Formats::at(newest);
     let genesis = Genesis { founders: founders.into_iter().map(|card| (card.info, card.boot)).collect() };
-    Ok(Admission { charter: Charter { id: ClusterId(rand::random()), genesis }, known })
+    Ok(Admission { charter: Charter { id: ClusterId(rand::random()), genesis }, known, formats })
 }
 
 /// For a node that has a cluster: waits until another member of it is running. Fails if only strangers answer.
@@ -127,7 +130,11 @@ async fn survey(config: &Config, peers: &Peers) -> Result<Admission, Survey> {
                 continue;
             }
             Ok((card, Standing::Running { charter, members })) => {
-                return Ok(Admission { charter, known: [card.info].into_iter().chain(members).collect() });
+                return Ok(Admission {
+                    charter,
+                    known: [card.info].into_iter().chain(members).collect(),
+                    formats: card.formats,
+                });
             }
             Ok((_, Standing::Fresh { founders })) if founders.is_empty() => {
                 found.obstacles.push(format!("{address}: its folder is empty, and `oncekv init` has not marked it"))

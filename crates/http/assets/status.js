@@ -61,6 +61,7 @@ const COLUMNS = {
   Node: (node) => node.name,
   State: (node) => element("span", state(node), { className: state(node) }),
   Host: (node) => (node.zone ? `${node.host} (${node.zone})` : node.host),
+  Release: (node) => node.metrics.release.name || "–",
   Replicas: (node) => count(node.replicas),
   Leaders: (node) => count(node.leaders),
   "Live data": (node) => bytes(node.live_bytes),
@@ -72,6 +73,7 @@ function show(status) {
   const totals = {
     "Nodes up": `${sum(status.nodes, (node) => node.up)} of ${status.nodes.length}`,
     Ranges: count(status.ranges) + (status.ranges_moving ? `, ${count(status.ranges_moving)} moving` : ""),
+    Format: Math.max(0, ...status.nodes.map((node) => node.metrics.formats.active)) || "–",
     Keys: count(status.keys),
     "Live data": bytes(status.live_bytes),
     "Left to repair": bytes(status.repair_bytes),

@@ -9,7 +9,7 @@ use http::StatusCode;
 use http_body_util::{BodyExt, Limited};
 use oncekv_access::Role;
 use oncekv_gate::Upload;
-use oncekv_types::{Change, Error, Key, NodeStatus, Request, Value, Write, drain_key, node_key};
+use oncekv_types::{Change, Error, Format, Key, NodeStatus, Request, Value, Write, drain_key, node_key};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -51,6 +51,19 @@ impl Api {
         }
         self.change(drain_key(&node.name), Change::Delete).await?;
         self.change(node_key(&node.name), Change::Delete).await
+    }
+
+    /// The caller names the format, so that it never gets a later one than it has checked.
+    pub(crate) async fn require_format(&self, call: &Call, number: &str) -> Result<Reply, Failure> {
+        call.grant.require(Role::Admin)?;
+        let format = Format(number.parse().map_err(|_| Failure::bad("bad_format", "a format is a number"))?);
+        let not_upgraded = |message| Failure::new(StatusCode::CONFLICT, "not_upgraded", message);
+        let common = self.status().await?.common_format().map_err(|obstacle| not_upgraded(obstacle.to_string()))?;
+        if common < format {
+            return Err(not_upgraded(format!("the nodes' newest format is {common}")));
+        }
+        self.service.call(Request::RequireFormat(format)).await?;
+        Ok(body::empty(StatusCode::NO_CONTENT))
     }
 
     /// Passes on the requests that `verify` and `recover` are made of, in the form that this release gives them.

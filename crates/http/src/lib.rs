@@ -113,6 +113,8 @@ impl Api {
             (["v1", "drains", name], "PUT") => self.set_drain(&call, name, true).await,
             (["v1", "drains", name], "DELETE") => self.set_drain(&call, name, false).await,
             (["v1", "drains", _], _) => Err(Failure::method("PUT, DELETE")),
+            (["v1", "formats", format], "PUT") => self.require_format(&call, format).await,
+            (["v1", "formats", _], _) => Err(Failure::method("PUT")),
             (["v1", "maintenance"], "POST") => self.maintain(&call, upload).await,
             (["v1", "maintenance" | "delete"], _) => Err(Failure::method("POST")),
             _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; keys are under /v1/kv/")),

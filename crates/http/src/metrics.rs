@@ -71,6 +71,12 @@ impl Page {
 
     fn node(&self, node: &NodeMetrics) {
         let disk = &node.disk;
+        let release = Opts::new("oncekv_release_info", "Always 1. Its label names the node's release");
+        let release = Gauge::with_opts(release.const_label("release", &node.release.name)).expect(VALID);
+        release.set(1.0);
+        self.add(release);
+        self.figure("format_newest", node.release.newest_format.0, "The newest format that the node's release has");
+        self.figure("format_active", node.formats.active.0, "The format that the node writes");
         self.figure("replicas", node.replicas, "Replicas on this node");
         self.figure("replicas_recovering", node.replicas_recovering, "Replicas that are copying, or may not vote yet");
         self.figure("leaders", node.leaders, "Ranges that this node leads");

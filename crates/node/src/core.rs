@@ -88,7 +88,7 @@ impl Core {
             scans: Scans::default(),
             checks: Checks::default(),
             recovery: Recovery::default(),
-            cluster: Cluster::new(&settings, own),
+            cluster: Cluster::new(&settings, own, start.formats),
             metrics: NodeMetrics::default(),
             waiters: Waiters::default(),
             spawned: Vec::new(),
@@ -159,6 +159,7 @@ impl Core {
                     None => {}
                 }
             }
+            Event::FormatsStored(formats) => self.cluster.formats.on_stored(formats),
             Event::Tick => self.tick()?,
             Event::Stop => self.begin_stop(),
         }

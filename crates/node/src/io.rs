@@ -2,7 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{Done, Job, JobId};
-use oncekv_types::{Answer, BootId, Moment, NodeId, NodeInfo, Request};
+use oncekv_types::{Answer, BootId, Formats, Moment, NodeId, NodeInfo, Request};
 use oncekv_wire::Message;
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ pub struct Start {
     pub known: Vec<NodeInfo>,
     /// Used only if the disk is empty, and the genesis names this run.
     pub genesis: Option<Genesis>,
+    /// As last stored, or as the member that admitted the node had them.
+    pub formats: Formats,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,6 +60,8 @@ pub enum Event {
         id: JobId,
         done: Done,
     },
+    /// Answers [`Effect::StoreFormats`].
+    FormatsStored(Formats),
     Tick,
     /// Begins a clean stop: the node hands over its ranges, and finishes its requests.
     Stop,
@@ -80,6 +84,8 @@ pub enum Effect {
     },
     /// A node's address, before the first message to it and when it changes.
     Meet(NodeInfo),
+    /// To be made durable, for the next [`Start`]. If the release lacks the required format, the node must end.
+    StoreFormats(Formats),
     /// The clean stop is finished.
     Stopped,
 }

@@ -8,6 +8,7 @@ const MIB: u64 = 1 << 20;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub info: NodeInfo,
+    pub release: oncekv_types::Release,
     pub storage: oncekv_storage::Settings,
     /// A range splits above either of these.
     pub range_max_bytes: u64,
@@ -40,6 +41,7 @@ impl Settings {
         let (range_max_keys, repair_after) = (1_000_000, Duration::from_secs(600));
         Self {
             info,
+            release: oncekv_types::Release::this(),
             storage: oncekv_storage::Settings::new(capacity_bytes),
             range_max_bytes,
             range_max_keys,

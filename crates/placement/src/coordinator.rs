@@ -7,13 +7,14 @@ use crate::{
     Settings,
     atlas::Atlas,
     feed::{self, Subject},
+    formats,
     node::{Contact, Slot},
     plan::{Memory, Planner},
     shares::{self, Outlook},
     status,
 };
 use oncekv_types::{
-    ClusterStatus, Moment, NodeId, NodeInfo, Order, RangeId, Report, Route, RouteTable, Unique, Update,
+    ClusterStatus, Formats, Moment, NodeId, NodeInfo, Order, RangeId, Report, Route, RouteTable, Unique, Update,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -32,6 +33,7 @@ pub struct Coordinator {
     atlas: Atlas,
     outlook: Outlook,
     memory: Memory,
+    formats: Formats,
     /// Whether it knows enough to give orders.
     informed: bool,
     /// Bytes that nodes have received to catch up, fading with age.
@@ -50,6 +52,7 @@ impl Coordinator {
             atlas: Atlas::new(id),
             outlook: Outlook::default(),
             memory: Memory::default(),
+            formats: Formats::default(),
             informed: false,
             recently_copied_bytes: 0.0,
         };
@@ -100,7 +103,8 @@ impl Coordinator {
         let (subjects, cursor) = self.atlas.feed.read(cursor, ration);
         let (routes, nodes, forgotten) = Default::default();
         let hurry = self.memory.is_hurried(now);
-        let mut update = Update { routes, nodes, forgotten, orders, hurry, answers, accepted, cursor };
+        let mut update =
+            Update { routes, nodes, forgotten, orders, hurry, answers, accepted, cursor, formats: self.formats };
         for subject in subjects {
             match subject {
                 Subject::Range(id) => update.routes.push(self.atlas.ranges[&id].route.clone()),
@@ -121,6 +125,7 @@ impl Coordinator {
         self.take_seeds(now);
         self.memory.expire_orders(&mut self.atlas, now);
         self.outlook = shares::refresh(&mut self.atlas, now, elapsed, &self.settings);
+        self.formats = formats::of_cluster(&self.atlas.nodes.all);
         self.recently_copied_bytes *= COPY_RATE_WINDOW.div_duration_f64(COPY_RATE_WINDOW + elapsed);
         let heard_all = || self.atlas.nodes.all.iter().all(|node| node.is_synced());
         self.informed |= self.seeds.is_empty() && (now - self.started >= self.settings.patience || heard_all());

@@ -9,6 +9,7 @@
 mod atlas;
 mod coordinator;
 mod feed;
+mod formats;
 mod node;
 mod plan;
 mod range;
@@ -19,6 +20,7 @@ mod status;
 pub mod survivors;
 
 pub use coordinator::Coordinator;
+pub use formats::FormatKeeper;
 pub use reporter::Reporter;
 pub use settings::Settings;
 pub use status::local_status;

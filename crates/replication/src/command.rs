@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use oncekv_types::{
-    Attributes, Condition, Descriptor, Epoch, Fingerprint, Key, Member, NodeId, Position, RangeId, Span, Unique,
+    Attributes, Condition, Descriptor, Epoch, Fingerprint, Format, Key, Member, NodeId, Position, RangeId, Span, Unique,
 };
 
 /// A command with a `generation` does nothing unless the range's descriptor still has that one.
@@ -110,14 +110,24 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    pub fn encode(&self) -> Bytes {
+    /// Uses nothing that is later than the `active` format.
+    pub fn encode(&self, active: Format) -> Bytes {
+        assert!(active >= Format::OLDEST, "format {active} is not one of ours");
+        #[cfg(feature = "next-format")]
+        if let Some(bytes) = crate::next_format::encode(self, active) {
+            return bytes;
+        }
         format::encode(self)
     }
 
     /// For bytes from a peer or the disk. An entry that fails must be kept out of the log, since it can be neither
     /// applied nor skipped.
     pub fn check(bytes: &[u8]) -> Result<Option<Self>, format::Malformed> {
-        (!bytes.is_empty()).then(|| format::decode(bytes)).transpose()
+        #[cfg(feature = "next-format")]
+        if let Some(proposal) = crate::next_format::decode(bytes) {
+            return Ok(Some(proposal));
+        }
+        (!bytes.is_empty()).then(|| format::decode_whole(bytes)).transpose()
     }
 
     /// For an entry of the log. `None` for the empty one that a new leader appends.

@@ -23,6 +23,8 @@ mod leader;
 mod log;
 mod members;
 mod memory;
+#[cfg(feature = "next-format")]
+mod next_format;
 mod unreadable;
 
 pub use command::{Command, Proposal, Put, WriteCommand};

@@ -20,6 +20,7 @@ mod network;
 mod outage;
 mod process;
 mod record;
+mod releases;
 mod script;
 mod seeds;
 mod shape;

@@ -33,6 +33,8 @@ pub struct Machine {
     pub held_down: bool,
     /// It is down for good.
     pub destroyed: bool,
+    /// Why its release was refused, when it last tried to start or ended.
+    pub refusal: Option<oncekv_types::Unsupported>,
     /// When a job last changed its disk.
     pub(crate) changed_at: Duration,
     pub(crate) id: NodeId,
@@ -80,6 +82,7 @@ impl Cluster {
             wall_skew_ms: 0,
             held_down: false,
             destroyed: false,
+            refusal: None,
             changed_at: Duration::ZERO,
             powered: true,
             process: None,
@@ -114,12 +117,14 @@ impl Cluster {
         let _span = tracing::error_span!("n", node).entered();
         let others = self.nodes().filter(|&other| other != node);
         let known = others.map(|other| self.machines[other].settings.info.clone()).collect();
+        let Some(formats) = self.formats_at_start(node) else { return };
         let machine = &mut self.machines[node];
         let fuse = machine.fuse.take();
         machine.powered = true;
         machine.disk.set_fuse(fuse);
         let now = machine.clocks(self.now, Duration::ZERO);
-        let opened = Node::open(machine.settings.clone(), machine.disk.clone(), Start { boot, known, genesis }, now);
+        let opened =
+            Node::open(machine.settings.clone(), machine.disk.clone(), Start { boot, known, genesis, formats }, now);
         machine.disk.set_fuse(None);
         match opened {
             _ if fuse.is_some() => self.restart_soon(node),

@@ -178,6 +178,7 @@ impl Cluster {
                 let time = self.dice.spread(self.machines[life.node].disk_time.clone()) * slowness + drag;
                 self.plan(self.now + time, Happening::Perform(life, id));
             }
+            Effect::StoreFormats(formats) => self.store_formats(life, formats),
             Effect::Stopped => {
                 self.coverage.hit("node: clean stop finished");
                 self.end_process(life.node);

@@ -7,12 +7,15 @@ use oncekv_wire::{Message, Reply};
 use std::time::Duration;
 
 type Censor = Box<dyn FnMut(usize, usize, &Message) -> bool>;
+type Alter = Box<dyn FnMut(usize, &mut Message)>;
 type Drag = Box<dyn Fn(usize, &Job) -> Duration>;
 
 #[derive(Default)]
 pub struct Script {
     /// Takes the sender, the receiver and a message, and says whether that is lost.
     pub censor: Option<Censor>,
+    /// Takes the receiver and a message that it is about to read.
+    pub alter: Option<Alter>,
     /// Takes a node and a job, and says how much longer its disk takes over that.
     pub drag: Option<Drag>,
     /// While this is set, leaders get these orders in place of placement's.
@@ -22,6 +25,7 @@ pub struct Script {
 impl Cluster {
     /// Takes a message that `node` is about to read.
     pub(crate) fn dictate(&mut self, node: usize, message: &mut Message) {
+        self.script.alter.iter_mut().for_each(|alter| alter(node, message));
         let machine = &self.machines[node];
         if let Message::Return { result: Ok(Reply::Update(update)), .. } = message
             && let (Some(orders), Some(process)) = (&self.script.orders, &machine.process)

@@ -13,6 +13,8 @@ pub struct Shape {
     /// Those beyond the founders join.
     pub nodes: usize,
     pub founders: usize,
+    /// Nodes take them in turn. Zero for none.
+    pub zones: usize,
     /// Every node's, but for its name.
     pub settings: Settings,
     pub conditions: Conditions,
@@ -32,6 +34,7 @@ impl Default for Shape {
         Self {
             nodes: 3,
             founders: 3,
+            zones: 0,
             settings,
             conditions: Conditions::default(),
             disk_time: us(200)..ms(4),
@@ -107,6 +110,7 @@ impl Shape {
         Self {
             nodes,
             founders: dice.within(3..=nodes),
+            zones: 0,
             settings,
             conditions: Conditions { delay: us(50)..dice.pick(&[us(400), ms(4), ms(25)]), ..Conditions::default() },
             disk_time: us(100)..dice.pick(&[ms(1), ms(12), ms(50)]),
@@ -118,7 +122,9 @@ impl Shape {
 
     pub(crate) fn settings(&self, node: usize) -> Settings {
         let name = format!("n{node}");
-        let info = NodeInfo { peer_address: format!("{name}:1"), host: name.clone(), name, ..NodeInfo::default() };
+        let zone = node.checked_rem(self.zones).map_or(String::new(), |zone| format!("z{zone}"));
+        let info =
+            NodeInfo { zone, peer_address: format!("{name}:1"), host: name.clone(), name, ..NodeInfo::default() };
         Settings { info, ..self.settings.clone() }
     }
 }

@@ -1,6 +1,6 @@
 //! Nodes, and what operators are told about them.
 
-use crate::{Key, NodeId, Space};
+use crate::{Formats, Key, NodeId, Release, Space};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -145,6 +145,11 @@ pub struct NodeMetrics {
     pub open_scans: u64,
     #[n(9)]
     pub disk: DiskMetrics,
+    #[n(10)]
+    pub release: Release,
+    /// As this node has stored them.
+    #[n(11)]
+    pub formats: Formats,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -35,6 +35,14 @@ pub fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     minicbor::decode(bytes).map_err(|error| Malformed { kind: std::any::type_name::<T>(), reason: error.to_string() })
 }
 
+/// Also refuses fields that it doesn't know. For what every replica must take in the same way.
+pub fn decode_whole<T: Encoded>(bytes: &[u8]) -> Result<T, Malformed> {
+    let record: T = decode(bytes)?;
+    let unknown =
+        || Malformed { kind: std::any::type_name::<T>(), reason: "it has a field from a later format".into() };
+    (minicbor::len(&record) == bytes.len()).then_some(record).ok_or_else(unknown)
+}
+
 /// For `#[cbor(decode_with)]` on every `Option` or `skip_if` field that has an enum anywhere inside it.
 ///
 /// Left to itself, `minicbor` takes such a field for absent when it meets an unknown variant, and so would drop a

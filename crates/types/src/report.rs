@@ -1,6 +1,6 @@
 //! What nodes tell placement, and what it answers. Any of it may be lost, repeated or reordered.
 
-use crate::{BootId, Descriptor, Epoch, NodeId, NodeInfo, NodeMetrics, RangeId, Route, Tally, Unique};
+use crate::{BootId, Descriptor, Epoch, Formats, NodeId, NodeInfo, NodeMetrics, RangeId, Route, Tally, Unique};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -153,4 +153,6 @@ pub struct Update {
     pub accepted: bool,
     #[n(7)]
     pub cursor: FeedCursor,
+    #[n(8)]
+    pub formats: Formats,
 }

@@ -2,8 +2,8 @@
 
 use crate::format;
 use crate::{
-    Attributes, ClusterStatus, Cursor, Descriptor, Item, Key, NodeId, NodeInfo, NodeMetrics, Page, PageSize, Position,
-    Route, Scan, Span, Tally, Unique, Value, Version,
+    Attributes, ClusterStatus, Cursor, Descriptor, Format, Item, Key, NodeId, NodeInfo, NodeMetrics, Page, PageSize,
+    Position, Route, Scan, Span, Tally, Unique, Value, Version,
 };
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -180,6 +180,9 @@ pub enum Request {
         #[n(1)]
         room_bytes: u32,
     },
+    /// `Done`. **Can't be undone.** Has the cluster move to this format, which every node's release must have.
+    #[n(20)]
+    RequireFormat(#[n(0)] Format),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -14,9 +14,6 @@ use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{BootId, Change, Epoch, Request, Response, Route, ScanEntry, Unique, Value};
 use serde::{Deserialize, Serialize};
 
-/// The version of everything in this crate. Peers exchange it when they connect.
-pub const VERSION: u16 = 2;
-
 /// Each pair of nodes has one ordered connection for each lane, each way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(index_only)]

@@ -4,6 +4,7 @@ pub mod keys;
 pub mod node;
 pub mod recover;
 pub mod status;
+pub mod upgrade;
 pub mod verify;
 
 use crate::connect::Cluster;

@@ -5,7 +5,7 @@ use crate::{
     output::{bytes, counted, table, time},
 };
 use anyhow::{Result, ensure};
-use oncekv_types::{ClusterStatus, Health, NodeStatus, REPLICAS};
+use oncekv_types::{ClusterStatus, Formats, Health, NodeStatus, NotUpgraded, REPLICAS};
 use std::{
     collections::BTreeSet,
     time::{Duration, Instant},
@@ -109,6 +109,21 @@ impl Findings {
         }
     }
 
+    fn upgrade(&mut self, status: &ClusterStatus) {
+        let Formats { required, active } = status.formats();
+        let newest = status.nodes.iter().map(|node| node.metrics.release.newest_format).max().unwrap_or_default();
+        if required > active {
+            self.add(format!("Format {required} becomes active once every node is up, in a release that has it"), None);
+        } else if newest > active {
+            let step = match status.common_format() {
+                Ok(_) => Some("`oncekv finish-upgrade`, once you are sure of the new release".into()),
+                Err(NotUpgraded::Behind { node, .. }) => Some(format!("upgrade {node}, or roll the others back")),
+                Err(NotUpgraded::Down(_) | NotUpgraded::Unknown) => None,
+            };
+            self.add(format!("An upgrade is under way: format {active} is active, so nodes can be rolled back"), step);
+        }
+    }
+
     fn of(status: &ClusterStatus) -> Self {
         let mut findings = Self::default();
         if !status.complete {
@@ -134,6 +149,7 @@ impl Findings {
         } else if status.health == Health::Degraded && findings.steps.is_empty() {
             findings.steps.push("nothing; the cluster is repairing itself".into());
         }
+        findings.upgrade(status);
         findings
     }
 }
@@ -154,7 +170,7 @@ fn verdict(status: &ClusterStatus) -> String {
     }
 }
 
-fn row(node: &NodeStatus) -> [String; 8] {
+fn row(node: &NodeStatus) -> [String; 9] {
     let disk = &node.metrics.disk;
     let written = match disk.saved_bytes_total {
         0 => "-".into(),
@@ -169,6 +185,7 @@ fn row(node: &NodeStatus) -> [String; 8] {
     [
         node.name.clone(),
         state.into(),
+        Some(&*node.metrics.release.name).filter(|name| !name.is_empty()).unwrap_or("-").into(),
         node.replicas.to_string(),
         node.leaders.to_string(),
         live,
@@ -188,15 +205,19 @@ fn render(status: &ClusterStatus) -> String {
         "".into()
     };
     lines.push(format!("\n{}, {}{moving}\n", counted(status.keys, "key"), bytes(status.live_bytes)));
-    let header = ["NODE", "STATE", "REPLICAS", "LEADERS", "LIVE", "USED", "CAPACITY", "WRITTEN/SAVED"];
-    lines.push(table(header, 2, status.nodes.iter().map(row)));
+    let header = ["NODE", "STATE", "RELEASE", "REPLICAS", "LEADERS", "LIVE", "USED", "CAPACITY", "WRITTEN/SAVED"];
+    lines.push(table(header, 3, status.nodes.iter().map(row)));
     lines.join("\n")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_types::{DiskMetrics, NodeMetrics};
+    use oncekv_types::{DiskMetrics, Format, NodeMetrics, Release};
+
+    fn release(name: &str, newest_format: u16) -> Release {
+        Release { name: name.into(), oldest_format: Format(2), newest_format: Format(newest_format) }
+    }
 
     fn healthy() -> ClusterStatus {
         let disk = DiskMetrics {
@@ -214,7 +235,12 @@ mod tests {
             leaders: 4,
             live_bytes: 1_500_000_000,
             used_bytes: 1_600_000_000,
-            metrics: NodeMetrics { disk: disk.clone(), ..Default::default() },
+            metrics: NodeMetrics {
+                disk: disk.clone(),
+                release: release("0.2.0", 2),
+                formats: Formats::at(Format(2)),
+                ..Default::default()
+            },
             ..Default::default()
         };
         ClusterStatus {
@@ -245,6 +271,15 @@ mod tests {
         status.nodes[1].metrics.disk.damaged_values_total = 1;
         (status.nodes[2].up, status.nodes[2].silent_seconds) = (false, 250);
         insta::assert_snapshot!(render(&status));
+    }
+
+    #[test]
+    fn an_upgrade_is_led_step_by_step() {
+        let mut status = healthy();
+        status.nodes[0].metrics.release = release("0.3.0", 3);
+        let begun = render(&status);
+        status.nodes.iter_mut().for_each(|node| node.metrics.release = release("0.3.0", 3));
+        insta::assert_snapshot!([begun, render(&status)].join("\n\n"));
     }
 
     #[test]

@@ -123,6 +123,7 @@ impl Driver {
                 }
                 self.peers.meet(peer);
             }
+            Effect::StoreFormats(formats) => self.peers.learn_formats(formats),
             Effect::Stopped => self.stopped = true,
         }
     }

@@ -10,14 +10,16 @@ use crate::{
 use anyhow::{Result, ensure};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    BootId, NodeId, NodeInfo,
+    BootId, Formats, NodeId, NodeInfo, Release, Unsupported,
     format::{self, Encoded},
 };
-use oncekv_wire::{Lane, VERSION};
+use oncekv_wire::Lane;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const MAGIC: &[u8; 6] = b"oncekv";
+/// Of the greeting alone. What may follow it is settled by the two [`Card`]s.
+const VERSION: u16 = 2;
 const MAX_RECORD_BYTES: usize = 1 << 20;
 
 /// One running process.
@@ -30,6 +32,26 @@ pub struct Card {
     /// Of two live nodes with one name, the one that has run for longer keeps it.
     #[n(2)]
     pub uptime: Duration,
+    #[n(3)]
+    pub release: Release,
+    /// Unknown until it has a cluster.
+    #[n(4)]
+    pub formats: Formats,
+}
+
+impl Card {
+    /// Two nodes talk in the later of their active formats, provided that both their releases can be in the cluster.
+    pub fn agree(&self, other: &Card) -> Result<(), Refusal> {
+        let formats = self.formats.merge(other.formats);
+        if formats == Formats::default() {
+            return Ok(());
+        }
+        [other, self].into_iter().try_for_each(|card| {
+            let refuse =
+                |reason: Unsupported| Refusal::Release { node: card.info.name.clone(), reason: reason.to_string() };
+            card.release.check(formats).map_err(refuse)
+        })
+    }
 }
 
 #[derive(Encode, Decode, CborLen)]
@@ -110,6 +132,21 @@ pub enum Refusal {
     #[error("it is not running yet")]
     #[n(3)]
     NotReady,
+    #[error("{node} can't be in this cluster: {reason}")]
+    #[n(4)]
+    Release {
+        #[n(0)]
+        node: String,
+        #[n(1)]
+        reason: String,
+    },
+}
+
+impl Refusal {
+    /// Whether the caller, which has this name, must end.
+    pub fn ousts(&self, name: &str) -> bool {
+        matches!(self, Self::NameTaken(_)) || matches!(self, Self::Release { node, .. } if node == name)
+    }
 }
 
 pub async fn send(stream: &mut (impl AsyncWrite + Unpin), record: &impl Encoded) -> Result<()> {

@@ -91,7 +91,7 @@ impl Peers {
             Purpose::Link { to, .. } if to != self.info.id() => Err(Refusal::OtherNode(self.info.name.clone())),
             Purpose::Ask | Purpose::Link { .. } => match self.namesake(&hello.from).await {
                 Some(other) if other.uptime > hello.from.uptime => Err(Refusal::NameTaken(other.info)),
-                _ => Ok(()),
+                _ => self.card().agree(&hello.from),
             },
         }
     }

@@ -21,7 +21,7 @@ use crate::{
 use anyhow::{Context, Result};
 use hello::{Hello, Purpose, Reply, Welcome};
 use oncekv_node::Event;
-use oncekv_types::{BootId, NodeId, NodeInfo};
+use oncekv_types::{BootId, Formats, NodeId, NodeInfo, Release};
 use oncekv_wire::Lane;
 use parking_lot::Mutex;
 use socket::Stream;
@@ -31,7 +31,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    sync::{Notify, SetOnce},
+    sync::{Notify, SetOnce, watch},
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
@@ -47,7 +47,9 @@ pub struct Peers {
     began: Instant,
     tls: Option<PeerTls>,
     state: Mutex<State>,
-    /// Set once a peer says that another process has this node's name.
+    /// The latest that the node has heard of.
+    pub formats: watch::Sender<Formats>,
+    /// Set once a peer says that another process has this node's name, or that its release can't be in the cluster.
     ousted: SetOnce<Refusal>,
     link_failed: Notify,
 }
@@ -86,13 +88,20 @@ impl Peers {
             began,
             tls,
             state: Mutex::new(State { charter, ..State::default() }),
+            formats: watch::Sender::default(),
             ousted: SetOnce::new(),
             link_failed: Notify::new(),
         })
     }
 
     pub fn card(&self) -> Card {
-        Card { info: self.info.clone(), boot: self.boot, uptime: self.began.elapsed() }
+        Card {
+            info: self.info.clone(),
+            boot: self.boot,
+            uptime: self.began.elapsed(),
+            release: Release::this(),
+            formats: *self.formats.borrow(),
+        }
     }
 
     /// In sorted order.
@@ -103,6 +112,10 @@ impl Peers {
     /// From now on this node no longer says that it has never run.
     pub fn enrol(&self, charter: Charter) {
         self.state.lock().charter = Some(charter);
+    }
+
+    pub fn learn_formats(&self, formats: Formats) {
+        self.formats.send_modify(|known| *known = known.merge(formats));
     }
 
     /// From now on peers may link to this node.
@@ -156,7 +169,9 @@ impl Peers {
             let greeting = Hello { cluster: self.cluster.clone(), cluster_id, from: self.card(), purpose };
             hello::send(&mut stream, &greeting).await?;
             let reply: Reply = hello::receive(&mut stream).await.context("it gave no greeting")?;
-            if let Err(refusal @ Refusal::NameTaken(_)) = &reply {
+            if let Err(refusal) = &reply
+                && refusal.ousts(&self.info.name)
+            {
                 let _ = self.ousted.set(refusal.clone());
             }
             Ok((stream, reply?))

@@ -3,16 +3,17 @@
 mod coordinate;
 mod report;
 
-use crate::{Settings, core::Core};
+use crate::{Effect, Settings, core::Core};
 pub use coordinate::{status, survey_cluster};
-use oncekv_placement::Reporter;
+use oncekv_placement::{FormatKeeper, Reporter};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Key, NodeMetrics, RangeId, Response, Span};
+use oncekv_types::{Formats, Key, NodeMetrics, RangeId, Response, Span};
 use oncekv_wire::Vitals;
 pub use report::{report_forever, report_to};
 
 pub struct Cluster {
     reporter: Reporter,
+    pub formats: FormatKeeper,
     pub report_soon: bool,
     /// Whether placement's last answer asked for copies to go unpaced.
     pub hurry: bool,
@@ -21,9 +22,10 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(settings: &Settings, own: Vitals) -> Self {
+    pub fn new(settings: &Settings, own: Vitals, formats: Formats) -> Self {
         Self {
             reporter: Reporter::new(settings.info.clone(), own.boot, own.epoch),
+            formats: FormatKeeper::new(formats),
             report_soon: true,
             hurry: false,
             answered: false,
@@ -43,6 +45,10 @@ impl Cluster {
 }
 
 impl Core {
+    pub fn learn_formats(&mut self, formats: Formats) {
+        self.effects.extend(self.cluster.formats.learn(formats).map(Effect::StoreFormats));
+    }
+
     pub fn node_metrics(&self) -> NodeMetrics {
         let count = |counts: fn(&oncekv_replication::Group) -> bool| {
             self.replicas.values().filter(|replica| counts(&replica.group)).count() as u64
@@ -60,6 +66,8 @@ impl Core {
             leaders: count(|group| group.is_leader()),
             open_scans: self.scans.open_parts(),
             disk: self.store.metrics(),
+            release: self.settings.release.clone(),
+            formats: self.cluster.formats.stored(),
             ..self.metrics.clone()
         }
     }

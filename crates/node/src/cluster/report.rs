@@ -39,6 +39,7 @@ pub async fn report_to(cx: &Cx, coordinator: NodeId) -> Served<()> {
     core.cluster.reporter.on_update(&update);
     core.cluster.answered = true;
     core.cluster.hurry = update.hurry;
+    core.learn_formats(update.formats);
     update.nodes.into_iter().for_each(|info| core.meet(info, false));
     update.forgotten.into_iter().for_each(|node| core.forget(node));
     update.routes.iter().for_each(|route| core.learn(route));

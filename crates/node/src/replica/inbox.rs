@@ -41,6 +41,12 @@ impl Core {
 
     pub fn on_group_message(&mut self, from: NodeId, mut message: GroupMessage) -> Result<()> {
         let id = message.range;
+        if let Body::Append { entries, .. } = &message.body
+            && let Some(error) = entries.iter().find_map(|entry| Proposal::check(&entry.command).err())
+        {
+            tracing::error!(range = %id, %error, "refusing entries from a later release; upgrade this node");
+            return Ok(());
+        }
         if let Some(range) = message.descriptor.as_deref() {
             let leads = matches!(message.body, Body::Beat { .. });
             self.learn(&Route {

@@ -184,7 +184,7 @@ impl Core {
     pub fn propose(&mut self, range: RangeId, command: Command) -> Option<(Unique, oneshot::Receiver<Fate>)> {
         let (id, deadline) = (self.unique(), self.now.moment + crate::request::ANSWER_WITHIN);
         let replica = self.replicas.get_mut(&range).filter(|replica| replica.group.takes_proposals())?;
-        replica.group.propose(vec![Proposal { command, id }.encode()]);
+        replica.group.propose(vec![Proposal { command, id }.encode(self.cluster.formats.active())]);
         self.dirty.insert(range);
         Some((id, replica.watch(id, replica.group.term(), deadline)))
     }

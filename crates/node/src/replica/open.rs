@@ -17,6 +17,9 @@ impl Core {
     /// Rebuilds the replicas of the last checkpoint, and applies what the log holds after it.
     pub fn load_replicas(&mut self) -> Result<()> {
         let entries = self.store.groups().values().flat_map(|log| &log.entries);
+        if let Some(error) = entries.clone().find_map(|entry| Proposal::check(&entry.command).err()) {
+            return Err(oncekv_storage::disk::DiskError::Io(format!("the log is from a later release: {error}")));
+        }
         self.store.warm_now(entries.filter_map(|entry| match Proposal::decode(&entry.command)?.command {
             Command::Write(write) => Some(write.key),
             _ => None,

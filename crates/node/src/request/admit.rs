@@ -171,6 +171,6 @@ impl Core {
         let replica = self.replicas.get_mut(&range).expect("it was just judged");
         replica.add_watcher(version, term, self.now.moment + ANSWER_WITHIN, fate);
         Proposal { command: Command::Write(WriteCommand { key, put, condition, idempotency_key }), id: version }
-            .encode()
+            .encode(self.cluster.formats.active())
     }
 }

@@ -157,7 +157,7 @@ async fn answer(cx: &Cx, request: Request) -> Served<Response> {
         Request::PollCheck { node, .. } | Request::Replicas { node } | Request::ForceRange { node, .. } => {
             return at_node(cx, node, request, Error::Unavailable).await;
         }
-        Request::Routes(_) | Request::Metrics => return serve_client(cx, request).await,
+        Request::Routes(_) | Request::Metrics | Request::RequireFormat(_) => return serve_client(cx, request).await,
     };
     response(routed(cx, &key, who, deadline, Op::Client(request)).await?.1)
 }
@@ -229,6 +229,10 @@ async fn serve_client(cx: &Cx, request: Request) -> Served<Response> {
         Request::Status => cluster::survey_cluster(cx).await,
         Request::Routes(span) => Ok(cx.core().routes_within(&span)),
         Request::Metrics => Ok(Response::Metrics(Box::new(cx.core().node_metrics()))),
+        Request::RequireFormat(required) => {
+            cx.core().learn_formats(oncekv_types::Formats { required, ..Default::default() });
+            Ok(Response::Done)
+        }
         Request::StartCheck(span) => check::start(cx, span).await,
         Request::PollCheck { check, .. } => check::poll(cx, check).await,
         Request::Replicas { .. } => Ok(cx.core().replica_states()),

@@ -41,6 +41,8 @@ pub struct Media {
     pub read_bytes: u64,
     /// What the file system lets the node have. Others may take some of it.
     pub room_bytes: u64,
+    /// As the folder's identity has them.
+    pub formats: oncekv_types::Formats,
 }
 
 pub(super) fn blocks_of(region: &Region) -> Range<usize> {

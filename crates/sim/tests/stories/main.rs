@@ -8,10 +8,13 @@ mod damage;
 mod discoveries;
 mod failover;
 mod forced;
+mod later_formats;
 mod lost_disks;
 mod placement;
 mod requests;
 mod reshaping;
+#[cfg(feature = "next-format")]
+mod upgrades;
 
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{Answer, Key, Outcome, Response, Route, Space, Version};

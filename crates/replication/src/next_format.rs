@@ -1,0 +1,56 @@
+//! Format 3 of the made-up next release, with which upgrades are tested. No real release is built with it.
+//!
+//! It adds a command, for a plain delete, and a field, for a put's content type. A replica that skipped either would
+//! differ from its peers.
+
+use crate::{Command, Proposal, WriteCommand};
+use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{Condition, Format, Key, Unique, format};
+
+const FORMAT: Format = Format(3);
+const CONTENT_TYPE: &str = "content-type";
+
+#[derive(Encode, Decode, CborLen)]
+struct Later<C> {
+    #[n(0)]
+    command: C,
+    #[n(1)]
+    id: Unique,
+    #[n(2)]
+    content_type: Option<String>,
+}
+
+#[derive(Encode, Decode, CborLen)]
+#[cbor(flat)]
+enum NewCommand {
+    #[n(100)]
+    Delete(#[n(0)] Key),
+}
+
+/// `None` if the bytes are to be those of format 2.
+pub fn encode(proposal: &Proposal, active: Format) -> Option<Bytes> {
+    let (Command::Write(write), id) = (&proposal.command, proposal.id) else { return None };
+    let mut write = Some(write).filter(|_| active >= FORMAT)?.clone();
+    if write == plain_delete(write.key.clone()) {
+        return Some(format::encode(&Later { command: NewCommand::Delete(write.key), id, content_type: None }));
+    }
+    let content_type = Some(write.put.as_mut()?.attributes.remove(CONTENT_TYPE)?);
+    Some(format::encode(&Later { command: Command::Write(write), id, content_type }))
+}
+
+/// `None` if the bytes use nothing of format 3.
+pub fn decode(bytes: &[u8]) -> Option<Proposal> {
+    if let Ok(Later { command: NewCommand::Delete(key), id, .. }) = format::decode(bytes) {
+        return Some(Proposal { command: Command::Write(plain_delete(key)), id });
+    }
+    let Later { command: Command::Write(mut write), id, content_type } = format::decode(bytes).ok()? else {
+        return None;
+    };
+    write.put.as_mut()?.attributes.insert(CONTENT_TYPE.into(), content_type?);
+    Some(Proposal { command: Command::Write(write), id })
+}
+
+fn plain_delete(key: Key) -> WriteCommand {
+    WriteCommand { key, put: None, condition: Condition::default(), idempotency_key: None }
+}

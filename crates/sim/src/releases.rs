@@ -1,0 +1,41 @@
+//! The host's part in upgrades: it keeps the cluster's formats on each disk, and refuses a release that lacks them.
+
+use crate::{Cluster, cluster::Life};
+use oncekv_node::Event;
+use oncekv_types::Formats;
+
+impl Cluster {
+    /// What a node starts with. An empty one takes them from the members. `None` if its release is refused.
+    pub(crate) fn formats_at_start(&mut self, node: usize) -> Option<Formats> {
+        let mut formats = self.machines[node].media().formats;
+        if formats == Formats::default() {
+            formats = self.machines.iter().map(|machine| machine.media().formats).fold(formats, Formats::merge);
+        }
+        if formats == Formats::default() {
+            formats = Formats::at(self.machines[node].settings.release.newest_format);
+        }
+        self.keep_formats(node, formats).then_some(formats)
+    }
+
+    pub(crate) fn store_formats(&mut self, life: Life, formats: Formats) {
+        let time = self.dice.spread(self.machines[life.node].disk_time.clone());
+        self.after(time, move |cluster| {
+            if cluster.process(life).is_some() && cluster.keep_formats(life.node, formats) {
+                cluster.tell(life, Event::FormatsStored(formats));
+            }
+        });
+    }
+
+    /// Returns false, and leaves the node down, if its release lacks them.
+    fn keep_formats(&mut self, node: usize, formats: Formats) -> bool {
+        let machine = &mut self.machines[node];
+        machine.refusal = machine.settings.release.check(formats).err();
+        if machine.refusal.is_some() {
+            self.kill(node);
+            return false;
+        }
+        let mut media = machine.media();
+        media.formats = media.formats.merge(formats);
+        true
+    }
+}

@@ -1,0 +1,116 @@
+//! Releases, the formats that each can work in, and the format that a cluster is in.
+//!
+//! A cluster moves to a later format in two steps. First every node stores that the format is *required*, which
+//! bars earlier releases from its folder and its connections. Only then is the format *active*, and may be written.
+
+use crate::{ClusterStatus, NodeStatus};
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// A set of records, messages and commands, and what they mean. Zero stands for "unknown".
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen,
+)]
+#[cbor(transparent)]
+pub struct Format(#[n(0)] pub u16);
+
+impl Format {
+    pub const OLDEST: Self = Self(2);
+    pub const NEWEST: Self = Self(if cfg!(feature = "next-format") { 3 } else { 2 });
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Where a cluster stands, as far as one node knows. Neither ever falls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Formats {
+    /// What every node must be able to read.
+    #[n(0)]
+    pub required: Format,
+    /// What nodes may write.
+    #[n(1)]
+    pub active: Format,
+}
+
+impl Formats {
+    pub fn at(format: Format) -> Self {
+        Self { required: format, active: format }
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        Self { required: self.required.max(other.required), active: self.active.max(other.active) }
+    }
+}
+
+/// A version of the program.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Release {
+    /// Such as `0.2.0`. Empty if it is unknown.
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub oldest_format: Format,
+    #[n(2)]
+    pub newest_format: Format,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsupported {
+    #[error("release {release} lacks format {required}, which the cluster requires; install a later release")]
+    TooOld { release: String, required: Format },
+    #[error("release {release} no longer has format {active}; first finish the upgrade to an earlier release")]
+    TooNew { release: String, active: Format },
+}
+
+impl Release {
+    pub fn this() -> Self {
+        let name = [env!("CARGO_PKG_VERSION"), if cfg!(feature = "next-format") { "+next" } else { "" }].concat();
+        Self { name, oldest_format: Format::OLDEST, newest_format: Format::NEWEST }
+    }
+
+    /// Whether it can be a member of a cluster that stands there.
+    pub fn check(&self, formats: Formats) -> Result<(), Unsupported> {
+        if self.newest_format < formats.required {
+            Err(Unsupported::TooOld { release: self.name.clone(), required: formats.required })
+        } else if self.oldest_format > formats.active {
+            Err(Unsupported::TooNew { release: self.name.clone(), active: formats.active })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Why the cluster's format can't be raised now.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotUpgraded {
+    #[error("placement can't be reached, so the nodes' releases are unknown")]
+    Unknown,
+    #[error("{0} is down, so its release is unknown; start it, or drain and forget it")]
+    Down(String),
+    #[error("{node} still runs release {release}, which lacks format {lacks}")]
+    Behind { node: String, release: String, lacks: Format },
+}
+
+impl ClusterStatus {
+    pub fn formats(&self) -> Formats {
+        self.nodes.iter().map(|node| node.metrics.formats).fold(Formats::default(), Formats::merge)
+    }
+
+    /// The newest format of any node's release, provided that all have it.
+    pub fn common_format(&self) -> Result<Format, NotUpgraded> {
+        let newest = |node: &NodeStatus| node.metrics.release.newest_format;
+        let target = self.nodes.iter().map(newest).max().filter(|_| self.complete).ok_or(NotUpgraded::Unknown)?;
+        match self.nodes.iter().find(|node| !node.up || newest(node) < target) {
+            None => Ok(target),
+            Some(node) if !node.up => Err(NotUpgraded::Down(node.name.clone())),
+            Some(NodeStatus { name, metrics, .. }) => {
+                Err(NotUpgraded::Behind { node: name.clone(), release: metrics.release.name.clone(), lacks: target })
+            }
+        }
+    }
+}
