@@ -99,8 +99,10 @@ impl Cluster {
         self.machines[node].id
     }
 
+    /// The machine that has this node's name now.
     pub fn number(&self, id: NodeId) -> usize {
-        self.machines.iter().position(|machine| machine.id == id).unwrap_or_else(|| panic!("contract: no node is {id}"))
+        let has_name = |machine: &Machine| machine.id == id && !machine.displaced;
+        self.machines.iter().position(has_name).unwrap_or_else(|| panic!("contract: no node is {id}"))
     }
 
     pub(crate) fn plan(&mut self, at: Duration, happening: Happening) {

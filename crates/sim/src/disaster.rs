@@ -59,7 +59,7 @@ impl Cluster {
         self.end_faults();
     }
 
-    fn work_for_a_while(&mut self) {
+    pub(crate) fn work_for_a_while(&mut self) {
         self.meddling_until = Duration::MAX;
         self.set_load(Some(Load { keys: 0..self.shape.keys, ..Load::default() }));
         let time = self.dice.spread(ms(500)..secs(5));
@@ -67,7 +67,7 @@ impl Cluster {
     }
 
     /// Stops the load, and waits until all replicas agree.
-    fn settle(&mut self) {
+    pub(crate) fn settle(&mut self) {
         self.meddling_until = self.now;
         self.set_load(None);
         self.wait_for_all_calls();

@@ -22,7 +22,7 @@ pub fn later(cluster: &mut Cluster, undo: impl FnOnce(&mut Cluster) + 'static) {
 
 pub fn revive_later(cluster: &mut Cluster, node: usize) {
     later(cluster, move |cluster| {
-        if !cluster.machines[node].is_up() && !cluster.machines[node].destroyed {
+        if !cluster.machines[node].is_up() && cluster.machines[node].is_in_service() {
             cluster.machines[node].fuse = cluster.dice.chance(10).then(|| cluster.dice.within(0..6));
             cluster.start(node);
         }

@@ -24,6 +24,7 @@ mod releases;
 mod script;
 mod seeds;
 mod shape;
+mod succession;
 mod takeover;
 
 pub use clients::Load;

@@ -35,6 +35,8 @@ pub struct Machine {
     pub destroyed: bool,
     /// Why its release was refused, when it last tried to start or ended.
     pub refusal: Option<oncekv_types::Unsupported>,
+    /// Another machine has been given its name. It may be running all the same.
+    pub displaced: bool,
     /// When a job last changed its disk.
     pub(crate) changed_at: Duration,
     pub(crate) id: NodeId,
@@ -46,6 +48,11 @@ pub struct Machine {
 impl Machine {
     pub fn is_up(&self) -> bool {
         self.process.is_some()
+    }
+
+    /// Whether it is the machine that should run under its name.
+    pub fn is_in_service(&self) -> bool {
+        !self.destroyed && !self.displaced
     }
 
     /// Whether a change to its disk is under way.
@@ -83,6 +90,7 @@ impl Cluster {
             held_down: false,
             destroyed: false,
             refusal: None,
+            displaced: false,
             changed_at: Duration::ZERO,
             powered: true,
             process: None,
@@ -115,7 +123,7 @@ impl Cluster {
     pub(crate) fn launch(&mut self, node: usize, boot: BootId, genesis: Option<Genesis>) {
         tracing::info!("start n{node} ({}) as {boot}", self.id(node));
         let _span = tracing::error_span!("n", node).entered();
-        let others = self.nodes().filter(|&other| other != node);
+        let others = self.nodes().filter(|&other| self.id(other) != self.id(node) && !self.machines[other].displaced);
         let known = others.map(|other| self.machines[other].settings.info.clone()).collect();
         let Some(formats) = self.formats_at_start(node) else { return };
         let machine = &mut self.machines[node];
@@ -218,13 +226,34 @@ impl Cluster {
         image
     }
 
-    /// Kills the node, and gives it another disk: an old image, or an empty one. The witness stays.
-    pub fn swap_disk(&mut self, node: usize, image: Option<Media>) {
+    /// Kills the node, and gives it another disk: an old image, or an empty one. The machine keeps its witnesses.
+    /// Returns the disk that it had.
+    pub fn swap_disk(&mut self, node: usize, image: Option<Media>) -> Media {
         tracing::info!("give n{node} an {} disk", if image.is_some() { "old" } else { "empty" });
         self.kill(node);
-        let mut media = self.machines[node].media();
-        let room_bytes = media.room_bytes;
-        *media = image.unwrap_or_default();
-        media.room_bytes = room_bytes;
+        let (old, mut new) = (self.image(node), image.unwrap_or_else(|| self.empty_disk()));
+        new.room_bytes = old.room_bytes;
+        *self.machines[node].media() = new;
+        old
+    }
+
+    fn empty_disk(&mut self) -> Media {
+        let mut media = Media::default();
+        media.id = self.dice.within(1..u64::MAX);
+        media
+    }
+
+    /// Gives the node's name to a second machine, at another address, and returns that one without starting it. It
+    /// is new, or the one that had the name before. Nothing happens to the first, so both may run at once.
+    pub fn displace(&mut self, node: usize) -> usize {
+        let earlier = self.nodes().find(|&other| other != node && self.id(other) == self.id(node));
+        let other = earlier.unwrap_or_else(|| self.add_machine());
+        tracing::info!("n{other} takes n{node}'s name");
+        let (id, name) = (self.id(node), self.machines[node].settings.info.name.clone());
+        let machine = &mut self.machines[other];
+        (machine.id, machine.displaced) = (id, false);
+        (machine.settings.info.host, machine.settings.info.name) = (name.clone(), name);
+        self.machines[node].displaced = true;
+        other
     }
 }

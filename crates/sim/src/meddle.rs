@@ -18,7 +18,7 @@ impl Cluster {
         };
         let (range, generation) = (led.id, led.generation);
         let member = led.members[self.dice.within(0..led.members.len())].node;
-        let living = self.machines.iter().filter(|machine| !machine.destroyed).map(|machine| machine.id);
+        let living = self.machines.iter().filter(|machine| machine.is_in_service()).map(|machine| machine.id);
         let stranger = self.dice.pick_any(living.filter(|&id| led.member(id).is_none()));
         update.orders.extend(match self.dice.within(0..10) {
             0..6 => {

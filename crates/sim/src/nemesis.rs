@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 type Fault = fn(&mut Nemesis, &mut Cluster, usize);
 
 /// Each with its weight. A run uses a random part of them, so that rare pairs meet.
-const FAULTS: [(&str, u32, Fault); 21] = [
+const FAULTS: [(&str, u32, Fault); 23] = [
     ("fault: kill", 6, |_, cluster, node| crash(cluster, &[node], Cluster::kill)),
     ("fault: kill all", 1, |_, cluster, _| crash(cluster, &Vec::from_iter(cluster.nodes()), Cluster::kill)),
     ("fault: power cut", 4, |_, cluster, node| crash(cluster, &[node], Cluster::cut_power)),
@@ -31,6 +31,8 @@ const FAULTS: [(&str, u32, Fault); 21] = [
     ("fault: clock jump", 1, |_, cluster, node| faults::jump_clock(cluster, node)),
     ("fault: empty disk", 2, Nemesis::wipe),
     ("fault: old disk", 3, Nemesis::roll_back),
+    ("fault: a replaced disk returns", 2, Nemesis::put_back),
+    ("fault: a second machine takes a name", 1, Nemesis::displace),
     ("fault: damage", 4, Nemesis::damage),
     ("fault: death", 1, Nemesis::destroy),
     ("fault: join", 1, |_, cluster, node| faults::join(cluster, node)),
@@ -51,6 +53,8 @@ pub(crate) struct Nemesis {
     /// The node that may have lost something since the cluster was last whole.
     victim: Option<usize>,
     images: BTreeMap<usize, Media>,
+    /// The disk that was last taken out of each machine.
+    removed: BTreeMap<usize, Media>,
     routes: BTreeMap<RangeId, Route>,
 }
 
@@ -69,17 +73,41 @@ impl Nemesis {
 
     /// The node that may lose its disk now: `wanted` if the cluster is whole, or else the last one again.
     fn choose_victim(&mut self, cluster: &mut Cluster, wanted: usize) -> Option<usize> {
-        let all_up = cluster.machines.iter().all(|machine| machine.is_up() || machine.destroyed);
+        let all_up = cluster.machines.iter().all(|machine| machine.is_up() == machine.is_in_service());
         if self.victim.is_some() && all_up && cluster.is_whole() {
             self.victim = None;
         }
-        Some(*self.victim.get_or_insert(wanted)).filter(|&node| !cluster.machines[node].destroyed)
+        Some(*self.victim.get_or_insert(wanted)).filter(|&node| cluster.machines[node].is_in_service())
     }
 
     fn wipe(&mut self, cluster: &mut Cluster, node: usize) {
         let Some(node) = self.choose_victim(cluster, node) else { return };
-        cluster.swap_disk(node, None);
+        self.removed.insert(node, cluster.swap_disk(node, None));
         revive_later(cluster, node);
+    }
+
+    fn put_back(&mut self, cluster: &mut Cluster, node: usize) {
+        let wanted = cluster.dice.pick_any(self.removed.keys().copied()).unwrap_or(node);
+        let Some(node) = self.choose_victim(cluster, wanted) else { return };
+        let disk = self.removed.remove(&node);
+        self.removed.insert(node, cluster.swap_disk(node, disk));
+        revive_later(cluster, node);
+    }
+
+    /// The second machine has whatever disk it had, or a copy of the first one's. The first runs on for a while.
+    fn displace(&mut self, cluster: &mut Cluster, node: usize) {
+        let Some(node) = self.choose_victim(cluster, node).filter(|_| cluster.machines.len() < faults::MAX_NODES)
+        else {
+            return;
+        };
+        let other = *self.victim.insert(cluster.displace(node));
+        if cluster.dice.chance(30) {
+            let copy = cluster.image(node);
+            cluster.swap_disk(other, Some(copy));
+            cluster.machines[other].may_fail |= cluster.machines[node].may_fail;
+        }
+        cluster.start(other);
+        later(cluster, Cluster::end_displaced);
     }
 
     fn roll_back(&mut self, cluster: &mut Cluster, node: usize) {
@@ -170,7 +198,7 @@ impl Nemesis {
                 self.decay(cluster, node);
             }
             let &(name, _, fault) = cluster.dice.pick(&deck);
-            if !cluster.machines[node].destroyed {
+            if cluster.machines[node].is_in_service() {
                 tracing::info!("{name} (n{node})");
                 cluster.coverage.hit(name);
                 fault(self, cluster, node);
@@ -195,17 +223,26 @@ impl Cluster {
         node
     }
 
-    /// Mends every link and disk, and starts every node that has not been destroyed.
+    fn end_displaced(&mut self) {
+        for node in self.nodes() {
+            if self.machines[node].displaced {
+                self.kill(node);
+            }
+        }
+    }
+
+    /// Mends every link and disk, and runs just the machines that are in service.
     pub fn end_faults(&mut self) {
         (self.calm, self.meddling_until) = (true, Duration::ZERO);
         self.script = Default::default();
+        self.end_displaced();
         self.heal_network();
         for node in self.nodes() {
             let machine = &mut self.machines[node];
             (machine.stalled_until, machine.disk_time) = (Duration::ZERO, self.shape.disk_time.clone());
             (machine.fail_next_sync, machine.fuse) = (false, None);
             machine.restore_room();
-            if !machine.destroyed {
+            if machine.is_in_service() {
                 self.start(node);
             }
         }

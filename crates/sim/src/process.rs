@@ -30,7 +30,8 @@ pub(crate) struct Process {
     alarm: Moment,
     /// Those that the disk has not performed yet.
     pub jobs: BTreeMap<JobId, Job>,
-    addresses: BTreeSet<NodeId>,
+    /// The machine that it takes each node to be on.
+    addresses: BTreeMap<NodeId, usize>,
     callers: BTreeSet<BootId>,
 }
 
@@ -48,7 +49,7 @@ impl Process {
             waking: false,
             alarm: Moment::default(),
             jobs: BTreeMap::new(),
-            addresses: BTreeSet::new(),
+            addresses: BTreeMap::new(),
             callers: BTreeSet::new(),
         }
     }
@@ -133,9 +134,12 @@ impl Cluster {
                 continue;
             }
             let packet = process.unread.remove(next).expect("it was just looked at");
-            let (introduces, sender) = (process.callers.insert(packet.from.boot), packet.from.node);
+            let (is_new, sender) = (process.callers.insert(packet.from.boot), packet.from.node);
             self.drain(&packet);
-            let (from, info) = (self.id(sender), introduces.then(|| self.machines[sender].settings.info.clone()));
+            let from = self.id(sender);
+            // The host would end one of two processes with one name. Here both stay, and take the address in turns.
+            let has_moved = self.process(life).expect("it was just woken").addresses.get(&from) != Some(&sender);
+            let info = (is_new || has_moved).then(|| self.machines[sender].settings.info.clone());
             let mut message = packet.open();
             self.dictate(life.node, &mut message);
             self.meddle(life.node, &mut message);
@@ -161,11 +165,15 @@ impl Cluster {
         let Some(process) = self.process(life) else { return };
         match effect {
             Effect::Reply { id, answer } => self.on_answer(id, Some(answer)),
-            Effect::Meet(info) => drop(process.addresses.insert(info.id())),
+            Effect::Meet(info) => {
+                let at = self.machines.iter().position(|it| it.settings.info.peer_address == info.peer_address);
+                let at = at.unwrap_or_else(|| panic!("contract: no machine is at {}", info.peer_address));
+                self.process(life).expect("it was just found").addresses.insert(info.id(), at);
+            }
             Effect::Send { to, message } => {
                 // The host drops a message for which it has no address.
-                let known = process.addresses.contains(&to);
-                let to = self.number(to);
+                let address = process.addresses.get(&to).copied();
+                let (known, to) = (address.is_some(), address.unwrap_or_else(|| self.number(to)));
                 assert_ne!(to, life.node, "contract: a node sent itself {message:?}");
                 self.send(life, to, message, known);
             }

@@ -49,7 +49,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
     let outcome = catch_unwind(|| {
         let mut dice = Dice::new(seed);
         let (mut shape, kind) = (Shape::draw(&mut dice), dice.within(0..16));
-        if kind < 3 {
+        if kind < 3 || kind == 5 {
             // A full disk beside a lost node would be two faults.
             shape.settings.storage.capacity_bytes = 8 << 20;
         }
@@ -59,6 +59,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             0 | 1 => cluster.suffer_outages(),
             2 => cluster.suffer_disaster(),
             3 | 4 => Nemesis::with_decay().rampage(&mut cluster),
+            5 => cluster.suffer_successions(),
             _ => Nemesis::default().rampage(&mut cluster),
         }
         cluster.finish();

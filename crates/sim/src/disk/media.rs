@@ -31,6 +31,8 @@ impl File {
 
 #[derive(Clone, Default)]
 pub struct Media {
+    /// Names its witness. An image has the same id, and an empty disk gets a new one.
+    pub id: u64,
     pub(super) files: BTreeMap<FileId, File>,
     /// Removed since the folder was last synced.
     pub(super) removed: BTreeMap<FileId, File>,

@@ -10,7 +10,7 @@ pub use faults::Damage;
 pub use media::Media;
 
 use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, Tables, Usage, Witness};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::{collections::BTreeMap, sync::{Arc, Mutex, MutexGuard}};
 
 #[derive(Default)]
 pub struct SimDisk {
@@ -20,7 +20,8 @@ pub struct SimDisk {
 
 #[derive(Default)]
 struct Memory {
-    witness: Option<Witness>,
+    /// One for each disk that the machine has had since it was last powered on.
+    witnesses: BTreeMap<u64, Option<Witness>>,
     /// How many more changes an opening node may make before its process counts as dead.
     fuse: Option<u32>,
 }
@@ -46,7 +47,7 @@ impl SimDisk {
     }
 
     pub fn drop_witness(&self) {
-        self.memory().witness = None;
+        self.memory().witnesses.clear();
     }
 
     pub fn set_fuse(&self, changes: Option<u32>) {
@@ -73,11 +74,12 @@ impl Disk for SimDisk {
     }
 
     fn witness(&self) -> Option<Witness> {
-        self.memory().witness
+        let id = self.media().id;
+        *self.memory().witnesses.get(&id)?
     }
 
     fn set_witness(&self, witness: Option<Witness>) -> Result<(), DiskError> {
-        let mut memory = self.memory();
-        memory.burn().map(|()| memory.witness = witness)
+        let (id, mut memory) = (self.media().id, self.memory());
+        memory.burn().map(|()| _ = memory.witnesses.insert(id, witness))
     }
 }
