@@ -26,7 +26,7 @@ pub fn ballot(bytes: &[u8]) -> Result<Bytes, Error> {
     }
     let Ballot { replica, term, vote, floor, proven, cleared } = decode(bytes)?;
     let (replica, floor, proven, cleared) = (ReplicaId(replica), floor.into(), proven.into(), Epoch(cleared));
-    Ok(format::encode(&today::Ballot { replica, term, vote, floor, proven, cleared }))
+    Ok(format::encode(&today::Ballot { replica, term, vote, floor, proven, cleared, ..Default::default() }))
 }
 
 #[derive(Deserialize)]

@@ -1,15 +1,11 @@
-//! When to stand for election, and whom to listen to.
+//! When to stand for election, and what is known of the leader.
 //!
 //! Voters stand one after another, in an order that differs from range to range, so votes are seldom split and
 //! new leaders spread over the nodes.
 
-use crate::{Group, Surroundings};
-use oncekv_types::{NodeId, Position, ReplicaId};
+use crate::{Surroundings, consensus::Consensus};
+use oncekv_types::{NodeId, RangeId, ReplicaId};
 use oncekv_wire::Body;
-use raft::{
-    INVALID_ID, StateRole,
-    eraftpb::{Message, MessageType},
-};
 use rand::{Rng, RngExt};
 
 /// Between one voter's turn and the next one's.
@@ -18,139 +14,140 @@ const TURN_TICKS: u64 = 3;
 const VOTE_TICKS: u64 = 8;
 /// Until it has a successor, a former leader says again that it has stopped. The first time may have been lost.
 const REMIND_TICKS: u64 = 5;
-/// A leader's node can be up while its group has forgotten this follower. Beats come several times as often.
+/// A leader's node can be up while its group has forgotten this follower. Heartbeats come several times as often.
 const SILENCE_TICKS: u64 = 300;
 
-impl Group {
-    /// Call ten times a second. Returns true if it stood for election.
-    pub fn tick(&mut self, around: &impl Surroundings, may_stand: bool, rng: &mut impl Rng) -> bool {
-        let now = around.tick();
-        if self.is_in_doubt() {
-            self.inquire(around);
-            return false;
-        }
-        self.review_floor(around);
-        if self.is_leader() {
-            self.tick_leader(around);
-        }
-        if self.is_leader() || self.has_able_leader(around) {
-            self.led_term = if self.is_leader() { self.term() } else { 0 };
-            self.campaign_at = None;
-            return false;
-        }
-        if self.led_term > self.vacant_term && now.is_multiple_of(REMIND_TICKS) {
-            self.announce_resignation();
-        }
-        let turn = self.turn(around);
-        if now < *self.campaign_at.get_or_insert(now + turn * TURN_TICKS) || !may_stand || !self.stand(around) {
-            return false;
-        }
-        self.campaign_at = Some(now + 2 + rng.random_range(0..2 * TURN_TICKS));
-        true
+#[derive(Default)]
+pub struct Election {
+    /// The last term that it led in, and the last whose leader is known to have stopped leading.
+    led_term: u64,
+    vacant_term: u64,
+    /// It has followed a leader or been one, and has not been asked to take over since.
+    was_led: bool,
+    failovers: u64,
+    /// These three are ticks.
+    stand_at: Option<u64>,
+    aside_until: u64,
+    heard_leader_at: u64,
+}
+
+/// Orders the nodes, differently for each range.
+pub fn ticket(range: RangeId, node: NodeId) -> u64 {
+    (node.0 ^ range.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+/// How many voters that are able go before this one.
+fn turn(raft: &Consensus, around: &impl Surroundings) -> u64 {
+    let (range, own) = (raft.range(), ticket(raft.range().id, raft.node()));
+    range.voters().filter(|&node| around.is_able(node) && ticket(range.id, node) < own).count() as u64
+}
+
+impl Election {
+    pub fn leader(&self, raft: &Consensus) -> Option<NodeId> {
+        // Entries sent before a resignation can arrive after it, and Raft then follows their sender again.
+        raft.address(raft.leader()?).filter(|_| raft.term() > self.vacant_term)
     }
 
-    /// Stands now, if it may and could win.
-    pub fn stand(&mut self, around: &impl Surroundings) -> bool {
-        let can_win = around.tick() >= self.aside_until
-            && self.is_eligible()
-            && self.is_synced()
-            && self.range.has_quorum(|node| around.is_up(node));
-        if can_win {
-            self.raft
-                .step(Message { msg_type: MessageType::MsgHup, ..Message::default() })
-                .expect("it is a local message");
-            self.campaign_at = Some(around.tick() + TURN_TICKS);
-            self.start_leading();
-        }
-        can_win
+    pub fn note_leader(&mut self, now: u64) {
+        (self.heard_leader_at, self.was_led) = (now, true);
     }
 
-    /// The elections that it has won since the last call, to replace a leader that had not handed over to it.
+    pub fn has_heard_leader_lately(&self, now: u64) -> bool {
+        now < self.heard_leader_at + SILENCE_TICKS
+    }
+
     pub fn take_failovers(&mut self) -> u64 {
         std::mem::take(&mut self.failovers)
     }
 
-    fn is_eligible(&self) -> bool {
-        self.votes()
-            && !self.has_disowned()
-            && self.whole
-            && !self.is_in_doubt()
-            && self.applied.index == self.committed()
-            && self.last() >= self.ballot.floor
+    /// For a tick in which it leads, or has an able leader.
+    pub fn tick_with_leader(&mut self, raft: &Consensus) {
+        self.led_term = if raft.is_leader() { raft.term() } else { 0 };
+        self.stand_at = None;
     }
 
-    /// Orders the nodes, differently for each range.
-    pub(crate) fn ticket(&self, node: NodeId) -> u64 {
-        (node.0 ^ self.range.id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    }
-
-    /// How many voters that are able go before this one.
-    fn turn(&self, around: &impl Surroundings) -> u64 {
-        let own = self.ticket(self.node);
-        self.range.voters().filter(|&node| around.is_able(node) && self.ticket(node) < own).count() as u64
-    }
-
-    pub fn has_able_leader(&self, around: &impl Surroundings) -> bool {
-        match self.leader() {
-            Some(_) if self.is_leader() => around.is_able(self.node) && self.has_working_quorum(around),
-            Some(leader) => around.is_able(leader) && around.tick() < self.heard_leader_at + SILENCE_TICKS,
-            None => false,
-        }
-    }
-
-    /// The node has restarted, so it leads nothing, and nothing is known of its replica.
-    pub fn on_restart(&mut self, node: NodeId) {
-        if self.leader() == Some(node) {
-            self.raft.leader_id = INVALID_ID;
-        }
-        if let Some(member) = self.range.member(node) {
-            self.followers.remove(&member.replica);
-        }
-        self.on_down(node);
-    }
-
-    pub(crate) fn on_election(&mut self, from: ReplicaId, term: u64, mut body: Body, around: &impl Surroundings) {
+    /// For any other tick. Returns whether its turn has come.
+    pub fn tick_without_leader(&mut self, raft: &mut Consensus, around: &impl Surroundings) -> bool {
         let now = around.tick();
-        if body == Body::Resign {
-            self.vacant_term = self.vacant_term.max(term);
+        if self.led_term > self.vacant_term && now.is_multiple_of(REMIND_TICKS) {
+            self.announce_resignation(raft);
         }
-        if self.raft.leader_id == from.0 && term >= self.term() && matches!(body, Body::Vote { .. }) {
-            self.raft.leader_id = INVALID_ID;
+        now >= *self.stand_at.get_or_insert(now + turn(raft, around) * TURN_TICKS)
+    }
+
+    /// Stands, if it could win and is not standing aside.
+    pub fn stand(&mut self, raft: &mut Consensus, around: &impl Surroundings) -> bool {
+        let stands = around.tick() >= self.aside_until && raft.range().has_quorum(|node| around.is_up(node));
+        if stands {
+            raft.campaign();
+            self.stand_at = Some(around.tick() + TURN_TICKS);
         }
-        if let (false, Body::Vote { commit, .. } | Body::Voted { commit, .. }) = (self.whole, &mut body) {
-            *commit = Position::default();
+        stands
+    }
+
+    /// Puts its next try at a random time, so that two candidates don't stay in step.
+    pub fn back_off(&mut self, now: u64, rng: &mut impl Rng) {
+        self.stand_at = Some(now + 2 + rng.random_range(0..2 * TURN_TICKS));
+    }
+
+    pub fn resign(&mut self, raft: &mut Consensus) {
+        if raft.is_leader() {
+            self.led_term = raft.term();
+            self.announce_resignation(raft);
         }
-        if let Body::Vote { last, .. } = &mut body
-            && self.gives_way_to(*last)
-        {
-            *last = self.last().max(*last);
-        }
+        raft.step_down();
+    }
+
+    fn announce_resignation(&self, raft: &mut Consensus) {
+        raft.others().into_iter().for_each(|member| raft.say_in_term(member.replica, self.led_term, Body::Resign));
+    }
+
+    pub fn stand_aside_until(&mut self, tick: u64) {
+        self.aside_until = tick;
+    }
+
+    /// A leader that resigns, or asks for votes, leads no more.
+    pub fn note_vacancy(&mut self, raft: &mut Consensus, from: ReplicaId, term: u64, body: &Body) {
         match body {
-            Body::Vote { pre: true, .. } if self.has_able_leader(around) => return self.beat_soon(from),
-            Body::Vote { last, .. } if last < self.ballot.floor => return,
-            Body::Vote { pre, last, .. } if term > self.term() && last >= self.last() => {
-                // Of two that stand at once with equal logs, one has to give way.
-                if pre && self.raft.state == StateRole::PreCandidate {
-                    if last == self.last() && from > self.replica() {
-                        return;
-                    }
-                    self.raft.become_follower(self.term(), INVALID_ID);
-                }
-                self.campaign_at = Some(now + VOTE_TICKS + self.turn(around));
-            }
-            Body::Vote { pre: true, .. } if self.raft.state == StateRole::Follower => self.campaign_at = Some(now),
-            Body::TakeOver if !self.is_eligible() || !self.is_synced() => return,
-            Body::TakeOver if term == self.term() => self.was_led = false,
+            Body::Resign => self.vacant_term = self.vacant_term.max(term),
+            Body::Vote { .. } if raft.leader() == Some(from) && term >= raft.term() => raft.forget_leader(),
             _ => {}
         }
-        let was_candidate = self.raft.state == StateRole::Candidate;
-        self.step(from, term, body);
-        if was_candidate && self.is_leader() {
+    }
+
+    /// Takes a request for a vote, a vote, or a leader's request to take over.
+    pub fn receive(
+        &mut self,
+        raft: &mut Consensus,
+        from: ReplicaId,
+        term: u64,
+        body: Body,
+        around: &impl Surroundings,
+    ) {
+        let now = around.tick();
+        match body {
+            Body::Vote { pre, last, .. } if term > raft.term() && last >= raft.last() => {
+                // Of two that stand at once with equal logs, one has to give way.
+                if pre && raft.is_pre_candidate() {
+                    if last == raft.last() && from > raft.replica() {
+                        return;
+                    }
+                    raft.step_down();
+                }
+                self.stand_at = Some(now + VOTE_TICKS + turn(raft, around));
+            }
+            // The candidate is behind this replica, which therefore need not wait for its turn.
+            Body::Vote { pre: true, .. } if raft.is_follower() => self.stand_at = Some(now),
+            Body::TakeOver if term == raft.term() => self.was_led = false,
+            _ => {}
+        }
+        let was_candidate = raft.is_candidate();
+        raft.step(from, term, body);
+        if was_candidate && raft.is_leader() {
             self.failovers += u64::from(std::mem::replace(&mut self.was_led, true));
         }
-        if self.raft.state == StateRole::Candidate && !was_candidate {
-            self.campaign_at = Some(now + VOTE_TICKS + self.turn(around) * TURN_TICKS);
+        if raft.is_candidate() && !was_candidate {
+            self.stand_at = Some(now + VOTE_TICKS + turn(raft, around) * TURN_TICKS);
         }
-        self.start_leading();
     }
 }

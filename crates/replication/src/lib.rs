@@ -7,44 +7,56 @@
 //!   leader's node has gone.
 //! - **Ordering.** A message leaves only once what it claims is synced, and a leader commits nothing that its own
 //!   disk lacks.
-//! - **Doubt.** A replica whose disk may be old or empty takes no part until it has heard from every other member.
+//! - **Doubt.** A replica whose disk may be old or empty takes no part until the other voters have told it what it
+//!   may have forgotten.
+//! - **Fencing.** From then on they refuse whichever disk or process acted as that replica before.
 //!
 //! Entries here are small commands. Their values are attached, and stored, by the node.
+//!
+//! [`Group`] only connects the owners below. None of them calls another, except that all may use `Consensus`.
+//!
+//! | Owner | Its state |
+//! |---|---|
+//! | `Consensus` | The `raft` crate's, with the log and the descriptor. Nothing else touches that crate |
+//! | `Outbox` | Records that are not synced yet, and the messages that wait for them |
+//! | `Election` | When to stand, and what is known of the leader |
+//! | `Followers` | What a leader knows of its followers, and when each is due a heartbeat |
+//! | `Trust` | Whether the replica is in doubt, and which candidates it may support afterwards |
+//! | `Fence` | The latest incarnation of each member |
+//! | `Unreadable` | An uncommitted entry whose value is damaged here |
 
+mod ballot;
 mod command;
-mod convert;
-mod doubt;
-mod durable;
+mod consensus;
 mod election;
-mod follower;
+mod fence;
+mod followers;
 mod group;
-mod handover;
-mod leader;
-mod log;
+mod inquiry;
 mod members;
-mod memory;
 #[cfg(feature = "next-format")]
 mod next_format;
+mod outbox;
+mod read;
+mod trust;
 mod unreadable;
 
-pub use command::{Command, Proposal, Put, WriteCommand};
-pub use durable::Durable;
-pub use group::{Ballot, Group, Surroundings};
+pub use ballot::{Ballot, Parked};
+pub use command::*;
+pub use group::Group;
 pub use members::Step;
+use oncekv_types::{BootId, Epoch, NodeId};
+pub use outbox::Durable;
+pub use read::confirmed_commit;
 
-impl std::fmt::Debug for Group {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let matched: Vec<_> = self.range().nodes().map(|node| self.matched(node)).collect();
-        let (applied, committed, last) = (self.applied().index, self.committed(), self.last());
-        write!(
-            f,
-            "{:?} under {:?}, whole {}, in doubt {}",
-            self.raft.state,
-            self.leader(),
-            self.whole,
-            self.is_in_doubt()
-        )?;
-        write!(f, ", applied {applied}, committed {committed}, last {last:?}, matched {matched:?}")?;
-        write!(f, ", {:?}, {:?}", self.ballot(), self.range())
-    }
+/// What a group needs to know of its node.
+pub trait Surroundings {
+    /// Counts tenths of a second in which the node ran.
+    fn tick(&self) -> u64;
+    fn boot(&self) -> BootId;
+    fn epoch(&self) -> Epoch;
+    /// Whether the node answers pings. This node does.
+    fn is_up(&self, node: NodeId) -> bool;
+    /// Whether it is up, and its disk has not stalled.
+    fn is_able(&self, node: NodeId) -> bool;
 }

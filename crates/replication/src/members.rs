@@ -6,8 +6,6 @@
 
 use crate::{Command, Group, Surroundings};
 use oncekv_types::{Descriptor, Epoch, Member, NodeId, ReplicaId, Role};
-use oncekv_wire::Standing;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 
 /// What a leader should do next about its members.
 pub enum Step {
@@ -16,60 +14,7 @@ pub enum Step {
     HandOver,
 }
 
-pub fn conf_state(range: &Descriptor) -> ConfState {
-    let ids = |wanted: fn(Role) -> bool| {
-        range.members.iter().filter(|member| wanted(member.role)).map(|member| member.replica.0).collect()
-    };
-    ConfState {
-        voters: ids(Role::stays),
-        learners: ids(|role| !role.votes()),
-        voters_outgoing: if is_joint(range) {
-            ids(|role| matches!(role, Role::Voter | Role::Outgoing))
-        } else {
-            Vec::new()
-        },
-        learners_next: ids(|role| role == Role::Outgoing),
-        ..ConfState::default()
-    }
-}
-
-fn is_joint(range: &Descriptor) -> bool {
-    range.members.iter().any(|member| matches!(member.role, Role::Incoming | Role::Outgoing))
-}
-
 impl Group {
-    /// Applies a committed [`Command::Reconfigure`].
-    pub fn reconfigure(&mut self, members: Vec<Member>) {
-        let old = self.range.clone();
-        let new = Descriptor { generation: old.generation + 1, members, ..old.clone() };
-        let single = |change_type, member: &Member| ConfChangeSingle {
-            change_type,
-            node_id: member.replica.0,
-            ..Default::default()
-        };
-        let changed = new.members.iter().filter_map(|member| match member.role {
-            Role::Incoming => Some(single(ConfChangeType::AddNode, member)),
-            Role::Outgoing => Some(single(ConfChangeType::AddLearnerNode, member)),
-            _ => old.member(member.node).is_none().then(|| single(ConfChangeType::AddLearnerNode, member)),
-        });
-        let removed = old.members.iter().filter(|member| new.member(member.node).is_none());
-        let changes = changed.chain(removed.map(|member| single(ConfChangeType::RemoveNode, member))).collect();
-        let transition = if is_joint(&new) { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
-        let applied = self.raft.apply_conf_change(&ConfChangeV2 { transition, changes, ..ConfChangeV2::default() });
-        applied.unwrap_or_else(|error| panic!("{old:?} can't become {new:?}: {error}"));
-        self.followers.retain(|replica, _| new.members.iter().any(|member| member.replica == *replica));
-        self.set_range(new);
-        if !self.votes() {
-            self.resign();
-        }
-        self.start_leading();
-    }
-
-    /// Whether it may propose a change of members or bounds.
-    pub fn takes_changes(&self) -> bool {
-        self.takes_proposals() && !self.raft.has_pending_conf()
-    }
-
     /// The first step towards adding one node, removing one, or both. The range must be settled.
     pub fn begin_move(
         &self,
@@ -78,27 +23,27 @@ impl Group {
         around: &impl Surroundings,
     ) -> Option<Step> {
         match (add, remove) {
-            (Some((node, born)), replaces) if self.range.member(node).is_none() => {
+            (Some((node, born)), replaces) if self.range().member(node).is_none() => {
                 // Generations only rise, so a later replica of a range always has a higher id.
                 let learner = Member {
                     node,
-                    replica: ReplicaId(self.range.generation + 1),
+                    replica: ReplicaId(self.range().generation + 1),
                     role: Role::Learner { replaces },
                     born,
                 };
-                Some(self.step_to(self.range.members.iter().copied().chain([learner]).collect()))
+                Some(self.step_to(self.range().members.iter().copied().chain([learner]).collect()))
             }
-            (None, Some(node)) if self.range.member(node).is_some() => self.swap(None, Some(node), around),
+            (None, Some(node)) if self.range().member(node).is_some() => self.swap(None, Some(node), around),
             _ => None,
         }
     }
 
     /// The next step of the change under way, if it can be taken. `is_gone` says that a node is given up for dead.
     pub fn next_step(&self, around: &impl Surroundings, is_gone: impl Fn(NodeId) -> bool) -> Option<Step> {
-        let members = &self.range.members;
+        let members = &self.range().members;
         let without = |node| self.step_to(members.iter().filter(|member| member.node != node).copied().collect());
-        if is_joint(&self.range) {
-            if self.range.member(self.node).is_some_and(|me| me.role == Role::Outgoing) {
+        if self.range().is_joint() {
+            if self.range().member(self.node()).is_some_and(|me| me.role == Role::Outgoing) {
                 return Some(Step::HandOver);
             }
             return Some(self.step_to(self.with_roles(|member| match member.role {
@@ -112,14 +57,14 @@ impl Group {
         }
         let (learner, replaces) = members.iter().find_map(|member| match member.role {
             Role::Learner { replaces } => {
-                Some((member.node, replaces.filter(|&node| self.range.member(node).is_some())))
+                Some((member.node, replaces.filter(|&node| self.range().member(node).is_some())))
             }
             _ => None,
         })?;
         // This move would keep a dead voter, so it gives way to the repair.
-        let misdirected = replaces.is_some_and(|node| !is_gone(node)) && self.range.voters().any(&is_gone);
+        let misdirected = replaces.is_some_and(|node| !is_gone(node)) && self.range().voters().any(&is_gone);
         // A value may have no copy left. That must not keep new writes from getting theirs, where nobody has to leave.
-        let only_adds = replaces.is_none() && self.is_current(learner, Standing::Repairing, around);
+        let only_adds = replaces.is_none() && self.only_lacks_values(learner, around);
         if is_gone(learner) || misdirected {
             Some(without(learner))
         } else if only_adds || self.keeps_up(learner, around) {
@@ -132,7 +77,7 @@ impl Group {
 
     /// Enters a joint configuration, provided that the new half can work.
     fn swap(&self, incoming: Option<NodeId>, outgoing: Option<NodeId>, around: &impl Surroundings) -> Option<Step> {
-        if outgoing == Some(self.node) && (incoming.is_none() || self.range.voters().count() > 1) {
+        if outgoing == Some(self.node()) && (incoming.is_none() || self.range().voters().count() > 1) {
             return Some(Step::HandOver);
         }
         let members = self.with_roles(|member| match Some(member.node) {
@@ -141,7 +86,7 @@ impl Group {
             _ => member.role,
         });
         let mut staying = members.iter().filter(|member| member.role.stays());
-        let joint = Descriptor { members: members.clone(), ..self.range.clone() };
+        let joint = Descriptor { members: members.clone(), ..self.range().clone() };
         // A working replica is not given up while another lacks something.
         let needless_risk = outgoing.is_some_and(|node| self.keeps_up(node, around))
             && !staying.all(|member| self.keeps_up(member.node, around));
@@ -150,10 +95,10 @@ impl Group {
     }
 
     fn with_roles(&self, role: impl Fn(&Member) -> Role) -> Vec<Member> {
-        self.range.members.iter().map(|member| Member { role: role(member), ..*member }).collect()
+        self.range().members.iter().map(|member| Member { role: role(member), ..*member }).collect()
     }
 
     fn step_to(&self, members: Vec<Member>) -> Step {
-        Step::Propose(Command::Reconfigure { generation: self.range.generation, members })
+        Step::Propose(Command::Reconfigure { generation: self.range().generation, members })
     }
 }

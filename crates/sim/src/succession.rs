@@ -30,7 +30,11 @@ impl Cluster {
             let others: Vec<_> = self.in_service().filter(|&other| other != successor).collect();
             let lagging = self.dice.pick(&others);
             let (killed, percent) = (self.dice.chance(50), self.dice.pick(&[50, 100, 100]));
-            if killed { self.kill(lagging) } else { self.isolate(lagging, Cut::Drop) }
+            if killed {
+                self.kill(lagging)
+            } else {
+                self.isolate(lagging, Cut::Drop)
+            }
             self.work_for_a_while();
 
             for &other in &others {

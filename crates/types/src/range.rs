@@ -87,6 +87,11 @@ impl Descriptor {
         self.members.iter().all(|member| member.role == Role::Voter)
     }
 
+    /// Whether it takes a majority of the old voters and one of the new.
+    pub fn is_joint(&self) -> bool {
+        self.members.iter().any(|member| matches!(member.role, Role::Incoming | Role::Outgoing))
+    }
+
     /// Whether the nodes that `agrees` picks are a majority, of both halves if the configuration is joint.
     pub fn has_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
         [Role::Incoming, Role::Outgoing].into_iter().all(|half| {

@@ -175,7 +175,7 @@ pub enum Refusal {
 }
 
 /// What a replica that may vote knew at some moment after a read began.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Sight {
     #[n(0)]
     pub replica: ReplicaId,
@@ -186,6 +186,8 @@ pub struct Sight {
     /// From a leader that has committed in its term.
     #[n(3)]
     pub commit: Option<Position>,
+    #[n(4)]
+    pub incarnations: crate::Incarnations,
 }
 
 /// A range's replicated state, apart from its keys and receipts.

@@ -1,5 +1,6 @@
 //! Messages between the replicas of one range.
 
+use crate::{Incarnation, Incarnations};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
@@ -21,6 +22,9 @@ pub struct GroupMessage {
     pub descriptor: Option<Box<Descriptor>>,
     #[n(5)]
     pub body: Body,
+    /// All that the sender knows, its own included.
+    #[n(6)]
+    pub incarnations: Incarnations,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -37,11 +41,11 @@ pub struct Entry {
     pub kept: bool,
 }
 
-/// How far a replica can be relied on.
+/// How far a follower can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(index_only)]
-pub enum Standing {
-    /// Its disk may have gone back in time, and it has not yet heard from every other member.
+pub enum FollowerState {
+    /// Its disk may have gone back in time, and it has not yet heard what it may have forgotten.
     #[n(0)]
     InDoubt,
     /// It votes, but takes no entries until it has copied the difference.
@@ -82,11 +86,11 @@ pub enum Body {
         #[n(1)]
         trimmed: Position,
     },
-    /// `lacks` is the beat's commit index, if the log doesn't hold that entry. `commit` is the latest that it knows of.
+    /// `lacks` is the heartbeat's commit index, if the log doesn't hold that entry. `commit` is the latest that it knows of.
     #[n(3)]
-    BeatReply {
+    HeartbeatReply {
         #[n(0)]
-        standing: Standing,
+        state: FollowerState,
         #[n(1)]
         applied: u64,
         #[n(2)]
@@ -124,19 +128,35 @@ pub enum Body {
         #[n(0)]
         round: Unique,
     },
-    /// The sender's term and log, sent once they are durable.
+    /// Sent once the log, the term and the asker's incarnation are durable.
     #[n(9)]
-    Testify {
+    InquireReply {
         #[n(0)]
         round: Unique,
         #[n(1)]
-        last: Position,
-        #[n(2)]
-        commit: Position,
+        log: LogState,
     },
     /// The replica that was asked has been dropped.
     #[n(10)]
     Gone,
+    /// A message was refused, as the incarnation that sent it has ended.
+    #[n(11)]
+    Fenced,
+}
+
+/// What a member tells a replica in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct LogState {
+    #[n(0)]
+    pub last: Position,
+    #[n(1)]
+    pub commit: Position,
+    /// The latest generation whose members an entry would change that is in the log, but not applied.
+    #[n(2)]
+    pub generation_in_change: Option<u64>,
+    /// The asker's incarnation before its present one, if the member remembers that.
+    #[n(3)]
+    pub asker_was: Incarnation,
 }
 
 impl Body {

@@ -6,10 +6,12 @@
 mod call;
 mod frame;
 mod group;
+mod incarnation;
 
 pub use call::*;
 pub use frame::*;
 pub use group::*;
+pub use incarnation::*;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{BootId, Change, Epoch, Request, Response, Route, ScanEntry, Unique, Value};
 use serde::{Deserialize, Serialize};

@@ -32,7 +32,8 @@ impl Core {
         let id = range.id;
         let stored = self.stored_ballot(id).filter(|ballot| ballot.replica == replica);
         let born = range.member(self.id).filter(|member| member.replica == replica).map(|member| member.born);
-        let mut ballot = stored.unwrap_or(Ballot { replica, cleared: born.unwrap_or_default(), ..Ballot::default() });
+        let mut ballot =
+            stored.clone().unwrap_or(Ballot { replica, cleared: born.unwrap_or_default(), ..Ballot::default() });
         if ballot.term < applied.term {
             (ballot.term, ballot.vote) = (applied.term, 0);
         }
@@ -45,7 +46,7 @@ impl Core {
         let mut group = Group::new(
             range,
             self.id,
-            (ballot, stored == Some(ballot)),
+            (ballot.clone(), stored == Some(ballot)),
             (applied, commit),
             entries,
             self.store.epoch(),

@@ -11,9 +11,9 @@ use crate::{
     task::{Cx, Fail, Served, survive},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use oncekv_replication::{Command, Proposal, Surroundings};
-use oncekv_types::{Descriptor, Error, Key, NodeId, Position, RangeId, Response, Span};
-use oncekv_wire::{Op, Refusal, Reply, Sight};
+use oncekv_replication::{Command, Proposal, Surroundings, confirmed_commit};
+use oncekv_types::{Error, Key, Position, RangeId, Response, Span};
+use oncekv_wire::{Op, Refusal, Reply};
 
 impl Core {
     pub fn sight(&self, range: RangeId) -> Result<Reply, Refusal> {
@@ -47,17 +47,6 @@ impl Core {
     }
 }
 
-/// The commit index that these sights prove to be current.
-fn proven(range: &Descriptor, sights: &[(NodeId, Sight)]) -> Option<Position> {
-    let (_, leader) =
-        sights.iter().find(|(_, sight)| sight.commit.is_some() && sight.generation == range.generation)?;
-    let agrees = |node| {
-        let replica = range.member(node).map(|member| member.replica);
-        sights.iter().any(|(from, sight)| *from == node && Some(sight.replica) == replica && sight.term <= leader.term)
-    };
-    leader.commit.filter(|_| range.has_quorum(agrees))
-}
-
 /// Returns the first range's part of the span. Until the caller's next `await`, the index holds every write to
 /// that part that was committed before this call.
 pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
@@ -76,7 +65,7 @@ pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
     let ask = |node| async move { (node, cx.call(node, Op::Sight(id), deadline).await) };
     let mut answers: FuturesUnordered<_> = asked.into_iter().map(ask).collect();
     loop {
-        if let Some(commit) = proven(&range, &sights) {
+        if let Some(commit) = confirmed_commit(&range, &sights) {
             return cx.core().current_part(id, span, commit);
         }
         let Some((node, answer)) = answers.next().await else { return Err(cx.core().elsewhere(&span.start)) };

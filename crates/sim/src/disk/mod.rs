@@ -10,7 +10,10 @@ pub use faults::Damage;
 pub use media::Media;
 
 use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, Tables, Usage, Witness};
-use std::{collections::BTreeMap, sync::{Arc, Mutex, MutexGuard}};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
 #[derive(Default)]
 pub struct SimDisk {

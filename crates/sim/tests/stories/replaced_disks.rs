@@ -9,9 +9,9 @@ fn write_without(cluster: &mut Cluster, [a, c]: [usize; 2]) -> Version {
     cluster.sleep(secs(5));
     cluster.wait_until_healthy();
     cluster.kill(c);
-    let written = version(cluster.eventually("no put", |cluster| {
-        cluster.put(a, "k", 9000).map(Ok).map_err(|error| format!("{error:?}"))
-    }));
+    let written = version(
+        cluster.eventually("no put", |cluster| cluster.put(a, "k", 9000).map(Ok).map_err(|error| format!("{error:?}"))),
+    );
     cluster.kill(a);
     written
 }

@@ -6,18 +6,18 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 7] = [
+pub const BUGS: [Bug; 9] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
-            "crates/replication/src/durable.rs",
-            "self.ballot_lsn } else { self.last_lsn }",
+            "crates/replication/src/outbox.rs",
+            "self.last_lsn } else { self.ballot_lsn }",
             "self.ballot_lsn } else { self.ballot_lsn }",
         ),
     },
     Bug {
         name: "read-without-quorum",
-        edit: ("crates/node/src/request/read.rs", "range.has_quorum(agrees)", "true || range.has_quorum(agrees)"),
+        edit: ("crates/replication/src/read.rs", "range.has_quorum(agrees)", "true || range.has_quorum(agrees)"),
     },
     Bug {
         name: "move-pointer-blindly",
@@ -34,7 +34,19 @@ pub const BUGS: [Bug; 7] = [
     },
     Bug {
         name: "vote-from-old-disk",
-        edit: ("crates/replication/src/group.rs", "(ballot.cleared != epoch)", "(ballot.cleared != epoch && !stored)"),
+        edit: (
+            "crates/replication/src/trust.rs",
+            "match ballot.cleared == epoch",
+            "match ballot.cleared == epoch || ballot.term > 1",
+        ),
+    },
+    Bug {
+        name: "no-fence",
+        edit: ("crates/replication/src/group/mod.rs", "fence.renew(epoch);", "let _ = &mut fence;"),
+    },
+    Bug {
+        name: "read-past-the-fence",
+        edit: ("crates/replication/src/read.rs", "!is_fenced(sight)", "true || !is_fenced(sight)"),
     },
     Bug {
         name: "scan-at-different-moments",

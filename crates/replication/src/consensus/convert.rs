@@ -1,6 +1,6 @@
 //! Between our messages and the `raft` crate's. Nothing from the network reaches its protobuf parser.
 
-use crate::memory::raft_entry;
+use super::memory::raft_entry;
 use oncekv_types::Position;
 use oncekv_wire::{Body, Entry};
 use raft::{
@@ -27,7 +27,7 @@ pub fn to_raft(from: u64, to: u64, term: u64, body: Body) -> Option<Message> {
         }
         // The commit index stays out of it: Raft would take it on trust, and this log may have gone back in time.
         Body::Beat { .. } => message.msg_type = MsgHeartbeat,
-        Body::BeatReply { .. } => message.msg_type = MsgHeartbeatResponse,
+        Body::HeartbeatReply { .. } => message.msg_type = MsgHeartbeatResponse,
         Body::Vote { pre, handover, last, commit } => {
             message.msg_type = if pre { MsgRequestPreVote } else { MsgRequestVote };
             message.context = if handover { CAMPAIGN_TRANSFER.into() } else { Default::default() };
@@ -39,7 +39,7 @@ pub fn to_raft(from: u64, to: u64, term: u64, body: Body) -> Option<Message> {
             (message.reject, message.commit_term, message.commit) = (!granted, commit.term, commit.index);
         }
         Body::TakeOver => message.msg_type = MsgTimeoutNow,
-        Body::Resign | Body::Inquire { .. } | Body::Testify { .. } | Body::Gone => return None,
+        Body::Resign | Body::Inquire { .. } | Body::InquireReply { .. } | Body::Gone | Body::Fenced => return None,
     }
     Some(message)
 }

@@ -15,9 +15,9 @@ const OVERHEAD_BYTES: u64 = 96;
 pub struct MemoryLog {
     initial: RaftState,
     /// The entry before the first.
-    pub trimmed: Position,
+    trimmed: Position,
     entries: VecDeque<(u64, Bytes)>,
-    pub bytes: u64,
+    bytes: u64,
 }
 
 pub fn raft_entry(position: Position, command: Bytes) -> Entry {
@@ -29,6 +29,14 @@ pub fn raft_entry(position: Position, command: Bytes) -> Entry {
 impl MemoryLog {
     pub fn new(initial: RaftState, trimmed: Position) -> Self {
         Self { initial, trimmed, entries: VecDeque::new(), bytes: 0 }
+    }
+
+    pub fn trimmed(&self) -> Position {
+        self.trimmed
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     pub fn get(&self, index: u64) -> Option<(Position, &Bytes)> {
@@ -105,7 +113,7 @@ impl raft::Storage for MemoryLog {
         Ok(self.trimmed.index + self.entries.len() as u64)
     }
 
-    /// Never. A follower sees from a beat that it is too far behind, and fetches the difference itself.
+    /// Never. A follower sees from a heartbeat that it is too far behind, and fetches the difference itself.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(Error::Store(StorageError::SnapshotTemporarilyUnavailable))
     }

@@ -1,0 +1,45 @@
+//! What a replica must never forget, besides its log. It is written whole whenever any of it changes.
+
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{Epoch, Position, ReplicaId};
+use oncekv_wire::{Incarnation, Incarnations};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Ballot {
+    #[n(0)]
+    pub replica: ReplicaId,
+    #[n(1)]
+    pub term: u64,
+    #[n(2)]
+    pub vote: u64,
+    /// It supports no candidate whose log ends before this, itself included.
+    #[n(3)]
+    pub floor: Position,
+    /// The latest entry that a peer has reported as committed. The floor is never below it.
+    #[n(4)]
+    pub proven: Position,
+    /// It is in doubt unless its node is still in this epoch.
+    #[n(5)]
+    pub cleared: Epoch,
+    #[n(6)]
+    pub incarnations: Incarnations,
+    #[n(7)]
+    pub parked: Option<Parked>,
+}
+
+/// Left by a replica that stopped cleanly while a voter was down. It lets one other voter vouch for the disk, once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Parked {
+    /// The voter that may vouch.
+    #[n(0)]
+    pub trustee: ReplicaId,
+    /// Taken as the replica stopped, and never used to act.
+    #[n(1)]
+    pub incarnation: Incarnation,
+    /// The descriptor's generation, and the end of the log, at that time.
+    #[n(2)]
+    pub generation: u64,
+    #[n(3)]
+    pub last: Position,
+}

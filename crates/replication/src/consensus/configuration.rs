@@ -1,0 +1,62 @@
+//! Keeps Raft's sets of voters and learners in step with the descriptor's roles.
+
+use super::Consensus;
+use crate::{Command, Proposal};
+use oncekv_types::{Descriptor, Member, Role};
+use raft::{
+    GetEntriesContext,
+    eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState},
+};
+
+pub fn conf_state(range: &Descriptor) -> ConfState {
+    let ids = |wanted: fn(Role) -> bool| {
+        range.members.iter().filter(|member| wanted(member.role)).map(|member| member.replica.0).collect()
+    };
+    let old_half = ids(|role| matches!(role, Role::Voter | Role::Outgoing));
+    ConfState {
+        voters: ids(Role::stays),
+        learners: ids(|role| !role.votes()),
+        voters_outgoing: if range.is_joint() { old_half } else { Vec::new() },
+        learners_next: ids(|role| role == Role::Outgoing),
+        ..ConfState::default()
+    }
+}
+
+impl Consensus {
+    /// Applies a committed [`Command::Reconfigure`].
+    pub fn reconfigure(&mut self, members: Vec<Member>) {
+        let old = &self.range;
+        let new = Descriptor { generation: old.generation + 1, members, ..old.clone() };
+        let single = |change_type, member: &Member| ConfChangeSingle {
+            change_type,
+            node_id: member.replica.0,
+            ..Default::default()
+        };
+        let changed = new.members.iter().filter_map(|member| match member.role {
+            Role::Incoming => Some(single(ConfChangeType::AddNode, member)),
+            Role::Outgoing => Some(single(ConfChangeType::AddLearnerNode, member)),
+            _ => old.member(member.node).is_none().then(|| single(ConfChangeType::AddLearnerNode, member)),
+        });
+        let removed = old.members.iter().filter(|member| new.member(member.node).is_none());
+        let changes = changed.chain(removed.map(|member| single(ConfChangeType::RemoveNode, member))).collect();
+        let transition = if new.is_joint() { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
+        let applied = self.raft.apply_conf_change(&ConfChangeV2 { transition, changes, ..ConfChangeV2::default() });
+        applied.unwrap_or_else(|error| panic!("{old:?} can't become {new:?}: {error}"));
+        self.set_range(new);
+    }
+
+    /// For a leader: whether it has yet to apply a change of members, or an entry of an earlier term.
+    pub fn has_pending_change(&self) -> bool {
+        self.raft.has_pending_conf()
+    }
+
+    /// The latest generation whose members an entry would change that is in the log, but not applied.
+    pub fn generation_in_change(&self) -> Option<u64> {
+        let unapplied = self.raft.raft_log.entries(self.applied.index + 1, None, GetEntriesContext::empty(false));
+        let generation = |command: &[u8]| match Proposal::decode(command)?.command {
+            Command::Reconfigure { generation, .. } => Some(generation),
+            _ => None,
+        };
+        unapplied.expect("only applied entries are trimmed").iter().filter_map(|entry| generation(&entry.data)).max()
+    }
+}

@@ -1,0 +1,71 @@
+//! Keeps a disk or process from acting as a replica once another has taken its place.
+//!
+//! A replica in doubt takes a new incarnation, and the members that it asks store that before they answer. Every
+//! message carries all the incarnations that its sender knows. So any majority that includes the predecessor also
+//! includes a member that knows better: that one refuses the predecessor, and tells whoever counts on it.
+
+use oncekv_types::{Epoch, ReplicaId};
+use oncekv_wire::{Incarnation, Incarnations};
+use std::collections::BTreeMap;
+
+pub struct Fence {
+    me: ReplicaId,
+    known: Incarnations,
+    /// For each replica whose incarnation has changed since this process started, the one before the latest.
+    previous: BTreeMap<ReplicaId, Incarnation>,
+}
+
+impl Fence {
+    pub fn new(me: ReplicaId, mut known: Incarnations, epoch: Epoch) -> Self {
+        if known.of(me) == Incarnation::default() {
+            known.learn(me, Incarnation::first(epoch));
+        }
+        Self { me, known, previous: BTreeMap::new() }
+    }
+
+    pub fn known(&self) -> &Incarnations {
+        &self.known
+    }
+
+    pub fn own(&self) -> Incarnation {
+        self.known.of(self.me)
+    }
+
+    /// Takes an incarnation later than any that it knows this replica to have had.
+    pub fn renew(&mut self, epoch: Epoch) {
+        self.known.learn(self.me, self.own().next(epoch));
+    }
+
+    pub fn previous(&self, replica: ReplicaId) -> Incarnation {
+        self.previous.get(&replica).copied().unwrap_or_default()
+    }
+
+    /// Takes note of what a peer knows, and forgets the replicas that `have_left` the range. Returns those whose known
+    /// incarnation has ended, which may include this one.
+    pub fn learn(&mut self, theirs: &Incarnations, have_left: impl Fn(ReplicaId) -> bool) -> Vec<ReplicaId> {
+        let mut ended = Vec::new();
+        if *theirs == self.known {
+            return ended;
+        }
+        let matters = |replica| replica == self.me || !have_left(replica);
+        self.known.retain(matters);
+        self.previous.retain(|&replica, _| matters(replica));
+        for (replica, incarnation) in theirs.iter().filter(|&(replica, _)| matters(replica)) {
+            if let Some(before) = self.known.learn(replica, incarnation).filter(|&it| it != Incarnation::default()) {
+                self.previous.insert(replica, before);
+                ended.push(replica);
+            }
+        }
+        ended
+    }
+
+    /// Whether a message that carries `theirs` comes from an incarnation that has ended.
+    pub fn refuses(&self, sender: ReplicaId, theirs: &Incarnations) -> bool {
+        is_ended(sender, theirs, &self.known)
+    }
+}
+
+/// Whether `known` shows that the replica is no longer the incarnation that it `claims` to be.
+pub fn is_ended(replica: ReplicaId, claims: &Incarnations, known: &Incarnations) -> bool {
+    claims.of(replica).join(known.of(replica)) != claims.of(replica)
+}

@@ -1,0 +1,206 @@
+//! A leader's dealings with its followers: it counts their acknowledgements, sends heartbeats, and hands over.
+//!
+//! Invariant: an acknowledgement counts only once the leader's own disk has the entry too.
+
+use crate::{Surroundings, consensus::Consensus, election::ticket};
+use oncekv_types::{NodeId, Position, ReplicaId};
+use oncekv_wire::{Body, FollowerState};
+use std::collections::BTreeMap;
+
+const HEARTBEAT_TICKS: u64 = 2;
+/// For a follower that has everything.
+const IDLE_HEARTBEAT_TICKS: u64 = 80;
+const HANDOVER_TICKS: u64 = 10;
+
+/// What a leader knows of a follower, beyond Raft's progress.
+#[derive(Default)]
+struct Follower {
+    /// The term that this was learnt in.
+    term: u64,
+    state: Option<FollowerState>,
+    applied: u64,
+    /// Acknowledged, but not counted until the leader's own disk has it too.
+    held_ack: u64,
+    /// The tick of the last heartbeat, and whether the next should come at once.
+    heartbeat_at: u64,
+    urgent: bool,
+    matched_at_reply: u64,
+    /// The commit index at the last two heartbeats. A follower that has the older of them keeps up.
+    commits: [u64; 2],
+}
+
+#[derive(Default)]
+pub struct Followers {
+    all: BTreeMap<ReplicaId, Follower>,
+    handover_until: u64,
+}
+
+impl Followers {
+    fn get(&self, raft: &Consensus, node: NodeId) -> Option<&Follower> {
+        self.all.get(&raft.range().member(node)?.replica).filter(|follower| follower.term == raft.term())
+    }
+
+    fn get_mut(&mut self, raft: &Consensus, replica: ReplicaId) -> &mut Follower {
+        let follower = self.all.entry(replica).or_default();
+        if follower.term != raft.term() {
+            let commits = [raft.committed(); 2];
+            *follower = Follower { term: raft.term(), urgent: true, commits, ..Follower::default() };
+        }
+        follower
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(ReplicaId) -> bool) {
+        self.all.retain(|&replica, _| keep(replica));
+    }
+
+    /// Whether the member is able, in that state, and at most a moment behind.
+    pub fn is_current(&self, raft: &Consensus, node: NodeId, state: FollowerState, around: &impl Surroundings) -> bool {
+        let current = |follower: &Follower| follower.state == Some(state) && raft.matched(node) >= follower.commits[0];
+        around.is_able(node) && (node == raft.node() || self.get(raft, node).is_some_and(current))
+    }
+
+    pub fn has_working_quorum(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
+        let doubted = |node| self.get(raft, node).is_some_and(|it| it.state == Some(FollowerState::InDoubt));
+        raft.range().has_quorum(|node| around.is_up(node) && !doubted(node))
+    }
+
+    /// Sends a heartbeat to each member that has had none in this term.
+    pub fn greet(&mut self, raft: &mut Consensus) {
+        for member in raft.others() {
+            if self.get(raft, member.node).is_none() {
+                self.send_heartbeat(raft, member.replica, 0);
+            }
+        }
+    }
+
+    pub fn heartbeat_soon(&mut self, raft: &Consensus, to: ReplicaId) {
+        if raft.matched_by(to).is_some() {
+            self.get_mut(raft, to).urgent = true;
+        }
+    }
+
+    fn send_heartbeat(&mut self, raft: &mut Consensus, to: ReplicaId, now: u64) {
+        let (commit, follower) = (raft.commit(), self.get_mut(raft, to));
+        (follower.heartbeat_at, follower.urgent, follower.commits) = (now, false, [follower.commits[1], commit.index]);
+        raft.say(to, Body::Beat { commit, trimmed: raft.trimmed() });
+    }
+
+    pub fn tick(&mut self, raft: &mut Consensus, around: &impl Surroundings) {
+        let (now, last) = (around.tick(), raft.last().index);
+        if now >= self.handover_until {
+            raft.abort_handover();
+        }
+        for at in 0..raft.range().members.len() {
+            let member = raft.range().members[at];
+            if member.node == raft.node() || !around.is_up(member.node) {
+                continue;
+            }
+            let follower = self.get_mut(raft, member.replica);
+            let is_idle = follower.state == Some(FollowerState::Sound) && follower.applied == last;
+            // Idle ranges send theirs at different ticks.
+            let pause =
+                if is_idle { IDLE_HEARTBEAT_TICKS + member.replica.0.wrapping_add(last) % 20 } else { HEARTBEAT_TICKS };
+            if follower.urgent || now >= follower.heartbeat_at + pause {
+                self.send_heartbeat(raft, member.replica, now);
+            }
+        }
+    }
+
+    /// What was on its way to the node is lost.
+    pub fn on_down(&mut self, raft: &mut Consensus, node: NodeId) {
+        if let Some(replica) = raft.range().member(node).map(|member| member.replica).filter(|_| raft.is_leader()) {
+            raft.probe(replica);
+            self.heartbeat_soon(raft, replica);
+        }
+    }
+
+    /// The follower may no longer hold what it has acknowledged.
+    pub fn forget_progress(&mut self, raft: &mut Consensus, replica: ReplicaId) {
+        if raft.matched_by(replica).is_some() {
+            raft.probe_afresh(replica);
+            let follower = self.get_mut(raft, replica);
+            (follower.held_ack, follower.applied, follower.urgent) = (0, 0, true);
+        }
+    }
+
+    pub fn on_appended(
+        &mut self,
+        raft: &mut Consensus,
+        (from, term): (ReplicaId, u64),
+        index: u64,
+        rejected: Option<Position>,
+    ) {
+        match (raft.matched_by(from).filter(|_| term == raft.term()), rejected) {
+            (Some(_), None) => self.count_ack(raft, from, index),
+            (Some(matched), Some(_)) if index <= matched => self.forget_progress(raft, from),
+            _ => raft.step(from, term, Body::Appended { index, rejected }),
+        }
+    }
+
+    fn count_ack(&mut self, raft: &mut Consensus, from: ReplicaId, index: u64) {
+        let follower = self.get_mut(raft, from);
+        follower.held_ack = follower.held_ack.max(index);
+        raft.step(from, raft.term(), Body::Appended { index: index.min(raft.persisted()), rejected: None });
+        raft.end_probe(from);
+    }
+
+    /// The leader's own disk has more entries now.
+    pub fn count_held_acks(&mut self, raft: &mut Consensus) {
+        for member in raft.others() {
+            let held_ack = self.get(raft, member.node).map_or(0, |follower| follower.held_ack);
+            if raft.matched_by(member.replica).is_some_and(|matched| matched < held_ack) {
+                self.count_ack(raft, member.replica, held_ack);
+            }
+        }
+    }
+
+    pub fn on_heartbeat_reply(
+        &mut self,
+        raft: &mut Consensus,
+        (from, term): (ReplicaId, u64),
+        state: FollowerState,
+        applied: u64,
+        lacks: Option<u64>,
+    ) {
+        let Some(matched) = raft.matched_by(from).filter(|_| term == raft.term()) else { return };
+        let follower = self.get_mut(raft, from);
+        let stuck = std::mem::replace(&mut follower.matched_at_reply, matched) == matched;
+        (follower.state, follower.applied) = (Some(state), applied);
+        match state {
+            FollowerState::InDoubt => {}
+            // Probing sends nothing but empty appends, which it will ignore.
+            FollowerState::CatchingUp => raft.probe(from),
+            FollowerState::Repairing | FollowerState::Sound if applied > matched => self.count_ack(raft, from, applied),
+            FollowerState::Repairing | FollowerState::Sound => {
+                if lacks.is_some_and(|lacks| lacks <= matched) {
+                    self.forget_progress(raft, from);
+                }
+                // This makes Raft send an append, which finds out whether earlier ones were lost.
+                if stuck || lacks.is_some() {
+                    raft.step(from, term, Body::HeartbeatReply { state, applied, lacks, commit: Position::default() });
+                }
+            }
+        }
+    }
+
+    /// The member, among those that keep up and are `willing`, that would best take over.
+    pub fn successor(
+        &self,
+        raft: &Consensus,
+        around: &impl Surroundings,
+        willing: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let staying = raft.others().into_iter().filter(|member| member.role.stays()).map(|member| member.node);
+        let fit = staying.filter(|&node| self.is_current(raft, node, FollowerState::Sound, around) && willing(node));
+        fit.max_by_key(|&node| (raft.matched(node), ticket(raft.range().id, node)))
+    }
+
+    /// Does nothing unless the member could take over now.
+    pub fn hand_over(&mut self, raft: &mut Consensus, to: NodeId, around: &impl Surroundings) {
+        let successor = self.successor(raft, around, |node| node == to).and_then(|node| raft.range().member(node));
+        if let Some(replica) = successor.map(|member| member.replica).filter(|_| raft.takes_proposals()) {
+            self.handover_until = around.tick() + HANDOVER_TICKS;
+            raft.begin_handover(replica);
+        }
+    }
+}

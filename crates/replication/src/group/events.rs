@@ -1,0 +1,280 @@
+//! Takes each message, tick and change among the nodes to the owners that it concerns.
+
+use super::Group;
+use crate::{Parked, Proposal, Surroundings};
+use oncekv_types::{NodeId, Position, ReplicaId};
+use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState};
+use rand::Rng;
+
+impl Group {
+    /// Call ten times a second. Returns true if it stood for election.
+    pub fn tick(&mut self, around: &impl Surroundings, may_stand: bool, rng: &mut impl Rng) -> bool {
+        if self.is_in_doubt() {
+            self.inquire(around);
+            return false;
+        }
+        self.review_floor(around);
+        if self.is_leader() {
+            self.adopt_commit(self.trust.proven());
+            self.followers.tick(&mut self.raft, around);
+        }
+        if self.is_leader() || self.has_able_leader(around) {
+            self.election.tick_with_leader(&self.raft);
+            return false;
+        }
+        let stood = self.election.tick_without_leader(&mut self.raft, around) && may_stand && self.stand(around);
+        if stood {
+            self.election.back_off(around.tick(), rng);
+        }
+        stood
+    }
+
+    /// `repairing` says that some of the range's values wait for repair. Returns true if the sender leads, and this
+    /// replica can follow it only by copying the difference.
+    pub fn receive(
+        &mut self,
+        node: NodeId,
+        message: GroupMessage,
+        around: &impl Surroundings,
+        repairing: bool,
+    ) -> bool {
+        let GroupMessage { from, term, descriptor, body, incarnations, .. } = message;
+        self.raft.note_address(from, node);
+        self.learn_incarnations(&incarnations, around);
+        descriptor.iter().for_each(|range| self.learn_members(range));
+        match body {
+            Body::Fenced => {}
+            // This comes from a node, which has no replica left to give its incarnation.
+            Body::Gone => {
+                self.trust.inquiry_mut().into_iter().for_each(|inquiry| inquiry.on_gone(from));
+                self.inquire(around);
+            }
+            _ if self.fence.refuses(from, &incarnations) => self.raft.say(from, Body::Fenced),
+            Body::Inquire { round } => {
+                self.followers.forget_progress(&mut self.raft, from);
+                self.raft.say(from, Body::InquireReply { round, log: self.log_state(from) });
+            }
+            Body::InquireReply { round, log } => {
+                let has_stored_mine = incarnations.of(self.replica()) == self.fence.own();
+                if let Some(inquiry) = self.trust.inquiry_mut().filter(|_| has_stored_mine) {
+                    inquiry.on_reply(from, round, (term, log), around);
+                    self.inquire(around);
+                }
+            }
+            Body::Beat { .. } if self.is_in_doubt() => {
+                let (state, commit) = (FollowerState::InDoubt, Position::default());
+                self.raft.say_in_term(from, term, Body::HeartbeatReply { state, applied: 0, lacks: None, commit });
+            }
+            _ if self.is_in_doubt() => {}
+            Body::Beat { commit, trimmed } => {
+                self.raft.step(from, term, body);
+                let leads = term == self.term() && self.note_leader(from, around);
+                return leads && !self.reply_to_heartbeat(from, commit, trimmed, repairing);
+            }
+            Body::Append { .. } if !self.whole => {}
+            Body::Append { .. } => {
+                self.raft.step(from, term, body);
+                self.note_leader(from, around);
+            }
+            Body::Appended { index, rejected } => {
+                self.followers.on_appended(&mut self.raft, (from, term), index, rejected)
+            }
+            Body::HeartbeatReply { state, applied, lacks, commit } => {
+                self.adopt_commit(commit);
+                self.followers.on_heartbeat_reply(&mut self.raft, (from, term), state, applied, lacks);
+            }
+            Body::Vote { .. } | Body::Voted { .. } | Body::TakeOver | Body::Resign => {
+                self.on_election(from, term, body, around)
+            }
+        }
+        false
+    }
+
+    /// What was on its way to the node is lost.
+    pub fn on_down(&mut self, node: NodeId) {
+        self.followers.on_down(&mut self.raft, node);
+    }
+
+    /// The node has restarted, so it leads nothing, and nothing is known of its replica.
+    pub fn on_restart(&mut self, node: NodeId) {
+        if self.leader() == Some(node) {
+            self.raft.forget_leader();
+        }
+        self.followers.retain(|replica| self.raft.address(replica) != Some(node));
+        self.on_down(node);
+    }
+
+    // Doubt and the fence.
+
+    fn learn_incarnations(&mut self, theirs: &Incarnations, around: &impl Surroundings) {
+        // A replica's id is the generation that added it. One that is whole has a log and a term too far on to help
+        // a member that its descriptor shows to have left, so it needs no fence against that one.
+        let range = self.raft.range();
+        let has_left = |replica: ReplicaId| {
+            self.whole && replica.0 <= range.generation && range.members.iter().all(|it| it.replica != replica)
+        };
+        for replica in self.fence.learn(theirs, has_left) {
+            if replica == self.replica() {
+                self.doubt(None, around);
+                continue;
+            }
+            // Nothing that its earlier incarnation has said may count towards a majority any more.
+            self.trust.inquiry_mut().into_iter().for_each(|inquiry| inquiry.ask_again(replica));
+            self.followers.forget_progress(&mut self.raft, replica);
+            if self.raft.is_candidate() {
+                self.raft.step_down();
+            }
+        }
+    }
+
+    /// Ends this incarnation, and begins the next in doubt.
+    fn doubt(&mut self, trustee: Option<ReplicaId>, around: &impl Surroundings) {
+        // What it has said but not yet persisted would go out under the new incarnation.
+        self.raft.take_messages();
+        self.resign();
+        self.fence.renew(around.epoch());
+        let (incarnation, generation, last) = (self.fence.own(), self.range().generation, self.last());
+        let parked = trustee.map(|trustee| Parked { trustee, incarnation, generation, last });
+        self.trust.doubt(&self.raft, around.tick(), parked);
+        self.inquire(around);
+    }
+
+    /// The last thing that a node does with the group in a clean stop. If a voter has crashed, this spares the replica
+    /// the wait for it after a reboot. In return it has to hear from the third voter after any restart.
+    ///
+    /// `is_stopping` says that a node has begun a clean stop of its own, or has finished one.
+    pub fn park(&mut self, around: &impl Surroundings, is_stopping: impl Fn(NodeId) -> bool) {
+        let voters = self.raft.others().into_iter().filter(|member| member.role.votes());
+        let (up, down): (Vec<_>, Vec<_>) = voters.partition(|member| around.is_up(member.node));
+        let (&[trustee], &[absent]) = (&up[..], &down[..]) else { return };
+        let is_sound = self.raft.votes() && self.whole && !self.is_in_doubt() && !self.range().is_joint();
+        if is_sound && around.is_able(trustee.node) && !is_stopping(trustee.node) && !is_stopping(absent.node) {
+            self.doubt(Some(trustee.replica), around);
+        }
+    }
+
+    /// Whether it has parked, and its trustee has yet to store that.
+    pub fn is_parking(&self) -> bool {
+        self.trust.awaits_trustee()
+    }
+
+    fn inquire(&mut self, around: &impl Surroundings) {
+        if let Some(floor) = self.trust.inquire(&mut self.raft, around) {
+            self.unreadable.note_best_elsewhere(floor, &self.raft);
+        }
+    }
+
+    /// Asks the members again while it has no leader, and its floor or a damaged entry may be what prevents one.
+    fn review_floor(&mut self, around: &impl Surroundings) {
+        if self.is_leader() || (self.last() >= self.trust.floor() && self.unreadable.entry(&self.raft).is_none()) {
+            return self.trust.end_review();
+        }
+        self.trust.begin_review(&self.raft, around.tick());
+        if !self.has_able_leader(around) {
+            self.inquire(around);
+        }
+    }
+
+    /// The latest entry that it knows to be committed, whether or not it holds it.
+    fn known_commit(&self) -> Position {
+        self.raft.commit().max(self.trust.proven())
+    }
+
+    fn log_state(&self, asker: ReplicaId) -> LogState {
+        // A non-voter can't be elected to hand on what only it holds, so that must not become anyone's floor.
+        let may_vote =
+            self.raft.votes() || self.unapplied(self.committed()).any(|command| Proposal::reconfigures(command));
+        let commit = self.known_commit();
+        LogState {
+            last: if may_vote { self.unreadable.last_readable(&self.raft).max(commit) } else { commit },
+            commit,
+            generation_in_change: self.raft.generation_in_change(),
+            asker_was: self.fence.previous(asker),
+        }
+    }
+
+    // Following.
+
+    /// Returns whether Raft takes the sender for the leader.
+    fn note_leader(&mut self, from: ReplicaId, around: &impl Surroundings) -> bool {
+        let leads = self.raft.leader() == Some(from);
+        if leads {
+            self.election.note_leader(around.tick());
+            self.reconsider_unreadable();
+        }
+        leads
+    }
+
+    /// Under a leader, the entry may have spread since the members were asked.
+    fn reconsider_unreadable(&mut self) {
+        self.unreadable.entry(&self.raft).into_iter().for_each(|position| self.note_unreadable(position.index));
+    }
+
+    /// Returns whether the leader still has the entries that this replica needs.
+    fn reply_to_heartbeat(&mut self, leader: ReplicaId, commit: Position, trimmed: Position, repairing: bool) -> bool {
+        // A heartbeat comes behind every entry sent before it, so what the log lacks now is not on its way.
+        let can_follow = self.learn_commit(trimmed) && self.whole;
+        let lacks = (!self.learn_commit(commit)).then_some(commit.index);
+        let state = match can_follow {
+            false => FollowerState::CatchingUp,
+            true if repairing => FollowerState::Repairing,
+            true => FollowerState::Sound,
+        };
+        let applied = if can_follow { self.committed().min(self.raft.persisted()) } else { 0 };
+        self.raft.say(leader, Body::HeartbeatReply { state, applied, lacks, commit: self.known_commit() });
+        can_follow
+    }
+
+    // Elections.
+
+    /// Stands now, if it may and could win.
+    pub fn stand(&mut self, around: &impl Surroundings) -> bool {
+        let stands = self.is_eligible() && self.election.stand(&mut self.raft, around);
+        if stands {
+            self.start_leading();
+        }
+        stands
+    }
+
+    fn is_eligible(&self) -> bool {
+        self.raft.votes()
+            && self.whole
+            && self.is_synced()
+            && !self.is_in_doubt()
+            && !self.unreadable.is_disowned(&self.raft)
+            && self.applied().index == self.committed()
+            && self.last() >= self.trust.floor()
+    }
+
+    /// Does nothing unless it leads.
+    pub(super) fn start_leading(&mut self) {
+        if self.is_leader() {
+            self.reconsider_unreadable();
+            self.followers.greet(&mut self.raft);
+        }
+    }
+
+    fn on_election(&mut self, from: ReplicaId, term: u64, mut body: Body, around: &impl Surroundings) {
+        self.election.note_vacancy(&mut self.raft, from, term, &body);
+        // Raft would commit up to this entry, and a replica that is not whole must not.
+        if let (false, Body::Vote { commit, .. } | Body::Voted { commit, .. }) = (self.whole, &mut body) {
+            *commit = Position::default();
+        }
+        if let Body::Vote { last, .. } = &mut body
+            && self.unreadable.gives_way_to(*last, &self.raft)
+        {
+            *last = self.last().max(*last);
+        }
+        match body {
+            Body::Vote { pre: true, .. } if self.has_able_leader(around) => {
+                self.followers.heartbeat_soon(&self.raft, from)
+            }
+            Body::Vote { last, .. } if last < self.trust.floor() => {}
+            Body::TakeOver if !self.is_eligible() => {}
+            _ => {
+                self.election.receive(&mut self.raft, from, term, body, around);
+                self.start_leading();
+            }
+        }
+    }
+}

@@ -1,0 +1,344 @@
+//! What a node may ask of a group, and tell it. [`events`] has what it does on a message or a tick.
+
+mod events;
+
+use crate::{
+    Ballot, Durable, Surroundings, consensus::Consensus, election::Election, fence::Fence, followers::Followers,
+    outbox::Outbox, trust::Trust, unreadable::Unreadable,
+};
+use bytes::Bytes;
+use oncekv_storage::log::Lsn;
+use oncekv_types::{Descriptor, Epoch, Member, NodeId, Position, ReplicaId, Route};
+use oncekv_wire::{FollowerState, GroupMessage, Sight};
+use std::fmt;
+
+pub struct Group {
+    raft: Consensus,
+    outbox: Outbox,
+    election: Election,
+    followers: Followers,
+    trust: Trust,
+    fence: Fence,
+    unreadable: Unreadable,
+    /// While false, it only votes.
+    whole: bool,
+}
+
+impl Group {
+    /// `entries` follow `applied`, and are durable. `ballot` need be only if `stored`.
+    pub fn new(
+        range: Descriptor,
+        node: NodeId,
+        (ballot, stored): (Ballot, bool),
+        (applied, commit): (Position, u64),
+        entries: impl IntoIterator<Item = (Position, Bytes)>,
+        epoch: Epoch,
+    ) -> Self {
+        let mut raft = Consensus::new(range, (node, ballot.replica), (ballot.term, ballot.vote), applied, entries);
+        raft.restore_commit(commit);
+        let trust = Trust::new(&ballot, &raft, epoch);
+        let mut fence = Fence::new(ballot.replica, ballot.incarnations.clone(), epoch);
+        if trust.is_in_doubt() {
+            fence.renew(epoch);
+        }
+        Self {
+            raft,
+            outbox: Outbox::new(if stored { ballot } else { Ballot::default() }),
+            election: Election::default(),
+            followers: Followers::default(),
+            trust,
+            fence,
+            unreadable: Unreadable::default(),
+            whole: false,
+        }
+    }
+
+    // Who it is, and who the others are.
+
+    pub fn range(&self) -> &Descriptor {
+        self.raft.range()
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.raft.node()
+    }
+
+    pub fn replica(&self) -> ReplicaId {
+        self.raft.replica()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.is_leader()
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.election.leader(&self.raft)
+    }
+
+    pub fn has_able_leader(&self, around: &impl Surroundings) -> bool {
+        match self.leader() {
+            Some(_) if self.is_leader() => around.is_able(self.node()) && self.has_working_quorum(around),
+            Some(leader) => around.is_able(leader) && self.election.has_heard_leader_lately(around.tick()),
+            None => false,
+        }
+    }
+
+    /// The nodes that it needs to know to be up or down.
+    pub fn partners(&self) -> impl Iterator<Item = NodeId> {
+        self.range().nodes().chain(self.leader())
+    }
+
+    pub fn route(&self) -> Route {
+        // A term without a leader says nothing of where to go, and must not displace one with a leader.
+        Route { range: self.range().clone(), term: self.leader().map_or(0, |_| self.term()), leader: self.leader() }
+    }
+
+    /// Takes note of a descriptor of its range, so that an inquiry asks the right members.
+    pub fn learn_members(&mut self, range: &Descriptor) {
+        self.trust.inquiry_mut().into_iter().for_each(|inquiry| inquiry.learn_members(range));
+    }
+
+    /// For a change of bounds, or while it is not whole. Members change through [`Group::reconfigure`].
+    pub fn set_range(&mut self, range: Descriptor) {
+        self.learn_members(&range);
+        self.raft.set_range(range);
+    }
+
+    /// Applies a committed [`crate::Command::Reconfigure`].
+    pub fn reconfigure(&mut self, members: Vec<Member>) {
+        self.followers.retain(|replica| members.iter().any(|member| member.replica == replica));
+        self.raft.reconfigure(members);
+        self.learn_members(&self.range().clone());
+        if !self.raft.votes() {
+            self.resign();
+        }
+        self.start_leading();
+    }
+
+    // How far it can be relied on.
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.trust.is_in_doubt()
+    }
+
+    /// The members that it has to hear from before it takes part again, or lowers its floor.
+    pub fn awaited(&self) -> Vec<Member> {
+        self.trust.inquiry().map_or(Vec::new(), |inquiry| inquiry.awaited())
+    }
+
+    /// Whether it holds a durable, consistent copy of the range, and so takes and applies entries.
+    pub fn is_whole(&self) -> bool {
+        self.whole
+    }
+
+    pub fn set_whole(&mut self, whole: bool) {
+        if !whole {
+            self.resign();
+        }
+        self.whole = whole;
+    }
+
+    /// The value of this uncommitted entry is damaged here.
+    pub fn note_unreadable(&mut self, index: u64) {
+        self.unreadable = Unreadable::at(self.raft.position(index));
+        self.trust.end_review();
+    }
+
+    /// Its part in confirming a read: see [`crate::confirmed_commit`].
+    pub fn sight(&self) -> Option<Sight> {
+        (!self.is_in_doubt()).then(|| Sight {
+            replica: self.replica(),
+            term: self.term(),
+            generation: self.range().generation,
+            commit: self.raft.has_current_commit().then(|| self.raft.commit()),
+            incarnations: self.fence.known().clone(),
+        })
+    }
+
+    // Its log.
+
+    pub fn applied(&self) -> Position {
+        self.raft.applied()
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.raft.committed()
+    }
+
+    pub fn last(&self) -> Position {
+        self.raft.last()
+    }
+
+    /// Learns that this entry is committed. Returns whether the log holds it, or has gone past it.
+    pub fn learn_commit(&mut self, commit: Position) -> bool {
+        if self.whole && !self.is_leader() {
+            self.raft.commit_to(commit);
+        }
+        self.committed() >= commit.index
+    }
+
+    /// The same for a leader. Followers that are catching up take no entry, so it may have no other way to find out.
+    pub fn adopt_commit(&mut self, commit: Position) {
+        if self.is_leader() && commit.index <= self.raft.persisted() {
+            self.raft.commit_to(commit);
+        }
+    }
+
+    /// The entries that are not known to be committed.
+    pub fn uncommitted(&self) -> impl Iterator<Item = (Position, &Bytes)> {
+        (self.committed() + 1..).map_while(|index| self.raft.entry(index))
+    }
+
+    /// The commands after the last applied one, up to `index`.
+    pub fn unapplied(&self, index: u64) -> impl Iterator<Item = &Bytes> {
+        (self.applied().index + 1..=index).map(|index| self.raft.entry(index).expect("the log holds it").1)
+    }
+
+    /// The next entry that is both committed and synced. The caller applies it at once.
+    pub fn take_committed(&mut self) -> Option<(Position, Bytes)> {
+        self.whole.then(|| self.raft.take_committed())?
+    }
+
+    pub fn retained_bytes(&self) -> u64 {
+        self.raft.retained_bytes()
+    }
+
+    /// Forgets applied entries, up to `index` at most. That frees no value.
+    pub fn trim(&mut self, index: u64, keep_bytes: u64) {
+        self.raft.trim(index, keep_bytes);
+    }
+
+    /// Goes on from a snapshot of the range as of `applied`. Returns the last index of the entries that it dropped.
+    pub fn restart_from(&mut self, range: Descriptor, applied: Position) -> u64 {
+        let may_replace = !self.outbox.has_unsynced_entries() && applied.index >= self.committed();
+        assert!(may_replace, "{applied:?} can't replace the log yet");
+        self.learn_members(&range);
+        self.raft.restart_from(range, applied)
+    }
+
+    // The disk and the network.
+
+    /// The ballot as it is now.
+    pub fn ballot(&self) -> Ballot {
+        let (replica, term, vote) = (self.replica(), self.term(), self.raft.vote());
+        Ballot { replica, term, vote, incarnations: self.fence.known().clone(), ..self.trust.ballot() }
+    }
+
+    fn has_new_ballot(&self) -> bool {
+        let written = self.outbox.ballot();
+        (self.term(), self.raft.vote(), self.fence.known()) != (written.term, written.vote, &written.incarnations)
+            || !self.trust.is_written_in(written)
+    }
+
+    /// Whether [`Group::persist`] has anything to do.
+    pub fn has_news(&self) -> bool {
+        self.raft.has_messages() || self.raft.has_new_entries() || self.has_new_ballot()
+    }
+
+    /// Hands new records to `write`. Messages made so far wait for them, and no longer.
+    pub fn persist(&mut self, write: impl FnMut(Durable) -> Lsn) {
+        let ballot = self.has_new_ballot().then(|| self.ballot());
+        self.outbox.persist(&mut self.raft, ballot, self.trust.doubted_range(), write);
+    }
+
+    /// Takes note of what the node's log has synced.
+    pub fn on_synced(&mut self, synced: Lsn) {
+        if let Some(position) = self.outbox.on_synced(synced) {
+            self.raft.on_persisted(position);
+            self.followers.count_held_acks(&mut self.raft);
+        }
+    }
+
+    /// Whether everything that it has written is durable.
+    pub fn is_synced(&self) -> bool {
+        self.outbox.is_synced() && !self.raft.has_new_entries()
+    }
+
+    /// The messages that may leave now.
+    pub fn take_messages(&mut self) -> Vec<(NodeId, GroupMessage)> {
+        self.outbox.take_messages()
+    }
+
+    // Leading.
+
+    /// Whether it leads, and is not handing over.
+    pub fn takes_proposals(&self) -> bool {
+        self.raft.takes_proposals()
+    }
+
+    /// Whether it may propose a change of members or bounds.
+    pub fn takes_changes(&self) -> bool {
+        self.takes_proposals() && !self.raft.has_pending_change()
+    }
+
+    /// It must take proposals, and changes too if one of these is a change of members.
+    pub fn propose(&mut self, commands: Vec<Bytes>) {
+        self.raft.propose(commands);
+    }
+
+    /// Tells followers of the commit index now, and not with the next entry or heartbeat.
+    pub fn announce_commit(&mut self) {
+        self.raft.announce_commit();
+    }
+
+    /// The last index that the member is known to hold.
+    pub fn matched(&self, node: NodeId) -> u64 {
+        self.raft.matched(node)
+    }
+
+    /// Whether the member is able, sound, and at most a moment behind.
+    pub fn keeps_up(&self, node: NodeId, around: &impl Surroundings) -> bool {
+        self.followers.is_current(&self.raft, node, FollowerState::Sound, around)
+    }
+
+    /// Whether it would keep up, but that some of its values wait for repair.
+    pub(crate) fn only_lacks_values(&self, node: NodeId, around: &impl Surroundings) -> bool {
+        self.followers.is_current(&self.raft, node, FollowerState::Repairing, around)
+    }
+
+    /// Whether enough members are up, and not in doubt, for an entry to commit sooner or later.
+    pub fn has_working_quorum(&self, around: &impl Surroundings) -> bool {
+        self.followers.has_working_quorum(&self.raft, around)
+    }
+
+    /// The member, among those that are `willing`, that would best take over.
+    pub fn successor(&self, around: &impl Surroundings, willing: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        self.followers.successor(&self.raft, around, willing)
+    }
+
+    /// Does nothing unless the member could take over now.
+    pub fn hand_over(&mut self, to: NodeId, around: &impl Surroundings) {
+        self.followers.hand_over(&mut self.raft, to, around);
+    }
+
+    /// Stops leading or standing, and lets the others go first.
+    pub fn resign(&mut self) {
+        self.election.resign(&mut self.raft);
+    }
+
+    /// Like [`Group::resign`], and it won't stand again for `ticks`.
+    pub fn stand_aside(&mut self, around: &impl Surroundings, ticks: u64) {
+        self.resign();
+        self.election.stand_aside_until(around.tick() + ticks);
+    }
+
+    /// The elections that it has won since the last call, to replace a leader that had not handed over to it.
+    pub fn take_failovers(&mut self) -> u64 {
+        self.election.take_failovers()
+    }
+}
+
+impl fmt::Debug for Group {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let matched: Vec<_> = self.range().nodes().map(|node| self.matched(node)).collect();
+        let (applied, committed, last) = (self.applied().index, self.committed(), self.last());
+        let (leads, leader, doubt) = (self.is_leader(), self.leader(), self.is_in_doubt());
+        write!(f, "leads {leads}, under {leader:?}, whole {}, in doubt {doubt}", self.whole)?;
+        write!(f, ", applied {applied}, committed {committed}, last {last:?}, matched {matched:?}")?;
+        write!(f, ", {:?}, {:?}", self.ballot(), self.range())
+    }
+}

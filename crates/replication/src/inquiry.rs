@@ -1,0 +1,107 @@
+//! One round of asking the other members what this replica may have forgotten, and the rule for whom to wait for.
+//!
+//! Whatever a replica once did took effect only along with a majority, so another voter knows of it. It therefore
+//! waits for every other voter of the latest descriptor that anyone has shown it. It waits for the non-voters too if
+//! one of them may have been promoted already: if a voter's log holds a change of members that is not applied, or if
+//! this replica could have made such a change alone.
+
+use crate::{Parked, Surroundings, consensus::Consensus};
+use oncekv_types::{Descriptor, Member, ReplicaId, Unique};
+use oncekv_wire::{Body, LogState};
+use std::collections::{BTreeMap, BTreeSet};
+
+const ASK_EVERY_TICKS: u64 = 3;
+
+pub struct Inquiry {
+    me: ReplicaId,
+    range: Descriptor,
+    /// Each with the member's term.
+    replies: BTreeMap<ReplicaId, (u64, LogState)>,
+    /// Members whose nodes say that they have dropped the replica.
+    gone: BTreeSet<ReplicaId>,
+    /// Ticks. The first names the round, so that replies to earlier ones don't count.
+    began: u64,
+    ask_at: u64,
+}
+
+impl Inquiry {
+    /// It first asks once `delay_ticks` have passed.
+    pub fn new(me: ReplicaId, range: Descriptor, now: u64, delay_ticks: u64) -> Self {
+        Self { me, range, replies: BTreeMap::new(), gone: BTreeSet::new(), began: now, ask_at: now + delay_ticks }
+    }
+
+    fn round(&self, around: &impl Surroundings) -> Unique {
+        Unique { boot: around.boot(), serial: self.began }
+    }
+
+    /// The latest descriptor that it has seen.
+    pub fn range(&self) -> &Descriptor {
+        &self.range
+    }
+
+    pub fn learn_members(&mut self, range: &Descriptor) {
+        if self.range.generation < range.generation {
+            self.range = range.clone();
+        }
+    }
+
+    pub fn on_reply(&mut self, from: ReplicaId, round: Unique, reply: (u64, LogState), around: &impl Surroundings) {
+        if round == self.round(around) {
+            self.replies.insert(from, reply);
+        }
+    }
+
+    pub fn on_gone(&mut self, from: ReplicaId) {
+        self.gone.insert(from);
+    }
+
+    /// The member has a new incarnation, which may not know that this replica has asked.
+    pub fn ask_again(&mut self, member: ReplicaId) {
+        self.replies.remove(&member);
+    }
+
+    pub fn has_heard(&self, member: ReplicaId) -> bool {
+        self.replies.contains_key(&member)
+    }
+
+    pub fn replies(&self) -> impl Iterator<Item = &(u64, LogState)> {
+        self.replies.values()
+    }
+
+    fn unheard(&self) -> impl Iterator<Item = Member> {
+        self.range.members.iter().copied().filter(|member| member.replica != self.me && !self.has_heard(member.replica))
+    }
+
+    fn is_changing(&self, log: &LogState) -> bool {
+        log.generation_in_change >= Some(self.range.generation)
+    }
+
+    /// The round is over once there are none.
+    pub fn awaited(&self) -> Vec<Member> {
+        let is_me = |node| self.range.member(node).is_some_and(|member| member.replica == self.me);
+        let may_have_promoted = self.range.has_quorum(is_me) || self.replies().any(|(_, log)| self.is_changing(log));
+        // A non-voter that has dropped its replica was removed, and never promoted. If a voter has, the descriptor is
+        // out of date, and a later one will come.
+        let matters =
+            |member: &Member| member.role.votes() || (may_have_promoted && !self.gone.contains(&member.replica));
+        self.unheard().filter(matters).collect()
+    }
+
+    /// Whether the trustee has said that nobody has acted as this replica since it parked. Anyone who had would have
+    /// asked the trustee, unless the members had changed, and that too would have needed the trustee.
+    pub fn is_vouched_for(&self, parked: &Parked) -> bool {
+        let vouches = |(_, log): &(u64, LogState)| log.asker_was == parked.incarnation && !self.is_changing(log);
+        self.range.generation == parked.generation && self.replies.get(&parked.trustee).is_some_and(vouches)
+    }
+
+    /// Asks those that have not replied, if it is time to.
+    pub fn ask(&mut self, raft: &mut Consensus, around: &impl Surroundings) {
+        if around.tick() >= self.ask_at {
+            self.ask_at = around.tick() + ASK_EVERY_TICKS;
+            for member in self.unheard() {
+                raft.note_address(member.replica, member.node);
+                raft.say(member.replica, Body::Inquire { round: self.round(around) });
+            }
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The order in which a group's work reaches the disk and the network.
+//!
+//! Invariant: no message leaves before what it claims is synced.
+
+use crate::{Ballot, consensus::Consensus};
+use bytes::Bytes;
+use oncekv_storage::log::Lsn;
+use oncekv_types::{Descriptor, NodeId, Position};
+use oncekv_wire::{Body, GroupMessage};
+use std::collections::VecDeque;
+
+/// A record for the node's log.
+pub enum Durable {
+    Ballot(Ballot),
+    Entry { position: Position, commit: u64, command: Bytes },
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    /// The last one that was written.
+    ballot: Ballot,
+    ballot_lsn: Lsn,
+    /// Of the last record of either kind.
+    last_lsn: Lsn,
+    synced: Lsn,
+    unsynced: VecDeque<(Lsn, Position)>,
+    /// Messages, each with the record that it waits for.
+    held: VecDeque<(Lsn, NodeId, GroupMessage)>,
+}
+
+impl Outbox {
+    pub fn new(stored: Ballot) -> Self {
+        Self { ballot: stored, ..Self::default() }
+    }
+
+    pub fn ballot(&self) -> &Ballot {
+        &self.ballot
+    }
+
+    /// Hands the ballot, if there is a new one, and the new entries to `write`. Messages made so far wait for them,
+    /// and no longer. Those that may be the first that their receiver hears of the range carry `range`.
+    pub fn persist(
+        &mut self,
+        raft: &mut Consensus,
+        ballot: Option<Ballot>,
+        range: Option<&Descriptor>,
+        mut write: impl FnMut(Durable) -> Lsn,
+    ) {
+        if let Some(ballot) = ballot {
+            self.ballot_lsn = write(Durable::Ballot(ballot.clone()));
+            (self.ballot, self.last_lsn) = (ballot, self.ballot_lsn);
+        }
+        let entries = raft.take_new_entries();
+        if let Some((first, _)) = entries.first() {
+            // Entries that have been overwritten must not count as synced, even if the same ones return later.
+            self.unsynced.retain(|(_, position)| position.index < first.index);
+        }
+        for (position, command) in entries {
+            self.last_lsn = write(Durable::Entry { position, commit: raft.committed().min(position.index), command });
+            self.unsynced.push_back((self.last_lsn, position));
+        }
+        for (to, term, body) in raft.take_messages() {
+            let Some(node) = raft.address(to) else { continue };
+            let range = range.unwrap_or(raft.range());
+            let lsn = if claims_entries(&body) { self.last_lsn } else { self.ballot_lsn };
+            let descriptor = introduces(&body).then(|| Box::new(range.clone()));
+            let (from, incarnations) = (raft.replica(), self.ballot.incarnations.clone());
+            let message = GroupMessage { range: range.id, from, to, term, descriptor, body, incarnations };
+            self.held.push_back((lsn, node, message));
+        }
+    }
+
+    /// Returns the last entry that this has made durable.
+    pub fn on_synced(&mut self, synced: Lsn) -> Option<Position> {
+        self.synced = synced;
+        std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced)).last().map(|(_, entry)| entry)
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.last_lsn <= self.synced
+    }
+
+    pub fn has_unsynced_entries(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    /// The messages that may leave now.
+    pub fn take_messages(&mut self) -> Vec<(NodeId, GroupMessage)> {
+        let (ready, waiting) =
+            std::mem::take(&mut self.held).into_iter().partition::<VecDeque<_>, _>(|held| held.0 <= self.synced);
+        self.held = waiting;
+        ready.into_iter().map(|(_, node, message)| (node, message)).collect()
+    }
+}
+
+/// A leader's own write runs beside replication, and a heartbeat's reply claims only what is synced already.
+fn claims_entries(body: &Body) -> bool {
+    !body.is_ordered()
+        && !matches!(body, Body::HeartbeatReply { lacks: None, .. } | Body::TakeOver | Body::Resign | Body::Fenced)
+}
+
+fn introduces(body: &Body) -> bool {
+    matches!(body, Body::Beat { .. } | Body::Vote { .. } | Body::Inquire { .. } | Body::InquireReply { .. })
+}

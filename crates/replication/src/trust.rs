@@ -1,0 +1,140 @@
+//! The rule for a replica whose disk may be old or empty: it is *in doubt*.
+//!
+//! It may have voted, and acknowledged entries, that it no longer knows of. Whoever asked for that vote or sent
+//! those entries does know. So it takes no part until an [`Inquiry`] has told it the others' terms and the ends of
+//! their logs. It then gives no vote in the highest of those terms, and supports no candidate whose log is behind the
+//! best of those logs, which is its *floor*.
+//!
+//! The best log may end with entries that never committed, and that every voter has lost since. So a replica that
+//! stays below its floor with no leader asks again. That is as safe as the first time, since a committed entry never
+//! leaves a log. The floor never sinks below an entry that anyone has reported as committed.
+//!
+//! A replica that stops cleanly while a voter is down *parks*: it goes into doubt at once, and names one voter as its
+//! trustee. After the restart, that one's word is enough if it shows that nobody has acted as the replica meanwhile.
+
+use crate::{Ballot, Parked, Surroundings, consensus::Consensus, inquiry::Inquiry};
+use oncekv_types::{Descriptor, Epoch, Position};
+
+/// Long enough for whoever has the best log to be elected.
+const REVIEW_AFTER_TICKS: u64 = 20;
+
+enum State {
+    Clear,
+    /// It takes part, and asks whether its floor is still needed.
+    Reviewing(Inquiry),
+    InDoubt(Inquiry),
+    /// In doubt until the process ends. It asks only so that the trustee stores the incarnation that it parked with.
+    Parking(Inquiry),
+}
+
+pub struct Trust {
+    state: State,
+    /// These four are as in the [`Ballot`].
+    floor: Position,
+    proven: Position,
+    cleared: Epoch,
+    parked: Option<Parked>,
+}
+
+impl Trust {
+    pub fn new(ballot: &Ballot, raft: &Consensus, epoch: Epoch) -> Self {
+        let state = match ballot.cleared == epoch {
+            true => State::Clear,
+            false => State::InDoubt(Inquiry::new(raft.replica(), raft.range().clone(), 0, 0)),
+        };
+        // Damage may have cost it entries, and left the ballot.
+        let parked = ballot.parked.filter(|parked| parked.last == raft.last());
+        Self { state, floor: ballot.floor, proven: ballot.proven, cleared: ballot.cleared, parked }
+    }
+
+    /// Its own fields of the ballot.
+    pub fn ballot(&self) -> Ballot {
+        let Self { floor, proven, cleared, parked, .. } = *self;
+        Ballot { floor, proven, cleared, parked, ..Ballot::default() }
+    }
+
+    pub fn is_written_in(&self, ballot: &Ballot) -> bool {
+        (self.floor, self.proven, self.cleared, self.parked)
+            == (ballot.floor, ballot.proven, ballot.cleared, ballot.parked)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubted_range().is_some()
+    }
+
+    /// While it is in doubt, the latest descriptor that it has seen.
+    pub fn doubted_range(&self) -> Option<&Descriptor> {
+        match &self.state {
+            State::InDoubt(inquiry) | State::Parking(inquiry) => Some(inquiry.range()),
+            State::Clear | State::Reviewing(_) => None,
+        }
+    }
+
+    pub fn floor(&self) -> Position {
+        self.floor
+    }
+
+    pub fn proven(&self) -> Position {
+        self.proven
+    }
+
+    pub fn inquiry(&self) -> Option<&Inquiry> {
+        match &self.state {
+            State::Clear => None,
+            State::Reviewing(inquiry) | State::InDoubt(inquiry) | State::Parking(inquiry) => Some(inquiry),
+        }
+    }
+
+    pub fn inquiry_mut(&mut self) -> Option<&mut Inquiry> {
+        match &mut self.state {
+            State::Clear => None,
+            State::Reviewing(inquiry) | State::InDoubt(inquiry) | State::Parking(inquiry) => Some(inquiry),
+        }
+    }
+
+    /// Begins a new inquiry, for a new incarnation.
+    pub fn doubt(&mut self, raft: &Consensus, now: u64, parked: Option<Parked>) {
+        let mut inquiry = Inquiry::new(raft.replica(), raft.range().clone(), now, 0);
+        self.inquiry().into_iter().for_each(|earlier| inquiry.learn_members(earlier.range()));
+        self.state = if parked.is_some() { State::Parking(inquiry) } else { State::InDoubt(inquiry) };
+        (self.cleared, self.parked) = (Epoch::default(), parked);
+    }
+
+    pub fn awaits_trustee(&self) -> bool {
+        matches!((&self.state, self.parked), (State::Parking(inquiry), Some(it)) if !inquiry.has_heard(it.trustee))
+    }
+
+    pub fn begin_review(&mut self, raft: &Consensus, now: u64) {
+        if let State::Clear = self.state {
+            self.state = State::Reviewing(Inquiry::new(raft.replica(), raft.range().clone(), now, REVIEW_AFTER_TICKS));
+        }
+    }
+
+    pub fn end_review(&mut self) {
+        if let State::Reviewing(_) = self.state {
+            self.state = State::Clear;
+        }
+    }
+
+    /// Asks those that have not replied, or ends the inquiry. Returns the new floor, if that has set one.
+    pub fn inquire(&mut self, raft: &mut Consensus, around: &impl Surroundings) -> Option<Position> {
+        let floor = match &self.state {
+            State::InDoubt(inquiry) | State::Reviewing(inquiry) if inquiry.awaited().is_empty() => {
+                self.proven = inquiry.replies().map(|(_, log)| log.commit).fold(self.proven, Position::max);
+                self.floor = inquiry.replies().map(|(_, log)| log.last).fold(self.proven, Position::max);
+                Some(self.floor)
+            }
+            // It has forgotten nothing, so the floor that it had still holds.
+            State::InDoubt(inquiry) if self.parked.is_some_and(|parked| inquiry.is_vouched_for(&parked)) => None,
+            _ => {
+                self.inquiry_mut()?.ask(raft, around);
+                return None;
+            }
+        };
+        if let State::InDoubt(inquiry) = std::mem::replace(&mut self.state, State::Clear) {
+            raft.abstain(inquiry.replies().map(|(term, _)| *term).max().unwrap_or(0));
+            (self.cleared, self.parked) = (around.epoch(), None);
+        }
+        floor
+    }
+}

@@ -1,0 +1,65 @@
+//! Tells apart the disks and processes that have acted as one replica, and orders them.
+
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{Epoch, ReplicaId};
+use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
+
+/// A stretch of a replica's life in which it has forgotten nothing. The default is before any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Incarnation {
+    #[n(0)]
+    number: u64,
+    /// The epoch of the node that took the number. `None` if two did, and then neither may keep it.
+    #[n(1)]
+    holder: Option<Epoch>,
+}
+
+impl Incarnation {
+    /// For a replica that has never been in doubt.
+    pub fn first(epoch: Epoch) -> Self {
+        Self { number: 1, holder: Some(epoch) }
+    }
+
+    /// Later than this one, and than any first one.
+    pub fn next(self, epoch: Epoch) -> Self {
+        Self { number: self.number.max(1).saturating_add(1), holder: Some(epoch) }
+    }
+
+    /// What someone who has heard of both knows.
+    pub fn join(self, other: Self) -> Self {
+        match self.number.cmp(&other.number) {
+            Ordering::Less => other,
+            Ordering::Equal if self != other => Self { holder: None, ..self },
+            Ordering::Equal | Ordering::Greater => self,
+        }
+    }
+}
+
+/// The latest known incarnation of each replica of a range, in the order of their ids.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct Incarnations(Vec<(ReplicaId, Incarnation)>);
+
+impl Incarnations {
+    pub fn of(&self, replica: ReplicaId) -> Incarnation {
+        self.iter().find(|(id, _)| *id == replica).map(|(_, incarnation)| incarnation).unwrap_or_default()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ReplicaId, Incarnation)> {
+        self.0.iter().copied()
+    }
+
+    /// Takes note of an incarnation. If that is news, returns the one that was known before.
+    pub fn learn(&mut self, replica: ReplicaId, incarnation: Incarnation) -> Option<Incarnation> {
+        let before = self.of(replica);
+        let after = Some(before.join(incarnation)).filter(|&after| after != before)?;
+        self.retain(|id| id != replica);
+        self.0.insert(self.0.partition_point(|(id, _)| *id < replica), (replica, after));
+        Some(before)
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(ReplicaId) -> bool) {
+        self.0.retain(|(id, _)| keep(*id));
+    }
+}
