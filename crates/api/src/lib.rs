@@ -13,6 +13,14 @@ pub const ATTRIBUTES: &str = "oncekv-attributes";
 /// The attribute that travels as the header of the same name.
 pub const CONTENT_TYPE: &str = "content-type";
 
+/// `true` on a put that brings back a saved value with the attributes that it had, the derived ones included.
+pub const RESTORE: &str = "oncekv-restore";
+
+/// Whether the S3 API worked this attribute out from a value's bytes, so that it is wrong for any others.
+pub fn is_derived(attribute: &str) -> bool {
+    matches!(attribute, "s3-etag" | "s3-upload" | "s3-part-sizes") || attribute.starts_with("x-amz-checksum-")
+}
+
 /// The body of every error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErrorBody {
@@ -30,6 +38,12 @@ pub struct DeleteMany {
     /// One for each key, if given. A key that has another version by now is left alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub versions: Option<Vec<String>>,
+}
+
+/// The answer to `POST /v1/delete`, if it left any key alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skipped {
+    pub skipped: Vec<String>,
 }
 
 /// One key of a scan.

@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Method, Response, header};
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY};
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY, RESTORE, Skipped};
 use std::pin::Pin;
 
 /// A put or a delete. Set its options, then `await` it. A put gives the new version.
@@ -35,24 +35,28 @@ impl Client {
     /// Deletes up to 1,000 keys in one request, though not at one moment. After [`Error::OutcomeUnknown`], any of them
     /// may be gone.
     pub async fn delete_many(&self, keys: &[String]) -> Result<(), Error> {
-        self.send_deletes(DeleteMany { keys: keys.into(), versions: None }).await
+        self.send_deletes(DeleteMany { keys: keys.into(), versions: None }).await.map(drop)
     }
 
     /// Like [`Client::delete_many`], for keys from a scan. One that has been written since is left alone, so this is
-    /// tried again also when its outcome is unknown.
-    pub async fn delete_listed(&self, records: &[Record]) -> Result<(), Error> {
+    /// tried again also when its outcome is unknown. Returns the keys that were left alone.
+    pub async fn delete_listed(&self, records: &[Record]) -> Result<Vec<String>, Error> {
         let (keys, versions) = records.iter().map(|record| (record.key.clone(), record.version.clone())).unzip();
         self.send_deletes(DeleteMany { keys, versions: Some(versions) }).await
     }
 
-    async fn send_deletes(&self, deletes: DeleteMany) -> Result<(), Error> {
+    async fn send_deletes(&self, deletes: DeleteMany) -> Result<Vec<String>, Error> {
         let call = Call {
             body: serde_json::to_vec(&deletes).map_err(Error::invalid)?.into(),
             key: deletes.keys.first().cloned(),
             repeatable: deletes.versions.is_some(),
             ..Call::new(Method::POST, "/v1/delete".into())
         };
-        self.0.fetch(&call).await.map(drop)
+        let response = self.0.fetch(&call).await?;
+        if response.body().is_empty() {
+            return Ok(Vec::new());
+        }
+        Ok(serde_json::from_slice::<Skipped>(response.body()).map_err(Error::protocol)?.skipped)
     }
 }
 
@@ -98,9 +102,14 @@ impl Write<String> {
         self.header(HeaderName::from_static(CONTENT_TYPE), text)
     }
 
-    /// Named texts to keep with the value: 8 KiB in all.
+    /// Named texts to keep with the value: 8 KiB in all. S3's ETag and checksums are dropped from among them.
     pub fn attributes(self, attributes: &Attributes) -> Self {
         self.header(HeaderName::from_static(ATTRIBUTES), &oncekv_api::encode_pairs(attributes))
+    }
+
+    /// Says that these are the very bytes that the attributes were read with, so that S3's ETag and checksums are kept.
+    pub fn restoring(self) -> Self {
+        self.header(HeaderName::from_static(RESTORE), "true")
     }
 }
 

@@ -44,7 +44,10 @@ fn respond(script: &mut Script, request: Request<Upload>) -> Response<Full<Bytes
 
 impl Node {
     async fn start(statuses: &[u16]) -> Self {
-        let (listener, gate) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Gate::new(Limits::default()));
+        let (listener, gate) = (
+            TcpListener::bind("127.0.0.1:0").await.unwrap(),
+            Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()),
+        );
         let url = format!("http://{}", listener.local_addr().unwrap());
         let script = Arc::new(Mutex::new(Script { statuses: statuses.to_vec().into(), ..Script::default() }));
         let shared = script.clone();

@@ -1,12 +1,12 @@
 //! Bounds the memory that bodies take. A request that doesn't fit waits its turn, before any of its body is read.
 //!
-//! While someone waits, slow clients may hold half of the budget. A wait ends in `Overloaded` if it grows too long,
-//! or if the line stands still.
+//! While someone waits, slow clients may hold half of the budget. A wait ends if it grows too long, or if the line
+//! stands still.
 
 use crate::{
     Caller,
     ledger::{Ledger, Line, Ticket},
-    pace::{LOOK_AGAIN, Transfers},
+    transfers::{LOOK_AGAIN, Transfers},
 };
 use oncekv_types::{Error, MAX_VALUE_BYTES, PageSize};
 use std::{
@@ -17,6 +17,8 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+/// The wait counts towards the ten seconds in which an answer begins: a body that we have not read may have been sent.
+const MOST_PATIENCE: Duration = Duration::from_secs(5);
 /// A larger body costs more to send again, and its client expects it to take longer.
 const PATIENCE_PER_MB: Duration = Duration::from_secs(10);
 /// Longer than a transfer can hold its memory without counting as slow.
@@ -24,14 +26,17 @@ const STANDSTILL: Duration = Duration::from_secs(3);
 /// Twice the largest page of a scan, with room for its keys and attributes.
 const LEAST_BYTES: usize = 2 * (MAX_VALUE_BYTES + PageSize::VALUE_BYTES as usize + (10 << 20));
 
-fn patience(line: Line, bytes: usize) -> Duration {
-    let longest = match line {
-        // Well within the minute after which S3's clients give up.
-        Line::Uploads => Duration::from_secs(30),
-        // This counts towards the ten seconds in which an answer begins.
-        Line::Reads => Duration::from_secs(5),
-    };
-    longest.min(LEAST_PATIENCE + PATIENCE_PER_MB.mul_f64(bytes as f64 / 1e6))
+/// How a wait for memory ended.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Wait {
+    Granted,
+    TooLong,
+    /// The disks could take more, but slow clients hold the memory.
+    BehindSlowClients,
+}
+
+pub(crate) fn patience(bytes: usize) -> Duration {
+    MOST_PATIENCE.min(LEAST_PATIENCE + PATIENCE_PER_MB.mul_f64(bytes as f64 / 1e6))
 }
 
 pub(crate) struct Budget {
@@ -73,9 +78,14 @@ impl Budget {
         (self.total_bytes / 2).saturating_sub(self.used_bytes())
     }
 
-    pub async fn reserve(self: &Arc<Self>, line: Line, bytes: usize) -> Result<Lease, Error> {
+    /// An empty lease. Its place in line is that of this moment, whenever it grows.
+    pub fn lease(self: &Arc<Self>, line: Line) -> Lease {
         let ticket = self.state().ledger.draw();
-        Lease { budget: self.clone(), line, ticket }.wait_for(bytes, patience(line, bytes)).await
+        Lease { budget: self.clone(), line, ticket }
+    }
+
+    pub async fn reserve(self: &Arc<Self>, line: Line, bytes: usize) -> Result<Lease, Error> {
+        self.lease(line).filled(bytes, patience(bytes)).await
     }
 }
 
@@ -84,17 +94,17 @@ impl Lease {
         self.budget.state().ledger.try_resize(self.line, self.ticket, bytes)
     }
 
-    /// For an upload that is under way. It keeps its ticket, and so waits ahead of those that came after it.
-    pub(crate) async fn grow(self, bytes: usize) -> Result<Self, Error> {
-        self.wait_for(bytes, STANDSTILL).await
+    pub(crate) async fn filled(mut self, bytes: usize, patience: Duration) -> Result<Self, Error> {
+        if self.wait_for(bytes, patience, false).await == Wait::Granted { Ok(self) } else { Err(Error::Overloaded) }
     }
 
-    async fn wait_for(self, bytes: usize, patience: Duration) -> Result<Self, Error> {
+    /// Unless the memory is granted, the lease stays in line until it is dropped.
+    pub(crate) async fn wait_for(&mut self, bytes: usize, patience: Duration, can_spool: bool) -> Wait {
         let granted = {
             let ledger = &mut self.budget.state().ledger;
             (!ledger.try_resize(self.line, self.ticket, bytes)).then(|| ledger.join(self.line, self.ticket, bytes))
         };
-        let Some(mut granted) = granted else { return Ok(self) };
+        let Some(mut granted) = granted else { return Wait::Granted };
         let (budget, began) = (&self.budget, Instant::now());
         while timeout(LOOK_AGAIN, &mut granted).await.is_err() {
             let State { ledger, transfers } = &mut *budget.state();
@@ -102,13 +112,16 @@ impl Lease {
             transfers.review(ledger, allowed_bytes);
             let stands_still = began.max(ledger.moved).elapsed() >= STANDSTILL;
             if stands_still || began.elapsed() >= patience || budget.draining.is_cancelled() {
-                return Err(Error::Overloaded);
+                return Wait::TooLong;
+            }
+            if can_spool && transfers.were_slow_lately() && ledger.is_open(self.line) && granted.is_empty() {
+                return Wait::BehindSlowClients;
             }
         }
-        Ok(self)
+        Wait::Granted
     }
 
-    /// From now on it is up to `caller` how long the lease is held. `cut_off` must end that.
+    /// From now on it is up to `caller` how long the lease is held. `cut_off` must make it let go.
     pub(crate) fn begin_transfer(&mut self, caller: &Caller, cut_off: CancellationToken) {
         self.budget.state().transfers.begin(self.ticket, caller, cut_off);
     }

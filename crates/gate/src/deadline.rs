@@ -1,6 +1,6 @@
 //! Every answer begins in time, however many calls to the store it takes.
 //!
-//! The clock stands still while a body is on its way: while it waits for memory, or we wait for its client.
+//! The clock stands still only while we wait for a client to send more of its body.
 
 use crate::{Caller, Upload};
 use http::Request;
@@ -33,6 +33,17 @@ impl Default for Clock {
 }
 
 impl Clock {
+    pub fn left(&self) -> Duration {
+        match *self.0.borrow() {
+            Due::At(at) => at.saturating_duration_since(Instant::now()),
+            Due::Paused(left) => left,
+        }
+    }
+
+    pub fn spent(&self) -> Duration {
+        ANSWER_WITHIN.saturating_sub(self.left())
+    }
+
     pub fn set_paused(&self, paused: bool) {
         self.0.send_if_modified(|due| {
             *due = match (*due, paused) {

@@ -74,7 +74,7 @@ impl Gate {
             let found = read(room_bytes as u32).await?;
             let need = need(&found);
             if need.whole && lease.try_resize(need.bytes) {
-                lease.begin_transfer(caller, caller.hang_up.clone());
+                lease.begin_transfer(caller, caller.link.hang_up.clone());
                 return Ok((found, Arc::new(lease)));
             }
             room_bytes = need.bytes;

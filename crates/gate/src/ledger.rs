@@ -174,7 +174,8 @@ impl Ledger {
         })
     }
 
-    fn is_open(&self, line: Line) -> bool {
+    /// False for uploads while the store has enough of them.
+    pub fn is_open(&self, line: Line) -> bool {
         line == Line::Reads || self.queued_bytes < self.total_bytes / QUEUED_SHARE
     }
 

@@ -3,24 +3,32 @@
 //! A node has one [`Gate`], so the limits hold for both front ends together.
 
 mod budget;
+mod connection;
 mod deadline;
 mod download;
+mod gather;
+mod head;
 mod ledger;
 mod listen;
-mod pace;
 mod pages;
+mod socket;
+mod spool;
+mod transfers;
 mod upload;
 
 pub use budget::Lease;
+pub use connection::Caller;
 pub use deadline::in_time;
 pub use download::{Download, sandbox};
-pub use listen::Caller;
+pub use gather::UploadError;
+pub use head::{BadHead, check_head};
 pub use pages::{Batch, Pages, Start};
-pub use upload::{Upload, UploadError};
+pub use upload::Upload;
 
 use budget::Budget;
 use ledger::Line;
-use std::{sync::Arc, time::Duration};
+use spool::Spool;
+use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -46,17 +54,20 @@ impl Default for Limits {
 pub struct Gate {
     limits: Limits,
     budget: Arc<Budget>,
+    spool: Arc<Spool>,
     connections: Arc<Semaphore>,
     draining: CancellationToken,
     tasks: TaskTracker,
 }
 
 impl Gate {
-    pub fn new(limits: Limits) -> Arc<Self> {
+    /// Slow uploads may be kept in `spool_folder` while they arrive.
+    pub fn new(limits: Limits, spool_folder: PathBuf) -> Arc<Self> {
         let draining = CancellationToken::new();
         Arc::new(Self {
             limits,
             budget: Budget::new(limits.memory_bytes, draining.clone()),
+            spool: Spool::new(spool_folder),
             connections: Arc::new(Semaphore::new(limits.connections)),
             draining,
             tasks: TaskTracker::new(),

@@ -6,7 +6,6 @@ use crate::{
     failure::Failure,
 };
 use http::StatusCode;
-use http_body_util::{BodyExt, Limited};
 use oncekv_access::Role;
 use oncekv_gate::Upload;
 use oncekv_types::{Change, Error, Format, Key, NodeStatus, Request, Value, Write, drain_key, node_key};
@@ -15,20 +14,22 @@ use serde_json::json;
 
 const MAX_JSON_BYTES: usize = 64 << 10;
 
-async fn read_json<T: DeserializeOwned>(upload: Upload) -> Result<T, Failure> {
-    let bytes =
-        Limited::new(upload, MAX_JSON_BYTES).collect().await.map_err(|error| Failure::bad("bad_body", error))?;
-    serde_json::from_slice(&bytes.to_bytes()).map_err(|error| Failure::bad("bad_body", error))
-}
-
 impl Api {
+    async fn read_json<T: DeserializeOwned>(&self, call: &Call, upload: Upload) -> Result<T, Failure> {
+        let (bytes, _lease) = self.receive(call, upload).await?;
+        if bytes.len() > MAX_JSON_BYTES {
+            return Err(Failure::bad("bad_body", format!("this body may have at most {MAX_JSON_BYTES} bytes")));
+        }
+        serde_json::from_slice(&bytes).map_err(|error| Failure::bad("bad_body", error))
+    }
+
     pub(crate) async fn list_keys(&self, call: &Call) -> Result<Reply, Failure> {
         Ok(body::json(&json!({ "keys": self.access.list_keys(&call.grant).await? })))
     }
 
     pub(crate) async fn create_key(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::Admin)?;
-        let (key, credentials) = self.access.create_key(&call.grant, read_json(upload).await?).await?;
+        let (key, credentials) = self.access.create_key(&call.grant, self.read_json(call, upload).await?).await?;
         Ok(body::json(&json!({ "key": key, "secret": credentials.secret, "token": credentials.expose_token() })))
     }
 
@@ -70,7 +71,7 @@ impl Api {
     pub(crate) async fn maintain(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         use Request::*;
         call.grant.require(Role::Admin)?;
-        let request = read_json(upload).await?;
+        let request = self.read_json(call, upload).await?;
         match &request {
             Routes(span) | StartCheck(span) if !span.is_empty() => {}
             PollCheck { .. } | Replicas { .. } => {}

@@ -1,9 +1,12 @@
 //! Entity tags, and the headers that make a request conditional or partial (RFC 9110, sections 13 and 14).
 
-use crate::failure::Failure;
+use crate::{failure::Failure, receive::text};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
-use oncekv_types::{Condition, Version, Versions};
-use std::ops::Range;
+use oncekv_types::{Condition, Item, Version, Versions};
+use std::{
+    ops::Range,
+    time::{Duration, SystemTime},
+};
 
 /// A condition goes into the log, so it must stay small.
 const MAX_TAGS: usize = 100;
@@ -25,6 +28,48 @@ pub fn condition(headers: &HeaderMap) -> Result<Condition, Failure> {
         if_match: versions(headers, header::IF_MATCH)?,
         if_none_match: versions(headers, header::IF_NONE_MATCH)?,
     })
+}
+
+/// What a get or a head asks of the value.
+pub struct ReadCondition {
+    tags: Condition,
+    unmodified_since: Option<SystemTime>,
+}
+
+impl ReadCondition {
+    /// `If-Modified-Since` is left out. Sending the value is always right, whereas a 304 by date may miss a write.
+    pub fn of(headers: &HeaderMap) -> Result<Self, Failure> {
+        let date = text(headers, "if-unmodified-since")?.map(httpdate::parse_http_date).transpose();
+        let unmodified_since = date.map_err(|_| Failure::bad("bad_header", "if-unmodified-since is no HTTP date"))?;
+        Ok(Self { tags: condition(headers)?, unmodified_since })
+    }
+
+    /// Whether the client may have the bytes already.
+    pub fn revalidates(&self) -> bool {
+        self.tags.if_none_match.is_some()
+    }
+
+    /// The answer if the key has no value.
+    pub fn absent(&self) -> Failure {
+        match self.tags.if_match {
+            Some(_) => failed(None),
+            None => Failure::new(StatusCode::NOT_FOUND, "not_found", "the key has no value"),
+        }
+    }
+
+    /// The date counts only where no `If-Match` was given.
+    pub fn judge(&self, item: &Item) -> Result<StatusCode, Failure> {
+        let (current, second) = (Some(item.version), Duration::from_secs(item.modified_unix_ms / 1000));
+        let is_wanted = match &self.tags.if_match {
+            Some(wanted) => wanted.matches(current),
+            None => self.unmodified_since.is_none_or(|since| SystemTime::UNIX_EPOCH + second <= since),
+        };
+        match (is_wanted, self.tags.holds(current)) {
+            (false, _) => Err(failed(current)),
+            (true, true) => Ok(StatusCode::OK),
+            (true, false) => Ok(StatusCode::NOT_MODIFIED),
+        }
+    }
 }
 
 /// A well-formed tag that we never gave out matches nothing. A malformed one is refused, not ignored.

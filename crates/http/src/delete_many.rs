@@ -4,22 +4,21 @@ use crate::{
     Api, Call,
     body::{self, Reply},
     failure::Failure,
+    receive,
 };
 use futures_util::future::join_all;
 use http::StatusCode;
-use http_body_util::BodyExt;
-use hyper::body::Body;
 use oncekv_access::Role;
-use oncekv_api::{DeleteMany, MAX_DELETE_KEYS};
+use oncekv_api::{DeleteMany, MAX_DELETE_KEYS, Skipped};
 use oncekv_gate::Upload;
-use oncekv_types::{Change, Condition, Key, Request, Versions, Write};
+use oncekv_types::{Answer, Change, Condition, Key, Outcome, Request, Response, Versions, Write};
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 impl Api {
     pub(crate) async fn delete_many(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::ReadWrite)?;
-        let declared_bytes = upload.size_hint().exact();
-        let (bytes, _lease) = self.gate.gather(call.caller(), upload.into_data_stream(), declared_bytes).await?;
+        let idempotency_key = receive::idempotency_key(&call.head.headers)?;
+        let (bytes, _lease) = self.receive(call, upload).await?;
         // Counted before they are parsed, or millions of empty strings would take many times the body's memory.
         let Counted { keys, versions } = parse(&bytes)?;
         if keys.len() > MAX_DELETE_KEYS {
@@ -39,13 +38,13 @@ impl Api {
                 key,
                 change: Change::Delete,
                 condition: Condition { if_match, if_none_match: None },
-                idempotency_key: None,
+                idempotency_key: idempotency_key.clone(),
             }))
         };
         let deletes: Vec<_> = keys.iter().enumerate().map(delete).collect::<Result<_, Failure>>()?;
         let answers = join_all(deletes.into_iter().map(|request| self.service.call(request))).await;
         match answers.iter().find_map(|answer| answer.as_ref().err()) {
-            None => Ok(body::empty(StatusCode::NO_CONTENT)),
+            None => report(keys, &answers),
             Some(&error) if answers.iter().all(|answer| *answer == Err(error)) => Err(error.into()),
             // Any other status would promise that nothing changed.
             Some(_) => Err(Failure::new(
@@ -55,6 +54,20 @@ impl Api {
             )),
         }
     }
+}
+
+/// Names the keys that were left alone. One that had no value is not among them.
+fn report(keys: Vec<String>, answers: &[Answer]) -> Result<Reply, Failure> {
+    use Outcome::{ConditionFailed, IdempotencyMismatch};
+    if !answers.is_empty() && answers.iter().all(|answer| *answer == Ok(Response::Written(IdempotencyMismatch))) {
+        return Err(Failure::idempotency_mismatch());
+    }
+    let left_alone = |(key, answer): (String, &Answer)| {
+        matches!(answer, Ok(Response::Written(ConditionFailed { current: Some(_) } | IdempotencyMismatch)))
+            .then_some(key)
+    };
+    let skipped: Vec<_> = keys.into_iter().zip(answers).filter_map(left_alone).collect();
+    Ok(if skipped.is_empty() { body::empty(StatusCode::NO_CONTENT) } else { body::json(&Skipped { skipped }) })
 }
 
 #[derive(serde::Deserialize)]

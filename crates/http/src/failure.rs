@@ -30,6 +30,11 @@ impl Failure {
             .with(header::ALLOW, HeaderValue::from_static(allowed))
     }
 
+    pub fn idempotency_mismatch() -> Self {
+        let message = "this Idempotency-Key was used for another write to this key; nothing changed";
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_mismatch", message)
+    }
+
     pub fn with(self, name: HeaderName, value: HeaderValue) -> Self {
         Self { header: Some((name, value)), ..self }
     }

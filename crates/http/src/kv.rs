@@ -3,27 +3,22 @@
 use crate::{
     Api, Call,
     body::{self, Reply},
-    conditions,
+    conditions::{self, ReadCondition},
     failure::Failure,
+    receive::{idempotency_key, text},
 };
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
-use http_body_util::BodyExt;
-use hyper::body::Body;
 use oncekv_access::Role;
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, IDEMPOTENCY_KEY};
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, RESTORE};
 use oncekv_gate::{Download, Upload};
-use oncekv_types::{
-    Attributes, Change, Condition, Item, Key, MAX_ATTRIBUTE_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Request,
-    Response, Value, Write,
-};
+use oncekv_types::{Attributes, Change, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Request, Response, Value, Write};
 use std::time::{Duration, SystemTime};
 
 impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
-        let declared_bytes = upload.size_hint().exact();
-        let (bytes, _lease) = self.gate.gather(call.caller(), upload.into_data_stream(), declared_bytes).await?;
+        let (bytes, _lease) = self.receive(call, upload).await?;
         self.write(Write { change: Change::Put { value: Value::new(bytes), attributes }, ..write }).await
     }
 
@@ -40,33 +35,29 @@ impl Api {
             }
             Response::Written(Outcome::Deleted) => Ok(body::empty(StatusCode::NO_CONTENT)),
             Response::Written(Outcome::ConditionFailed { current }) => Err(conditions::failed(current)),
-            Response::Written(Outcome::IdempotencyMismatch) => Err(Failure::new(
-                StatusCode::UNPROCESSABLE_ENTITY,
-                "idempotency_mismatch",
-                "this Idempotency-Key was used for another write to this key; nothing changed",
-            )),
+            Response::Written(Outcome::IdempotencyMismatch) => Err(Failure::idempotency_mismatch()),
             other => panic!("a write was answered with {other:?}"),
         }
     }
 
     pub(crate) async fn get(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
         let (key, headers) = (key(call, path, Role::ReadOnly)?, &call.head.headers);
-        let (condition, head_only) = (conditions::condition(headers)?, call.head.method == Method::HEAD);
+        let (condition, head_only) = (ReadCondition::of(headers)?, call.head.method == Method::HEAD);
         // A client that has the value already should not cost a disk read.
-        if head_only || condition.if_none_match.is_some() {
+        if head_only || condition.revalidates() {
             let Response::Found { item, .. } =
                 self.service.call(Request::Get { key: key.clone(), value: false }).await?
             else {
-                return Err(absent(&condition));
+                return Err(condition.absent());
             };
-            let status = judge(&condition, &item)?;
+            let status = condition.judge(&item)?;
             if head_only || status != StatusCode::OK {
                 return Ok(describe(status, &item, Bytes::new(), item.size_bytes()));
             }
         }
         let found = self.gate.get(&*self.service, &key, call.caller()).await?;
-        let Download { item, bytes } = found.ok_or_else(|| absent(&condition))?;
-        let (status, size) = (judge(&condition, &item)?, item.size_bytes());
+        let Download { item, bytes } = found.ok_or_else(|| condition.absent())?;
+        let (status, size) = (condition.judge(&item)?, item.size_bytes());
         if status != StatusCode::OK {
             return Ok(describe(status, &item, Bytes::new(), size));
         }
@@ -95,49 +86,31 @@ fn key(call: &Call, path: &str, role: Role) -> Result<Key, Failure> {
 /// What a put and a delete have in common.
 fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     let (key, headers) = (key(call, path, Role::ReadWrite)?, &call.head.headers);
-    // Ignoring one of these would overwrite what the client meant to keep.
-    if let Some(name) = [header::CONTENT_RANGE, header::IF_UNMODIFIED_SINCE].iter().find(|&n| headers.contains_key(n)) {
-        return Err(Failure::bad("bad_header", format!("a write can't take {name}")));
-    }
-    let idempotency_key = text(headers, IDEMPOTENCY_KEY)?.map(String::from);
-    if idempotency_key.as_ref().is_some_and(|text| !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&text.len())) {
-        return Err(Failure::bad(
-            "bad_header",
-            format!("an Idempotency-Key has 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"),
-        ));
-    }
+    let idempotency_key = idempotency_key(headers)?;
     Ok(Write { key, change: Change::Delete, condition: conditions::condition(headers)?, idempotency_key })
-}
-
-fn text<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Failure> {
-    let decode = |value: &'a HeaderValue| str::from_utf8(value.as_bytes());
-    headers.get(name).map(decode).transpose().map_err(|_| Failure::bad("bad_header", format!("{name} is not UTF-8")))
 }
 
 fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {
     let pairs = oncekv_api::decode_pairs(text(headers, ATTRIBUTES)?.unwrap_or_default());
-    let mut attributes = Attributes::from_iter(pairs.map_err(|error| Failure::bad("bad_header", error))?);
-    attributes.extend(text(headers, CONTENT_TYPE)?.map(|text| (CONTENT_TYPE.into(), text.into())));
+    let content_type = text(headers, CONTENT_TYPE)?.map(|text| (CONTENT_TYPE.into(), text.into()));
+    let mut attributes = Attributes::new();
+    for (name, text) in pairs.map_err(|error| Failure::bad("bad_header", error))? {
+        if attributes.get(&name).is_some_and(|earlier| *earlier != text) {
+            return Err(Failure::bad("bad_header", format!("the attribute {name:?} is given twice")));
+        }
+        attributes.insert(name, text);
+    }
+    attributes.extend(content_type);
+    match text(headers, RESTORE)? {
+        None => attributes.retain(|name, _| !oncekv_api::is_derived(name)),
+        Some("true") => {}
+        Some(_) => return Err(Failure::bad("bad_header", format!("{RESTORE} may only be `true`"))),
+    }
     if attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() > MAX_ATTRIBUTE_BYTES {
         let message = format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all");
         return Err(Failure::bad("bad_header", message));
     }
     Ok(attributes)
-}
-
-fn absent(condition: &Condition) -> Failure {
-    match condition.if_match {
-        Some(_) => conditions::failed(None),
-        None => Failure::new(StatusCode::NOT_FOUND, "not_found", "the key has no value"),
-    }
-}
-
-fn judge(condition: &Condition, item: &Item) -> Result<StatusCode, Failure> {
-    let current = Some(item.version);
-    if condition.if_match.as_ref().is_some_and(|wanted| !wanted.matches(current)) {
-        return Err(conditions::failed(current));
-    }
-    Ok(if condition.holds(current) { StatusCode::OK } else { StatusCode::NOT_MODIFIED })
 }
 
 fn describe(status: StatusCode, item: &Item, bytes: Bytes, length: u64) -> Reply {

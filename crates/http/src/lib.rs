@@ -7,11 +7,13 @@ mod body;
 mod conditions;
 mod cursor;
 mod delete_many;
+mod digests;
 mod failure;
 mod kv;
 mod metrics;
 mod page;
 mod query;
+mod receive;
 mod routes;
 mod scan;
 
@@ -73,6 +75,7 @@ impl Api {
     }
 
     async fn route(&self, request: http::Request<Upload>) -> Result<Reply, Failure> {
+        oncekv_gate::check_head(&request).map_err(|error| Failure::bad("bad_header", error))?;
         let (head, upload) = request.into_parts();
         let (method, uri) = (head.method.clone(), head.uri.clone());
         let (path, reads) = (uri.path(), method == Method::GET || method == Method::HEAD);
@@ -85,6 +88,7 @@ impl Api {
             return Ok(file);
         }
         let grant = self.access.authenticate(&head.headers).await?;
+        receive::check_headers(&head)?;
         let call = Call { query: Query::parse(uri.query())?, head, grant };
         if !matches!(path, "/v1/scan" | "/v1/routes") {
             call.query.finish()?;

@@ -24,7 +24,8 @@ struct Server {
 
 impl Server {
     async fn start(limits: Limits) -> Self {
-        let (store, gate, admin) = (MemStore::new(), Gate::new(limits), Credentials::generate());
+        let (store, gate, admin) =
+            (MemStore::new(), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()), Credentials::generate());
         let (listener, token) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), admin.expose_token());
         let address = listener.local_addr().unwrap();
         let api = oncekv_http::Api::new(store.clone(), gate.clone(), Access::required(store.clone(), admin));

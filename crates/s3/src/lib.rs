@@ -101,6 +101,7 @@ impl S3 {
     }
 
     async fn answer(&self, request: Request<Body>) -> S3Result<Response<Body>> {
+        oncekv_gate::check_head(&request).map_err(|error| s3s::s3_error!(InvalidRequest, "{error}"))?;
         self.access.screen(request.headers()).map_err(error::denied)?;
         let request = screen::screen(request)?;
         self.library.call(request).await.map_err(|error| {

@@ -49,20 +49,31 @@ impl Options {
             return if cluster.json { say(json!({ "key": key, "deleted": true })) } else { Ok(()) };
         }
         let prefix = if self.recursive { folder_prefix(key) } else { key.clone() };
-        let mut deleted = 0;
+        let mut removal = Removal::default();
         // First, since an access key for the folder does not cover this one, and a refusal must change nothing.
         if prefix != *key {
             let own = delete_span(client, key, &format!("{key}\0")).await;
-            deleted += own.with_context(|| format!("the key {key:?} itself (`rm -r {prefix}` leaves it out)"))?;
+            removal = own.with_context(|| format!("the key {key:?} itself (`rm -r {prefix}` leaves it out)"))?;
         }
-        deleted += delete_span(client, &prefix, "").await?;
-        cluster.report(json!({ "deleted": deleted }), format_args!("Deleted {}", counted(deleted, "key")))
+        let rest = delete_span(client, &prefix, "").await?;
+        let (deleted, skipped) = (removal.deleted + rest.deleted, [removal.skipped, rest.skipped].concat());
+        let left: String = skipped.iter().map(|key| format!("\nKept {key:?}: it was written meanwhile")).collect();
+        let report = json!({ "deleted": deleted, "skipped": skipped });
+        cluster.report(report, format_args!("Deleted {}{left}", counted(deleted, "key")))
     }
 }
 
+#[derive(Default)]
+pub struct Removal {
+    pub deleted: u64,
+    /// Keys that were written after they were listed.
+    pub skipped: Vec<String>,
+}
+
 /// Deletes the keys that begin with `prefix` and, unless it is empty, come before `end`.
-pub async fn delete_span(client: &Client, prefix: &str, end: &str) -> Result<u64> {
+pub async fn delete_span(client: &Client, prefix: &str, end: &str) -> Result<Removal> {
     let (bar, mut start) = (progress("{spinner} deleted {human_pos} keys in {elapsed}"), String::new());
+    let mut skipped = Vec::new();
     loop {
         let (mut scanner, mut keys) = (client.scan(prefix).start(&start).end(end).await?, Vec::new());
         while keys.len() < BATCH_KEYS
@@ -71,11 +82,12 @@ pub async fn delete_span(client: &Client, prefix: &str, end: &str) -> Result<u64
             keys.push(record);
         }
         drop(scanner);
-        let Some(last) = keys.last() else { return Ok(bar.position()) };
+        let Some(last) = keys.last() else { return Ok(Removal { deleted: bar.position(), skipped }) };
         start = format!("{}\0", last.key);
-        let done = stream::iter(keys.chunks(REQUEST_KEYS)).map(Ok).try_for_each_concurrent(AT_ONCE, async |keys| {
-            client.delete_listed(keys).await.map(|()| bar.inc(keys.len() as u64))
-        });
-        done.await.with_context(|| format!("stopped after {}", counted(bar.position(), "key")))?;
+        let delete = async |keys| {
+            client.delete_listed(keys).await.inspect(|skipped| bar.inc((<[_]>::len(keys) - skipped.len()) as u64))
+        };
+        let done = stream::iter(keys.chunks(REQUEST_KEYS)).map(delete).buffer_unordered(AT_ONCE).try_concat().await;
+        skipped.extend(done.with_context(|| format!("stopped after {}", counted(bar.position(), "key")))?);
     }
 }

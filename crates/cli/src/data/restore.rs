@@ -96,7 +96,7 @@ impl Options {
 
 /// Says whether the key now has the saved value.
 async fn put(client: Client, saved: Saved, existing: Existing) -> Result<bool, Error> {
-    let put = client.put(&saved.key, saved.value.clone()).attributes(&saved.attributes);
+    let put = client.put(&saved.key, saved.value.clone()).attributes(&saved.attributes).restoring();
     let put = if existing == Existing::Overwrite { put.exactly_once() } else { put.if_absent() };
     match put.await {
         Err(Error::ConditionFailed { .. }) if existing == Existing::Keep => Ok(false),

@@ -42,7 +42,7 @@ impl Options {
             Some(admin) => Access::required(host.service(), admin),
             None => Access::open(host.service(), vec![config.http_address().host().into()]),
         };
-        let gate = Gate::new(limits(&config));
+        let gate = Gate::new(limits(&config), config.dir.clone());
         let api = Api::new(host.service(), gate.clone(), access.clone());
         let (s3, counter) = (S3::start(host.service(), gate.clone(), access, config.s3.upload_lifetime), api.clone());
         gate.listen(s3_listener, tls.clone(), move |request| {

@@ -66,9 +66,7 @@ fn readers_that_never_read_take_bounded_memory() {
     };
     let sockets: Vec<_> = (0..200).map(ask).collect();
     sockets.iter().for_each(|socket| _ = socket.peek(&mut [0]));
-    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(1))).unwrap();
-    let peak_kib: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
-    assert!(peak_kib < 512 << 10, "the node took {peak_kib} KiB");
+    cluster.check_memory(1);
     drop(sockets);
     until("all values come in one scan", || node.get("/v1/scan?values=true").body.len() > 8 * value.len());
 }

@@ -107,7 +107,7 @@ fn a_late_delete_of_listed_keys_spares_what_was_written_since() {
     let put = |key: &str| cluster.pipe(b"text", &format!("put {key}")).text().trim().to_string();
     let late = serde_json::json!({ "keys": ["a", "b"], "versions": [put("a"), put("b")] }).to_string();
     put("b");
-    assert_eq!(cluster.node(1).send("POST", "/v1/delete", &[], late.as_bytes()).status, 204);
+    assert_eq!(cluster.node(1).send("POST", "/v1/delete", &[], late.as_bytes()).status, 200);
     assert_eq!(cluster.run("ls").text(), "b\n");
 }
 

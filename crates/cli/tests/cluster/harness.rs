@@ -124,6 +124,14 @@ impl Cluster {
         Pid::from_raw(self.read(&format!("data/n{node}.pid")).trim().parse().unwrap()).unwrap()
     }
 
+    #[track_caller]
+    pub fn check_memory(&self, node: u16) {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid(node))).unwrap();
+        let peak_kib: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+        println!("n{node} held at most {} MiB", peak_kib >> 10);
+        assert!(peak_kib < 512 << 10);
+    }
+
     pub fn kill(&self, node: u16) {
         kill_process(self.pid(node), Signal::KILL).unwrap();
         until("dev has seen the node end", || self.read("dev.log").contains(&format!("n{node} ended")));

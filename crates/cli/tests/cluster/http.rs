@@ -1,10 +1,12 @@
 //! Plain HTTP calls, through a client that is not ours. Every answer is checked against the OpenAPI description.
 
+use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use serde_json::{Value, json};
 use std::{
     io::{Read, Write},
     net::{Shutdown, TcpStream},
     sync::LazyLock,
+    time::Duration,
 };
 use ureq::http::{HeaderMap, Request};
 
@@ -46,22 +48,40 @@ pub fn kv(key: &str) -> String {
 }
 
 impl Node {
+    /// The S3 key of a cluster that asks for no credentials.
+    pub const OPEN: (&str, &str) = ("oncekv", "oncekv");
+
     pub fn send(&self, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
-        let request = Request::builder().method(method).uri(format!("http://127.0.0.1:{}{path}", self.port));
-        let request = headers.iter().fold(request, |request, (name, text)| request.header(*name, *text));
-        let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();
-        let response = match method {
-            "PUT" | "POST" => agent.run(request.body(body).unwrap()),
-            _ => agent.run(request.body(()).unwrap()),
-        };
-        let (head, mut body) = response.unwrap().into_parts();
-        let answer = Answer {
-            status: head.status.as_u16(),
-            headers: head.headers,
-            body: body.with_config().read_to_vec().unwrap(),
-        };
+        let answer = exchange(self.port, method, path, headers, body);
         check_described(method, path, &answer);
         answer
+    }
+
+    pub fn s3_port(&self) -> u16 {
+        self.port + 1000
+    }
+
+    /// The path with a query that signs it, and these headers, with an id and a secret.
+    pub fn presign(&self, key: (&str, &str), method: &str, path: &str, headers: &[(&str, &str)]) -> String {
+        let (endpoint, day) = (format!("http://127.0.0.1:{}", self.s3_port()), Duration::from_secs(86_400));
+        let (name, object) = path[1..].split_once('/').unwrap_or((&path[1..], ""));
+        let bucket = Bucket::new(endpoint.parse().unwrap(), UrlStyle::Path, name.to_owned(), "us-east-1").unwrap();
+        let credentials = Credentials::new(key.0, key.1);
+        let url = match method {
+            "GET" => bucket.get_object(Some(&credentials), object).sign(day),
+            "PUT" if object.is_empty() => bucket.create_bucket(&credentials).sign(day),
+            "PUT" => {
+                let mut put = bucket.put_object(Some(&credentials), object);
+                headers.iter().for_each(|&(name, text)| put.headers_mut().insert(name, text));
+                put.sign(day)
+            }
+            _ => panic!("{method} is not signed here"),
+        };
+        url.as_str()[endpoint.len()..].into()
+    }
+
+    pub fn s3(&self, key: (&str, &str), method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
+        exchange(self.s3_port(), method, &self.presign(key, method, path, headers), headers, body)
     }
 
     pub fn get(&self, path: &str) -> Answer {
@@ -84,6 +104,18 @@ impl Node {
         socket.read_to_string(&mut answer).unwrap();
         answer[9..12].parse().unwrap()
     }
+}
+
+fn exchange(port: u16, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
+    let request = Request::builder().method(method).uri(format!("http://127.0.0.1:{port}{path}"));
+    let request = headers.iter().fold(request, |request, (name, text)| request.header(*name, *text));
+    let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();
+    let response = match method {
+        "PUT" | "POST" => agent.run(request.body(body).unwrap()),
+        _ => agent.run(request.body(()).unwrap()),
+    };
+    let (head, mut body) = response.unwrap().into_parts();
+    Answer { status: head.status.as_u16(), headers: head.headers, body: body.with_config().read_to_vec().unwrap() }
 }
 
 fn resolve(value: &Value) -> &Value {

@@ -60,13 +60,13 @@ impl Client {
         outcomes.iter().all(|outcome| *outcome == Outcome::Deleted)
     }
 
-    /// Deletes a key through the batch request, if it still has this version. The answer doesn't say whether it had.
+    /// Deletes a key through the batch request, if it still has this version. A 204 doesn't say whether it had a value.
     pub fn delete_version(&self, key: &str, version: &str) -> bool {
         let body = json!({ "keys": [key], "versions": [version] }).to_string();
         let sent = self.send(self.request("POST", "/v1/delete"), body.as_bytes());
         let change = Change { condition: Condition::Version(version.into()), ..Change::delete(key) };
-        self.add_write(&change, &sent, |reply| (reply.status == 204).then_some(Outcome::Unknown));
-        let done = sent.reply.is_ok_and(|reply| reply.status == 204);
+        self.add_write(&change, &sent, |reply| matches!(reply.status, 200 | 204).then_some(Outcome::Unknown));
+        let done = sent.reply.is_ok_and(|reply| matches!(reply.status, 200 | 204));
         if done && self.get(key).flatten().is_some_and(|found| found.version == version) {
             self.record.wrong(format_args!("{key:?} still has {version}, which was deleted"));
         }

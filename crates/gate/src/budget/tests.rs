@@ -1,7 +1,6 @@
 //! The budget's rules, on a paused clock.
 
 use super::*;
-use std::sync::atomic::Ordering;
 use tokio::{task::JoinSet, time::sleep};
 
 const MIB: usize = 1 << 20;
@@ -59,8 +58,25 @@ async fn small_uploads_and_reads_pass_a_long_line() {
         drop(budget.reserve(Line::Reads, 16 * MIB).await.unwrap());
         assert!(began.elapsed() <= Duration::from_millis(2 * 160));
     };
-    let (longest, ()) = tokio::join!(longest_wait(&budget, std::iter::repeat_n(16 * MIB, 100)), others);
-    assert!(longest > Duration::from_secs(10));
+    let (longest, ()) = tokio::join!(longest_wait(&budget, std::iter::repeat_n(16 * MIB, 30)), others);
+    assert!(longest > Duration::from_secs(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_moves_but_is_too_long_refuses_in_time() {
+    let (budget, disk, mut clients) = (budget(), Arc::new(tokio::sync::Mutex::new(())), JoinSet::new());
+    for _ in 0..100 {
+        let (budget, disk, began) = (budget.clone(), disk.clone(), Instant::now());
+        clients.spawn(async move {
+            let lease = budget.reserve(Line::Uploads, 16 * MIB).await;
+            assert!(began.elapsed() <= MOST_PATIENCE + LOOK_AGAIN);
+            let (_lease, _writing) = (lease.ok()?, disk.lock().await);
+            sleep(Duration::from_millis(160)).await;
+            Some(())
+        });
+    }
+    let stored = clients.join_all().await.into_iter().flatten().count();
+    assert_eq!(stored, 2 + 5000 / 160, "the disk was busy throughout");
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,7 +100,8 @@ async fn cut_off_at(mib_per_s: usize, before_the_wait: Duration) -> Vec<bool> {
         lease.begin_transfer(&caller, cut_off.clone());
         clients.push(cut_off.clone());
         tokio::spawn(cut_off.run_until_cancelled_owned(async move {
-            while caller.moved_bytes.fetch_add(mib_per_s * MIB / 100, Ordering::Relaxed) < 16 * MIB {
+            while caller.link.moved_bytes() < 16 * MIB {
+                caller.link.count(mib_per_s * MIB / 100);
                 sleep(Duration::from_millis(10)).await;
             }
             drop(lease);

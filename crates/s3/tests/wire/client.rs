@@ -32,7 +32,7 @@ impl Server {
     }
 
     pub async fn start(admin: Option<Credentials>, upload_lifetime: Option<Duration>) -> Self {
-        let (store, gate) = (MemStore::new(), Gate::new(Limits::default()));
+        let (store, gate) = (MemStore::new(), Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()));
         let access = match admin.clone() {
             Some(admin) => Access::required(store.clone(), admin),
             None => Access::open(store.clone(), Vec::new()),

@@ -1,38 +1,32 @@
-//! Finds the clients that hold memory and don't keep pace, and cuts off those that hold too much of it together.
+//! Finds the clients that hold memory and are slow, and takes it back from those that hold too much of it together.
 //!
-//! The newest go first, so that the others finish.
+//! The newest lose it first, so that the others finish.
 
 use crate::{
     Caller,
     ledger::{Ledger, Ticket},
+    socket::Link,
 };
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 const TIME_TO_START: Duration = Duration::from_millis(300);
-/// A transfer keeps pace while it is on course to take no longer than this, from its start.
+/// A transfer is slow if it is on course to take longer than this, from its start.
 const TIME_TO_FINISH: Duration = Duration::from_secs(2);
 pub(crate) const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 struct Transfer {
     since: Instant,
-    /// The connection's count, and what it was at the start.
-    moved_bytes: Arc<AtomicUsize>,
+    link: Arc<Link>,
+    /// What the connection had moved at the start.
     earlier_bytes: usize,
     cut_off: CancellationToken,
 }
 
 impl Transfer {
     fn is_slow(&self, now: Instant, bytes: usize) -> bool {
-        let moved_bytes = self.moved_bytes.load(Ordering::Relaxed).wrapping_sub(self.earlier_bytes);
+        let moved_bytes = self.link.moved_bytes().wrapping_sub(self.earlier_bytes);
         let done = moved_bytes.min(bytes) as f64 / bytes.max(1) as f64;
         now - self.since >= TIME_TO_START + TIME_TO_FINISH.mul_f64(done)
     }
@@ -43,16 +37,21 @@ impl Transfer {
 pub(crate) struct Transfers {
     all: BTreeMap<Ticket, Transfer>,
     last_look: Option<Instant>,
+    last_slow: Option<Instant>,
 }
 
 impl Transfers {
     pub fn begin(&mut self, ticket: Ticket, caller: &Caller, cut_off: CancellationToken) {
-        let (moved_bytes, earlier_bytes) = (caller.moved_bytes.clone(), caller.moved_bytes.load(Ordering::Relaxed));
-        self.all.insert(ticket, Transfer { since: Instant::now(), moved_bytes, earlier_bytes, cut_off });
+        let (link, earlier_bytes) = (caller.link.clone(), caller.link.moved_bytes());
+        self.all.insert(ticket, Transfer { since: Instant::now(), link, earlier_bytes, cut_off });
     }
 
     pub fn end(&mut self, ticket: Ticket) {
         self.all.remove(&ticket);
+    }
+
+    pub fn were_slow_lately(&self) -> bool {
+        self.last_slow.is_some_and(|when| when.elapsed() < TIME_TO_FINISH)
     }
 
     /// Lets slow clients keep `allowed_bytes`, and has nobody wait behind an upload that is still far from the store.
@@ -68,6 +67,7 @@ impl Transfers {
             }
             let bytes = ledger.held_bytes(ticket);
             if transfer.is_slow(now, bytes) {
+                self.last_slow = Some(now);
                 slow_bytes += bytes;
                 if slow_bytes > allowed_bytes {
                     transfer.cut_off.cancel();

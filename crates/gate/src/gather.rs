@@ -1,0 +1,135 @@
+//! Gathers a request's body, with one copy and within the memory budget.
+//!
+//! An upload that is short of memory because of slow clients, itself among them, goes on in the spool, and asks for
+//! memory again once it is whole. One that is short because the disks are behind is left unread, to hold its client back.
+
+use crate::{
+    Caller, Gate, Lease,
+    budget::{Wait, patience},
+    ledger::Line,
+};
+use bytes::{BufMut, Bytes};
+use futures_util::{Stream, StreamExt};
+use oncekv_types::{MAX_VALUE_BYTES, ValueBuffer};
+use std::{io, pin::pin, time::Duration};
+use tokio_util::sync::CancellationToken;
+
+/// A spooled upload took long to send, so it waits for memory until only this much of its time is left.
+const TIME_TO_STORE: Duration = Duration::from_secs(2);
+
+/// In every case nothing was stored.
+#[derive(Debug, thiserror::Error)]
+pub enum UploadError<E> {
+    #[error("a value may have at most {MAX_VALUE_BYTES} bytes")]
+    TooLarge,
+    #[error("the node has no memory to spare for this upload; nothing changed, so try again shortly")]
+    Overloaded,
+    #[error("the body is not of its declared length")]
+    WrongLength,
+    #[error("the upload was cut short: {0}")]
+    Broken(E),
+}
+
+/// A body's chunks, held to its declared length and to the limit.
+struct Chunks<S> {
+    stream: S,
+    declared_bytes: Option<usize>,
+    seen_bytes: usize,
+}
+
+impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Chunks<S> {
+    async fn next(&mut self) -> Result<Option<Bytes>, UploadError<E>> {
+        let chunk = self.stream.next().await.transpose().map_err(UploadError::Broken)?;
+        self.seen_bytes += chunk.as_ref().map_or(0, Bytes::len);
+        match self.declared_bytes {
+            Some(declared) if self.seen_bytes > declared || (chunk.is_none() && self.seen_bytes < declared) => {
+                Err(UploadError::WrongLength)
+            }
+            _ if self.seen_bytes > MAX_VALUE_BYTES => Err(UploadError::TooLarge),
+            _ => Ok(chunk),
+        }
+    }
+}
+
+impl Gate {
+    /// Reads a whole value, into a buffer of just its size. Keep the lease until the store has answered.
+    pub async fn gather<E>(
+        &self,
+        caller: &Caller,
+        chunks: impl Stream<Item = Result<Bytes, E>>,
+        declared_bytes: Option<u64>,
+    ) -> Result<(Bytes, Lease), UploadError<E>> {
+        let declared_bytes = match declared_bytes {
+            Some(bytes) if bytes > MAX_VALUE_BYTES as u64 => return Err(UploadError::TooLarge),
+            declared => declared.map(|bytes| bytes as usize),
+        };
+        let mut chunks = Chunks { stream: pin!(chunks), declared_bytes, seen_bytes: 0 };
+        let mut lease = self.budget.lease(Line::Uploads);
+        let (bytes, is_whole) = into_memory(caller, &mut chunks, &mut lease).await?;
+        let (value, mut lease) = match is_whole {
+            true => (bytes, lease),
+            false => Box::pin(self.through_spool(caller, &mut chunks, bytes, lease)).await?,
+        };
+        lease.arrived(value.len());
+        Ok((value, lease))
+    }
+
+    async fn through_spool<E>(
+        &self,
+        caller: &Caller,
+        chunks: &mut Chunks<impl Stream<Item = Result<Bytes, E>> + Unpin>,
+        so_far: Bytes,
+        lease: Lease,
+    ) -> Result<(Bytes, Lease), UploadError<E>> {
+        let refused = |error: io::Error| {
+            tracing::debug!(%error, "a slow upload can't be spooled");
+            UploadError::Overloaded
+        };
+        let mut spooled = self.spool.begin(so_far).await.map_err(refused)?;
+        drop(lease);
+        while let Some(chunk) = chunks.next().await? {
+            spooled = spooled.append(chunk).await.map_err(refused)?;
+        }
+        let (lease, patience) = (self.budget.lease(Line::Uploads), caller.clock.left().saturating_sub(TIME_TO_STORE));
+        let lease = lease.filled(spooled.len_bytes(), patience).await.map_err(|_| UploadError::Overloaded)?;
+        Ok((spooled.read().await.map_err(refused)?, lease))
+    }
+}
+
+/// Gives what has arrived, and whether that is all. If not, the rest must go to the spool.
+async fn into_memory<E>(
+    caller: &Caller,
+    chunks: &mut Chunks<impl Stream<Item = Result<Bytes, E>> + Unpin>,
+    lease: &mut Lease,
+) -> Result<(Bytes, bool), UploadError<E>> {
+    let mut room_bytes = chunks.declared_bytes.unwrap_or(0);
+    if !has_room(caller, lease, room_bytes).await? {
+        return Ok((Bytes::new(), false));
+    }
+    let (mut value, too_slow) = (ValueBuffer::with_capacity(room_bytes), CancellationToken::new());
+    lease.begin_transfer(caller, too_slow.clone());
+    let read = async {
+        while let Some(chunk) = chunks.next().await? {
+            value.end().put_slice(&chunk);
+            if chunks.seen_bytes > room_bytes {
+                room_bytes = chunks.seen_bytes.next_power_of_two();
+                if !has_room(caller, lease, room_bytes).await? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    };
+    let is_whole = too_slow.run_until_cancelled(read).await.unwrap_or(Ok(false))?;
+    Ok((value.finish(), is_whole))
+}
+
+/// False if slow clients hold the memory.
+async fn has_room<E>(caller: &Caller, lease: &mut Lease, bytes: usize) -> Result<bool, UploadError<E>> {
+    let patience = patience(bytes).saturating_sub(caller.clock.spent());
+    match lease.wait_for(bytes, patience, true).await {
+        Wait::Granted => Ok(true),
+        Wait::BehindSlowClients => Ok(false),
+        Wait::TooLong => Err(UploadError::Overloaded),
+    }
+}

@@ -1,0 +1,64 @@
+//! Refuses a request whose head leaves open what its body is, or what it asks for.
+
+use http::{HeaderMap, HeaderName, Method, Version, header};
+
+/// Each of these takes one value, and a second line would be ignored. So would that of any `oncekv-` header.
+const SINGLE: [&str; 13] = [
+    "authorization",
+    "content-md5",
+    "content-range",
+    "content-type",
+    "expect",
+    "host",
+    "idempotency-key",
+    "if-modified-since",
+    "if-range",
+    "if-unmodified-since",
+    "origin",
+    "range",
+    "transfer-encoding",
+];
+
+const METHOD_OVERRIDES: [&str; 3] = ["x-http-method", "x-http-method-override", "x-method-override"];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadHead {
+    #[error("{0} is given twice")]
+    Repeated(HeaderName),
+    #[error("{0} may only be `{1}`")]
+    Unsupported(HeaderName, &'static str),
+    #[error("{0} is not supported; send the method itself")]
+    MethodOverride(HeaderName),
+    #[error("in HTTP/1.0, a request with a body needs a Content-Length")]
+    NoLength,
+}
+
+/// Call it before anything else is done with a request.
+pub fn check_head<B>(request: &http::Request<B>) -> Result<(), BadHead> {
+    let headers = request.headers();
+    if let Some(name) = headers.keys().find(|name| METHOD_OVERRIDES.contains(&name.as_str())) {
+        return Err(BadHead::MethodOverride(name.clone()));
+    }
+    if let Some(name) = repeated(headers) {
+        return Err(BadHead::Repeated(name.clone()));
+    }
+    for (name, only) in [(header::TRANSFER_ENCODING, "chunked"), (header::EXPECT, "100-continue")] {
+        if headers.get(&name).is_some_and(|text| !text.as_bytes().eq_ignore_ascii_case(only.as_bytes())) {
+            return Err(BadHead::Unsupported(name, only));
+        }
+    }
+    // In HTTP/1.1 no length means no body. In 1.0 the client may mean all that follows, which hyper would not read.
+    let has_body = [Method::PUT, Method::POST].contains(request.method());
+    if request.version() == Version::HTTP_10 && has_body && !headers.contains_key(header::CONTENT_LENGTH) {
+        return Err(BadHead::NoLength);
+    }
+    Ok(())
+}
+
+fn repeated(headers: &HeaderMap) -> Option<&HeaderName> {
+    if headers.len() == headers.keys_len() {
+        return None;
+    }
+    let is_single = |name: &str| SINGLE.contains(&name) || name.starts_with("oncekv-");
+    headers.keys().find(|name| is_single(name.as_str()) && headers.get_all(*name).iter().nth(1).is_some())
+}

@@ -1,0 +1,132 @@
+//! A connection's bytes. This counts them, and sees from hyper's reads and writes when it is between requests.
+
+use bytes::{Buf, Bytes};
+use std::{
+    future::poll_fn,
+    io::{self, IoSlice},
+    mem::MaybeUninit,
+    pin::Pin,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    task::{Context, Poll, ready},
+};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_util::sync::CancellationToken;
+
+/// As much as hyper reads at first.
+const FIRST_READ_BYTES: usize = 8 << 10;
+
+/// What a connection's socket, its requests and the memory budget share.
+#[derive(Default)]
+pub(crate) struct Link {
+    pub hang_up: CancellationToken,
+    moved_bytes: AtomicUsize,
+    answered: AtomicBool,
+    reads_again: AtomicBool,
+    unflushed: AtomicBool,
+}
+
+impl Link {
+    /// Both ways.
+    pub fn moved_bytes(&self) -> usize {
+        self.moved_bytes.load(Relaxed)
+    }
+
+    pub fn count(&self, bytes: usize) {
+        self.moved_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn begin_request(&self) {
+        self.answered.store(false, Relaxed);
+        self.reads_again.store(false, Relaxed);
+    }
+
+    /// Call it only if the request's body has been read to its end.
+    pub fn begin_answer(&self) {
+        self.answered.store(true, Relaxed);
+    }
+
+    /// Whether all of the last answer has been sent, and hyper wants the next request. Set to allow half-closed
+    /// connections, it does not read in between.
+    pub fn is_between_requests(&self) -> bool {
+        self.reads_again.load(Relaxed) && !self.unflushed.load(Relaxed)
+    }
+}
+
+pub(crate) struct Socket<'a, S> {
+    stream: S,
+    link: &'a Link,
+    /// Taken from the stream, but not yet by hyper.
+    unread: Bytes,
+}
+
+impl<'a, S: AsyncRead + Unpin> Socket<'a, S> {
+    pub fn new(stream: S, link: &'a Link) -> Self {
+        Self { stream, link, unread: Bytes::new() }
+    }
+
+    /// Makes `bytes` the next to be read.
+    pub fn put_back(&mut self, bytes: &[u8]) {
+        self.unread = [bytes, &self.unread].concat().into();
+    }
+
+    /// Waits, with no buffer, until there is something to read. False if the stream has ended instead.
+    pub async fn has_more(&mut self) -> bool {
+        poll_fn(|cx| {
+            if self.unread.is_empty() {
+                let mut memory = [MaybeUninit::uninit(); FIRST_READ_BYTES];
+                let mut buffer = ReadBuf::uninit(&mut memory);
+                let _leaves_it_empty = ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer));
+                self.unread = Bytes::copy_from_slice(buffer.filled());
+            }
+            Poll::Ready(!self.unread.is_empty())
+        })
+        .await
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Socket<'_, S> {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        self.link.reads_again.store(self.link.answered.load(Relaxed), Relaxed);
+        let before = buffer.filled().len();
+        if self.unread.is_empty() {
+            ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        } else {
+            let length = self.unread.len().min(buffer.remaining());
+            buffer.put_slice(&self.unread.copy_to_bytes(length));
+        }
+        self.link.count(buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<'_, S> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.link.unflushed.store(true, Relaxed);
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices))?;
+        self.link.count(written);
+        Poll::Ready(Ok(written))
+    }
+
+    /// So hyper queues bodies and does not copy them, and they hold their lease until they are sent.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
+        self.link.unflushed.store(false, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,62 @@
+//! Takes in a request. Each header that would change its meaning is honoured or refused, never ignored.
+
+use crate::{Api, Call, digests::Claims, failure::Failure};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use http::{HeaderMap, HeaderValue, Method, request::Parts};
+use http_body_util::BodyStream;
+use hyper::body::{Body, Frame};
+use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY};
+use oncekv_gate::{Lease, Upload};
+use oncekv_types::MAX_IDEMPOTENCY_KEY_BYTES;
+use std::io;
+
+/// Refuses the headers that the request's handler would not honour.
+pub fn check_headers(head: &Parts) -> Result<(), Failure> {
+    let (path, reads) = (head.uri.path(), head.method.is_safe());
+    let names_key = path.starts_with("/v1/kv/");
+    for (name, text) in &head.headers {
+        let instead = match name.as_str() {
+            "content-encoding" if !text.as_bytes().eq_ignore_ascii_case(b"identity") => {
+                "a value is stored as it is sent, so note its coding in Oncekv-Attributes"
+            }
+            "trailer" => "send the field as a header",
+            "content-range" | "range" | "if-range" if !reads => "a write replaces the whole value",
+            "if-match" | "if-none-match" if path == "/v1/delete" => "give `versions` in the body",
+            "if-match" | "if-unmodified-since" if !names_key => "only keys have versions",
+            "if-none-match" if !names_key && !reads => "only keys have versions",
+            "if-unmodified-since" if !reads => "a date can't tell two writes in one second apart, so use If-Match",
+            IDEMPOTENCY_KEY if head.method == Method::POST && path != "/v1/delete" => "only puts and deletes keep one",
+            ATTRIBUTES if !reads && !names_key => "only values have attributes",
+            _ => continue,
+        };
+        return Err(Failure::bad("bad_header", format!("this request can't take {name}: {instead}")));
+    }
+    Ok(())
+}
+
+pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Failure> {
+    let decode = |value: &'a HeaderValue| str::from_utf8(value.as_bytes());
+    headers.get(name).map(decode).transpose().map_err(|_| Failure::bad("bad_header", format!("{name} is not UTF-8")))
+}
+
+pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
+    match text(headers, IDEMPOTENCY_KEY)? {
+        Some(text) if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&text.len()) => {
+            Err(Failure::bad("bad_header", format!("an Idempotency-Key has 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes")))
+        }
+        text => Ok(text.map(String::from)),
+    }
+}
+
+impl Api {
+    /// Reads and verifies a request's body. Keep the lease until the store has answered.
+    pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Lease), Failure> {
+        let (claims, declared_bytes) = (Claims::of(&call.head.headers)?, upload.size_hint().exact());
+        let data = |frame: Frame<Bytes>| frame.into_data().map_err(|_| io::Error::other("trailers are not supported"));
+        let chunks = BodyStream::new(upload).map(|frame| data(frame?));
+        let (bytes, lease) = self.gate.gather(call.caller(), chunks, declared_bytes).await?;
+        claims.verify(&bytes).await?;
+        Ok((bytes, lease))
+    }
+}
