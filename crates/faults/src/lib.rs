@@ -19,7 +19,7 @@ pub use cluster::FileSystem;
 pub use load::Pace;
 pub use nemesis::Fault;
 pub use scenarios::Scenario;
-pub use soak::{Soak, watch};
+pub use soak::{Outage, Soak, watch};
 pub use timings::{measure_timings, probe};
 pub use trial::Bench;
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use oncekv_faults::{Access, Bench, Endpoint, Fault, FileSystem, Pace, Scenario, Soak};
+use oncekv_faults::{Access, Bench, Endpoint, Fault, FileSystem, Outage, Pace, Scenario, Soak};
 use std::{env, path::PathBuf};
 
 /// Checks oncekv's promises on real processes
@@ -57,6 +57,9 @@ enum Command {
         target: Target,
         #[command(flatten)]
         pace: Pace,
+        /// When a node, counted from 1, is frozen, without power or cut off from the clients, so that it can't answer
+        #[arg(long, value_name = "NODE:FROM-TO")]
+        outage: Vec<Outage>,
     },
     /// Measure the longest gap in writes to a cluster whose faults you make. Writes under `probe/`
     Probe(Target),
@@ -119,8 +122,8 @@ fn main() -> Result<()> {
             }
         }
         Command::Timings => oncekv_faults::measure_timings(&bench)?,
-        Command::Clients { target, pace } => {
-            oncekv_faults::watch(&bench, &target.endpoints()?, &target.access()?, target.time.into(), pace)?
+        Command::Clients { target, pace, outage } => {
+            oncekv_faults::watch(&bench, &target.endpoints()?, &target.access()?, target.time.into(), pace, &outage)?
         }
         Command::Probe(target) => oncekv_faults::probe(&target.endpoints()?, &target.access()?, target.time.into())?,
     }

@@ -118,10 +118,9 @@ impl Record {
         }
     }
 
-    /// The network between the clients and the nodes may fail, so an answer's lateness proves nothing.
-    pub fn excuse_lateness(&self) {
-        let late = std::mem::take(&mut self.state.lock().late);
-        self.say(format_args!("{} requests waited over {ANSWER_BOUND:?}", late.len()));
+    /// Like a freeze, for a stretch of time that is known beforehand.
+    pub fn expect_outage(&self, node: usize, during: &Range<Duration>) {
+        self.state.lock().frozen.push((node, during.start.as_micros() as u64..during.end.as_micros() as u64));
     }
 
     pub fn note_clock(&self, node: usize, right: bool) {

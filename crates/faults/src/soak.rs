@@ -20,7 +20,10 @@ use oncekv_types::DiskMetrics;
 use rand::{RngExt, seq::SliceRandom};
 use std::{
     fs,
+    num::NonZeroUsize,
+    ops::Range,
     process::Command,
+    str::FromStr,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -28,7 +31,7 @@ use std::{
 
 const ROUND: Duration = Duration::from_secs(60);
 /// Long enough for a node to count its disk as idle, and start sorting.
-const LULL_MS: std::ops::Range<u64> = 3_000..4_500;
+const LULL_MS: Range<u64> = 3_000..4_500;
 
 pub struct Soak {
     pub nodes: usize,
@@ -113,13 +116,39 @@ fn end_round(trial: &mut Trial, round: u64) -> Result<()> {
     Ok(())
 }
 
-/// Runs clients against a cluster whose faults come from elsewhere, and end when `time` does. Those may cut a node off
-/// from the clients, so late answers are only counted.
-pub fn watch(bench: &Bench, endpoints: &[Endpoint], access: &Access, time: Duration, pace: Pace) -> Result<()> {
+/// A time, from the start of the run, in which a node is frozen, without power, or cut off from the clients.
+#[derive(Clone)]
+pub struct Outage {
+    node: usize,
+    during: Range<Duration>,
+}
+
+impl FromStr for Outage {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parts = text.split_once(':').and_then(|(node, times)| Some((node, times.split_once('-')?)));
+        let (node, (from, to)) = parts.context("write it as NODE:FROM-TO, such as 2:30s-45s")?;
+        let during = humantime::parse_duration(from)?..humantime::parse_duration(to)?;
+        Ok(Self { node: node.parse::<NonZeroUsize>()?.get() - 1, during })
+    }
+}
+
+/// Runs clients against a cluster whose faults come from elsewhere, and end when `time` does. Outside its `outages`,
+/// each node's answers are held to their bound.
+pub fn watch(
+    bench: &Bench,
+    endpoints: &[Endpoint],
+    access: &Access,
+    time: Duration,
+    pace: Pace,
+    outages: &[Outage],
+) -> Result<()> {
     // The end of the run needs both.
     fs::create_dir_all(&bench.folder).with_context(|| format!("making {}", bench.folder.display()))?;
     output_of(Command::new(&bench.binary).arg("--version"))?;
     let (record, prefix) = (Arc::new(Record::new()), format!("{BUCKET}/{:016x}/", rand::random::<u64>()));
+    outages.iter().for_each(|outage| record.expect_outage(outage.node, &outage.during));
     let client = Client::new(endpoints, access, record.clone());
     eventually(DEADLINE, || client.healthy())?;
     client.must_make_bucket()?;
@@ -135,7 +164,6 @@ pub fn watch(bench: &Bench, endpoints: &[Endpoint], access: &Access, time: Durat
         client.verify(&bench.binary)
     };
     let audited = audit();
-    record.excuse_lateness();
     let verdict = record.check().and(audited);
     if verdict.is_err() {
         let path = bench.folder.join("record.jsonl");

@@ -108,7 +108,7 @@ fn a_delete_of_many_keys_takes_effect_once_and_names_those_it_skipped() {
     assert_eq!(delete(2, &once, both).status, 204);
     assert_eq!(node.get(&kv("a")).header("etag"), later);
 
-    let versions = [a, b, node.put("c", "1")].map(|etag| etag.replace('"', ""));
+    let versions = [&a, &b, &node.put("c", "1")].map(|etag| etag.replace('"', ""));
     let listed = delete(3, &[], json!({ "keys": ["a", "b", "c"], "versions": versions }));
     assert_eq!((listed.status, listed.json()), (200, json!({ "skipped": ["a"] })));
     assert_eq!(cluster.run("ls").text(), "a\n");

@@ -17,7 +17,7 @@ use oncekv_history::{Action, Body, Condition, Entry, Operation, Outcome, Seen, W
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
     borrow::Cow,
-    io::{self, ErrorKind, Read},
+    io::{ErrorKind, Read},
     ops::Range,
     sync::{
         Arc, LazyLock,
@@ -26,7 +26,7 @@ use std::{
     time::Duration,
 };
 use ureq::{
-    Agent, AsSendBody, SendBody, Timeout,
+    Agent, Timeout,
     http::{HeaderMap, request::Builder},
 };
 
@@ -116,25 +116,6 @@ impl Reply {
     }
 }
 
-/// As `docs/http.md` has it, and a second for the refusal to arrive.
-fn longest_wait_for_memory(size_bytes: usize) -> Duration {
-    Duration::from_secs_f64((2.0 + 10.0 * size_bytes as f64 / 1e6).min(30.0) + 1.0)
-}
-
-/// Notes when it is first read.
-struct TimedBody<'a> {
-    rest: &'a [u8],
-    record: &'a Record,
-    began_us: Option<u64>,
-}
-
-impl Read for TimedBody<'_> {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        self.began_us.get_or_insert_with(|| self.record.now_us());
-        self.rest.read(into)
-    }
-}
-
 struct Exchange {
     /// Until the answer began.
     during: Range<u64>,
@@ -156,23 +137,13 @@ pub struct Client {
     endpoints: Arc<[Endpoint]>,
     node: usize,
     patience: Duration,
-    asks_first: bool,
     agent: Agent,
 }
 
 impl Client {
     pub fn new(endpoints: &[Endpoint], access: &Access, record: Arc<Record>) -> Self {
         let (agent, access) = (agent(access), access.clone());
-        Self {
-            id: 0,
-            record,
-            access,
-            endpoints: endpoints.into(),
-            node: 0,
-            patience: PATIENCE,
-            asks_first: false,
-            agent,
-        }
+        Self { id: 0, record, access, endpoints: endpoints.into(), node: 0, patience: PATIENCE, agent }
     }
 
     /// Another client, with connections of its own.
@@ -193,12 +164,6 @@ impl Client {
         Self { patience, ..self }
     }
 
-    /// Sends a body only once the node asks for it. That tells its wait for memory from its time to answer, each of
-    /// which has a bound. Other clients hold the two together to the second bound.
-    pub fn asking_first(self) -> Self {
-        Self { asks_first: true, ..self }
-    }
-
     pub fn nodes(&self) -> usize {
         self.endpoints.len()
     }
@@ -208,23 +173,13 @@ impl Client {
     }
 
     fn send(&self, request: Builder, body: &[u8]) -> Exchange {
-        let mut source = TimedBody { rest: body, record: &self.record, began_us: None };
-        let (mut plain, longest_wait) = (body, longest_wait_for_memory(body.len()));
-        let request = match self.asks_first {
-            true => request
-                .header("expect", "100-continue")
-                .header("content-length", body.len())
-                .body(SendBody::from_reader(&mut source)),
-            false => request.body(plain.as_body()),
-        };
-        let request = request.expect("our requests are well formed");
+        let request = request.body(body).expect("our requests are well formed");
         let described = format!("{} {}", request.method(), request.uri());
         let limited = self
             .agent
             .configure_request(request)
             .timeout_connect(Some(self.patience))
             .timeout_send_request(Some(self.patience))
-            .timeout_await_100(Some(longest_wait))
             .timeout_send_body(Some(self.patience))
             .timeout_recv_response(Some(self.patience))
             .timeout_recv_body(Some(PATIENCE * 2));
@@ -232,11 +187,7 @@ impl Client {
         let response = self.agent.run(limited.build());
         let during = sent_us..self.record.now_us();
         let status = response.as_ref().ok().map(|response| response.status().as_u16());
-        let taken_us = if self.asks_first { source.began_us.unwrap_or(during.end) } else { sent_us };
-        if Duration::from_micros(taken_us - sent_us) >= longest_wait {
-            self.record.wrong(format_args!("{described} waited {longest_wait:?} to be read or refused"));
-        }
-        self.record.count(self.node, taken_us..during.end, status, &described);
+        self.record.count(self.node, during.clone(), status, &described);
         let reply = match response {
             Ok(response) => {
                 let ((head, stream), mut body) = (response.into_parts(), Vec::new());

@@ -90,7 +90,7 @@ fn flood(trial: &mut Trial, slow: usize) -> Result<bool> {
     let (others, mut crowd, before) = (trial.cluster.others(slow), Crowd::default(), trial.client.record.tally());
     others.iter().for_each(|&from| trial.cluster.network.slow(from, slow, 20_000_000));
     for id in 0..96 {
-        let client = trial.client.sibling(id).at(others[id % 2]).asking_first();
+        let client = trial.client.sibling(id).at(others[id % 2]);
         crowd.add(move || {
             if !matches!(client.write(&Change::put(&format!("greedy/{id}"), 2_000_000)), Outcome::Stored { .. }) {
                 thread::sleep(Duration::from_millis(200));
