@@ -9,7 +9,7 @@ use crate::{
     folder::{Charter, Folder},
     founding::{self, Admission},
     peers::Peers,
-    tls::PeerTls,
+    tls::Certificates,
 };
 use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
@@ -23,7 +23,7 @@ pub struct Site {
     pub config: Config,
     pub folder: Folder,
     pub listener: Arc<TcpListener>,
-    pub tls: Option<PeerTls>,
+    pub tls: Option<Arc<Certificates>>,
     pub door: Arc<Door>,
     pub stop: CancellationToken,
     pub began: Instant,

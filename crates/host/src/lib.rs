@@ -23,7 +23,8 @@ mod twin;
 
 pub use config::Config;
 pub use inspect::{FolderReport, inspect};
-pub use secrets::make_secrets;
+pub use secrets::{make_secrets, renew_certificates};
+pub use tls::Certificates;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use boot::Site;
@@ -37,6 +38,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 /// A running node. Dropping it begins a clean stop.
 pub struct Host {
     door: Arc<Door>,
+    certificates: Option<Arc<Certificates>>,
     stop: DropGuard,
     ended: Arc<SetOnce<Result<()>>>,
 }
@@ -52,7 +54,7 @@ pub fn init(config: &Config) -> Result<()> {
 /// Until the cluster has been founded or joined, calls are answered with `Unavailable`.
 pub async fn start(config: &Config) -> Result<Host> {
     config.validate()?;
-    let tls = config.peer_tls()?;
+    let tls = Certificates::open(config)?;
     let claimed = config.clone();
     let folder = spawn_blocking(move || Folder::claim(&claimed)).await??;
     let mut config = config.clone();
@@ -64,7 +66,11 @@ pub async fn start(config: &Config) -> Result<Host> {
         TcpListener::bind(address).await.with_context(|| format!("peer.listen: can't listen on {address}"))?;
 
     let (door, stop, ended) = (Arc::<Door>::default(), CancellationToken::new(), Arc::new(SetOnce::new()));
-    let host = Host { door: door.clone(), stop: stop.clone().drop_guard(), ended: ended.clone() };
+    let host =
+        Host { door: door.clone(), certificates: tls.clone(), stop: stop.clone().drop_guard(), ended: ended.clone() };
+    if let Some(certificates) = &tls {
+        tokio::spawn(stop.clone().run_until_cancelled_owned(certificates.clone().watch()));
+    }
     let site = Site { config, folder, listener: listener.into(), tls, door, stop, began: Instant::now() };
     let life = tokio::spawn(Arc::new(site).live());
     tokio::spawn(async move { ended.set(life.await.unwrap_or_else(|panic| Err(panic.into()))) });
@@ -74,6 +80,11 @@ pub async fn start(config: &Config) -> Result<Host> {
 impl Host {
     pub fn service(&self) -> Arc<dyn Service> {
         self.door.clone()
+    }
+
+    /// `None` if the node speaks no TLS.
+    pub fn certificates(&self) -> Option<&Arc<Certificates>> {
+        self.certificates.as_ref()
     }
 
     /// Waits until the node can't go on, and says why. The process should then exit.

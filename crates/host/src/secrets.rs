@@ -1,8 +1,8 @@
 //! Makes a cluster's certificate authority, its nodes' certificates and its first admin key.
 //!
-//! Only their owner can read the files, and none is ever overwritten: a later run adds nodes to the same authority.
+//! Only their owner can read the files. A later run adds nodes to the same authority, and only a renewal replaces a file.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
@@ -10,13 +10,17 @@ use rustls::pki_types::ServerName;
 use std::{
     fs::{self, DirBuilder, File},
     io::Write,
+    net::{Ipv4Addr, Ipv6Addr},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
+use x509_parser::extensions::GeneralName;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
-const VALID_DAYS: u32 = 3650;
+const AUTHORITY_DAYS: u32 = 3650;
+/// Apple's systems refuse a server's certificate that lasts over 825 days, and some clients one of over 398.
+const NODE_DAYS: u32 = 395;
 
 /// Returns one new folder for each node, with the `ca.crt`, `node.crt`, `node.key` and `admin.key` to copy there.
 ///
@@ -35,15 +39,10 @@ pub fn make_secrets(dir: &Path, nodes: &[String], admin_token: &str) -> Result<V
         make_authority(dir, admin_token)?;
     }
     let (authority, admin_key) = (read(dir, "ca.crt")?, read(dir, "admin.key")?);
-    let issuer = Issuer::from_ca_cert_pem(&authority, KeyPair::from_pem(&read(dir, "ca.key")?)?)?;
+    let issuer = issuer(dir)?;
     let make_node = |names: &Vec<&str>| {
-        let mut params = params(names[0], names)?;
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
-        let folder = dir.join(names[0]);
-        write(&folder, "node.crt", &params.signed_by(&key, &issuer)?.pem())?;
+        let (key, folder) = (KeyPair::generate()?, dir.join(names[0]));
+        write(&folder, "node.crt", &issue(names.iter().map(|name| name.to_string()).collect(), &key, &issuer)?)?;
         write(&folder, "node.key", &key.serialize_pem())?;
         write(&folder, "ca.crt", &authority)?;
         write(&folder, "admin.key", &admin_key)?;
@@ -52,8 +51,59 @@ pub fn make_secrets(dir: &Path, nodes: &[String], admin_token: &str) -> Result<V
     nodes.iter().map(make_node).collect()
 }
 
+/// Gives nodes new certificates, for the names and keys that they have, so that each has one file to replace.
+/// Returns those files. With no `nodes`, which name their folders in `dir`, it renews all.
+pub fn renew_certificates(dir: &Path, nodes: &[String]) -> Result<Vec<PathBuf>> {
+    let issuer = issuer(dir)?;
+    let mut folders: Vec<_> = nodes.iter().flat_map(|names| names.split(',').next()).map(|it| dir.join(it)).collect();
+    if nodes.is_empty() {
+        folders = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
+        folders.retain(|folder| folder.join("node.crt").exists());
+        folders.sort();
+        ensure!(!folders.is_empty(), "{} holds no node's folder", dir.display());
+    }
+    let renew = |folder: &PathBuf| {
+        let (names, key) = (names_in(&read(folder, "node.crt")?)?, KeyPair::from_pem(&read(folder, "node.key")?)?);
+        // A running node may be reading it.
+        let (path, mut next) = (folder.join("node.crt"), tempfile::NamedTempFile::new_in(folder)?);
+        next.write_all(issue(names, &key, &issuer)?.as_bytes())?;
+        next.as_file().sync_all()?;
+        next.persist(&path)?;
+        anyhow::Ok(path)
+    };
+    folders.iter().map(|folder| renew(folder).with_context(|| format!("cannot renew {}", folder.display()))).collect()
+}
+
+fn issuer(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
+    Ok(Issuer::from_ca_cert_pem(&read(dir, "ca.crt")?, KeyPair::from_pem(&read(dir, "ca.key")?)?)?)
+}
+
+/// A node's certificate, in PEM.
+fn issue(names: Vec<String>, key: &KeyPair, issuer: &Issuer<KeyPair>) -> Result<String> {
+    let mut params = params(names.first().context("it has no name")?, &names, NODE_DAYS)?;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    params.use_authority_key_identifier_extension = true;
+    // The default follows from the key, which a renewal keeps, and Firefox refuses a number that it has seen before.
+    params.serial_number = Some(rand::random::<[u8; 16]>().to_vec().into());
+    Ok(params.signed_by(key, issuer)?.pem())
+}
+
+fn names_in(pem: &str) -> Result<Vec<String>> {
+    let (_, pem) = x509_parser::pem::parse_x509_pem(pem.as_bytes())?;
+    let certificate = pem.parse_x509()?;
+    let names = certificate.subject_alternative_name()?.context("its certificate names no host")?;
+    let text = |name: &GeneralName| match *name {
+        GeneralName::DNSName(name) => Ok(name.into()),
+        GeneralName::IPAddress(&[a, b, c, d]) => Ok(Ipv4Addr::new(a, b, c, d).to_string()),
+        GeneralName::IPAddress(bytes) => Ok(Ipv6Addr::from(<[u8; 16]>::try_from(bytes)?).to_string()),
+        _ => bail!("its certificate has a name that is no host's: {name}"),
+    };
+    names.value.general_names.iter().map(text).collect()
+}
+
 fn make_authority(dir: &Path, admin_token: &str) -> Result<()> {
-    let mut params = params("oncekv cluster authority", &[])?;
+    let mut params = params("oncekv cluster authority", &[], AUTHORITY_DAYS)?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let key = KeyPair::generate()?;
@@ -62,12 +112,12 @@ fn make_authority(dir: &Path, admin_token: &str) -> Result<()> {
     write(dir, "ca.crt", &params.self_signed(&key)?.pem())
 }
 
-fn params(subject: &str, names: &[&str]) -> Result<CertificateParams> {
-    let mut params = CertificateParams::new(names.iter().map(|name| name.to_string()).collect::<Vec<_>>())?;
+fn params(subject: &str, names: &[String], days: u32) -> Result<CertificateParams> {
+    let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
     // A day early, for machines whose clocks are behind.
     params.not_before = (SystemTime::now() - DAY).into();
-    params.not_after = (SystemTime::now() + DAY * VALID_DAYS).into();
+    params.not_after = (SystemTime::now() + DAY * days).into();
     Ok(params)
 }
 

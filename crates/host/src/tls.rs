@@ -1,17 +1,45 @@
-//! Turns the configured certificate files into rustls settings.
+//! The node's certificates, as rustls settings that follow their files.
+//!
+//! Each new connection uses what was last read. Files that can't be used replace nothing, so a copy that is half done,
+//! or a wrong file, never shuts a running node out.
 
 use crate::Config;
 use anyhow::{Context, Result, ensure};
+use oncekv_types::CERTIFICATE_WARNING;
+use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
+    client::{WebPkiServerVerifier, danger::ServerCertVerifier},
     crypto::CryptoProvider,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    server::WebPkiClientVerifier,
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
+    sign::{CertifiedKey, SingleCertAndKey},
 };
-use std::{path::PathBuf, sync::Arc};
+use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
+use tokio::{
+    sync::Notify,
+    task::spawn_blocking,
+    time::{Instant, timeout},
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-const MISMATCH: &str = "tls.cert and tls.key can't be used together";
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const WARN_EVERY: Duration = Duration::from_secs(3600);
+
+pub struct Certificates {
+    config: Config,
+    current: RwLock<Arc<Loaded>>,
+    look_now: Notify,
+}
+
+/// The files, as read at one time.
+struct Loaded {
+    own: Arc<CertifiedKey>,
+    /// Empty, as `peers` is, unless nodes show each other certificates.
+    authorities: Vec<CertificateDer<'static>>,
+    peers: Option<PeerTls>,
+    end_unix_s: i64,
+}
 
 /// Both ends of a peer connection show a certificate from the cluster's authority.
 #[derive(Clone)]
@@ -20,47 +48,139 @@ pub struct PeerTls {
     pub connector: TlsConnector,
 }
 
-impl Config {
-    /// For the HTTP and S3 listeners. `None` if they speak plain HTTP.
-    pub fn client_tls(&self) -> Result<Option<Arc<ServerConfig>>> {
-        if !self.wants_client_tls() {
+impl Certificates {
+    /// `None` if the node speaks no TLS.
+    pub(crate) fn open(config: &Config) -> Result<Option<Arc<Self>>> {
+        if !config.wants_client_tls() && !config.wants_peer_tls() {
             return Ok(None);
         }
-        let (chain, key) = self.own_certificate()?;
-        let server = ServerConfig::builder_with_provider(ring())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .context(MISMATCH)?;
-        Ok(Some(Arc::new(server)))
+        let current = RwLock::new(Arc::new(Loaded::read(config)?));
+        Ok(Some(Arc::new(Self { config: config.clone(), current, look_now: Notify::new() })))
     }
 
-    pub fn peer_tls(&self) -> Result<Option<PeerTls>> {
-        if !self.wants_peer_tls() {
-            return Ok(None);
+    /// For the HTTP and S3 listeners. `None` if they speak plain HTTP.
+    pub fn for_clients(self: &Arc<Self>) -> Option<Arc<ServerConfig>> {
+        let versions = ServerConfig::builder_with_provider(ring()).with_safe_default_protocol_versions();
+        let server = versions.expect("ring has them").with_no_client_auth().with_cert_resolver(self.clone());
+        self.config.wants_client_tls().then(|| Arc::new(server))
+    }
+
+    pub(crate) fn for_peers(&self) -> Option<PeerTls> {
+        self.current.read().peers.clone()
+    }
+
+    /// Until the node's certificate, or its authority's, ends. Below zero once it has.
+    pub fn seconds_left(&self) -> i64 {
+        self.current.read().seconds_left()
+    }
+
+    /// Has the files read without the usual wait.
+    pub fn reload_soon(&self) {
+        self.look_now.notify_one();
+    }
+
+    /// Follows the files, and warns as the end comes near. Never returns.
+    pub(crate) async fn watch(self: Arc<Self>) {
+        let (mut last_error, mut warn_at) = (None, Instant::now());
+        loop {
+            if Instant::now() >= warn_at && self.warn_of_end() {
+                warn_at = Instant::now() + WARN_EVERY;
+            }
+            let _ = timeout(LOOK_EVERY, self.look_now.notified()).await;
+            let certificates = self.clone();
+            let Ok(reloaded) = spawn_blocking(move || certificates.reload()).await else { return };
+            let error = reloaded.err().map(|error| format!("{error:#}"));
+            if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+                tracing::warn!(error, "the certificate files can't be used, so the node keeps those that it has");
+            }
+            last_error = error;
         }
-        let mut roots = RootCertStore::empty();
-        for certificate in certificates("tls.ca", &self.tls.ca)? {
-            roots.add(certificate).context("tls.ca holds a certificate that can't be used")?;
+    }
+
+    /// Says whether there was cause.
+    fn warn_of_end(&self) -> bool {
+        let (left, advice) = (self.seconds_left(), "renew it with `oncekv secrets DIR --renew`");
+        let is_near = left < CERTIFICATE_WARNING.as_secs() as i64;
+        if left < 0 {
+            tracing::error!("this node's certificate has expired, so new connections fail; {advice}");
+        } else if is_near {
+            tracing::warn!(days_left = left / 86_400, "this node's certificate expires soon; {advice}");
         }
-        let (chain, key) = self.own_certificate()?;
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone().into(), ring()).build()?;
+        is_near
+    }
+
+    fn reload(&self) -> Result<()> {
+        let (old, new) = (self.current.read().clone(), Loaded::read(&self.config)?);
+        if (&old.own.cert, &old.authorities) != (&new.own.cert, &new.authorities) {
+            new.ensure_acceptable(&self.config)?;
+            tracing::info!(days_left = new.seconds_left() / 86_400, "new certificates are in use");
+            *self.current.write() = Arc::new(new);
+        }
+        Ok(())
+    }
+}
+
+impl ResolvesServerCert for Certificates {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(self.current.read().own.clone())
+    }
+}
+
+impl fmt::Debug for Certificates {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.config.tls.fmt(f)
+    }
+}
+
+impl Loaded {
+    fn read(config: &Config) -> Result<Self> {
+        let path = config.tls.key.as_ref().context("tls.key is not set")?;
+        let key = PrivateKeyDer::from_pem_file(path).with_context(|| format!("tls.key: {}", path.display()))?;
+        let own = CertifiedKey::from_der(read_certificates("tls.cert", &config.tls.cert)?, key, &ring());
+        let own = Arc::new(own.context("tls.cert and tls.key can't be used together")?);
+        let mut ends = own.cert.iter().map(end_unix_s).collect::<Result<Vec<_>>>().context("tls.cert")?;
+        let (mut authorities, mut peers) = (Vec::new(), None);
+        if config.wants_peer_tls() {
+            authorities = read_certificates("tls.ca", &config.tls.ca)?;
+            peers = Some(PeerTls::new(&own, roots(&authorities)?)?);
+            // While one authority takes over from another, both are listed.
+            ends.extend(authorities.iter().flat_map(end_unix_s).max());
+        }
+        Ok(Self { own, authorities, peers, end_unix_s: ends.into_iter().min().expect("there is a certificate") })
+    }
+
+    fn seconds_left(&self) -> i64 {
+        self.end_unix_s - UnixTime::now().as_secs() as i64
+    }
+
+    /// Judges the node's certificate as its peers would.
+    fn ensure_acceptable(&self, config: &Config) -> Result<()> {
+        ensure!(self.seconds_left() > 0, "they have expired");
+        if self.peers.is_some() {
+            let (roots, now) = (roots(&self.authorities)?, UnixTime::now());
+            let (own, chain) = self.own.cert.split_first().expect("there is a certificate");
+            let name = config.peer_address().host().to_owned().try_into()?;
+            let as_server = WebPkiServerVerifier::builder_with_provider(roots.clone(), ring()).build()?;
+            let as_client = WebPkiClientVerifier::builder_with_provider(roots, ring()).build()?;
+            let verdict = as_server.verify_server_cert(own, chain, &name, &[], now);
+            verdict.and(as_client.verify_client_cert(own, chain, now)).context("peers would refuse tls.cert")?;
+        }
+        Ok(())
+    }
+}
+
+impl PeerTls {
+    fn new(own: &Arc<CertifiedKey>, roots: Arc<RootCertStore>) -> Result<Self> {
+        let own = Arc::new(SingleCertAndKey::from(own.clone()));
         let server = ServerConfig::builder_with_provider(ring())
             .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(chain.clone(), key.clone_key())
-            .context(MISMATCH)?;
+            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots.clone(), ring()).build()?)
+            .with_cert_resolver(own.clone());
         let client = ClientConfig::builder_with_provider(ring())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
-        Ok(Some(PeerTls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() }))
-    }
-
-    fn own_certificate(&self) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-        let path = self.tls.key.as_ref().context("tls.key is not set")?;
-        let key = PrivateKeyDer::from_pem_file(path).with_context(|| format!("tls.key: {}", path.display()))?;
-        Ok((certificates("tls.cert", &self.tls.cert)?, key))
+            .with_client_cert_resolver(own);
+        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
 }
 
@@ -69,7 +189,19 @@ fn ring() -> Arc<CryptoProvider> {
     rustls::crypto::ring::default_provider().into()
 }
 
-fn certificates(setting: &str, path: &Option<PathBuf>) -> Result<Vec<CertificateDer<'static>>> {
+fn roots(authorities: &[CertificateDer<'static>]) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in authorities {
+        roots.add(certificate.clone()).context("tls.ca holds a certificate that can't be used")?;
+    }
+    Ok(roots.into())
+}
+
+fn end_unix_s(certificate: &CertificateDer) -> Result<i64> {
+    Ok(x509_parser::parse_x509_certificate(certificate)?.1.validity().not_after.timestamp())
+}
+
+fn read_certificates(setting: &str, path: &Option<PathBuf>) -> Result<Vec<CertificateDer<'static>>> {
     let path = path.as_ref().with_context(|| format!("{setting} is not set"))?;
     let found: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)

@@ -1,6 +1,6 @@
 //! Nodes in one process, on real folders and sockets: how they found, join, refuse each other and recover.
 
-use oncekv_host::{Config, Host, init, inspect, make_secrets, start};
+use oncekv_host::{Config, Host, init, inspect, make_secrets, renew_certificates, start};
 use oncekv_types::*;
 use std::{
     fs,
@@ -359,6 +359,53 @@ async fn a_stopped_nodes_folder_can_be_checked() {
     assert!(found.faults == 3 && found.examples[0].starts_with("\"doc/150000\": "), "{found:?}");
     tables(&plan.nodes[0]).iter().for_each(|table| fs::remove_file(table).unwrap());
     assert_says(&inspect(dir, drop).unwrap().found.examples[0], "the index is damaged");
+}
+
+/// Replaces a node's certificate with one from `authority` that ends in so many days.
+fn reissue(config: &Config, authority: &Path, days_left: i64) {
+    let key = |path: &Path| rcgen::KeyPair::from_pem(&fs::read_to_string(path).unwrap()).unwrap();
+    let pem = fs::read_to_string(authority.join("ca.crt")).unwrap();
+    let issuer = rcgen::Issuer::from_ca_cert_pem(&pem, key(&authority.join("ca.key"))).unwrap();
+    let mut params = rcgen::CertificateParams::new([config.peer.listen.ip().to_string()]).unwrap();
+    let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let end = Duration::from_secs(now.strict_add_signed(days_left * 86_400 + 3600));
+    params.not_after = (std::time::SystemTime::UNIX_EPOCH + end).into();
+    let certificate = params.signed_by(&key(config.tls.key.as_ref().unwrap()), &issuer).unwrap();
+    fs::write(config.tls.cert.as_ref().unwrap(), certificate.pem()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_node_takes_up_a_renewed_certificate_and_no_bad_one() {
+    let mut plan = Plan::new(3);
+    let mut nodes = plan.nodes.clone();
+    nodes.iter_mut().for_each(|config| plan.secure(config, "ours"));
+    plan.secure(&mut plan.joiner("n4"), "theirs");
+    plan.nodes = nodes;
+    let (victim, ours) = (&plan.nodes[2], plan.root.path().join("ours"));
+    let days_left = |host: &Host| host.certificates().unwrap().seconds_left().div_euclid(86_400);
+
+    reissue(victim, &ours, -1);
+    let hosts = futures_util::future::try_join_all(plan.nodes.iter().map(start)).await.unwrap();
+    assert_stays_out(&hosts[2]).await;
+    assert_eq!([days_left(&hosts[0]), days_left(&hosts[2])], [394, -1]);
+    assert_eq!(renew_certificates(&ours, &[]).unwrap().len(), 3);
+    healthy(&hosts[0], 3).await;
+
+    let path = victim.tls.cert.as_ref().unwrap();
+    let mishaps: [&dyn Fn(); 5] = [
+        &|| reissue(victim, &ours, -1),
+        &|| reissue(victim, &plan.root.path().join("theirs"), 100),
+        &|| _ = fs::copy(plan.nodes[0].tls.cert.as_ref().unwrap(), path).unwrap(),
+        &|| fs::write(path, "-----BEGIN CERT").unwrap(),
+        &|| fs::remove_file(path).unwrap(),
+    ];
+    for mishap in mishaps {
+        mishap();
+        hosts[2].certificates().unwrap().reload_soon();
+        sleep(Duration::from_millis(200)).await;
+        assert_eq!(days_left(&hosts[2]), 394);
+    }
+    stop_all(&hosts).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,9 @@ use crate::{Formats, Key, NodeId, Release, Space};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+/// Operators are warned once a node's certificate has less than this left.
+pub const CERTIFICATE_WARNING: std::time::Duration = std::time::Duration::from_secs(30 * 24 * 3600);
+
 /// How a node describes itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct NodeInfo {

@@ -64,7 +64,9 @@ impl Layout {
             configs.push(config);
         }
         let secrets = self.dir.join("secrets");
-        if self.secure && !secrets.exists() {
+        if secrets.join("ca.key").exists() {
+            oncekv_host::renew_certificates(&secrets, &[])?;
+        } else if self.secure && !secrets.exists() {
             oncekv_host::make_secrets(
                 &secrets,
                 &["127.0.0.1,localhost".into()],

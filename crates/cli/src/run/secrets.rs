@@ -10,12 +10,23 @@ pub struct Options {
     /// Where to keep them. Give it again later to add nodes to the same cluster
     dir: PathBuf,
     /// Each node's DNS name or IP address, and any others that it is reached by
-    #[arg(required = true, value_name = "HOST[,ALIAS]...")]
+    #[arg(required_unless_present = "renew", value_name = "HOST[,ALIAS]...")]
     nodes: Vec<String>,
+    /// Give these nodes, or all in DIR, new certificates for the names and keys that they have
+    #[arg(long)]
+    renew: bool,
 }
 
 impl Options {
     pub fn run(self, json: bool) -> Result<()> {
+        if self.renew {
+            let files = oncekv_host::renew_certificates(&self.dir, &self.nodes)?;
+            if json {
+                return say(serde_json::json!({ "renewed": files }));
+            }
+            say("Copy each of these over its node's `tls.cert`. The node takes it up with no restart:")?;
+            return files.iter().try_for_each(|file| say(format_args!("  {}", file.display())));
+        }
         let folders = oncekv_host::make_secrets(&self.dir, &self.nodes, &Credentials::generate().expose_token())?;
         let [ca, ca_key, admin_key] = ["ca.crt", "ca.key", "admin.key"].map(|name| self.dir.join(name));
         if json {

@@ -7,7 +7,7 @@ use super::{bind, logging, told_to_stop};
 use anyhow::{Context, Result};
 use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits};
-use oncekv_host::Config;
+use oncekv_host::{Certificates, Config};
 use oncekv_http::Api;
 use oncekv_s3::S3;
 use std::{path::PathBuf, time::Duration};
@@ -28,13 +28,14 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self) -> Result<()> {
-        let _hang_ups = signal(SignalKind::hangup())?;
+        let mut hang_ups = signal(SignalKind::hangup())?;
         let config = Config::load(&self.config)?;
         let _log = logging::start(&config.log);
         let stop = told_to_stop()?;
-        let (tls, admin) = (config.client_tls()?, admin_key(&config)?);
+        let admin = admin_key(&config)?;
         // This comes first, since it waits for a killed process to let go of the folder, and so of the ports.
         let host = oncekv_host::start(&config).await?;
+        let tls = host.certificates().and_then(Certificates::for_clients);
         let http_listener = bind("http.listen", config.http.listen)?;
         let s3_listener = bind("s3.listen", config.s3.listen)?;
 
@@ -53,7 +54,13 @@ impl Options {
         let (version, url) = (env!("CARGO_PKG_VERSION"), config.info().http_url);
         tracing::info!(name = config.name, version, url, credentials = config.wants_credentials(), "listening");
 
+        let reload = async {
+            while hang_ups.recv().await.is_some() {
+                host.certificates().inspect(|certificates| certificates.reload_soon());
+            }
+        };
         tokio::select! {
+            () = reload => unreachable!("signals never end"),
             error = host.failed() => return Err(error),
             () = stop => tracing::info!("stopping"),
         }

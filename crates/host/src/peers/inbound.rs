@@ -54,7 +54,7 @@ impl Peers {
 
     async fn serve(self: Arc<Self>, tcp: TcpStream) -> Result<()> {
         let greeting = async {
-            let mut stream = socket::accept(tcp, self.tls.as_ref()).await?;
+            let mut stream = socket::accept(tcp, self.tls.as_deref()).await?;
             anyhow::Ok((hello::receive::<Hello>(&mut stream).await?, stream))
         };
         let (hello, mut stream) = timeout(HELLO_TIMEOUT, greeting).await.context("it did not greet us in time")??;

@@ -16,7 +16,7 @@ use crate::{
     config::Address,
     driver::Inbox,
     folder::{Charter, ClusterId},
-    tls::PeerTls,
+    tls::Certificates,
 };
 use anyhow::{Context, Result};
 use hello::{Hello, Purpose, Reply, Welcome};
@@ -45,7 +45,7 @@ pub struct Peers {
     cluster: String,
     founders: Vec<Address>,
     began: Instant,
-    tls: Option<PeerTls>,
+    tls: Option<Arc<Certificates>>,
     state: Mutex<State>,
     /// The latest that the node has heard of.
     pub formats: watch::Sender<Formats>,
@@ -77,7 +77,7 @@ impl State {
 
 impl Peers {
     /// `began` is when the process did.
-    pub fn new(config: &Config, tls: Option<PeerTls>, began: Instant, charter: Option<Charter>) -> Arc<Self> {
+    pub fn new(config: &Config, tls: Option<Arc<Certificates>>, began: Instant, charter: Option<Charter>) -> Arc<Self> {
         let mut founders = config.founders.clone();
         founders.sort();
         Arc::new(Self {
@@ -164,7 +164,7 @@ impl Peers {
     async fn dial(&self, address: &Address, purpose: Purpose) -> Result<(Stream, Welcome)> {
         let lane = if let Purpose::Link { lane, .. } = purpose { lane } else { Lane::Control };
         let greet = async {
-            let mut stream = socket::connect(address, lane, self.tls.as_ref()).await?;
+            let mut stream = socket::connect(address, lane, self.tls.as_deref()).await?;
             let cluster_id = self.state.lock().cluster_id();
             let greeting = Hello { cluster: self.cluster.clone(), cluster_id, from: self.card(), purpose };
             hello::send(&mut stream, &greeting).await?;

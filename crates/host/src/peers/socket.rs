@@ -3,7 +3,7 @@
 //! A lane whose receiver holds back looks just like a dead one to the kernel's timeout. So only the control lane,
 //! which is never held back, has that timeout, and the other lanes share its fate.
 
-use crate::{config::Address, tls::PeerTls};
+use crate::{config::Address, tls::Certificates};
 use anyhow::{Context, Result};
 use futures_util::future::select_all;
 use oncekv_wire::Lane;
@@ -28,14 +28,14 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
 
 pub type Stream = Box<dyn Duplex>;
 
-pub async fn connect(address: &Address, lane: Lane, tls: Option<&PeerTls>) -> Result<Stream> {
+pub async fn connect(address: &Address, lane: Lane, tls: Option<&Certificates>) -> Result<Stream> {
     let tcp = reach(address).await?;
     tcp.set_nodelay(true)?;
     if lane == Lane::Control {
         keep_alive(&tcp, CONTROL_PROBE)?;
         SockRef::from(&tcp).set_tcp_user_timeout(Some(CONTROL_SILENCE))?;
     }
-    Ok(match tls {
+    Ok(match tls.and_then(Certificates::for_peers) {
         Some(tls) => Box::new(tls.connector.connect(address.host().to_owned().try_into()?, tcp).await.context("TLS")?),
         None => Box::new(tcp),
     })
@@ -56,10 +56,10 @@ async fn reach(address: &Address) -> Result<TcpStream> {
     Ok(timeout(ATTEMPT_PAUSE * ATTEMPTS, first).await.ok().context("no answer")?.0?)
 }
 
-pub async fn accept(tcp: TcpStream, tls: Option<&PeerTls>) -> Result<Stream> {
+pub async fn accept(tcp: TcpStream, tls: Option<&Certificates>) -> Result<Stream> {
     tcp.set_nodelay(true)?;
     keep_alive(&tcp, CALLER_PROBE)?;
-    Ok(match tls {
+    Ok(match tls.and_then(Certificates::for_peers) {
         Some(tls) => Box::new(tls.acceptor.accept(tcp).await.context("TLS")?),
         None => Box::new(tcp),
     })
