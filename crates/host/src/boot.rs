@@ -91,7 +91,7 @@ impl Site {
         let opened = spawn_blocking(move || site.open(boot, admission)).await?;
         // If even a new index is damaged, starting afresh once more won't help.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
-        let result = self.run(Driver::new(node, disk.clone(), peers.clone(), self.began), &peers).await;
+        let result = self.run(Driver::new(node, disk.clone(), peers.clone(), self.began)?, &peers).await;
         self.door.lead_to(None);
         let closed = spawn_blocking(move || disk.close());
         // A disk that has failed may never finish its jobs.

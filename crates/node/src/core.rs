@@ -1,208 +1,224 @@
-//! All of a node's state, and the order in which it does its work.
+//! Hands each event to the part of the node that it concerns, and has the parts do their work in order.
 
 use crate::{
     Effect, Event, Now, Settings, Start,
-    cluster::Cluster,
-    peers::Peers,
-    recovery::{self, Recovery},
-    replica::{self, Feed, Kept, Replica},
-    request::{Admission, Checks, Requests, Scans},
-    task::{Spawn, Waiters},
+    cx::Cx,
+    env::{Env, PeerNews},
+    replicas::{Notice, Replicas, open, receive, settle, tick::Ticker},
+    requests::{Requests, Services},
+    stop::Stop,
+    task::{Shared, Task},
+    upkeep::{self, Orphans},
 };
-use oncekv_storage::{Finished, Result, Store, disk::Disk};
-use oncekv_types::{BootId, Epoch, Key, NodeId, NodeMetrics, RangeId, Route, RouteTable, Unique, Value, Version};
-use oncekv_wire::{GroupMessage, Message, Vitals};
-use rand::{RngExt, SeedableRng, rngs::StdRng};
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
-    sync::Arc,
+use oncekv_storage::{
+    Finished, Result,
+    disk::{Disk, Done, JobId},
 };
+use oncekv_types::{NodeId, NodeMetrics};
+use oncekv_wire::Message;
+use rand::RngExt;
+use std::sync::{Arc, mpsc::Sender};
 
 pub struct Core {
-    pub id: NodeId,
-    pub settings: Settings,
-    pub now: Now,
-    pub rng: StdRng,
-    last_unique: Unique,
-    pub store: Store,
-    pub peers: Peers,
-    pub routes: RouteTable,
-    /// Whether a route has changed since replicas were last checked for being obsolete.
-    pub routes_changed: bool,
-
-    pub replicas: BTreeMap<RangeId, Replica>,
-    /// The replicas that hold keys, by their first. Only one ever owns a key.
-    pub owners: BTreeMap<Key, RangeId>,
-    pub may_have_orphans: bool,
-    /// Replicas that have something to write, apply or send.
-    pub dirty: BTreeSet<RangeId>,
-    /// Replicas that wait for the log to sync.
-    pub syncing: BTreeSet<RangeId>,
-    /// Values of the entries that a group is about to write.
-    pub staged: HashMap<Version, Value>,
-    /// Entries and beats that wait for the disk to catch up.
-    pub inbox: VecDeque<(NodeId, GroupMessage)>,
-    pub feeds: BTreeMap<NodeId, Feed>,
-    pub kept: Kept,
-
-    pub requests: Requests,
-    pub admission: Admission,
-    pub scans: Scans,
-    pub checks: Checks,
-    pub recovery: Recovery,
-    pub cluster: Cluster,
-    /// Only the totals are kept up to date.
-    pub metrics: NodeMetrics,
-
-    pub waiters: Waiters,
-    pub spawned: Vec<Spawn>,
-    pub effects: Vec<Effect>,
+    cx: Cx,
+    services: Arc<Services>,
+    requests: Arc<Requests>,
+    orphans: Arc<Orphans>,
+    ticker: Shared<Ticker>,
+    stop: Option<Stop>,
+    has_stopped: bool,
 }
 
 impl Core {
-    pub fn open(settings: Settings, disk: Arc<dyn Disk>, start: Start, now: Now) -> Result<Self> {
-        let (id, mut rng) = (settings.info.id(), StdRng::seed_from_u64(start.boot.0));
-        let store = Store::open(settings.storage.clone(), disk, Epoch(start.boot.0), rng.random(), now.moment)?;
-        let own =
-            Vitals { boot: start.boot, epoch: store.epoch(), spare_bytes: store.spare_bytes(), ..Vitals::default() };
-        let mut core = Self {
-            id,
-            now,
-            // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
-            last_unique: Unique { boot: BootId(rng.random()), serial: 0 },
-            rng,
-            peers: Peers::new(id, own),
-            routes: RouteTable::default(),
-            routes_changed: false,
-            replicas: BTreeMap::new(),
-            owners: BTreeMap::new(),
-            may_have_orphans: true,
-            dirty: BTreeSet::new(),
-            syncing: BTreeSet::new(),
-            staged: HashMap::new(),
-            inbox: VecDeque::new(),
-            feeds: BTreeMap::new(),
-            kept: Kept::default(),
-            requests: Requests::default(),
-            admission: Admission::default(),
-            scans: Scans::default(),
-            checks: Checks::default(),
-            recovery: Recovery::default(),
-            cluster: Cluster::new(&settings, own, start.formats),
-            metrics: NodeMetrics::default(),
-            waiters: Waiters::default(),
-            spawned: Vec::new(),
-            effects: Vec::new(),
-            settings,
-            store,
-        };
-        core.load_peers()?;
-        start.known.into_iter().for_each(|info| core.meet(info, false));
-        core.load_replicas()?;
+    pub fn open(
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        start: Start,
+        now: Now,
+        spawned: Sender<Task>,
+    ) -> Result<Self> {
+        let mut env = Env::open(settings, disk, &start, now)?;
+        start.known.into_iter().for_each(|info| env.peers.meet(info, false));
+        let mut replicas = open::load(&mut env)?;
         if let Some(genesis) = start.genesis {
-            core.found(&genesis);
-            // Once this returns the node counts as having run, and founders that all forgot would have no ranges.
-            core.shelve_replicas();
-            core.store.checkpoint_now()?;
+            open::found(&mut replicas, &mut env, &genesis)?;
         }
-        core.spawn(crate::cluster::report_forever);
-        core.spawn(replica::survey_forever);
-        core.spawn(replica::drop_orphans_forever);
-        core.spawn(recovery::repair_forever);
-        Ok(core)
+        let cx = Cx::new(replicas, env, spawned);
+        let (services, orphans) = (Arc::new(Services::new(cx.clone())), Arc::new(Orphans::new(cx.clone())));
+        cx.spawn(services.reports.clone().report_forever());
+        cx.spawn(upkeep::survey_forever(cx.clone()));
+        cx.spawn(orphans.clone().drop_forever());
+        cx.spawn(services.repair.clone().repair_forever());
+        let requests = Arc::new(Requests::new(services.clone()));
+        Ok(Self { cx, services, requests, orphans, ticker: Shared::default(), stop: None, has_stopped: false })
     }
 
-    pub fn unique(&mut self) -> Unique {
-        self.last_unique.serial += 1;
-        self.last_unique
+    pub fn cx(&self) -> &Cx {
+        &self.cx
     }
 
-    pub fn send(&mut self, to: NodeId, message: Message) {
-        if self.peers.all.contains_key(&to) {
-            self.effects.push(Effect::Send { to, message });
-        }
+    pub fn metrics(&self) -> NodeMetrics {
+        self.services.metrics.gather()
     }
 
-    pub fn learn(&mut self, route: &Route) {
-        if self.routes.learn(route).is_some() {
-            self.routes_changed = true;
-            self.waiters.on_news();
-        }
+    pub fn wants_log(&self) -> bool {
+        self.services.inbox.with(|inbox| inbox.is_empty())
     }
 
     pub fn handle(&mut self, now: Now, event: Event) -> Result<()> {
-        self.now = now;
+        self.cx.env(|env| env.now = now);
         match event {
-            Event::Request { id, request } => self.on_request(id, request),
-            Event::Message { from, message } => match message {
-                Message::Ping { id } => self.on_ping(from, id),
-                Message::Pong { id, vitals } => self.on_pong(from, id, vitals),
-                Message::Group(message) if message.body.is_ordered() => self.inbox.push_back((from, message)),
-                Message::Group(message) => self.on_group_message(from, message)?,
-                Message::Call { id, op } => self.on_call(from, id, op),
-                Message::Return { id, result } => self.waiters.on_return(id, result),
-                Message::Route(route) => self.learn(&route),
-            },
-            Event::Drained { peer, bytes } => self.on_drained(peer, bytes),
-            Event::LinkDown(node) => self.on_link_down(node),
-            Event::Met(info) => self.meet(info, true),
-            Event::Disk { id, done } => {
-                let synced = self.store.synced();
-                match self.store.on_done(now.moment, id, done)? {
-                    Some(Finished::Read(values)) => {
-                        if let Some(values) = self.on_feed_read(id, values) {
-                            self.waiters.on_job(id, values);
-                        }
-                    }
-                    Some(Finished::Repaired | Finished::Worked) => self.waiters.on_job(id, Vec::new()),
-                    None if self.store.synced() > synced => self.dirty.append(&mut self.syncing),
-                    None => {}
-                }
+            Event::Request { id, request } => self.requests.on_request(now.moment, id, request),
+            Event::Message { from, message } => self.on_message(from, message)?,
+            Event::Drained { peer, bytes } => self.services.feeds.with(|feeds| feeds.on_drained(peer, bytes)),
+            Event::LinkDown(node) => self.cx.with(|replicas, env| {
+                env.peers.on_link_down(node);
+                self.spread_peer_news(replicas, env);
+            }),
+            Event::Met(info) => self.cx.env(|env| env.peers.meet(info, true)),
+            Event::Disk { id, done } => self.cx.with(|replicas, env| self.on_disk(replicas, env, id, done))?,
+            Event::Computed(id) => self.cx.env(|env| env.waiters.on_computed(id)),
+            Event::FormatsStored(formats) => self.cx.env(|env| env.formats.on_stored(formats)),
+            Event::Tick => {
+                self.cx.with(|replicas, env| self.on_tick(replicas, env))?;
+                let has_requests = !self.requests.is_idle();
+                let is_finished =
+                    |stop: &mut Stop| self.cx.with(|replicas, env| stop.is_finished(replicas, env, has_requests));
+                self.has_stopped |= self.stop.take_if(is_finished).is_some();
             }
-            Event::FormatsStored(formats) => self.cluster.formats.on_stored(formats),
-            Event::Tick => self.tick()?,
-            Event::Stop => self.begin_stop(),
+            Event::Stop => _ = self.stop.get_or_insert_with(|| self.cx.env(Stop::begin)),
         }
         Ok(())
     }
 
-    fn tick(&mut self) -> Result<()> {
-        let now = self.now.moment;
-        let in_use = self.cluster.has_been_answered() || self.replicas.values().any(|replica| replica.serves());
-        self.store.tick(now, in_use)?;
-        self.tick_peers();
-        self.tick_replicas()?;
-        self.tick_feeds();
-        self.kept.tick(now);
-        self.tick_scans();
-        self.tick_requests();
-        self.tick_recovery();
-        self.tick_cluster()?;
-        self.waiters.on_tick(now);
+    fn on_message(&self, from: NodeId, message: Message) -> Result<()> {
+        match message {
+            Message::Ping { id } => self.cx.env(|env| env.peers.on_ping(from, id)),
+            Message::Pong { id, vitals } => self.cx.with(|replicas, env| {
+                env.peers.on_pong(from, id, vitals);
+                self.spread_peer_news(replicas, env);
+            }),
+            Message::Group(message) if message.body.is_ordered() => {
+                self.services.inbox.with(|inbox| inbox.push(from, message));
+            }
+            Message::Group(message) => self.cx.with(|replicas, env| receive::receive(replicas, env, from, message))?,
+            Message::Call { id, op } => self.requests.on_call(from, id, op),
+            Message::Return { id, result } => self.cx.env(|env| env.on_return(id, result)),
+            Message::Route(route) => self.cx.env(|env| env.learn(&route)),
+        }
+        Ok(())
+    }
+
+    fn spread_peer_news(&self, replicas: &mut Replicas, env: &mut Env) {
+        for (node, news) in env.peers.take_news() {
+            receive::on_peer_news(replicas, node, news);
+            if matches!(news, PeerNews::Lost { .. }) {
+                env.waiters.on_down(node);
+            }
+            if news == (PeerNews::Lost { was_up: true }) {
+                self.services.feeds.with(|feeds| feeds.on_down(node));
+            }
+            if matches!(news, PeerNews::Up | PeerNews::Lost { was_up: true }) {
+                env.waiters.on_news();
+            }
+        }
+    }
+
+    fn on_disk(&self, replicas: &mut Replicas, env: &mut Env, job: JobId, done: Done) -> Result<()> {
+        let (synced, checkpointed) = (env.store.synced(), env.store.checkpointed());
+        let awaited = match env.store.on_done(env.now.moment, job, done)? {
+            Some(Finished::Read(values)) => self.services.feeds.with(|feeds| feeds.on_read(job, values)),
+            Some(Finished::Repaired | Finished::Worked) => Some(Vec::new()),
+            None => None,
+        };
+        awaited.into_iter().for_each(|values| env.waiters.on_job(job, values));
+        if env.store.synced() > synced {
+            replicas.on_synced();
+        }
+        if env.store.checkpointed() > checkpointed {
+            replicas.on_checkpoint(env.store.checkpointed());
+        }
+        Ok(())
+    }
+
+    fn on_tick(&self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+        let (services, now) = (&*self.services, env.now.moment);
+        let in_use = services.reports.has_been_answered() || replicas.iter().any(|replica| replica.serves());
+        env.store.tick(now, in_use)?;
+        env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), !self.wants_log());
+        self.spread_peer_news(replicas, env);
+        let needed_after = |range| services.snapshots.needed_after(range);
+        services.metrics.count(self.ticker.with(|ticker| ticker.tick(replicas, env, needed_after))?);
+        services.feeds.with(|feeds| feeds.on_tick(env));
+        services.inbox.with(|inbox| inbox.on_tick(now));
+        services.scans.on_tick(env);
+        services.parts.on_tick(env);
+        services.router.on_tick();
+        services.leader.on_tick(now);
+        services.forwarder.on_tick(now);
+        services.snapshots.on_tick(now);
+        services.repair.on_tick(replicas, env, services.reports.is_hurried(now));
+        services.coordination.on_tick(replicas, env)?;
+        self.requests.on_tick(now);
+        env.waiters.on_tick(now);
         Ok(())
     }
 
     /// Does all that needs no task.
-    pub fn work(&mut self) -> Result<()> {
-        self.release_checkpointed();
+    pub fn work(&self, now: Now) -> Result<()> {
+        let (own_id, calls) = self.cx.with(|replicas, env| {
+            env.now = now;
+            self.move_entries(replicas, env)?;
+            Result::Ok((env.id, env.take_calls_to_self()))
+        })?;
+        calls.into_iter().for_each(|(id, op)| self.requests.on_call(own_id, id, op));
+        Ok(())
+    }
+
+    fn move_entries(&self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+        let Services { leader, inbox, feeds, .. } = &*self.services;
+        let admit = |replicas: &mut Replicas, env: &mut Env| feeds.with(|feeds| leader.admit(replicas, env, feeds));
         // On a busy disk, whoever goes first gets the room. A node leads about a third of what it writes.
-        if !self.inbox.is_empty() && self.rng.random_ratio(1, 3) {
-            self.admit()?;
+        if !self.wants_log() && env.rng.random_ratio(1, 3) {
+            admit(replicas, env);
         }
-        self.take_inbox()?;
-        self.settle_dirty()?;
-        self.admit()?;
-        self.settle_dirty()?;
-        self.pump_feeds()
+        inbox.with(|inbox| inbox.deliver(replicas, env))?;
+        settle::settle_dirty(replicas, env)?;
+        admit(replicas, env);
+        settle::settle_dirty(replicas, env)?;
+        replicas.take_notices().into_iter().for_each(|notice| self.on_notice(replicas, env, notice));
+        feeds.with(|feeds| feeds.pump(replicas, env))
+    }
+
+    fn on_notice(&self, replicas: &Replicas, env: &Env, notice: Notice) {
+        let services = &*self.services;
+        match notice {
+            Notice::Ship(node, message) => services.feeds.with(|feeds| feeds.push(env, node, message)),
+            Notice::Behind { range, leader } => services.catch_up.begin(replicas, range, leader),
+            Notice::Check { id, span, pin, view } => services.checks.begin(id, span, pin, view),
+            Notice::AgeReceipts { range, generation, term } => {
+                self.cx.spawn(upkeep::age_receipts(self.cx.clone(), range, generation, term));
+            }
+            Notice::Changed => services.reports.report_soon(),
+            Notice::Removed(range) => services.reports.on_removed(range),
+            Notice::Disowned => self.orphans.suspect(),
+        }
     }
 
     pub fn take_effects(&mut self) -> Result<Vec<Effect>> {
-        if self.store.wants_checkpoint() {
-            self.shelve_replicas();
-            self.store.start_checkpoint();
-        }
-        let jobs = self.store.flush(self.now.moment)?;
-        self.effects.extend(jobs.into_iter().map(|(id, job)| Effect::Disk { id, job }));
-        Ok(std::mem::take(&mut self.effects))
+        let mut effects = Vec::new();
+        self.cx.with(|replicas, env| {
+            env.save_peers();
+            if env.store.wants_checkpoint() {
+                replicas.save(&mut env.store);
+                env.store.start_checkpoint();
+            }
+            effects.extend(env.store.flush(env.now.moment)?.into_iter().map(|(id, job)| Effect::Disk { id, job }));
+            effects.extend(env.drain_effects());
+            Result::Ok(())
+        })?;
+        self.requests.drain_replies(&mut effects);
+        effects.extend(std::mem::take(&mut self.has_stopped).then_some(Effect::Stopped));
+        Ok(effects)
     }
 }

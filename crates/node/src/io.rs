@@ -1,7 +1,7 @@
 //! What goes into a node, and what comes out.
 
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_storage::disk::{Done, Job, JobId};
+use oncekv_storage::disk::{Done, Job, JobId, Work};
 use oncekv_types::{Answer, BootId, Formats, Moment, NodeId, NodeInfo, Request};
 use oncekv_wire::Message;
 use std::time::Duration;
@@ -37,6 +37,9 @@ pub struct Start {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WorkId(pub u64);
+
 #[derive(Debug)]
 pub enum Event {
     Request {
@@ -62,6 +65,8 @@ pub enum Event {
     },
     /// Answers [`Effect::StoreFormats`].
     FormatsStored(Formats),
+    /// The work of an [`Effect::Compute`] has run.
+    Computed(WorkId),
     Tick,
     /// Begins a clean stop: the node hands over its ranges, and finishes its requests.
     Stop,
@@ -81,6 +86,11 @@ pub enum Effect {
     Disk {
         id: JobId,
         job: Job,
+    },
+    /// Work on bytes, for any core. It never waits.
+    Compute {
+        id: WorkId,
+        work: Work,
     },
     /// A node's address, before the first message to it and when it changes.
     Meet(NodeInfo),

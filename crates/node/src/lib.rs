@@ -1,21 +1,46 @@
 //! One node's logic: its replicas, the requests that it serves, and its part in placement.
 //!
-//! It takes [`Event`]s and gives [`Effect`]s. Time, randomness, the disk and the network all come from outside, so
-//! the server and the simulator run the same code, and a seed replays exactly.
+//! It takes [`Event`]s and gives [`Effect`]s. Time, randomness, the disk, the network and other cores all come from
+//! outside, so the server and the simulator run the same code, and a seed replays exactly.
 //!
-//! Work that takes several steps is written as `async` tasks, which [`Node::flush`] polls itself. A task holds the
-//! node's state only between two `await`s.
+//! Work that takes several steps is written as `async` tasks, which [`Node::flush`] polls itself. A task holds state
+//! only between two `await`s.
+//!
+//! Each piece of state has one owner, and a module uses only those on the lines below its own:
+//!
+//! | Modules | What they own |
+//! |---|---|
+//! | `node`, `core` | The tasks; the order in which events and work are dispatched |
+//! | `requests`, `stop` | Open requests from clients and peers; a clean stop |
+//! | `cluster` | Reports to placement, and placement itself while this node runs it |
+//! | `scans`, `checks` | Open scans; runs of `verify` |
+//! | `writes`, `reads` | Writes that wait or are under way |
+//! | `recovery`, `upkeep` | Catch-up, repair and forced recovery; background walks over keys |
+//! | `routing`, `shipping` | The search for a leader; entries on their way to and from peers |
+//! | `cx` | Nothing: it is a task's handle on what follows |
+//! | `replicas` | Each replica's life, its Raft group and its applied state |
+//! | `env` | The store, the peers, the routes, and what tasks wait for |
 
+mod checks;
 mod cluster;
 mod core;
+mod cx;
+mod env;
 mod io;
 mod node;
-mod peers;
+mod reads;
+mod records;
 mod recovery;
-mod replica;
-mod request;
+mod replicas;
+mod requests;
+mod routing;
+mod scans;
 mod settings;
+mod shipping;
+mod stop;
 mod task;
+mod upkeep;
+mod writes;
 
 pub use io::*;
 pub use node::Node;

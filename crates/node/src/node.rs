@@ -1,10 +1,6 @@
 //! The node as the outside sees it: events in, effects out, and its tasks run in between.
 
-use crate::{
-    Effect, Event, Now, Settings, Start,
-    core::Core,
-    task::{Cx, Task},
-};
+use crate::{Effect, Event, Now, Settings, Start, core::Core, task::Task};
 use futures_util::{
     StreamExt,
     stream::FuturesUnordered,
@@ -15,13 +11,15 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
+        mpsc::{self, Receiver},
     },
     task::{Context, Poll},
 };
 
 /// Any error is fatal: drop the node. After `IndexDamaged`, it can be opened again on an empty index.
 pub struct Node {
-    cx: Cx,
+    core: Core,
+    spawned: Receiver<Task>,
     tasks: FuturesUnordered<Task>,
     woken: Arc<Woken>,
 }
@@ -37,28 +35,25 @@ impl ArcWake for Woken {
 impl Node {
     /// Blocks while it replays the log.
     pub fn open(settings: Settings, disk: Arc<dyn Disk>, start: Start, now: Now) -> Result<Self> {
-        let cx = Cx::new(Core::open(settings, disk, start, now)?);
-        Ok(Self { cx, tasks: FuturesUnordered::new(), woken: Arc::new(Woken(AtomicBool::new(true))) })
+        let (spawner, spawned) = mpsc::channel();
+        let core = Core::open(settings, disk, start, now, spawner)?;
+        Ok(Self { core, spawned, tasks: FuturesUnordered::new(), woken: Arc::new(Woken(AtomicBool::new(true))) })
     }
 
     /// Feed it every event that is waiting before calling [`Node::flush`], so that they share batches.
     pub fn handle(&mut self, now: Now, event: Event) -> Result<()> {
-        self.cx.core().handle(now, event)
+        self.core.handle(now, event)
     }
 
     pub fn flush(&mut self, now: Now) -> Result<Vec<Effect>> {
         let waker = waker(self.woken.clone());
         loop {
-            let spawned = {
-                let mut core = self.cx.core();
-                core.now = now;
-                core.work()?;
-                std::mem::take(&mut core.spawned)
-            };
-            if !self.woken.0.swap(false, Ordering::Relaxed) && spawned.is_empty() {
-                return self.cx.core().take_effects();
+            self.core.work(now)?;
+            let running = self.tasks.len();
+            self.tasks.extend(self.spawned.try_iter());
+            if !self.woken.0.swap(false, Ordering::Relaxed) && self.tasks.len() == running {
+                return self.core.take_effects();
             }
-            self.tasks.extend(spawned.into_iter().map(|spawn| spawn(self.cx.clone())));
             while let Poll::Ready(Some(ended)) = self.tasks.poll_next_unpin(&mut Context::from_waker(&waker)) {
                 ended?;
             }
@@ -67,41 +62,42 @@ impl Node {
 
     /// When to flush again if no event has come by then. It is never more than a few milliseconds away.
     pub fn wake_at(&self) -> Option<oncekv_types::Moment> {
-        self.cx.core().store.wake_at()
+        self.core.cx().env(|env| env.store.wake_at())
     }
 
     /// While false, the log lane should not be read, so that leaders feel this node's disk.
     pub fn wants_log(&self) -> bool {
-        self.cx.core().inbox.is_empty()
+        self.core.wants_log()
     }
 
     pub fn metrics(&self) -> oncekv_types::NodeMetrics {
-        self.cx.core().node_metrics()
+        self.core.metrics()
     }
 
     pub fn routes(&self) -> oncekv_types::RouteTable {
-        self.cx.core().routes.clone()
+        self.core.cx().env(|env| env.routes.clone())
     }
 
     /// The members that replicas here have to hear from, since a disk may be old.
     pub fn awaited(&self) -> Vec<oncekv_types::Member> {
-        self.cx.core().replicas.values().flat_map(|replica| replica.group.awaited()).collect()
+        self.core.cx().with(|replicas, _| replicas.iter().flat_map(|replica| replica.group().awaited()).collect())
     }
 
     /// Checks the space accounts against the index. It reads every record.
     pub fn audit(&self) -> std::result::Result<(), String> {
-        self.cx.core().store.audit()
+        self.core.cx().env(|env| env.store.audit())
     }
 }
 
 impl std::fmt::Debug for Node {
     /// What each replica is doing, for finding out why a node is stuck.
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let core = self.cx.core();
-        write!(f, "{:?}, {:?}, {:?}", core.peers.own, core.store.metrics(), core.store)?;
-        for replica in core.replicas.values() {
-            write!(f, "\n  {:?}, {:?}, {:?}", replica.holding, replica.merge, replica.group)?;
-        }
-        core.routes.iter().try_for_each(|route| write!(f, "\n  {route:?}"))
+        self.core.cx().with(|replicas, env| {
+            write!(f, "{:?}, {:?}, {:?}", env.peers.own(), env.store.metrics(), env.store)?;
+            for replica in replicas.iter() {
+                write!(f, "\n  {:?}, {:?}, {:?}", replica.phase(), replica.merge(), replica.group())?;
+            }
+            env.routes.iter().try_for_each(|route| write!(f, "\n  {route:?}"))
+        })
     }
 }

@@ -187,6 +187,11 @@ impl Cluster {
                 self.plan(self.now + time, Happening::Perform(life, id));
             }
             Effect::StoreFormats(formats) => self.store_formats(life, formats),
+            Effect::Compute { id, work } => {
+                work.run();
+                let at = self.now + self.dice.spread(us(5)..4 * self.shape.scheduling_time);
+                self.plan(at, Happening::Tell(life, Box::new(Event::Computed(id))));
+            }
             Effect::Stopped => {
                 self.coverage.hit("node: clean stop finished");
                 self.end_process(life.node);

@@ -54,6 +54,14 @@ impl View {
         })
     }
 
+    /// Whether the key's item can be looked up without waiting for the disk.
+    pub fn is_cached(&self, key: &oncekv_types::Key) -> bool {
+        let key = Table::Items.key(key.raw());
+        self.fresh.contains_key(&key)
+            || self.frozen.contains_key(&key)
+            || self.tables.get_without_waiting(&key).is_some()
+    }
+
     pub fn shelved<T: DeserializeOwned>(&self, shelf: Shelf, key: &[u8]) -> Result<Option<T>> {
         self.get(shelf.into(), key)
     }

@@ -10,6 +10,7 @@ pub use inbox::Inbox;
 use crate::{
     disk::RealDisk,
     peers::{Link, Peers},
+    pool::Pool,
 };
 use futures_util::future::join_all;
 use inbox::Input;
@@ -18,8 +19,10 @@ use oncekv_storage::disk::DiskError;
 use oncekv_types::{Answer, Moment, NodeId};
 use std::{
     collections::HashMap,
+    io,
     pin::pin,
     sync::Arc,
+    thread,
     time::{Duration, Instant, SystemTime},
 };
 use tokio::{
@@ -44,6 +47,7 @@ pub struct Driver {
     node: Node,
     disk: Arc<RealDisk>,
     peers: Arc<Peers>,
+    compute: Pool,
     began: Instant,
     links: HashMap<NodeId, (String, Link)>,
     callers: HashMap<u64, oneshot::Sender<Answer>>,
@@ -52,10 +56,11 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(node: Node, disk: Arc<RealDisk>, peers: Arc<Peers>, began: Instant) -> Self {
+    pub fn new(node: Node, disk: Arc<RealDisk>, peers: Arc<Peers>, began: Instant) -> io::Result<Self> {
+        let compute = Pool::new("compute", thread::available_parallelism()?.get())?;
         let (inbox, inputs) = Inbox::new();
         let (links, callers) = Default::default();
-        Self { inbox, inputs, node, disk, peers, began, links, callers, requests: 0, stopped: false }
+        Ok(Self { inbox, inputs, node, disk, peers, compute, began, links, callers, requests: 0, stopped: false })
     }
 
     /// Returns once the node has stopped or failed.
@@ -115,6 +120,13 @@ impl Driver {
             Effect::Disk { id, job } => {
                 let inbox = self.inbox.clone();
                 self.disk.submit(job, move |done| inbox.post(Event::Disk { id, done }));
+            }
+            Effect::Compute { id, work } => {
+                let inbox = self.inbox.clone();
+                self.compute.spawn(move || {
+                    work.run();
+                    inbox.post(Event::Computed(id));
+                });
             }
             Effect::Meet(peer) => {
                 if self.links.get(&peer.id()).is_none_or(|(address, _)| *address != peer.peer_address) {

@@ -1,25 +1,37 @@
 //! Runs placement while this node leads the system range, which holds the list of nodes and those to be drained.
 
 use crate::{
-    core::Core,
-    request::{self, Who},
-    task::{Cx, Fail, Served, survive},
+    Settings,
+    cx::Cx,
+    env::Env,
+    replicas::Replicas,
+    routing::{Router, Who, response},
+    task::{Served, Shared, survive},
+    writes::Forwarder,
 };
 use futures_util::future::join_all;
 use oncekv_placement::Coordinator;
 use oncekv_replication::Surroundings;
-use oncekv_storage::{Reading, Result};
+use oncekv_storage::{Reading, Result, Store};
 use oncekv_types::{
     Attributes, Change, Condition, Key, NodeId, NodeInfo, Position, RangeId, Report, Request, Response, Span, Value,
-    Write, drain_key, node_key,
+    Write, drain_key, format, node_key,
 };
 use oncekv_wire::{Op, Reply};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const POLL_WITHIN: Duration = Duration::from_millis(1500);
 const STATUS_WITHIN: Duration = Duration::from_secs(2);
 
-pub struct Coordinating {
+pub struct Coordination {
+    cx: Cx,
+    router: Arc<Router>,
+    writes: Arc<Forwarder>,
+    /// `None` unless this node runs placement.
+    running: Shared<Option<Running>>,
+}
+
+struct Running {
     coordinator: Coordinator,
     term: u64,
     /// As of `read_at`, with the nodes that are being registered since.
@@ -27,104 +39,111 @@ pub struct Coordinating {
     read_at: Position,
 }
 
-impl Core {
-    pub fn tick_cluster(&mut self) -> Result<()> {
-        let now = self.now.moment;
-        let system = self.replicas.get(&RangeId::SYSTEM).map(|replica| &replica.group);
-        let leading = system.filter(|group| {
-            group.is_leader() && group.applied().term == group.term() && group.has_working_quorum(&self.peers)
-        });
-        let Some((term, applied)) = leading.map(|group| (group.term(), group.applied())) else {
-            self.cluster.coordinating = None;
-            return Ok(());
+impl Running {
+    fn new(env: &mut Env, term: u64) -> Self {
+        let Settings { range_max_bytes, range_max_keys, repair_after, .. } = env.settings;
+        let settings = oncekv_placement::Settings {
+            range_max_bytes,
+            range_max_keys,
+            repair_after,
+            ..env.settings.placement.clone()
         };
-        let mut coordinating = self.cluster.coordinating.take().filter(|old| old.term == term).unwrap_or_else(|| {
-            let crate::Settings { range_max_bytes, range_max_keys, repair_after, .. } = self.settings;
-            let settings = oncekv_placement::Settings {
-                range_max_bytes,
-                range_max_keys,
-                repair_after,
-                ..self.settings.placement.clone()
-            };
-            let coordinator = Coordinator::new(now, self.unique(), settings, &self.routes);
-            Coordinating { coordinator, term, roster: BTreeMap::new(), read_at: Position::default() }
+        let coordinator = Coordinator::new(env.now.moment, env.unique(), settings, &env.routes);
+        Self { coordinator, term, roster: BTreeMap::new(), read_at: Position::default() }
+    }
+}
+
+impl Coordination {
+    pub fn new(cx: Cx, router: Arc<Router>, writes: Arc<Forwarder>) -> Self {
+        Self { cx, router, writes, running: Shared::default() }
+    }
+
+    pub fn on_tick(&self, replicas: &Replicas, env: &mut Env) -> Result<()> {
+        let leading = replicas.get(RangeId::SYSTEM).map(|replica| replica.group()).filter(|group| {
+            group.is_leader() && group.applied().term == group.term() && group.has_working_quorum(&env.peers)
         });
-        if std::mem::replace(&mut coordinating.read_at, applied) != applied {
-            let (nodes, draining) = self.read_roster()?;
-            coordinating.roster = nodes.iter().map(|info| (info.id(), info.clone())).collect();
-            coordinating.coordinator.set_roster(now, nodes, draining);
-        }
-        coordinating.coordinator.tick(now);
-        self.cluster.coordinating = Some(coordinating);
-        Ok(())
-    }
-
-    /// A node whose record can't be read at once is left out, and so is registered again when it next reports.
-    fn read_roster(&mut self) -> Result<(Vec<NodeInfo>, Vec<NodeId>)> {
-        let view = self.store.view().clone();
-        let mut nodes = Vec::new();
-        for row in view.items(&Span::prefix(node_key(""))) {
-            let (key, record) = row?;
-            if let Reading::Ready(values) = self.store.read(vec![record.locate(&key)]) {
-                nodes.extend(
-                    values.iter().flatten().filter_map(|value| postcard::from_bytes::<NodeInfo>(value.bytes()).ok()),
-                );
+        self.running.with(|running| {
+            running.take_if(|running| leading.is_none_or(|group| group.term() != running.term));
+            let Some(group) = leading else { return Ok(()) };
+            let running = running.get_or_insert_with(|| Running::new(env, group.term()));
+            if std::mem::replace(&mut running.read_at, group.applied()) != group.applied() {
+                let (nodes, draining) = read_roster(&mut env.store)?;
+                running.roster = nodes.iter().map(|info| (info.id(), info.clone())).collect();
+                running.coordinator.set_roster(env.now.moment, nodes, draining);
             }
-        }
-        let prefix = drain_key("");
-        let draining =
-            view.items(&Span::prefix(prefix.clone())).map(|row| Ok(NodeId::of(&row?.0.name()[prefix.name().len()..])));
-        Ok((nodes, draining.collect::<Result<_>>()?))
+            running.coordinator.tick(env.now.moment);
+            Ok(())
+        })
     }
 
-    pub fn on_report(&mut self, from: NodeId, report: Report) -> Served<Reply> {
-        let Some(coordinating) = &mut self.cluster.coordinating else { return Err(self.elsewhere(&Key::default())) };
-        let info = report.info.clone();
-        let update = coordinating.coordinator.on_report(self.now.moment, from, report);
-        if coordinating.roster.insert(from, info.clone()).as_ref() != Some(&info) {
-            let value = Value::new(postcard::to_stdvec(&info).expect("names always serialise").into());
-            let change = Change::Put { value, attributes: Attributes::new() };
-            let write =
-                Write { key: node_key(&info.name), change, condition: Condition::default(), idempotency_key: None };
-            self.meet(info, true);
-            self.spawn(move |cx| async move {
-                let written = request::write(&cx, write).await;
-                if let (Err(_), Some(coordinating)) = (&written, &mut cx.core().cluster.coordinating) {
-                    coordinating.roster.remove(&from);
-                }
-                written.map(drop)
-            });
+    /// Refuses unless this node runs placement.
+    fn with_running<T>(&self, step: impl FnOnce(&mut Running) -> T) -> Served<T> {
+        self.running.with(|running| running.as_mut().map(step)).ok_or_else(|| self.cx.elsewhere(&Key::default()))
+    }
+
+    pub fn on_report(self: &Arc<Self>, from: NodeId, report: Report) -> Served<Reply> {
+        let (info, now) = (report.info.clone(), self.cx.now());
+        let (update, known) = self.with_running(|running| {
+            (running.coordinator.on_report(now, from, report), running.roster.insert(from, info.clone()))
+        })?;
+        if known.as_ref() != Some(&info) {
+            self.cx.env(|env| env.peers.meet(info.clone(), true));
+            self.cx.spawn(self.clone().register(info));
         }
         Ok(Reply::Update(Box::new(update)))
     }
+
+    async fn register(self: Arc<Self>, info: NodeInfo) -> Served<()> {
+        let value = Value::new(format::encode(&info));
+        let change = Change::Put { value, attributes: Attributes::new() };
+        let write = Write { key: node_key(&info.name), change, condition: Condition::default(), idempotency_key: None };
+        let written = self.writes.write(write).await;
+        if written.is_err() {
+            self.with_running(|running| running.roster.remove(&info.id())).ok();
+        }
+        written.map(drop)
+    }
+
+    /// Placement's view if it can be had, or else this node's.
+    pub async fn status(&self) -> Served<Response> {
+        let (op, deadline) = (Op::Client(Request::Status), self.cx.now() + STATUS_WITHIN);
+        if let Some((_, reply)) = survive(self.router.call(&Key::default(), Who::Leader, deadline, op).await)? {
+            return response(reply);
+        }
+        self.cx.env(|env| {
+            let others = env.peers.iter().map(|(node, info)| (info.clone(), env.peers.is_up(node)));
+            let nodes: Vec<_> = others.chain([(env.settings.info.clone(), true)]).collect();
+            Ok(Response::Status(Box::new(oncekv_placement::local_status(&env.routes, &nodes))))
+        })
+    }
+
+    /// Has every node report first, so that the verdict is never one from before a fault.
+    pub async fn survey(&self) -> Served<Response> {
+        let nodes: Vec<_> = self.with_running(|running| running.roster.keys().copied().collect())?;
+        let deadline = self.cx.now() + POLL_WITHIN;
+        let replies = join_all(nodes.iter().map(|&node| self.cx.call(node, Op::ReportNow, deadline))).await;
+        let mut unanswered = Vec::new();
+        for (node, reply) in nodes.into_iter().zip(replies) {
+            unanswered.extend(survive(reply)?.is_none().then_some(node));
+        }
+        let now = self.cx.now();
+        self.with_running(|running| Response::Status(Box::new(running.coordinator.status(now, &unanswered))))
+    }
 }
 
-/// Placement's view if it can be had, or else this node's.
-pub async fn status(cx: &Cx) -> Served<Response> {
-    let asked =
-        request::routed(cx, &Key::default(), Who::Leader, cx.now() + STATUS_WITHIN, Op::Client(Request::Status)).await;
-    if let Some((_, reply)) = survive(asked)? {
-        return request::response(reply);
+/// A node whose record can't be read at once is left out, and so is registered again when it next reports.
+fn read_roster(store: &mut Store) -> Result<(Vec<NodeInfo>, Vec<NodeId>)> {
+    let (view, mut nodes) = (store.view().clone(), Vec::new());
+    for row in view.items(&Span::prefix(node_key(""))) {
+        let (key, record) = row?;
+        if let Reading::Ready(values) = store.read(vec![record.locate(&key)]) {
+            nodes.extend(values.iter().flatten().filter_map(|value| {
+                format::decode(value.bytes()).ok().or_else(|| oncekv_format1::node_info(value.bytes()))
+            }));
+        }
     }
-    let core = cx.core();
-    let others = core.peers.all.iter().map(|(&node, peer)| (peer.info.clone(), core.peers.is_up(node)));
-    let nodes: Vec<_> = others.chain([(core.settings.info.clone(), true)]).collect();
-    Ok(Response::Status(Box::new(oncekv_placement::local_status(&core.routes, &nodes))))
-}
-
-/// Has every node report first, so that the verdict is never one from before a fault.
-pub async fn survey_cluster(cx: &Cx) -> Served<Response> {
-    let not_here = |core: &Core| -> Fail { core.elsewhere(&Key::default()) };
-    let nodes: Vec<_> = cx.with(|core| {
-        Served::Ok(core.cluster.coordinating.as_ref().ok_or_else(|| not_here(core))?.roster.keys().copied().collect())
-    })?;
-    let deadline = cx.now() + POLL_WITHIN;
-    let replies = join_all(nodes.iter().map(|&node| cx.call(node, Op::ReportNow, deadline))).await;
-    let mut unanswered = Vec::new();
-    for (node, reply) in nodes.into_iter().zip(replies) {
-        unanswered.extend(survive(reply)?.is_none().then_some(node));
-    }
-    let core = cx.core();
-    let coordinating = core.cluster.coordinating.as_ref().ok_or_else(|| not_here(&core))?;
-    Ok(Response::Status(Box::new(coordinating.coordinator.status(core.now.moment, &unanswered))))
+    let prefix = drain_key("");
+    let draining =
+        view.items(&Span::prefix(prefix.clone())).map(|row| Ok(NodeId::of(&row?.0.name()[prefix.name().len()..])));
+    Ok((nodes, draining.collect::<Result<_>>()?))
 }

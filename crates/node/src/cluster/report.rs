@@ -1,74 +1,124 @@
 //! Tells placement what has changed here, and takes its routes and orders.
 
+use super::metrics::Metrics;
 use crate::{
-    core::Core,
-    request,
-    task::{Cx, Fail, Served, survive},
+    cx::Cx,
+    env::Env,
+    replicas::{Replica, steer},
+    routing::Router,
+    task::{Fail, Served, Shared, survive},
 };
-use oncekv_types::{Key, NodeId, RangeReport, Report};
-use oncekv_wire::{Op, Reply};
-use std::time::Duration;
+use oncekv_placement::Reporter;
+use oncekv_types::{Key, Moment, NodeId, RangeId, RangeReport, Report};
+use oncekv_wire::{Merge, Op, Reply};
+use std::{sync::Arc, time::Duration};
 
 const EVERY: Duration = Duration::from_secs(1);
+/// Placement's wish for haste lapses unless its next answers repeat it.
+const HURRY_FOR: Duration = Duration::from_secs(5);
 
-pub async fn report_forever(cx: Cx) -> Served<()> {
-    let mut due = cx.now();
-    loop {
-        cx.tick().await;
-        if cx.with(|core| std::mem::take(&mut core.cluster.report_soon) || core.cluster.reporter.is_behind())
-            || cx.now() >= due
-        {
-            due = cx.now() + EVERY;
-            let Some((route, leader)) = survive(request::find_leader(&cx, &Key::default(), due).await)? else {
-                continue;
-            };
-            if survive(report_to(&cx, leader).await)?.is_none() {
-                survive(request::await_other_route(&cx, &Key::default(), &route, due).await)?;
-                cx.core().cluster.report_soon = true;
+pub struct Reports {
+    cx: Cx,
+    router: Arc<Router>,
+    metrics: Arc<Metrics>,
+    state: Shared<State>,
+}
+
+struct State {
+    reporter: Reporter,
+    due_now: bool,
+    answered: bool,
+    hurry_until: Moment,
+}
+
+impl Reports {
+    pub fn new(cx: Cx, router: Arc<Router>, metrics: Arc<Metrics>) -> Self {
+        let reporter =
+            cx.env(|env| Reporter::new(env.settings.info.clone(), env.peers.own().boot, env.peers.own().epoch));
+        let state = State { reporter, due_now: true, answered: false, hurry_until: Moment::default() };
+        Self { cx, router, metrics, state: Shared::new(state) }
+    }
+
+    pub fn report_soon(&self) {
+        self.state.with(|state| state.due_now = true);
+    }
+
+    pub fn on_removed(&self, range: RangeId) {
+        self.state.with(|state| state.reporter.drop_range(range));
+        self.report_soon();
+    }
+
+    /// Whether placement has answered since this start.
+    pub fn has_been_answered(&self) -> bool {
+        self.state.with(|state| state.answered)
+    }
+
+    /// Whether placement wants copies to go unpaced.
+    pub fn is_hurried(&self, now: Moment) -> bool {
+        self.state.with(|state| now < state.hurry_until)
+    }
+
+    pub async fn report_forever(self: Arc<Self>) -> Served<()> {
+        let (system, mut due) = (Key::default(), self.cx.now());
+        loop {
+            self.cx.tick().await;
+            let urgent = self.state.with(|state| std::mem::take(&mut state.due_now) || state.reporter.is_behind());
+            if urgent || self.cx.now() >= due {
+                due = self.cx.now() + EVERY;
+                let Some((route, leader)) = survive(self.router.find_leader(&system, due).await)? else { continue };
+                if survive(self.report_to(leader).await)?.is_none() {
+                    survive(self.router.await_other_route(&system, &route, due).await)?;
+                    self.report_soon();
+                }
             }
         }
     }
-}
 
-pub async fn report_to(cx: &Cx, coordinator: NodeId) -> Served<()> {
-    let report = Box::new(cx.with(Core::report));
-    let Reply::Update(update) = cx.call(coordinator, Op::Report(report), cx.now() + 2 * EVERY).await? else {
-        return Err(Fail::Lost);
-    };
-    let mut core = cx.core();
-    core.cluster.reporter.on_update(&update);
-    core.cluster.answered = true;
-    core.cluster.hurry = update.hurry;
-    core.learn_formats(update.formats);
-    update.nodes.into_iter().for_each(|info| core.meet(info, false));
-    update.forgotten.into_iter().for_each(|node| core.forget(node));
-    update.routes.iter().for_each(|route| core.learn(route));
-    update.orders.into_iter().for_each(|order| core.obey(order));
-    Ok(())
-}
-
-impl Core {
-    fn report(&mut self) -> Report {
-        for (&id, replica) in &self.replicas {
-            let group = &replica.group;
-            // A leader that can't reach a majority leads nothing.
-            if !group.is_leader() || !group.has_working_quorum(&self.peers) {
-                self.cluster.reporter.drop_range(id);
-                continue;
-            }
-            let traffic = replica.meter.per_second;
-            self.cluster.reporter.set_range(RangeReport {
-                route: group.route(),
-                tally: replica.count.tally(),
-                write_bytes_per_s: traffic.write_bytes as u64,
-                writes_per_s: traffic.writes.round() as u64,
-                reads_per_s: traffic.reads.round() as u64,
-                lagging: replica.range().nodes().filter(|&node| !group.keeps_up(node, &self.peers)).collect(),
-                splittable: replica.meter.middle().is_some(),
-                merging: replica.merge != oncekv_wire::Merge::None,
+    pub async fn report_to(&self, coordinator: NodeId) -> Served<()> {
+        let (op, deadline) = (Op::Report(Box::new(self.report())), self.cx.now() + 2 * EVERY);
+        let Reply::Update(update) = self.cx.call(coordinator, op, deadline).await? else { return Err(Fail::Lost) };
+        self.cx.with(|replicas, env| {
+            self.state.with(|state| {
+                state.reporter.on_update(&update);
+                state.answered = true;
+                state.hurry_until = if update.hurry { env.now.moment + HURRY_FOR } else { Moment::default() };
             });
-        }
-        let metrics = self.node_metrics();
-        self.cluster.reporter.report(metrics)
+            env.learn_formats(update.formats);
+            update.nodes.into_iter().for_each(|info| env.peers.meet(info, false));
+            update.forgotten.into_iter().for_each(|node| env.peers.forget(node));
+            update.routes.iter().for_each(|route| env.learn(route));
+            update.orders.into_iter().for_each(|order| steer::obey(replicas, env, order));
+        });
+        Ok(())
+    }
+
+    fn report(&self) -> Report {
+        let metrics = self.metrics.gather();
+        self.cx.with(|replicas, env| {
+            self.state.with(|State { reporter, .. }| {
+                for replica in replicas.iter() {
+                    // A leader that can't reach a majority leads nothing.
+                    match replica.group().is_leader() && replica.group().has_working_quorum(&env.peers) {
+                        true => reporter.set_range(describe(replica, env)),
+                        false => reporter.drop_range(replica.range().id),
+                    }
+                }
+                reporter.report(metrics)
+            })
+        })
+    }
+}
+
+fn describe(replica: &Replica, env: &Env) -> RangeReport {
+    let (group, traffic) = (replica.group(), replica.meter().per_second());
+    RangeReport {
+        route: group.route(),
+        tally: replica.count().tally(),
+        write_bytes_per_s: traffic.write_bytes as u64,
+        writes_per_s: traffic.writes.round() as u64,
+        reads_per_s: traffic.reads.round() as u64,
+        lagging: replica.range().nodes().filter(|&node| !group.keeps_up(node, &env.peers)).collect(),
+        splittable: replica.meter().middle().is_some(),
+        merging: *replica.merge() != Merge::None,
     }
 }

@@ -2,166 +2,218 @@
 //!
 //! A version's bytes never change, and each is checked against its fingerprint, so any node that has them will do.
 
-use super::pace::paced;
+use super::budget::Budget;
 use crate::{
-    core::Core,
-    task::{Cx, Fail, Served, survive},
+    cx::Cx,
+    env::Env,
+    replicas::Replicas,
+    task::{Fail, Served, Shared, survive},
 };
 use futures_util::future::{Either, select};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, Room};
-use oncekv_types::{Key, NodeId, Span, Value, Version};
+use oncekv_types::{Key, Moment, NodeId, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
-use std::{pin::pin, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
-/// Serves [`Op::Fetch`].
-pub async fn lend(cx: &Cx, to: NodeId, wanted: Vec<(Key, Version)>) -> Served<Reply> {
-    let (held, reading) = cx.with(|core| -> Served<_> {
-        wanted.first().into_iter().for_each(|(key, _)| core.keep_sources(to, key));
-        let (mut held, mut located) = (Vec::new(), Vec::new());
-        for (key, version) in &wanted {
-            let record = core.store.view().item(key)?.filter(|record| record.item.version == *version);
-            let found = record.map(|record| record.locate(key)).or_else(|| core.store.locate_spare(key, *version));
-            held.push(found.is_some());
-            located.extend(found);
-        }
-        Ok((held, core.store.read(located)))
-    })?;
-    // If this disk stalls, the caller is better off asking elsewhere.
-    let stalled = async {
-        while !cx.with(|core| core.peers.own.stalled) {
-            cx.tick().await;
-        }
-    };
-    let (read, stalled) = (pin!(cx.values(reading)), pin!(stalled));
-    let Either::Left((values, _)) = select(read, stalled).await else { return Err(Fail::Lost) };
-    let mut values = values.into_iter();
-    Ok(Reply::Values(held.into_iter().map(|held| held.then(|| values.next().flatten()).flatten()).collect()))
+const FORMER_MEMBERS_LEND_FOR: Duration = Duration::from_secs(30);
+
+pub struct Repair {
+    cx: Cx,
+    state: Shared<State>,
 }
 
-/// Fills the gaps in `values` from one node.
-async fn fetch(cx: &Cx, node: NodeId, wanted: &[Located], values: &mut [Option<Value>]) -> Served<()> {
-    let mut gaps: Vec<_> = wanted.iter().zip(values).filter(|(_, value)| value.is_none()).collect();
-    let op = Op::Fetch(gaps.iter().map(|(located, _)| (located.key.clone(), located.version)).collect());
-    let Reply::Values(fetched) = cx.ask(node, op).await? else { return Err(Fail::Lost) };
-    for ((located, slot), value) in gaps.iter_mut().zip(fetched) {
-        **slot = value.filter(|value| value.fingerprint() == located.fingerprint);
-        cx.core().metrics.catch_up_bytes_total += slot.as_ref().map_or(0, Value::size_bytes);
+#[derive(Default)]
+struct State {
+    /// Nodes that keep values of ranges that they have left, and until when to ask them too for a missing one.
+    former_members: BTreeMap<NodeId, Moment>,
+    budget: Budget,
+    fetched_bytes: u64,
+}
+
+impl Repair {
+    pub fn new(cx: Cx) -> Self {
+        Self { cx, state: Shared::default() }
     }
-    Ok(())
-}
 
-/// Values of one range, from this disk or else from its other members. They must have been located just now.
-pub async fn read_or_fetch(cx: &Cx, wanted: Vec<Located>) -> Served<Vec<Option<Value>>> {
-    let reading = cx.with(|core| core.store.read(wanted.clone()));
-    let mut values = cx.values(reading).await;
-    let Some(first_gap) = values.iter().position(Option::is_none) else { return Ok(values) };
-    for node in cx.with(|core| core.lenders(&wanted[first_gap].key)) {
-        if values.iter().any(Option::is_none) {
-            survive(fetch(cx, node, &wanted, &mut values).await)?;
-        }
+    /// With `hurry`, clients are held up elsewhere until this node's copies are done.
+    pub fn on_tick(&self, replicas: &Replicas, env: &Env, hurry: bool) {
+        self.state.with(|state| {
+            state.former_members.retain(|_, until| env.now.moment < *until);
+            state.budget.on_tick(replicas, hurry, env.settings.least_copy_bytes_per_s);
+        });
     }
-    Ok(values)
-}
 
-impl Core {
-    fn lenders(&self, key: &Key) -> Vec<NodeId> {
-        let members = self.routes.find(key).into_iter().flat_map(|route| route.range.nodes());
-        let former = self.recovery.former_members.keys().copied();
-        members.chain(former).filter(|&node| node != self.id && self.peers.is_up(node)).collect()
+    pub fn fetched_bytes(&self) -> u64 {
+        self.state.with(|state| state.fetched_bytes)
     }
-}
 
-/// Takes a chunk off the front.
-fn next_chunk(cx: &Cx, wanted: &mut Vec<Located>) -> Vec<Located> {
-    let mut room_bytes = cx.with(|core| core.chunk_bytes()) as i64;
-    let fits = |located: &&Located| {
-        let fits = room_bytes > 0;
-        room_bytes -= i64::from(located.fingerprint.size_bytes);
-        fits
-    };
-    wanted.drain(..wanted.iter().take_while(fits).count()).collect()
-}
-
-/// Stores those that came, if there is room or soon will be.
-async fn store(cx: &Cx, wanted: Vec<Located>, values: Vec<Option<Value>>) -> Served<()> {
-    let found: Vec<_> = wanted
-        .into_iter()
-        .zip(values)
-        .filter_map(|(located, value)| Some((located.key, located.version, value?)))
-        .collect();
-    let must_wait = |core: &mut Core| {
-        let bytes = found.iter().map(|(.., value)| core.store.bytes_on_disk(value.fingerprint())).sum();
-        core.store.room(bytes) == Room::Soon || core.store.is_behind()
-    };
-    while cx.with(must_wait) {
-        cx.tick().await;
+    /// Serves [`Op::Vouch`].
+    pub fn vouch(&self, former: NodeId, span: &Span, generation: u64) -> Served<()> {
+        self.cx.with(|replicas, env| {
+            let current = replicas.owner(&span.start).is_some_and(|owner| {
+                let range = owner.range();
+                owner.phase().is_complete() && range.generation >= generation && range.span.end >= span.end
+            });
+            if current && env.store.needing_repair(span, 1)?.is_empty() {
+                return Ok(());
+            }
+            self.state.with(|state| state.former_members.insert(former, env.now.moment + FORMER_MEMBERS_LEND_FOR));
+            env.peers.watch(former);
+            Err(if current { Fail::Lost } else { env.elsewhere(&span.start) })
+        })
     }
-    if let Some(written) = cx.with(|core| core.store.repair(found).map(|job| job.map(|job| core.waiters.job(job))))? {
-        written.await;
-    }
-    Ok(())
-}
 
-/// Fetches values, in key order, straight into sorted files. One that the node no longer has stays missing.
-pub async fn copy_values(
-    cx: &Cx,
-    from: NodeId,
-    mut wanted: Vec<Located>,
-    still_wanted: impl Fn(&mut Core) -> Served<()>,
-) -> Served<()> {
-    while !wanted.is_empty() {
-        cx.with(&still_wanted)?;
-        let chunk = next_chunk(cx, &mut wanted);
-        let bytes = chunk.iter().map(|located| u64::from(located.fingerprint.size_bytes)).sum();
-        let copy = async {
-            let mut values = vec![None; chunk.len()];
-            fetch(cx, from, &chunk, &mut values).await?;
-            store(cx, chunk, values).await
+    /// Serves [`Op::Fetch`].
+    pub async fn lend(&self, wanted: Vec<(Key, Version)>) -> Served<Reply> {
+        self.cx.warm(wanted.iter().map(|(key, _)| key)).await?;
+        let (held, reading) = self.cx.env(|env| -> Served<_> {
+            let (mut held, mut located) = (Vec::new(), Vec::new());
+            for (key, version) in &wanted {
+                let current = env.store.view().item(key)?.and_then(|record| record.locate_version(key, *version));
+                let found = current.or_else(|| env.store.locate_spare(key, *version));
+                held.push(found.is_some());
+                located.extend(found);
+            }
+            Ok((held, env.store.read(located)))
+        })?;
+        // If this disk stalls, the caller is better off asking elsewhere.
+        let stalled = async {
+            while !self.cx.env(|env| env.peers.own().stalled) {
+                self.cx.tick().await;
+            }
         };
-        paced(cx, bytes, copy).await?;
+        let (read, stalled) = (pin!(self.cx.values(reading)), pin!(stalled));
+        let Either::Left((values, _)) = select(read, stalled).await else { return Err(Fail::Lost) };
+        let mut values = values.into_iter();
+        Ok(Reply::Values(held.into_iter().map(|held| held.then(|| values.next().flatten()).flatten()).collect()))
     }
-    Ok(())
-}
 
-pub async fn repair_forever(cx: Cx) -> Served<()> {
-    loop {
-        cx.sleep(Duration::from_millis(500)).await;
-        let mut from = Key::default();
-        while let Some(mut wanted) = cx.with(|core| core.next_to_repair(&mut from))? {
-            if !wanted.is_empty() {
-                let chunk = next_chunk(&cx, &mut wanted);
-                from = wanted.first().map_or(from, |rest| rest.key.clone());
-                let values = read_or_fetch(&cx, chunk.clone()).await?;
-                let found_any = values.iter().any(Option::is_some);
-                store(&cx, chunk, values).await?;
-                if !found_any {
-                    cx.tick().await;
+    /// Values of one range, from this disk or else from its other members. They must have been located just now.
+    pub async fn read_or_fetch(&self, wanted: Vec<Located>) -> Served<Vec<Option<Value>>> {
+        let reading = self.cx.env(|env| env.store.read(wanted.clone()));
+        let mut values = self.cx.values(reading).await;
+        let Some(first_gap) = values.iter().position(Option::is_none) else { return Ok(values) };
+        for node in self.lenders(&wanted[first_gap].key) {
+            if values.iter().any(Option::is_none) {
+                survive(self.fetch(node, &wanted, &mut values).await)?;
+            }
+        }
+        Ok(values)
+    }
+
+    /// Fetches values, in key order, straight into sorted files. One that the node no longer has stays missing.
+    pub(super) async fn copy(
+        &self,
+        from: NodeId,
+        mut wanted: Vec<Located>,
+        still_wanted: impl Fn() -> Served<()>,
+    ) -> Served<()> {
+        while !wanted.is_empty() {
+            still_wanted()?;
+            let chunk = self.next_chunk(&mut wanted);
+            let bytes = chunk.iter().map(|located| u64::from(located.fingerprint.size_bytes)).sum();
+            while !self.state.with(|state| state.budget.begin(bytes)) {
+                self.cx.tick().await;
+            }
+            let mut values = vec![None; chunk.len()];
+            let copied = async {
+                self.fetch(from, &chunk, &mut values).await?;
+                self.store(chunk, values).await
+            };
+            let copied = copied.await;
+            self.state.with(|state| state.budget.end(bytes));
+            copied?;
+        }
+        Ok(())
+    }
+
+    pub async fn repair_forever(self: Arc<Self>) -> Served<()> {
+        loop {
+            self.cx.sleep(Duration::from_millis(500)).await;
+            let mut from = Key::default();
+            while let Some(mut wanted) = self.cx.with(|replicas, env| next_to_repair(replicas, env, &mut from))? {
+                if !wanted.is_empty() {
+                    let chunk = self.next_chunk(&mut wanted);
+                    from = wanted.first().map_or(from, |rest| rest.key.clone());
+                    let values = self.read_or_fetch(chunk.clone()).await?;
+                    let found_any = values.iter().any(Option::is_some);
+                    self.store(chunk, values).await?;
+                    if !found_any {
+                        self.cx.tick().await;
+                    }
                 }
             }
         }
     }
+
+    fn lenders(&self, key: &Key) -> Vec<NodeId> {
+        let former: Vec<_> = self.state.with(|state| state.former_members.keys().copied().collect());
+        self.cx.env(|env| {
+            let members = env.routes.find(key).into_iter().flat_map(|route| route.range.nodes());
+            members.chain(former).filter(|&node| node != env.id && env.peers.is_up(node)).collect()
+        })
+    }
+
+    /// Fills the gaps in `values` from one node.
+    async fn fetch(&self, node: NodeId, wanted: &[Located], values: &mut [Option<Value>]) -> Served<()> {
+        let mut gaps: Vec<_> = wanted.iter().zip(values).filter(|(_, value)| value.is_none()).collect();
+        let op = Op::Fetch(gaps.iter().map(|(located, _)| (located.key.clone(), located.version)).collect());
+        let Reply::Values(fetched) = self.cx.ask(node, op).await? else { return Err(Fail::Lost) };
+        for ((located, slot), value) in gaps.iter_mut().zip(fetched) {
+            **slot = value.filter(|value| value.fingerprint() == located.fingerprint);
+            self.state.with(|state| state.fetched_bytes += slot.as_ref().map_or(0, Value::size_bytes));
+        }
+        Ok(())
+    }
+
+    /// Takes a chunk off the front. It holds all of each of its keys' values.
+    fn next_chunk(&self, wanted: &mut Vec<Located>) -> Vec<Located> {
+        let most_bytes = self.cx.env(|env| 2 * env.settings.message_bytes);
+        let mut room_bytes = self.state.with(|state| state.budget.chunk_bytes(most_bytes)) as i64;
+        let fits = |of_one_key: &&[Located]| {
+            let fits = room_bytes > 0;
+            room_bytes -= of_one_key.iter().map(|located| i64::from(located.fingerprint.size_bytes)).sum::<i64>();
+            fits
+        };
+        let count: usize = wanted.chunk_by(|a, b| a.key == b.key).take_while(fits).map(<[_]>::len).sum();
+        wanted.drain(..count).collect()
+    }
+
+    /// Stores those that came, if there is room or soon will be.
+    async fn store(&self, wanted: Vec<Located>, values: Vec<Option<Value>>) -> Served<()> {
+        let found = wanted.into_iter().zip(values);
+        let found: Vec<_> = found.filter_map(|(located, value)| Some((located.key, located.version, value?))).collect();
+        let must_wait = |env: &mut Env| {
+            let bytes = found.iter().map(|(.., value)| env.store.bytes_on_disk(value.fingerprint())).sum();
+            env.store.room(bytes) == Room::Soon || env.store.is_behind()
+        };
+        while self.cx.env(must_wait) {
+            self.cx.tick().await;
+        }
+        if let Some(job) = self.cx.env(|env| env.store.repair(found))? {
+            self.cx.job(job).await;
+        }
+        Ok(())
+    }
 }
 
-impl Core {
-    /// Some values of one range that wait for repair, from `from` on. Moves `from` past them.
-    fn next_to_repair(&self, from: &mut Key) -> Served<Option<Vec<Located>>> {
-        let rest = Span { start: from.clone(), end: Key::END };
-        let keys = self.store.needing_repair(&rest, self.settings.step_keys)?;
-        let Some(first) = keys.first() else { return Ok(None) };
-        let Some(owner) = self.owner(first) else {
-            *from = self.owners.range(first..).next().map_or(Key::END, |(start, _)| start.clone());
-            return Ok(Some(Vec::new()));
-        };
-        let mut wanted = Vec::new();
-        *from = owner.range().span.end.clone();
-        // Catch-up fetches its own values, and with no room there is nowhere to put any.
-        if owner.holding == crate::replica::Holding::Whole && self.store.has_room_for_repairs() {
-            for key in keys.iter().filter(|key| owner.range().span.contains(key)) {
-                wanted.extend(self.store.view().item(key)?.map(|record| record.locate(key)));
-                *from = key.successor();
-            }
+/// Some values of one range that wait for repair, from `from` on. Moves `from` past them.
+fn next_to_repair(replicas: &Replicas, env: &Env, from: &mut Key) -> Served<Option<Vec<Located>>> {
+    let keys = env.store.needing_repair(&Span { start: from.clone(), end: Key::END }, env.settings.step_keys)?;
+    let Some(first) = keys.first() else { return Ok(None) };
+    let mut wanted = Vec::new();
+    let Some(owner) = replicas.owner(first) else {
+        *from = replicas.next_owned(first);
+        return Ok(Some(wanted));
+    };
+    *from = owner.range().span.end.clone();
+    // Catch-up fetches its own values, and with no room there is nowhere to put any.
+    if owner.phase().is_complete() && env.store.has_room_for_repairs() {
+        for key in keys.iter().filter(|key| owner.range().span.contains(key)) {
+            wanted.extend(env.store.view().item(key)?.iter().flat_map(|record| record.locate_missing(key)));
+            *from = key.successor();
         }
-        Ok(Some(wanted))
     }
+    Ok(Some(wanted))
 }

@@ -50,14 +50,14 @@ pub const BUGS: [Bug; 9] = [
     },
     Bug {
         name: "scan-at-different-moments",
-        edit: ("crates/node/src/request/scan.rs", "if parts.len() == 1 && !hold {", "if !hold {"),
+        edit: ("crates/node/src/scans/coordinate.rs", "if parts.len() == 1 && !hold {", "if !hold {"),
     },
     Bug {
         name: "recover-drops-a-key",
         edit: (
-            "crates/node/src/recovery/force.rs",
-            "self.store.needing_repair(span, usize::MAX)?",
-            "Vec::from_iter(self.store.view().items(span).flatten().take(1).map(|(key, _)| key))",
+            "crates/node/src/replicas/force.rs",
+            "store.needing_repair(span, usize::MAX)?",
+            "Vec::from_iter(store.view().items(span).flatten().take(1).map(|(key, _)| key))",
         ),
     },
 ];

@@ -1,0 +1,115 @@
+//! `verify`: every replica reads a span from its disk, as of one entry, and sums it up in a digest.
+
+use crate::{
+    cx::Cx,
+    replicas::Fate,
+    task::{FIND_WITHIN, Served, Shared},
+};
+use oncekv_replication::Command;
+use oncekv_storage::{Located, PinId, Result, View};
+use oncekv_types::{CheckProgress, Error, Response, Span, Unique, checksum, format};
+use std::{collections::VecDeque, sync::Arc};
+
+/// Results that are kept for whoever asked.
+const KEPT: usize = 1024;
+
+pub struct Checks {
+    cx: Cx,
+    /// The latest first.
+    results: Shared<VecDeque<(Unique, CheckProgress)>>,
+}
+
+impl Checks {
+    pub fn new(cx: Cx) -> Self {
+        Self { cx, results: Shared::default() }
+    }
+
+    /// The leader's part.
+    pub async fn propose(&self, span: Span) -> Served<Response> {
+        let proposed = self.cx.with(|replicas, env| {
+            let range = replicas.owner(&span.start)?.range().clone();
+            Some((replicas.propose(env, range.id, Command::Check(span.clone()))?, range))
+        });
+        if let Some(((check, fate), range)) = proposed
+            && fate.await == Ok(Fate::Applied)
+            && self.cx.with(|replicas, _| replicas.get(range.id).is_some_and(|replica| *replica.range() == range))
+        {
+            return Ok(Response::CheckStarted { check, range });
+        }
+        Err(self.cx.elsewhere(&span.start))
+    }
+
+    /// Waits a little for the check to finish, or to start if this replica is behind.
+    pub async fn poll(&self, check: Unique) -> Served<Response> {
+        let deadline = self.cx.now() + FIND_WITHIN;
+        loop {
+            let late = self.cx.now() >= deadline;
+            match self.update(check, |progress| *progress) {
+                Ok(progress) if progress.finished || late => return Ok(Response::Check(progress)),
+                Err(gone) if late => return Err(gone),
+                _ => self.cx.news().await,
+            }
+        }
+    }
+
+    /// Each replica's part, once it has applied the entry and pinned the snapshot.
+    pub fn begin(self: &Arc<Self>, id: Unique, span: Span, pin: PinId, view: View) {
+        self.results.with(|results| {
+            results.truncate(KEPT - 1);
+            results.push_front((id, CheckProgress::default()));
+        });
+        let this = self.clone();
+        self.cx.spawn(async move {
+            let read = this.read_all(id, pin, view, span).await;
+            this.cx.env(|env| {
+                env.store.unpin(pin);
+                env.waiters.on_news();
+            });
+            read.inspect_err(|_| this.results.with(|results| results.retain(|(other, _)| *other != id)))
+        });
+    }
+
+    fn update<T>(&self, id: Unique, step: impl FnOnce(&mut CheckProgress) -> T) -> Served<T> {
+        let found = self.results.with(|results| results.iter_mut().find(|(it, _)| *it == id).map(|(_, it)| step(it)));
+        Ok(found.ok_or(Error::ScanGone)?)
+    }
+
+    async fn read_all(&self, id: Unique, pin: PinId, view: View, mut span: Span) -> Served<()> {
+        let mut progress = CheckProgress::default();
+        let limits = self.cx.env(|env| (4 * env.settings.step_keys, 4 * env.settings.message_bytes));
+        while !progress.finished {
+            let step = move |view: &View| (digest_some(view, &mut span, &mut progress, limits), span, progress);
+            let wanted;
+            (wanted, span, progress) = self.cx.read_index(&view, step).await;
+            let wanted = wanted?;
+            let reading = self.cx.env(|env| env.store.is_pinned(pin).then(|| env.store.read_uncached(wanted)));
+            let values = self.cx.values(reading.ok_or(Error::ScanGone)?).await;
+            progress.damaged += values.iter().filter(|value| value.is_none()).count() as u64;
+            self.update(id, |shown| *shown = progress)?;
+        }
+        Ok(())
+    }
+}
+
+/// Adds the next keys to the digest, moves the span's start past them, and returns the values to read.
+fn digest_some(
+    view: &View,
+    span: &mut Span,
+    progress: &mut CheckProgress,
+    limits: (usize, u64),
+) -> Result<Vec<Located>> {
+    let ((most_values, most_bytes), mut wanted, before) = (limits, Vec::new(), progress.read.bytes);
+    for row in view.items(span) {
+        let (key, record) = row?;
+        if wanted.len() >= most_values || progress.read.bytes - before >= most_bytes {
+            span.start = key;
+            return Ok(wanted);
+        }
+        progress.read.keys += 1;
+        progress.read.bytes += record.item.size_bytes();
+        progress.digest = checksum(&format::encode(&(progress.digest, &key, &record.item)));
+        wanted.extend(record.locate_all(&key));
+    }
+    progress.finished = true;
+    Ok(wanted)
+}

@@ -1,0 +1,59 @@
+//! Gathers the node's own figures from their owners.
+
+use crate::{
+    cx::Cx,
+    recovery::{CatchUp, Repair},
+    replicas::{Replica, tick::Elections},
+    scans::Parts,
+    task::Shared,
+};
+use oncekv_replication::Surroundings;
+use oncekv_types::{Key, NodeMetrics};
+use std::sync::Arc;
+
+pub struct Metrics {
+    cx: Cx,
+    catch_up: Arc<CatchUp>,
+    repair: Arc<Repair>,
+    parts: Arc<Parts>,
+    elections: Shared<Elections>,
+}
+
+impl Metrics {
+    pub fn new(cx: Cx, catch_up: Arc<CatchUp>, repair: Arc<Repair>, parts: Arc<Parts>) -> Self {
+        Self { cx, catch_up, repair, parts, elections: Shared::default() }
+    }
+
+    pub fn count(&self, more: Elections) {
+        self.elections.with(|total| {
+            total.stood += more.stood;
+            total.failovers += more.failovers;
+        });
+    }
+
+    pub fn gather(&self) -> NodeMetrics {
+        let elections = self.elections.with(|total| *total);
+        self.cx.with(|replicas, env| {
+            let count = |counts: fn(&Replica) -> bool| replicas.iter().filter(|it| counts(it)).count() as u64;
+            let placement_leader = env.routes.find(&Key::default()).and_then(|route| route.leader);
+            let reaches_a_leader = match replicas.iter().len() {
+                0 => placement_leader.is_some_and(|leader| env.peers.is_up(leader)),
+                _ => replicas.iter().any(|replica| replica.group().has_able_leader(&env.peers)),
+            };
+            NodeMetrics {
+                ready: reaches_a_leader && !env.peers.own().stopping,
+                backlogged: env.peers.own().backlogged,
+                replicas: count(|_| true),
+                replicas_recovering: count(|replica| !replica.is_live() || replica.group().is_in_doubt()),
+                leaders: count(|replica| replica.group().is_leader()),
+                elections_total: elections.stood,
+                failovers_total: elections.failovers,
+                catch_up_bytes_total: self.catch_up.listed_bytes() + self.repair.fetched_bytes(),
+                open_scans: self.parts.count(),
+                release: env.settings.release.clone(),
+                formats: env.formats.stored(),
+                disk: env.store.metrics(),
+            }
+        })
+    }
+}

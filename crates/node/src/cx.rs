@@ -1,0 +1,127 @@
+//! A task's handle on the replicas and what they stand on, and the things that it can wait for.
+
+use crate::{
+    env::Env,
+    replicas::Replicas,
+    task::{Fail, Served, Shared, Task, survive},
+};
+use futures_util::FutureExt;
+use oncekv_storage::{
+    Reading, View,
+    disk::{JobId, Work},
+};
+use oncekv_types::{Key, Moment, NodeId, Value};
+use oncekv_wire::{Op, Reply};
+use std::{
+    sync::{Arc, mpsc::Sender},
+    time::Duration,
+};
+
+#[derive(Clone)]
+pub struct Cx(Arc<Inner>);
+
+struct Inner {
+    state: Shared<(Replicas, Env)>,
+    spawned: Sender<Task>,
+}
+
+impl Cx {
+    pub fn new(replicas: Replicas, env: Env, spawned: Sender<Task>) -> Self {
+        Self(Arc::new(Inner { state: Shared::new((replicas, env)), spawned }))
+    }
+
+    pub fn with<T>(&self, step: impl FnOnce(&mut Replicas, &mut Env) -> T) -> T {
+        self.0.state.with(|(replicas, env)| step(replicas, env))
+    }
+
+    pub fn env<T>(&self, step: impl FnOnce(&mut Env) -> T) -> T {
+        self.with(|_, env| step(env))
+    }
+
+    pub fn now(&self) -> Moment {
+        self.env(|env| env.now.moment)
+    }
+
+    /// A refusal that says where the key may be.
+    pub fn elsewhere(&self, key: &Key) -> Fail {
+        self.env(|env| env.elsewhere(key))
+    }
+
+    /// A failure of the disk ends the node. Any other ends only the task.
+    pub fn spawn(&self, task: impl Future<Output = Served<()>> + Send + 'static) {
+        self.0.spawned.send(task.map(|served| survive(served).map(drop)).boxed()).ok();
+    }
+
+    pub async fn tick(&self) {
+        self.env(|env| env.waiters.tick()).await.ok();
+    }
+
+    /// Until the next tick, or sooner if a route or a node changes.
+    pub async fn news(&self) {
+        self.env(|env| env.waiters.news()).await.ok();
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        let until = self.now() + duration;
+        while self.now() < until {
+            self.tick().await;
+        }
+    }
+
+    /// Fails with [`Fail::Lost`] at the deadline, or as soon as the node is seen to be down.
+    pub async fn call(&self, node: NodeId, op: Op, deadline: Moment) -> Served<Reply> {
+        let reply = self.env(|env| {
+            let id = env.call(node, op);
+            env.waiters.call(id, node, deadline)
+        });
+        reply.await.map_err(|_| Fail::Lost)?.map_err(Fail::Refused)
+    }
+
+    /// A call with the time that one step of background work gets.
+    pub async fn ask(&self, node: NodeId, op: Op) -> Served<Reply> {
+        self.call(node, op, self.now() + Duration::from_secs(15)).await
+    }
+
+    /// Must follow the start of the job with no `await` in between.
+    pub async fn job(&self, job: JobId) -> Vec<Option<Value>> {
+        self.env(|env| env.waiters.job(job)).await.expect("every job ends")
+    }
+
+    /// Must follow the start of the read with no `await` in between.
+    pub async fn values(&self, reading: Reading) -> Vec<Option<Value>> {
+        match reading {
+            Reading::Ready(values) => values,
+            Reading::Started(job) => self.job(job).await,
+        }
+    }
+
+    /// Reads a snapshot of the index off the loop. The places that it finds are valid only if the snapshot is pinned.
+    pub async fn read_index<T: Send + 'static>(
+        &self,
+        view: &View,
+        read: impl FnOnce(&View) -> T + Send + 'static,
+    ) -> T {
+        let view = view.clone();
+        let (work, output) = Work::new(move || read(&view));
+        self.job(self.env(|env| env.store.start_work(work))).await;
+        output.take()
+    }
+
+    /// Brings the keys' records into the index's cache, so that looking them up doesn't hold up the loop.
+    pub async fn warm(&self, keys: impl IntoIterator<Item = &Key>) -> oncekv_storage::Result<()> {
+        let keys: Vec<_> =
+            self.env(|env| keys.into_iter().filter(|key| !env.store.view().is_cached(key)).cloned().collect());
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let view = self.env(|env| env.store.view().clone());
+        self.read_index(&view, move |view| keys.iter().try_for_each(|key| view.item(key).map(drop))).await
+    }
+
+    /// Does work on bytes off the loop.
+    pub async fn compute<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> T {
+        let (work, output) = Work::new(compute);
+        self.env(|env| env.waiters.compute(work)).await.ok();
+        output.take()
+    }
+}

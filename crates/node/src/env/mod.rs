@@ -1,0 +1,123 @@
+//! What every part of a node stands on. Each field guards its own state.
+
+mod peers;
+mod routes;
+mod waiters;
+
+use crate::{Effect, Now, Settings, Start, task::Fail};
+use oncekv_placement::FormatKeeper;
+use oncekv_storage::{Result, Store, disk::Disk};
+use oncekv_types::{BootId, Epoch, Formats, Key, NodeId, Route, Unique};
+use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
+pub use peers::{PeerNews, Peers};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use routes::Routes;
+use std::sync::Arc;
+use waiters::Waiters;
+
+pub struct Env {
+    pub id: NodeId,
+    pub settings: Settings,
+    pub now: Now,
+    pub rng: StdRng,
+    pub store: Store,
+    pub peers: Peers,
+    pub routes: Routes,
+    pub waiters: Waiters,
+    pub formats: FormatKeeper,
+    unstored_formats: Option<Formats>,
+    last_unique: Unique,
+    calls_to_self: Vec<(Unique, Op)>,
+}
+
+impl Env {
+    /// Blocks while the store replays its journal.
+    pub fn open(settings: Settings, disk: Arc<dyn Disk>, start: &Start, now: Now) -> Result<Self> {
+        let (boot, formats) = (start.boot, FormatKeeper::new(start.formats));
+        let (id, mut rng) = (settings.info.id(), StdRng::seed_from_u64(boot.0));
+        let store = Store::open(settings.storage.clone(), disk, Epoch(boot.0), rng.random(), now.moment)?;
+        let own = Vitals { boot, epoch: store.epoch(), spare_bytes: store.spare_bytes(), ..Vitals::default() };
+        let peers = Peers::new(id, own, crate::records::load_peers(store.view())?);
+        // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
+        let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
+        let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
+        Ok(Self {
+            id,
+            settings,
+            now,
+            rng,
+            store,
+            peers,
+            routes,
+            waiters,
+            formats,
+            unstored_formats,
+            last_unique,
+            calls_to_self,
+        })
+    }
+
+    pub fn unique(&mut self) -> Unique {
+        self.last_unique.serial += 1;
+        self.last_unique
+    }
+
+    pub fn learn(&mut self, route: &Route) {
+        if self.routes.learn(route) {
+            self.waiters.on_news();
+        }
+    }
+
+    pub fn learn_formats(&mut self, formats: Formats) {
+        self.unstored_formats = self.formats.learn(formats).or(self.unstored_formats);
+    }
+
+    /// Those of the disk apart.
+    pub fn drain_effects(&mut self) -> impl Iterator<Item = Effect> {
+        let formats = self.unstored_formats.take().map(Effect::StoreFormats);
+        self.peers.drain_effects().chain(self.waiters.drain_effects()).chain(formats)
+    }
+
+    /// A refusal that says where the key may be.
+    pub fn elsewhere(&self, key: &Key) -> Fail {
+        Fail::Refused(Refusal::Elsewhere(self.routes.find(key).cloned().map(Box::new)))
+    }
+
+    /// Starts a call, to this node or another. Unless someone waits for the id, only a route in the answer is heeded.
+    pub fn call(&mut self, node: NodeId, op: Op) -> Unique {
+        let id = self.unique();
+        if node == self.id {
+            self.calls_to_self.push((id, op));
+        } else {
+            self.peers.watch(node);
+            self.peers.send(node, Message::Call { id, op });
+        }
+        id
+    }
+
+    pub fn take_calls_to_self(&mut self) -> Vec<(Unique, Op)> {
+        std::mem::take(&mut self.calls_to_self)
+    }
+
+    pub fn answer(&mut self, caller: NodeId, id: Unique, result: std::result::Result<Reply, Refusal>) {
+        match caller == self.id {
+            true => self.waiters.on_return(id, result),
+            false => self.peers.send(caller, Message::Return { id, result }),
+        }
+    }
+
+    pub fn on_return(&mut self, id: Unique, result: std::result::Result<Reply, Refusal>) {
+        if let Err(Refusal::Elsewhere(Some(route))) = &result {
+            self.learn(route);
+        }
+        self.waiters.on_return(id, result);
+    }
+
+    /// Has what is newly known of the peers made durable.
+    pub fn save_peers(&mut self) {
+        for (node, known) in self.peers.take_changes() {
+            crate::records::save_peer(&mut self.store, node, known);
+            self.store.request_checkpoint();
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! The other nodes: where they are, and whether they answer.
+//!
+//! A peer is up while it answers pings, which proves the link in both directions. Only peers that share a range or
+//! a request with this node are pinged. Time is counted in ticks, so a node that was paused doesn't blame its peers.
+
+use crate::Effect;
+use oncekv_replication::Surroundings;
+use oncekv_types::{BootId, Epoch, NodeId, NodeInfo, Unique};
+use oncekv_wire::{Message, Vitals};
+use std::collections::{BTreeMap, BTreeSet};
+
+const PING_TICKS: u64 = 3;
+const DOWN_AFTER_TICKS: u64 = 16;
+/// How long a peer is still pinged after it was last needed.
+const WATCH_TICKS: u64 = 100;
+
+#[derive(Default)]
+struct Peer {
+    info: NodeInfo,
+    /// As last heard. The epoch outlives this node's restarts.
+    vitals: Vitals,
+    up: bool,
+    watched_until: u64,
+    ping_at: u64,
+    /// The tick of the last ping that it answered, or at which pings began.
+    answered: u64,
+    /// Pongs to earlier pings than this are stale.
+    least_serial: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerNews {
+    Up,
+    /// Whatever was on its way to or from it may be lost.
+    Lost {
+        was_up: bool,
+    },
+    Restarted,
+}
+
+pub struct Peers {
+    me: NodeId,
+    own: Vitals,
+    tick: u64,
+    /// Rises while entries wait for the disk.
+    pressure: u8,
+    all: BTreeMap<NodeId, Peer>,
+    unsaved: BTreeSet<NodeId>,
+    news: Vec<(NodeId, PeerNews)>,
+    effects: Vec<Effect>,
+}
+
+impl Surroundings for Peers {
+    fn tick(&self) -> u64 {
+        self.tick
+    }
+
+    fn boot(&self) -> BootId {
+        self.own.boot
+    }
+
+    fn epoch(&self) -> Epoch {
+        self.own.epoch
+    }
+
+    fn is_up(&self, node: NodeId) -> bool {
+        self.vitals(node).is_some()
+    }
+
+    fn is_able(&self, node: NodeId) -> bool {
+        self.vitals(node).is_some_and(|vitals| !vitals.stalled)
+    }
+}
+
+impl Peers {
+    pub fn new(me: NodeId, own: Vitals, known: Vec<(NodeInfo, Epoch)>) -> Self {
+        let effects = known.iter().map(|(info, _)| Effect::Meet(info.clone())).collect();
+        let peer = |(info, epoch): (NodeInfo, Epoch)| {
+            (info.id(), Peer { info, vitals: Vitals { epoch, ..Vitals::default() }, ..Peer::default() })
+        };
+        let all = known.into_iter().map(peer).collect();
+        Self { me, own, tick: 1, pressure: 0, all, unsaved: BTreeSet::new(), news: Vec::new(), effects }
+    }
+
+    /// What this node says of itself.
+    pub fn own(&self) -> &Vitals {
+        &self.own
+    }
+
+    pub fn begin_stop(&mut self) {
+        self.own.stopping = true;
+    }
+
+    /// `None` unless it is up.
+    pub fn vitals(&self, node: NodeId) -> Option<&Vitals> {
+        if node == self.me {
+            Some(&self.own)
+        } else {
+            self.all.get(&node).filter(|peer| peer.up).map(|peer| &peer.vitals)
+        }
+    }
+
+    pub fn last_epoch(&self, node: NodeId) -> Epoch {
+        let vitals = self.vitals(node).or(self.all.get(&node).map(|peer| &peer.vitals));
+        vitals.map_or_else(Epoch::default, |vitals| vitals.epoch)
+    }
+
+    /// For how many ticks it has been pinged in vain.
+    pub fn silent_ticks(&self, node: NodeId) -> u64 {
+        self.all.get(&node).filter(|peer| !peer.up).map_or(0, |peer| self.tick - peer.answered)
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        node == self.me || self.all.contains_key(&node)
+    }
+
+    /// All but this node.
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
+        self.all.iter().map(|(&node, peer)| (node, &peer.info))
+    }
+
+    /// A message to a node with no known address is dropped.
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if self.all.contains_key(&to) {
+            self.effects.push(Effect::Send { to, message });
+        }
+    }
+
+    /// Takes note of a node's address. Hearsay doesn't replace what a node that is up has said itself.
+    pub fn meet(&mut self, info: NodeInfo, first_hand: bool) {
+        let node = info.id();
+        if node == self.me {
+            return;
+        }
+        let peer = self.all.entry(node).or_default();
+        if peer.info != info && (first_hand || !peer.up) {
+            peer.info = info.clone();
+            self.effects.push(Effect::Meet(info));
+            self.unsaved.insert(node);
+        }
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        if self.all.get(&node).is_some_and(|peer| !peer.up) {
+            self.all.remove(&node);
+            self.unsaved.insert(node);
+        }
+    }
+
+    /// Has the node pinged, starting now if it wasn't being.
+    pub fn watch(&mut self, node: NodeId) {
+        let Some(peer) = self.all.get_mut(&node) else { return };
+        if std::mem::replace(&mut peer.watched_until, self.tick + WATCH_TICKS) <= self.tick {
+            peer.answered = self.tick;
+            self.ping(node);
+        }
+    }
+
+    fn ping(&mut self, node: NodeId) {
+        let now = self.tick;
+        let peer = self.all.get_mut(&node).expect("only known peers are pinged");
+        peer.ping_at = now + if peer.up { PING_TICKS } else { 1 + (now - peer.answered).min(40) / 20 };
+        self.send(node, Message::Ping { id: Unique { boot: self.own.boot, serial: now } });
+    }
+
+    /// The arguments describe this node's disk.
+    pub fn on_tick(&mut self, stalled: bool, spare_bytes: u64, entries_wait: bool) {
+        self.tick += 1;
+        // It takes several ticks either way, so one short stall of a busy disk doesn't count.
+        self.pressure = if entries_wait { (self.pressure + 4).min(20) } else { self.pressure.saturating_sub(1) };
+        self.own = Vitals { stalled, spare_bytes, backlogged: self.pressure > 8, ..self.own };
+        let now = self.tick;
+        let watched = self.all.iter().filter(|(_, peer)| peer.up || now < peer.watched_until);
+        let watched: Vec<_> =
+            watched.map(|(&node, peer)| (node, peer.answered, peer.ping_at, peer.watched_until)).collect();
+        for (node, answered, ping_at, watched_until) in watched {
+            if now - answered >= DOWN_AFTER_TICKS {
+                self.lose(node);
+            }
+            if now >= ping_at && now < watched_until {
+                self.ping(node);
+            }
+        }
+    }
+
+    pub fn on_ping(&mut self, from: NodeId, id: Unique) {
+        self.send(from, Message::Pong { id, vitals: self.own });
+    }
+
+    pub fn on_pong(&mut self, from: NodeId, id: Unique, vitals: Vitals) {
+        let Some(peer) = self.all.get_mut(&from) else { return };
+        let too_old = id.serial < peer.least_serial || self.tick.saturating_sub(id.serial) >= DOWN_AFTER_TICKS;
+        if id.boot != self.own.boot || too_old {
+            return;
+        }
+        let old = std::mem::replace(&mut peer.vitals, vitals);
+        (peer.answered, peer.least_serial) = (id.serial, id.serial + 1);
+        if old.boot != vitals.boot && old.boot != BootId::default() {
+            self.lose(from);
+            self.news.push((from, PeerNews::Restarted));
+        }
+        let peer = self.all.get_mut(&from).expect("it was just found");
+        if !std::mem::replace(&mut peer.up, true) {
+            tracing::debug!(peer = peer.info.name, "a peer is up");
+            self.news.push((from, PeerNews::Up));
+        }
+        if old.epoch != vitals.epoch {
+            self.unsaved.insert(from);
+        }
+    }
+
+    pub fn on_link_down(&mut self, node: NodeId) {
+        if let Some(peer) = self.all.get_mut(&node) {
+            (peer.least_serial, peer.ping_at) = (self.tick + 1, if peer.up { 0 } else { peer.ping_at });
+        }
+        self.lose(node);
+    }
+
+    fn lose(&mut self, node: NodeId) {
+        let peer = self.all.get_mut(&node).filter(|peer| peer.up);
+        self.news.push((node, PeerNews::Lost { was_up: peer.is_some() }));
+        let Some(peer) = peer else { return };
+        peer.up = false;
+        if self.tick < peer.watched_until {
+            tracing::info!(peer = peer.info.name, "a peer has stopped answering");
+        }
+    }
+
+    pub fn take_news(&mut self) -> Vec<(NodeId, PeerNews)> {
+        std::mem::take(&mut self.news)
+    }
+
+    /// The peers whose address or epoch has changed, with `None` for one that has been forgotten.
+    pub(super) fn take_changes(&mut self) -> Vec<(NodeId, Option<(NodeInfo, Epoch)>)> {
+        let known = |node| self.all.get(&node).map(|peer| (peer.info.clone(), peer.vitals.epoch));
+        std::mem::take(&mut self.unsaved).into_iter().map(|node| (node, known(node))).collect()
+    }
+
+    pub fn drain_effects(&mut self) -> impl Iterator<Item = Effect> {
+        self.effects.drain(..)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_one_peer() -> (Peers, NodeId) {
+        let info = NodeInfo { name: "n2".into(), ..NodeInfo::default() };
+        let (own, node) = (Vitals { boot: BootId(1), ..Vitals::default() }, info.id());
+        let mut peers = Peers::new(NodeId::of("n1"), own, vec![(info, Epoch(7))]);
+        peers.watch(node);
+        (peers, node)
+    }
+
+    fn last_ping(peers: &mut Peers) -> Unique {
+        let ping =
+            |effect| if let Effect::Send { message: Message::Ping { id }, .. } = effect { Some(id) } else { None };
+        peers.drain_effects().filter_map(ping).last().expect("it is being pinged")
+    }
+
+    fn vitals(boot: u64) -> Vitals {
+        Vitals { boot: BootId(boot), epoch: Epoch(7), ..Vitals::default() }
+    }
+
+    #[test]
+    fn a_peer_is_up_from_its_pong_until_it_has_been_silent() {
+        let (mut peers, node) = with_one_peer();
+        let ping = last_ping(&mut peers);
+        peers.on_pong(node, ping, vitals(2));
+        assert_eq!(peers.take_news(), [(node, PeerNews::Up)]);
+        (1..DOWN_AFTER_TICKS).for_each(|_| peers.on_tick(false, 0, false));
+        assert!(peers.is_up(node));
+        peers.on_tick(false, 0, false);
+        assert_eq!(peers.take_news(), [(node, PeerNews::Lost { was_up: true })]);
+        assert!(peers.take_changes().is_empty());
+    }
+
+    #[test]
+    fn a_pong_from_before_a_broken_link_proves_nothing() {
+        let (mut peers, node) = with_one_peer();
+        let ping = last_ping(&mut peers);
+        peers.on_link_down(node);
+        peers.on_pong(node, ping, vitals(2));
+        assert!(!peers.is_up(node));
+    }
+
+    #[test]
+    fn a_quick_restart_is_noticed() {
+        let (mut peers, node) = with_one_peer();
+        for boot in [2, 3] {
+            peers.take_news();
+            (0..PING_TICKS).for_each(|_| peers.on_tick(false, 0, false));
+            let ping = last_ping(&mut peers);
+            peers.on_pong(node, ping, vitals(boot));
+        }
+        let news: Vec<_> = peers.take_news().into_iter().map(|(_, news)| news).collect();
+        assert_eq!(news, [PeerNews::Lost { was_up: true }, PeerNews::Restarted, PeerNews::Up]);
+    }
+}

@@ -1,0 +1,67 @@
+//! Linearizable reads, on any replica, without clocks.
+//!
+//! After a read begins, the replica hears the leader's commit index, and hears from a majority that none of them
+//! has passed the leader's term. Every write acknowledged before the read is then at or below that index. The
+//! replica answers at once if it has applied all of those that touch the keys, and otherwise refuses.
+
+use crate::{
+    cx::Cx,
+    recovery::Repair,
+    replicas::{Replicas, settle},
+    task::{FIND_WITHIN, Served, survive},
+};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use oncekv_replication::{Surroundings, confirmed_commit};
+use oncekv_types::{Error, Key, RangeId, Response, Span};
+use oncekv_wire::{Op, Refusal, Reply};
+
+/// This node's part in confirming a read.
+pub fn sight(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusal> {
+    replicas.get(range).and_then(|replica| replica.group().sight()).map(Reply::Sight).ok_or(Refusal::Elsewhere(None))
+}
+
+/// Returns the first range's part of the span. Until the caller's next `await`, the index holds every write to
+/// that part that was committed before this call.
+pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
+    let (range, mut sights, asked) = cx.with(|replicas, env| {
+        let replica = replicas.owner(&span.start).filter(|replica| replica.serves());
+        let led = replica.and_then(|replica| Some((replica.group(), replica.group().leader()?)));
+        let (group, leader) = led.ok_or_else(|| env.elsewhere(&span.start))?;
+        let range = group.range().clone();
+        let two_suffice = leader != env.id && range.has_quorum(|node| node == leader || node == env.id);
+        let needed = range.voters().filter(|&node| node != env.id && (node == leader || !two_suffice));
+        let asked: Vec<_> = needed.filter(|&node| env.peers.is_up(node)).collect();
+        Served::Ok((range, Vec::from_iter(group.sight().map(|sight| (env.id, sight))), asked))
+    })?;
+    let (id, deadline) = (range.id, cx.now() + FIND_WITHIN / 2);
+    let ask = |node| async move { (node, cx.call(node, Op::Sight(id), deadline).await) };
+    let mut answers: FuturesUnordered<_> = asked.into_iter().map(ask).collect();
+    loop {
+        if let Some(commit) = confirmed_commit(&range, &sights) {
+            return cx.with(|replicas, env| settle::current_part(replicas, env, id, span, commit));
+        }
+        let Some((node, answer)) = answers.next().await else { return Err(cx.elsewhere(&span.start)) };
+        if let Some(Reply::Sight(sight)) = survive(answer)? {
+            sights.push((node, sight));
+        }
+    }
+}
+
+/// With the value, if there is room for it.
+pub async fn get(cx: &Cx, repair: &Repair, key: Key, room_bytes: Option<u32>) -> Served<Response> {
+    cx.warm([&key]).await?;
+    confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
+    let Some(record) = cx.env(|env| env.store.view().item(&key))? else { return Ok(Response::Absent) };
+    if room_bytes < Some(record.item.fingerprint.size_bytes) {
+        return Ok(Response::Found { item: record.item, value: None });
+    }
+    if let Some(value) = repair.read_or_fetch(vec![record.locate(&key)]).await?.remove(0) {
+        return Ok(Response::Found { item: record.item, value: Some(value) });
+    }
+    // Peers keep only current values, so it is lost only if the leader still has this version.
+    cx.with(|replicas, env| {
+        let unchanged = env.store.view().item(&key)?.is_some_and(|now| now.item.version == record.item.version);
+        let leads = replicas.owner(&key).is_some_and(|replica| replica.group().is_leader());
+        Err(if unchanged && leads { Error::Unreadable.into() } else { env.elsewhere(&key) })
+    })
+}

@@ -1,0 +1,138 @@
+//! What a node stores beside its keys. Ballots go into the log; the rest becomes durable with a checkpoint.
+
+use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_replication::Ballot;
+use oncekv_storage::{Result, Shelf, Store, View, log::Lsn};
+use oncekv_types::{Epoch, NodeId, NodeInfo, RangeId, ReplicaId, format};
+use oncekv_wire::{RangeState, Receipt};
+
+/// The first byte of a key in the node's table. An id follows, big-endian.
+#[derive(Clone, Copy)]
+enum Tag {
+    /// By node: a [`SavedPeer`].
+    Peer = b'p' as isize,
+    /// By range: a [`SavedReplica`].
+    Replica = b'r' as isize,
+    /// By range: the least id that a new replica here may have, so that a late message can't revive a removed one.
+    Tombstone = b't' as isize,
+}
+
+impl Tag {
+    fn key(self, id: u64) -> [u8; 9] {
+        let mut key = [self as u8; 9];
+        key[1..].copy_from_slice(&id.to_be_bytes());
+        key
+    }
+
+    fn load<T: for<'b> Decode<'b, ()>>(self, view: &View) -> Result<Vec<T>> {
+        view.shelf(Shelf::Node, &[self as u8], &[self as u8 + 1])
+            .map(|row| row.map(|(_, record): (_, Bytes)| dec(&record)))
+            .collect()
+    }
+}
+
+fn dec<T: for<'b> Decode<'b, ()>>(bytes: &Bytes) -> T {
+    format::decode(bytes).expect("TEMPORARY")
+}
+
+#[derive(Encode, Decode, CborLen)]
+struct SavedPeer {
+    #[n(0)]
+    info: NodeInfo,
+    #[n(1)]
+    epoch: Epoch,
+}
+
+#[derive(Encode, Decode, CborLen)]
+pub struct SavedReplica {
+    #[n(0)]
+    pub id: ReplicaId,
+    #[n(1)]
+    pub state: RangeState,
+    /// False while it is copying its range.
+    #[n(2)]
+    pub complete: bool,
+    #[n(3)]
+    pub keys: i64,
+    #[n(4)]
+    pub bytes: i64,
+    #[n(5)]
+    pub estimated: bool,
+}
+
+pub fn load_peers(view: &View) -> Result<Vec<(NodeInfo, Epoch)>> {
+    Ok(Tag::Peer.load(view)?.into_iter().map(|SavedPeer { info, epoch }| (info, epoch)).collect())
+}
+
+/// `None` forgets the node.
+pub fn save_peer(store: &mut Store, node: NodeId, known: Option<(NodeInfo, Epoch)>) {
+    match known {
+        Some((info, epoch)) => {
+            store.shelve(Shelf::Node, &Tag::Peer.key(node.0), &format::encode(&SavedPeer { info, epoch }))
+        }
+        None => store.unshelve(Shelf::Node, &Tag::Peer.key(node.0)),
+    }
+}
+
+pub fn load_replicas(view: &View) -> Result<Vec<SavedReplica>> {
+    Tag::Replica.load(view)
+}
+
+pub fn save_replica(store: &mut Store, replica: &SavedReplica) {
+    store.shelve(Shelf::Node, &Tag::Replica.key(replica.state.range.id.0), &format::encode(replica));
+}
+
+pub fn remove_replica(store: &mut Store, range: RangeId) {
+    store.unshelve(Shelf::Node, &Tag::Replica.key(range.0));
+}
+
+pub fn save_tombstone(store: &mut Store, range: RangeId, least_next: ReplicaId) {
+    store.shelve(Shelf::Node, &Tag::Tombstone.key(range.0), &format::encode(&least_next));
+}
+
+/// The least id that a new replica of the range may have here.
+pub fn least_replica(store: &Store, range: RangeId) -> Result<ReplicaId> {
+    let tombstone = store.view().shelved(Shelf::Node, &Tag::Tombstone.key(range.0))?.map(|it: Bytes| dec(&it));
+    Ok(tombstone.max(ballot(store, range).map(|ballot| ballot.replica)).unwrap_or_default())
+}
+
+/// `None` if the group has never written one.
+pub fn ballot(store: &Store, range: RangeId) -> Option<Ballot> {
+    let stored = &store.groups().get(&range)?.ballot;
+    (!stored.is_empty()).then(|| format::decode(stored).expect("every ballot was checked when the node opened"))
+}
+
+pub fn append_ballot(store: &mut Store, range: RangeId, ballot: &Ballot) -> Lsn {
+    store.append_ballot(range, format::encode(ballot))
+}
+
+pub fn receipt(view: &View, key: &[u8]) -> Result<Option<Receipt>> {
+    Ok(view.shelved(Shelf::Receipts, key)?.map(|it: Bytes| dec(&it)))
+}
+
+/// From `start` to before `end`.
+pub fn receipts<'a>(
+    view: &'a View,
+    start: &[u8],
+    end: &[u8],
+) -> impl Iterator<Item = Result<(Bytes, Receipt)>> + use<'a> {
+    view.shelf(Shelf::Receipts, start, end).map(|row| row.map(|(key, it): (_, Bytes)| (key, dec(&it))))
+}
+
+pub fn save_receipt(store: &mut Store, key: &[u8], receipt: &Receipt) {
+    store.shelve(Shelf::Receipts, key, &format::encode(receipt));
+}
+
+pub fn remove_receipt(store: &mut Store, key: &[u8]) {
+    store.unshelve(Shelf::Receipts, key);
+}
+
+/// Some rows, and the key of the one after them.
+pub type Page<K, V> = (Vec<(K, V)>, Option<K>);
+
+pub fn page<K, V>(rows: impl Iterator<Item = Result<(K, V)>>, limit: usize) -> Result<Page<K, V>> {
+    let mut rows = rows.take(limit + 1).collect::<Result<Vec<_>>>()?;
+    let next = rows.drain(limit.min(rows.len())..).next().map(|(key, _)| key);
+    Ok((rows, next))
+}

@@ -1,0 +1,112 @@
+//! The leader's side of catch-up: a snapshot of a range's keys and versions, listed a page at a time.
+//!
+//! It pins no value. One that is overwritten meanwhile is simply not sent: the entries after the snapshot replace it.
+
+use crate::{
+    cx::Cx,
+    records::page,
+    replicas::receipts,
+    task::{Fail, Served, Shared},
+};
+use bytes::Bytes;
+use oncekv_storage::View;
+use oncekv_types::{Key, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
+use oncekv_wire::Reply;
+use std::{collections::BTreeMap, time::Duration};
+
+const IDLE_AT_MOST: Duration = Duration::from_secs(60);
+/// After the last page, for the follower to make its copy durable and ask for entries.
+const AFTERWARDS: Duration = Duration::from_secs(5);
+
+struct Snapshot {
+    range: RangeId,
+    index: u64,
+    expires: Moment,
+    replica: ReplicaId,
+    /// The follower, until it has had the last page.
+    reader: Option<NodeId>,
+    span: Span,
+    view: View,
+}
+
+pub struct Snapshots {
+    cx: Cx,
+    open: Shared<BTreeMap<Unique, Snapshot>>,
+}
+
+impl Snapshots {
+    pub fn new(cx: Cx) -> Self {
+        Self { cx, open: Shared::default() }
+    }
+
+    pub fn on_tick(&self, now: Moment) {
+        self.open.with(|open| open.retain(|_, snapshot| now < snapshot.expires));
+    }
+
+    /// The entries after this one are what a follower will need once it has caught up.
+    pub fn needed_after(&self, range: RangeId) -> Option<u64> {
+        self.open.with(|open| open.values().filter(|it| it.range == range).map(|snapshot| snapshot.index).min())
+    }
+
+    pub fn open(&self, range: RangeId, replica: ReplicaId, least_index: u64) -> Served<Reply> {
+        self.cx.with(|replicas, env| {
+            let own = replicas.get(range).filter(|own| own.group().is_leader());
+            let state =
+                own.map(|own| own.state()).filter(|state| state.applied.index >= least_index).ok_or(Fail::Lost)?;
+            let member = state.range.members.iter().find(|member| member.replica == replica).ok_or(Fail::Lost)?;
+            let snapshot = Snapshot {
+                range,
+                index: state.applied.index,
+                expires: env.now.moment + IDLE_AT_MOST,
+                replica,
+                reader: Some(member.node),
+                span: state.range.span.clone(),
+                view: env.store.view().clone(),
+            };
+            // A repeat of this message takes another snapshot, so each has a name that only its own answer carries.
+            let id = env.unique();
+            self.open.with(|open| {
+                open.retain(|_, old| (old.range, old.replica) != (range, replica));
+                open.insert(id, snapshot);
+            });
+            Ok(Reply::Source(id, Box::new(state)))
+        })
+    }
+
+    /// A follower is fetching values from here on. At its pace, one page's may take long.
+    pub fn keep(&self, follower: NodeId, key: &Key) {
+        let expires = self.cx.now() + IDLE_AT_MOST;
+        let is_read = |snapshot: &&mut Snapshot| snapshot.reader == Some(follower) && snapshot.span.contains(key);
+        self.open.with(|open| open.values_mut().filter(is_read).for_each(|snapshot| snapshot.expires = expires));
+    }
+
+    pub async fn list_items(&self, id: Unique, from: Key) -> Served<Reply> {
+        let (view, span, limit) = self.use_snapshot(id)?;
+        let list = move |view: &View| {
+            page(view.items(&span.from(&from)).map(|row| row.map(|(key, record)| (key, record.item))), limit)
+        };
+        let (items, next) = self.cx.read_index(&view, list).await?;
+        Ok(Reply::Items { items, next })
+    }
+
+    pub async fn list_receipts(&self, id: Unique, from: Bytes) -> Served<Reply> {
+        let (view, span, limit) = self.use_snapshot(id)?;
+        let list = move |view: &View| page(receipts::within(view, &span, &from), limit);
+        let (receipts, next) = self.cx.read_index(&view, list).await?;
+        if next.is_none() {
+            let expires = self.cx.now() + AFTERWARDS;
+            self.open.with(|open| open.get_mut(&id).map(|ended| (ended.expires, ended.reader) = (expires, None)));
+        }
+        Ok(Reply::Receipts { receipts, next })
+    }
+
+    /// Also gives the length of a page.
+    fn use_snapshot(&self, id: Unique) -> Served<(View, Span, usize)> {
+        let (now, limit) = self.cx.env(|env| (env.now.moment, env.settings.step_keys));
+        self.open.with(|open| {
+            let snapshot = open.get_mut(&id).ok_or(Fail::Lost)?;
+            snapshot.expires = now + IDLE_AT_MOST;
+            Ok((snapshot.view.clone(), snapshot.span.clone(), limit))
+        })
+    }
+}

@@ -1,0 +1,166 @@
+//! Applies committed entries. A put only points its key at the value that the log has already written.
+
+use super::{
+    merge, receipts, split,
+    table::{Notice, Replicas},
+    watchers::Fate,
+};
+use crate::{env::Env, records};
+use oncekv_replication::{Command, Proposal, WriteCommand};
+use oncekv_storage::{Place, Result};
+use oncekv_types::{Descriptor, Item, Outcome, Position, RangeId, Version};
+use oncekv_wire::{Merge, Receipt};
+
+pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
+    loop {
+        let replica = replicas.at(range);
+        let term_before = replica.group.applied().term;
+        let Some((position, command)) = replica.group.take_committed() else { return Ok(()) };
+        replica.note_applied();
+        if position.term > term_before {
+            replica.watchers.void_before(position.term);
+        }
+        let place = env.store.take_entry(range, position.index);
+        let Some(proposal) = Proposal::decode(&command) else { continue };
+        let watcher = replica.watchers.take(proposal.id);
+        let fate = apply(replicas, env, range, position, proposal, place)?;
+        if let Some(watcher) = watcher {
+            watcher.send(fate).ok();
+        }
+    }
+}
+
+fn apply(
+    replicas: &mut Replicas,
+    env: &mut Env,
+    range: RangeId,
+    position: Position,
+    Proposal { command, id }: Proposal,
+    place: Place,
+) -> Result<Fate> {
+    let replica = replicas.at(range);
+    let current = |generation| !replica.is_frozen() && generation == replica.range().generation;
+    match command {
+        Command::Write(write) if !replica.is_frozen() && replica.range().span.contains(&write.key) => {
+            return apply_write(replicas, env, range, id, write, place);
+        }
+        Command::Write(_) => {
+            env.store.discard(place);
+            return Ok(Fate::Void);
+        }
+        Command::Barrier => {}
+        Command::Check(span) if !replica.is_frozen() => {
+            let span = span.intersection(&replica.range().span);
+            let (pin, view) = env.store.pin(span.clone());
+            replica.group.announce_commit();
+            replicas.notify(Notice::Check { id, span, pin, view });
+        }
+        Command::Age { generation, from } if current(generation) => {
+            replica.note_aged(env.now.moment);
+            return receipts::age(&mut env.store, &replica.range().span, &from).map(|next| Fate::Aged { next });
+        }
+        command @ (Command::Reconfigure { generation, .. }
+        | Command::Split { generation, .. }
+        | Command::Intend { generation, .. }
+        | Command::Freeze { generation }
+        | Command::Absorb { generation, .. }
+        | Command::Abandon { generation })
+            if current(generation) =>
+        {
+            apply_change(replicas, env, range, position, command)?;
+        }
+        _ => return Ok(Fate::Void),
+    }
+    Ok(Fate::Applied)
+}
+
+fn apply_write(
+    replicas: &mut Replicas,
+    env: &mut Env,
+    range: RangeId,
+    version: Version,
+    write: WriteCommand,
+    place: Place,
+) -> Result<Fate> {
+    let (WriteCommand { key, put, condition, idempotency_key }, store) = (write, &mut env.store);
+    let body = put.as_ref().map(|put| put.fingerprint);
+    let receipt_key = idempotency_key.map(|text| receipts::key(&key, &text));
+    if let Some(receipt_key) = &receipt_key
+        && let Some(first) = records::receipt(store.view(), receipt_key)?
+    {
+        store.discard(place);
+        return Ok(Fate::Written(if first.body == body { first.outcome } else { Outcome::IdempotencyMismatch }));
+    }
+    let replica = replicas.at(range);
+    replica.meter.note_write(&key, body.map_or(0, |body| body.size_bytes.into()));
+    let old = store.view().item(&key)?;
+    let (old_item, current) = (old.as_ref().map(|old| &old.item), old.as_ref().map(|old| old.item.version));
+    let outcome = match put {
+        _ if !condition.holds(current) => {
+            store.discard(place);
+            Outcome::ConditionFailed { current }
+        }
+        Some(put) => {
+            let item = Item {
+                version,
+                fingerprint: put.fingerprint,
+                modified_unix_ms: put.unix_ms,
+                attributes: put.attributes,
+                form: Default::default(),
+            };
+            replica.count_mut().replace(old_item, Some(&item));
+            store.put(&key, old.as_ref(), item, place);
+            Outcome::Stored { version, modified_unix_ms: put.unix_ms }
+        }
+        None => {
+            replica.count_mut().replace(old_item, None);
+            old.iter().for_each(|old| store.delete(&key, old));
+            Outcome::Deleted
+        }
+    };
+    replicas.guards.on_write(&key);
+    if let Some(receipt_key) = receipt_key {
+        records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false });
+    }
+    Ok(Fate::Written(outcome))
+}
+
+/// A change of bounds or members, for the range's current generation. A node has one index, so none moves a value.
+fn apply_change(
+    replicas: &mut Replicas,
+    env: &mut Env,
+    range: RangeId,
+    position: Position,
+    command: Command,
+) -> Result<()> {
+    let (replica, now) = (replicas.at(range), env.now.moment);
+    let free = *replica.merge() == Merge::None;
+    let settled = free && replica.range().is_settled();
+    replica.set_steered_at(None);
+    match (command, replica.merge().clone()) {
+        (Command::Reconfigure { members, .. }, _) if free => replica.group.reconfigure(members),
+        (Command::Split { at, right, epochs, .. }, _) if settled => {
+            split::split(replicas, env, range, position, at, right, &epochs)?;
+        }
+        (Command::Intend { right, .. }, _) if settled => replica.set_merge(Merge::Absorbing(right), now),
+        (Command::Freeze { .. }, _) if settled => replica.set_merge(Merge::Frozen(position), now),
+        (Command::Absorb { frozen, .. }, Merge::Absorbing(right)) => {
+            if let Some(upper) = replicas.get_mut(right.id) {
+                upper.group.learn_commit(frozen);
+                upper.group.on_synced(env.store.synced());
+                apply_committed(replicas, env, right.id)?;
+            }
+            merge::absorb(replicas, env, range, &right, frozen);
+        }
+        (Command::Abandon { .. }, Merge::Absorbing(_)) => {
+            // A new generation, so that a late `Absorb` or `Abandon` can't meet a later intent.
+            let old = replica.range().clone();
+            replica.group.set_range(Descriptor { generation: old.generation + 1, ..old });
+            replica.set_merge(Merge::None, now);
+        }
+        _ => {}
+    }
+    replicas.at(range).group.announce_commit();
+    replicas.notify(Notice::Changed);
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! Recovery beyond the promises: makes one surviving replica the whole of its range.
+
+use super::{
+    count::Count,
+    replica::Phase,
+    settle, spares,
+    table::{NEVER_AGAIN, Replicas},
+};
+use crate::{env::Env, task::Served};
+use oncekv_types::{Descriptor, Error, Member, Position, RangeId, ReplicaId, Role, Span};
+use oncekv_wire::{Merge, RangeState};
+use rand::RngExt;
+
+/// Far enough that no descriptor or entry of the lost members can be later.
+const LEAP: u64 = 1 << 20;
+
+/// Makes a new range with the lost one's span, and whatever keys this node has there. Nothing that the lost members
+/// say, should they return, concerns it. It is durable once it is live.
+pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Served<RangeId> {
+    let outdated = |other: &Descriptor| other.generation > lost.generation;
+    let in_the_way = |other: &Descriptor| other.id != lost.id && other.span.start < lost.span.start;
+    if replicas.owners_within(&lost.span).any(|other| outdated(other) || in_the_way(other)) {
+        return Err(Error::Unavailable.into());
+    }
+    let (mut generation, mut term, mut last_index) = (lost.generation, 1, 0);
+    if let Some(replica) = replicas.get_mut(lost.id) {
+        // Any entry that it holds may have been acknowledged, even if it has since been elected itself.
+        replica.group.resign();
+        replica.group.learn_commit(replica.group.last());
+        (term, last_index) = (replica.group.term(), replica.group.last().index);
+        settle::settle(replicas, env, lost.id)?;
+    }
+    // Those entries may have split or merged it. It still gets the span that the operator was shown.
+    for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
+        generation = generation.max(other.generation);
+        if other.id != lost.id {
+            replicas.remove(env, other.id, NEVER_AGAIN);
+        }
+    }
+    let generation = generation + LEAP;
+    let replica = ReplicaId(generation);
+    // Placement is found by its range's id, so that one keeps it.
+    let id = if lost.id == RangeId::SYSTEM { lost.id } else { RangeId(env.rng.random()) };
+    if replicas.get(lost.id).is_some() {
+        replicas.remove(env, lost.id, if id == lost.id { replica } else { NEVER_AGAIN });
+    }
+    give_up_missing_values(replicas, env, &lost.span)?;
+    let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch() }];
+    let state = RangeState {
+        range: Descriptor { id, span: lost.span.clone(), generation, members },
+        // The system range's journal may still hold a commit index of its predecessor's.
+        applied: Position { term: term + 1, index: last_index + LEAP },
+        merge: Merge::None,
+    };
+    tracing::warn!(range = %lost.id, span = ?lost.span, "an operator has forced this node to stand for a lost range");
+    let phase = Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: true };
+    replicas.create(env, replica, state, phase, Count { estimated: true, ..Count::default() });
+    Ok(id)
+}
+
+/// The surviving members have had time to lend what they have. Waiting on would keep the range degraded for good.
+fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span) -> Served<()> {
+    let store = &mut env.store;
+    spares::salvage(replicas, store)?;
+    for key in store.needing_repair(span, usize::MAX)? {
+        tracing::warn!(?key, "no copy of this key's value is left; removing it");
+        let record = store.view().item(&key)?.expect("it waits for repair");
+        store.delete(&key, &record);
+    }
+    Ok(())
+}

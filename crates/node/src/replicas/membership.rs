@@ -1,0 +1,69 @@
+//! Makes and removes replicas here as descriptors show this node joining and leaving ranges.
+
+use super::{
+    count::Count,
+    replica::{Phase, Replica},
+    table::{NEVER_AGAIN, Replicas},
+};
+use crate::{env::Env, records};
+use oncekv_storage::Result;
+use oncekv_types::{Descriptor, Position, ReplicaId, Route};
+use oncekv_wire::{Merge, RangeState};
+
+/// Makes sure of a replica for a descriptor that names this node, unless it is one that has been removed.
+pub(super) fn join(replicas: &mut Replicas, env: &mut Env, range: &Descriptor) -> Result<()> {
+    let Some(member) = range.member(env.id) else { return Ok(()) };
+    match replicas.get_mut(range.id) {
+        Some(old) if old.group.replica() < member.replica => replicas.remove(env, range.id, member.replica),
+        Some(old) => {
+            let later = old.group.replica() == member.replica && old.range().generation < range.generation;
+            if later && old.phase() == Phase::Empty {
+                old.group.set_range(range.clone());
+            }
+            return Ok(());
+        }
+        None => {}
+    }
+    let allowed = member.replica >= records::least_replica(&env.store, range.id)?;
+    if allowed && superseded(env, range, member.replica).is_none() {
+        let state = RangeState { range: range.clone(), applied: Position::default(), merge: Merge::None };
+        replicas.create(env, member.replica, state, Phase::Empty, Count::default());
+    }
+    Ok(())
+}
+
+/// A later route that shows the replica to be out of its range, or the range to have been absorbed.
+fn superseded<'a>(env: &'a Env, range: &Descriptor, replica: ReplicaId) -> Option<&'a Route> {
+    let later = env.routes.find(&range.span.start).filter(|route| route.range.generation > range.generation)?;
+    let stays = later.range.id == range.id && later.range.member(env.id).is_some_and(|me| me.replica == replica);
+    (!stays).then_some(later)
+}
+
+/// Whether its lower neighbour here may be about to absorb it too, which saves a copy.
+fn awaits_absorption(replicas: &Replicas, env: &Env, upper: &Replica) -> bool {
+    let range = upper.range();
+    let absorbs = |lower: &Replica| {
+        let behind = |route: &Route| route.range.generation > lower.range().generation;
+        matches!(lower.merge(), Merge::Absorbing(right) if right.id == range.id)
+            || (lower.range().span.end == range.span.start
+                && env.routes.find(&lower.range().span.start).is_some_and(behind))
+    };
+    upper.phase().is_complete() && replicas.owner_below(&range.span.start).is_some_and(absorbs)
+}
+
+/// Removes the replicas that the routes show to be obsolete. Returns whether to look again even if no route changes.
+pub(super) fn remove_obsolete(replicas: &mut Replicas, env: &mut Env) -> bool {
+    let (mut obsolete, mut spared) = (Vec::new(), false);
+    for replica in replicas.iter() {
+        let (range, own) = (replica.range(), replica.group.replica());
+        match superseded(env, range, own) {
+            Some(later) if later.range.id == range.id => obsolete.push((range.id, ReplicaId(own.0 + 1))),
+            Some(_) if awaits_absorption(replicas, env, replica) => spared = true,
+            Some(_) => obsolete.push((range.id, NEVER_AGAIN)),
+            None if range.member(env.id).is_none() => obsolete.push((range.id, ReplicaId(own.0 + 1))),
+            None => {}
+        }
+    }
+    obsolete.iter().for_each(|&(range, least_next)| replicas.remove(env, range, least_next));
+    spared || !obsolete.is_empty()
+}

@@ -1,0 +1,29 @@
+//! This node's replicas: each a Raft group, and the state that its log has been applied to.
+//!
+//! [`Replicas`] owns them, and alone takes them through their [`Phase`]s. The other files are procedures over it.
+//! What the layers above must hear of, they take from it as [`Notice`]s.
+
+mod apply;
+mod count;
+pub mod force;
+mod guards;
+pub mod membership;
+mod merge;
+mod meter;
+pub mod open;
+pub mod receipts;
+pub mod receive;
+mod replica;
+pub mod settle;
+pub mod spares;
+mod split;
+pub mod steer;
+mod table;
+pub mod tick;
+mod watchers;
+
+pub use count::Count;
+pub use meter::boundary;
+pub use replica::{Phase, Replica};
+pub use table::{Notice, Replicas};
+pub use watchers::Fate;

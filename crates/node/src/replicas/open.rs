@@ -1,0 +1,105 @@
+//! The replicas that a node starts with: those on its disk, or a new cluster's first two.
+
+use super::{count::Count, replica::Phase, settle, table::Replicas};
+use crate::{
+    Genesis,
+    env::Env,
+    records::{self, SavedReplica},
+};
+use oncekv_replication::{Ballot, Command, Proposal};
+use oncekv_storage::{Result, disk::DiskError};
+use oncekv_types::{
+    Descriptor, Epoch, Key, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role, Route, Span,
+};
+use oncekv_wire::{Merge, RangeState};
+use std::collections::BTreeSet;
+
+/// Rebuilds the replicas of the last checkpoint, and applies what the log holds after it. Blocks.
+pub fn load(env: &mut Env) -> Result<Replicas> {
+    let entries = env.store.groups().values().flat_map(|log| &log.entries);
+    if let Some(error) = entries.clone().find_map(|entry| Proposal::check(&entry.command).err()) {
+        return Err(DiskError::Io(format!("the log is from a later release: {error}")));
+    }
+    env.store.warm_now(entries.filter_map(|entry| match Proposal::decode(&entry.command)?.command {
+        Command::Write(write) => Some(write.key),
+        _ => None,
+    }))?;
+    let mut replicas = Replicas::default();
+    for SavedReplica { id, state, complete, keys, bytes, estimated } in records::load_replicas(env.store.view())? {
+        let range = state.range.id;
+        if records::ballot(&env.store, range).is_some_and(|ballot| ballot.replica > id) {
+            // It was removed, and a later replica of the range has voted since.
+            records::remove_replica(&mut env.store, range);
+            env.store.drop_entries(range, u64::MAX);
+            continue;
+        }
+        if state.applied == Position::default() {
+            // It has never taken an entry. These were on their way to the disk when its predecessor was removed.
+            env.store.drop_entries(range, u64::MAX);
+        }
+        let phase = if complete { Phase::Live } else { Phase::Copying };
+        replicas.create(env, id, state, phase, Count { keys, bytes, estimated });
+    }
+    settle::settle_dirty(&mut replicas, env)?;
+    drop_stray_logs(&mut replicas, env)?;
+    Ok(replicas)
+}
+
+/// Deals with the logs that belong to no replica.
+fn drop_stray_logs(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+    let stray = env.store.groups().iter().filter(|(range, _)| replicas.get(**range).is_none());
+    for (range, had_entries) in stray.map(|(&range, log)| (range, !log.entries.is_empty())).collect::<Vec<_>>() {
+        let least = records::least_replica(&env.store, range)?;
+        match records::ballot(&env.store, range).filter(|ballot| ballot.replica >= least) {
+            None => env.store.drop_group(range),
+            // Entries without a state are of no use, but the replica may have acknowledged them.
+            Some(ballot) if had_entries => {
+                env.store.drop_entries(range, u64::MAX);
+                records::append_ballot(&mut env.store, range, &Ballot { cleared: Epoch::default(), ..ballot });
+                replicas.distrust(range);
+            }
+            Some(_) => {}
+        }
+    }
+    Ok(())
+}
+
+/// Makes a new cluster's two ranges, if this run is one of those that founded it. Blocks.
+pub fn found(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) -> Result<()> {
+    genesis.founders.iter().for_each(|(info, _)| env.peers.meet(info.clone(), false));
+    let named = genesis.founders.iter().any(|(info, boot)| info.id() == env.id && Epoch(boot.0) == env.store.epoch());
+    if named && replicas.iter().len() == 0 && env.store.groups().is_empty() {
+        make_first_ranges(replicas, env, genesis);
+    }
+    // Once this returns the node counts as having run, and founders that all forgot would have no ranges.
+    env.save_peers();
+    replicas.save(&mut env.store);
+    env.store.checkpoint_now()?;
+    replicas.on_checkpoint(env.store.checkpointed());
+    Ok(())
+}
+
+fn make_first_ranges(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) {
+    let mut hosts = BTreeSet::new();
+    let apart = genesis.founders.iter().filter(|(NodeInfo { host, .. }, _)| hosts.insert(host)).take(REPLICAS);
+    let members: Vec<_> = (1..)
+        .zip(apart)
+        .map(|(replica, (info, boot))| Member {
+            node: info.id(),
+            replica: ReplicaId(replica),
+            role: Role::Voter,
+            born: Epoch(boot.0),
+        })
+        .collect();
+    let system = Span::system();
+    let rest = Span { start: system.end.clone(), end: Key::END };
+    for (id, span) in [(RangeId::SYSTEM, system), (RangeId(2), rest)] {
+        let range = Descriptor { id, span, generation: REPLICAS as u64, members: members.clone() };
+        env.learn(&Route { range: range.clone(), term: 0, leader: None });
+        if let Some(&Member { replica, .. }) = range.member(env.id) {
+            let state = RangeState { range, applied: Position { term: 1, index: 1 }, merge: Merge::None };
+            let phase = Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: false };
+            replicas.create(env, replica, state, phase, Count::default());
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Hands a peer's message to its group, first making the replica if the message introduces it.
+
+use super::{
+    membership, merge, settle,
+    table::{Notice, Replicas},
+};
+use crate::{
+    env::{Env, PeerNews},
+    records,
+};
+use oncekv_replication::Proposal;
+use oncekv_storage::Result;
+use oncekv_types::{NodeId, Route};
+use oncekv_wire::{Body, GroupMessage, Message};
+use std::collections::VecDeque;
+
+/// The disk must have room for the message's values.
+pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message: GroupMessage) -> Result<()> {
+    let range = message.range;
+    take_descriptor(replicas, env, from, &message)?;
+    let mut values = VecDeque::new();
+    if let Body::Append { after, commit, entries } = &mut message.body {
+        if let Some(error) = entries.iter().find_map(|entry| Proposal::check(&entry.command).err()) {
+            tracing::error!(%range, %error, "refusing entries from a later release; upgrade this node");
+            return Ok(());
+        }
+        let too_soon = (after.index + 1..).zip(&mut *entries).position(|(index, entry)| {
+            let Some(Proposal { command, id }) = Proposal::decode(&entry.command) else { return false };
+            values.extend(entry.value.take().map(|value| (id, value)));
+            !merge::may_take(replicas, env, range, &command, index <= *commit)
+        });
+        entries.truncate(too_soon.unwrap_or(entries.len()));
+    }
+    let Some(replica) = replicas.get_mut(range).filter(|replica| replica.group.replica() == message.to) else {
+        if matches!(message.body, Body::Inquire { .. }) && message.to < records::least_replica(&env.store, range)? {
+            let gone =
+                GroupMessage { from: message.to, to: message.from, descriptor: None, body: Body::Gone, ..message };
+            env.peers.send(from, Message::Group(gone));
+        }
+        return Ok(());
+    };
+    let repairing = match message.body {
+        Body::Beat { .. } => !env.store.needing_repair(&replica.range().span, 1)?.is_empty(),
+        _ => false,
+    };
+    if replica.group.receive(from, message, &env.peers, repairing) {
+        replicas.notify(Notice::Behind { range, leader: from });
+    }
+    settle::persist(replicas, env, range, values);
+    replicas.touch(range);
+    Ok(())
+}
+
+/// Learns from the sender's descriptor, and tells the sender of a later one.
+fn take_descriptor(replicas: &mut Replicas, env: &mut Env, from: NodeId, message: &GroupMessage) -> Result<()> {
+    let Some(range) = message.descriptor.as_deref() else { return Ok(()) };
+    let leads = matches!(message.body, Body::Beat { .. });
+    env.learn(&Route {
+        range: range.clone(),
+        term: if leads { message.term } else { 0 },
+        leader: leads.then_some(from),
+    });
+    membership::join(replicas, env, range)?;
+    if let Some(later) = env.routes.find(&range.span.start).filter(|route| route.range.generation > range.generation) {
+        env.peers.send(from, Message::Route(later.clone()));
+    }
+    Ok(())
+}
+
+pub fn on_peer_news(replicas: &mut Replicas, node: NodeId, news: PeerNews) {
+    match news {
+        PeerNews::Lost { was_up: true } => replicas.iter_mut().for_each(|replica| replica.group.on_down(node)),
+        PeerNews::Restarted => replicas.iter_mut().for_each(|replica| replica.group.on_restart(node)),
+        PeerNews::Up | PeerNews::Lost { was_up: false } => {}
+    }
+}

@@ -1,0 +1,231 @@
+//! One replica, and the phases of its life.
+
+use super::{count::Count, meter::Meter, watchers::Watchers};
+use oncekv_replication::Group;
+use oncekv_types::{Descriptor, Moment, NodeId, Route, Unique};
+use oncekv_wire::{Merge, RangeState};
+use std::time::Duration;
+
+/// Entries that have waited this long, with none committing, are stuck. A change is then proposed again.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// ```text
+/// Empty ──► Copying ──► AwaitingCheckpoint ──► Live
+///   │          ▲                                │ ▲
+///   │          └── too far behind ──────────────┘ │
+///   └── its parent here applies the split ────────┘
+/// ```
+///
+/// A replica votes in every phase, and can be removed in any. Only a live one takes and applies entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// It has only been told that it is a member, and owns no keys.
+    Empty,
+    /// It owns its span, but is copying the difference, so its keys are of no one point in time.
+    Copying,
+    /// Its state is complete, but no entry gave it that state, so only a checkpoint can make it durable.
+    AwaitingCheckpoint {
+        number: u64,
+        /// An operator made it. It writes and says nothing yet, so a crash leaves no trace of it.
+        forced: bool,
+    },
+    Live,
+}
+
+impl Phase {
+    /// Whether its keys are the range's, as of its applied entry.
+    pub fn is_complete(self) -> bool {
+        matches!(self, Self::AwaitingCheckpoint { .. } | Self::Live)
+    }
+
+    fn may_become(self, next: Self) -> bool {
+        match next {
+            Self::Empty => false,
+            Self::Copying => true,
+            Self::AwaitingCheckpoint { .. } => self == Self::Copying,
+            Self::Live => matches!(self, Self::Empty | Self::AwaitingCheckpoint { .. }),
+        }
+    }
+}
+
+pub struct Replica {
+    pub(super) group: Group,
+    pub(super) meter: Meter,
+    pub(super) watchers: Watchers,
+    phase: Phase,
+    merge: Merge,
+    count: Count,
+    shape: Unique,
+    /// Whether the next checkpoint must save it.
+    unsaved: bool,
+    merge_changed_at: Moment,
+    /// Receipts are aged no sooner than a lifetime after this.
+    aged_at: Moment,
+    /// The generation, term and leader last put into the route table.
+    announced: (u64, u64, Option<NodeId>),
+    /// The commit index, and when it last rose or had no entry after it.
+    progress: (u64, Moment),
+    /// When it proposed a change of bounds or members, unless one has been applied since.
+    steered_at: Option<Moment>,
+    /// The generation at which placement found it too large to balance.
+    halve_at: Option<u64>,
+}
+
+impl Replica {
+    pub(super) fn new(mut group: Group, phase: Phase, merge: Merge, count: Count, shape: Unique, now: Moment) -> Self {
+        group.set_whole(phase == Phase::Live);
+        Self {
+            group,
+            meter: Meter::default(),
+            watchers: Watchers::default(),
+            phase,
+            merge,
+            count,
+            shape,
+            unsaved: true,
+            merge_changed_at: now,
+            aged_at: now,
+            announced: (0, 0, None),
+            progress: (0, now),
+            steered_at: None,
+            halve_at: None,
+        }
+    }
+
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
+    pub fn range(&self) -> &Descriptor {
+        self.group.range()
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.phase
+    }
+
+    pub fn merge(&self) -> &Merge {
+        &self.merge
+    }
+
+    pub fn count(&self) -> Count {
+        self.count
+    }
+
+    pub fn meter(&self) -> &Meter {
+        &self.meter
+    }
+
+    /// Changes whenever its keys change other than by a write, so that a task can tell if its work still applies.
+    pub fn shape(&self) -> Unique {
+        self.shape
+    }
+
+    pub fn state(&self) -> RangeState {
+        RangeState { range: self.range().clone(), applied: self.group.applied(), merge: self.merge.clone() }
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.phase == Phase::Live
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.merge, Merge::Frozen(_))
+    }
+
+    /// If so it has nothing to copy, and must not start to: a merge may be counting on it.
+    pub fn holds_last_state(&self) -> bool {
+        self.phase.is_complete() && self.is_frozen()
+    }
+
+    /// Whether it may answer for its keys, once the answer has been confirmed.
+    pub fn serves(&self) -> bool {
+        self.is_live() && !self.group.is_in_doubt() && !self.is_frozen()
+    }
+
+    /// How long its log has had uncommitted entries, with none of them committing.
+    pub fn stuck_for(&self, now: Moment) -> Duration {
+        if self.group.committed() == self.progress.0 { now - self.progress.1 } else { Duration::ZERO }
+    }
+
+    pub fn is_stuck(&self, now: Moment) -> bool {
+        self.stuck_for(now) > PATIENCE
+    }
+
+    /// Whether it leads, and no change of bounds or members that it has proposed is still likely to apply.
+    pub(super) fn may_steer(&self, now: Moment) -> bool {
+        self.group.takes_changes() && self.steered_at.is_none_or(|at| now - at >= PATIENCE)
+    }
+
+    pub fn is_to_be_halved(&self) -> bool {
+        self.halve_at == Some(self.range().generation)
+    }
+
+    /// Only the table of replicas calls this, since it tracks who owns which keys.
+    pub(super) fn enter(&mut self, phase: Phase) {
+        assert!(self.phase.may_become(phase), "{:?} can't go from {:?} to {phase:?}", self.range(), self.phase);
+        if phase == Phase::Copying {
+            // It will skip entries, so nobody can learn their fate here.
+            self.watchers = Watchers::default();
+        }
+        self.group.set_whole(phase == Phase::Live);
+        (self.phase, self.unsaved) = (phase, true);
+    }
+
+    /// Its keys have changed other than by a write.
+    pub(super) fn reshape(&mut self, shape: Unique, count: Count) {
+        (self.shape, self.count, self.unsaved) = (shape, count, true);
+    }
+
+    pub(super) fn count_mut(&mut self) -> &mut Count {
+        self.unsaved = true;
+        &mut self.count
+    }
+
+    pub(super) fn set_merge(&mut self, merge: Merge, now: Moment) {
+        (self.merge, self.merge_changed_at) = (merge, now);
+    }
+
+    pub(super) fn merge_changed_at(&self) -> Moment {
+        self.merge_changed_at
+    }
+
+    pub(super) fn note_applied(&mut self) {
+        self.unsaved = true;
+    }
+
+    /// Returns whether a checkpoint has to save it, and takes that as done.
+    pub(super) fn take_unsaved(&mut self) -> bool {
+        std::mem::take(&mut self.unsaved) && self.phase != Phase::Empty
+    }
+
+    pub(super) fn aged_at(&self) -> Moment {
+        self.aged_at
+    }
+
+    pub(super) fn note_aged(&mut self, now: Moment) {
+        self.aged_at = now;
+    }
+
+    pub(super) fn set_steered_at(&mut self, at: Option<Moment>) {
+        self.steered_at = at;
+    }
+
+    pub(super) fn order_halving(&mut self) {
+        self.halve_at = Some(self.range().generation);
+    }
+
+    /// Call each tick. With `afresh`, the time that it has been stuck starts again.
+    pub(super) fn note_progress(&mut self, now: Moment, afresh: bool) {
+        let committed = self.group.committed();
+        if afresh || committed == self.group.last().index || committed != self.progress.0 {
+            self.progress = (committed, now);
+        }
+    }
+
+    /// Its route, if that has changed since the last call.
+    pub(super) fn take_new_route(&mut self) -> Option<Route> {
+        let current = (self.range().generation, self.group.term(), self.group.leader());
+        (std::mem::replace(&mut self.announced, current) != current).then(|| self.group.route())
+    }
+}

@@ -1,0 +1,152 @@
+//! What a leader does about its range's bounds, members and leadership, by itself or on placement's orders.
+
+use super::{
+    merge,
+    replica::Replica,
+    table::{Notice, Replicas},
+};
+use crate::{TICK, env::Env};
+use oncekv_replication::{Command, Proposal, Step, Surroundings};
+use oncekv_types::{Key, NodeId, Order, RangeId};
+use oncekv_wire::Merge;
+use rand::RngExt;
+use std::time::Duration;
+
+/// How long a leader waits for followers with full disks to take an entry.
+const FULL_PATIENCE: Duration = Duration::from_secs(2);
+const FULL_ASIDE_TICKS: u64 = 20;
+/// Long enough for a leader with a damaged entry to ask the others for their logs, and for one of them to be elected.
+const DAMAGED_ASIDE_TICKS: u64 = 50;
+
+/// Call each tick, for a range that this node leads.
+pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
+    let (replica, now) = (replicas.at(range), env.now.moment);
+    if unstick(replica, env) {
+        return replicas.touch(range);
+    }
+    let (generation, term) = (replica.range().generation, replica.group.term());
+    if now - replica.aged_at() >= env.settings.receipt_life && replica.group.applied().term == term {
+        replica.note_aged(now);
+        replicas.notify(Notice::AgeReceipts { range, generation, term });
+    }
+    let replica = replicas.get(range).expect("it leads");
+    let gone_ticks = env.settings.repair_after.div_duration_f64(TICK) as u64;
+    let step = match replica.merge() {
+        _ if env.peers.own().stopping => Some(Step::HandOver),
+        _ if !replica.may_steer(now) => None,
+        Merge::Absorbing(right) => merge::next_command(replicas, env, generation, right).map(Step::Propose),
+        Merge::None if !replica.range().is_settled() => {
+            replica.group.next_step(&env.peers, |node| env.peers.silent_ticks(node) > gone_ticks)
+        }
+        Merge::None | Merge::Frozen(_) => None,
+    };
+    step.into_iter().for_each(|step| take_step(replicas, env, range, step));
+}
+
+/// For entries that don't commit, though a majority can be reached. Returns true if it has stopped leading.
+fn unstick(replica: &mut Replica, env: &Env) -> bool {
+    let (now, peers) = (env.now.moment, &env.peers);
+    if peers.own().stalled && replica.range().has_quorum(|node| peers.is_able(node)) {
+        // Its entries can't commit, and each one that it sends puts off the others' election.
+        replica.group.resign();
+        return true;
+    }
+    if replica.is_stuck(now) {
+        // If a split's new range exists, the split is committed. Followers that hold that range can't copy this
+        // one as it was before, and so can't help to commit it again.
+        let has_happened = |command: &[u8]| match Proposal::decode(command).map(|proposal| proposal.command) {
+            Some(Command::Split { at, right, .. }) => env.routes.find(&at).is_some_and(|route| route.range.id == right),
+            _ => false,
+        };
+        let split = replica.group.uncommitted().find(|(_, command)| has_happened(command)).map(|(at, _)| at);
+        split.into_iter().for_each(|position| replica.group.adopt_commit(position));
+    }
+    let is_full = |node| node != env.id && peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes == 0);
+    let blocked = replica.stuck_for(now) > FULL_PATIENCE && replica.range().voters().any(is_full);
+    if blocked {
+        // Under another leader, the entry that they have no room for is dropped, and deletes get through.
+        replica.group.stand_aside(peers, FULL_ASIDE_TICKS);
+        replica.note_progress(now, true);
+    }
+    blocked
+}
+
+/// The leader can't send a voter this uncommitted entry, as its value is damaged.
+pub fn give_way(replicas: &mut Replicas, env: &Env, range: RangeId, index: u64) {
+    tracing::warn!(%range, "an uncommitted value is damaged; letting another replica lead");
+    let group = &mut replicas.at(range).group;
+    group.note_unreadable(index);
+    group.stand_aside(&env.peers, DAMAGED_ASIDE_TICKS);
+    replicas.touch(range);
+}
+
+/// Whether it leads, and no change of its bounds or members is under way.
+pub fn may_reshape(replica: &Replica, env: &Env) -> bool {
+    replica.may_steer(env.now.moment)
+        && *replica.merge() == Merge::None
+        && replica.range().is_settled()
+        && replica.group.has_working_quorum(&env.peers)
+}
+
+/// The member that would best take over from this node.
+pub fn successor(replica: &Replica, env: &Env) -> Option<NodeId> {
+    replica.group.successor(&env.peers, |node| env.peers.vitals(node).is_some_and(|vitals| !vitals.stopping))
+}
+
+fn take_step(replicas: &mut Replicas, env: &mut Env, range: RangeId, step: Step) {
+    replicas.touch(range);
+    let replica = replicas.at(range);
+    match step {
+        Step::HandOver => successor(replica, env).into_iter().for_each(|to| replica.group.hand_over(to, &env.peers)),
+        Step::Propose(command) => {
+            replica.set_steered_at(Some(env.now.moment));
+            replicas.propose(env, range, command);
+        }
+    }
+}
+
+pub fn propose_split(replicas: &mut Replicas, env: &mut Env, range: RangeId, at: Key) {
+    let Some(replica) = replicas.get(range).filter(|own| range != RangeId::SYSTEM && may_reshape(own, env)) else {
+        return;
+    };
+    let epochs = replica.range().nodes().map(|node| (node, env.peers.last_epoch(node))).collect();
+    let (generation, right) = (replica.range().generation, RangeId(env.rng.random()));
+    take_step(replicas, env, range, Step::Propose(Command::Split { generation, at, right, epochs }));
+}
+
+/// The range's lower neighbour wants to absorb it.
+pub fn freeze(replicas: &mut Replicas, env: &mut Env, range: RangeId, generation: u64) {
+    if replicas.get(range).is_some_and(|own| may_reshape(own, env) && own.range().generation == generation) {
+        take_step(replicas, env, range, Step::Propose(Command::Freeze { generation }));
+    }
+}
+
+pub fn obey(replicas: &mut Replicas, env: &mut Env, order: Order) {
+    let range = order.range();
+    let Some(replica) = replicas.get_mut(range).filter(|replica| may_reshape(replica, env)) else { return };
+    let descriptor = replica.range();
+    tracing::debug!(?order, "placement has sent an order");
+    match order {
+        // A node that is still working off other ranges' entries would keep this one's writes waiting behind them.
+        Order::Lead { to, .. } if env.peers.vitals(to).is_some_and(|vitals| !vitals.stopping && !vitals.backlogged) => {
+            replica.group.hand_over(to, &env.peers);
+            replicas.touch(range);
+        }
+        Order::Move { generation, add, remove, .. } if generation == descriptor.generation => {
+            let step = replica.group.begin_move(add, remove, &env.peers);
+            step.into_iter().for_each(|step| take_step(replicas, env, range, step));
+        }
+        Order::Split { generation, .. } if generation == descriptor.generation => {
+            replica.meter.middle().into_iter().for_each(|at| propose_split(replicas, env, range, at));
+        }
+        Order::Halve { generation, .. } if generation == descriptor.generation => replica.order_halving(),
+        Order::Merge { generation, right, .. } if generation == descriptor.generation && range != RangeId::SYSTEM => {
+            let same_nodes = right.members.len() == descriptor.members.len()
+                && right.nodes().all(|node| descriptor.member(node).is_some());
+            if same_nodes && right.is_settled() && right.span.start == descriptor.span.end {
+                take_step(replicas, env, range, Step::Propose(Command::Intend { generation, right }));
+            }
+        }
+        _ => {}
+    }
+}

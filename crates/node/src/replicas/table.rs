@@ -1,0 +1,299 @@
+//! The node's replicas, which of them owns each key, and every change of a replica's [`Phase`].
+//!
+//! Invariant: only one replica here owns a key, or a parent that lags would replay over its child.
+
+use super::{
+    count::Count,
+    guards::Guards,
+    replica::{Phase, Replica},
+    watchers::Fate,
+};
+use crate::{
+    env::Env,
+    records,
+    task::{ANSWER_WITHIN, Fail, Served},
+};
+use futures_channel::oneshot::Receiver;
+use oncekv_replication::{Ballot, Command, Group, Proposal};
+use oncekv_storage::{PinId, Store, View};
+use oncekv_types::{Descriptor, Epoch, Key, Moment, NodeId, Position, RangeId, ReplicaId, Span, Unique};
+use oncekv_wire::{GroupMessage, RangeState};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// As the least id of a range's next replica here: there will be none.
+pub const NEVER_AGAIN: ReplicaId = ReplicaId(u64::MAX);
+
+/// Something that the layers above have to act on.
+pub enum Notice {
+    /// An append or a heartbeat, which must reach the follower in order.
+    Ship(NodeId, GroupMessage),
+    /// The replica can follow this leader only by copying the difference.
+    Behind {
+        range: RangeId,
+        leader: NodeId,
+    },
+    /// `verify` wants this snapshot read.
+    Check {
+        id: Unique,
+        span: Span,
+        pin: PinId,
+        view: View,
+    },
+    /// The leader here should age the range's receipts.
+    AgeReceipts {
+        range: RangeId,
+        generation: u64,
+        term: u64,
+    },
+    /// The leader, bounds or members of a range have changed.
+    Changed,
+    Removed(RangeId),
+    /// The store may hold keys that no replica owns.
+    Disowned,
+}
+
+#[derive(Default)]
+pub struct Replicas {
+    pub guards: Guards,
+    by_range: BTreeMap<RangeId, Replica>,
+    /// Those that own keys, by their first.
+    owners: BTreeMap<Key, RangeId>,
+    /// Those that have something to write, apply or send.
+    dirty: BTreeSet<RangeId>,
+    /// Those that wait for the log to sync.
+    syncing: BTreeSet<RangeId>,
+    /// Ranges whose next replica starts in doubt, since entries that it may have acknowledged were dropped.
+    distrusted: BTreeSet<RangeId>,
+    notices: Vec<Notice>,
+}
+
+impl Replicas {
+    pub fn get(&self, range: RangeId) -> Option<&Replica> {
+        self.by_range.get(&range)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Replica> {
+        self.by_range.values()
+    }
+
+    /// The replica, provided that its keys have changed only by writes since `shape` was taken.
+    pub fn in_shape(&self, range: RangeId, shape: Unique) -> Served<&Replica> {
+        self.get(range).filter(|replica| replica.shape() == shape).ok_or(Fail::Lost)
+    }
+
+    /// The replica that owns the key, complete or not.
+    pub fn owner(&self, key: &Key) -> Option<&Replica> {
+        let (_, id) = self.owners.range(..=key).next_back()?;
+        Some(&self.by_range[id]).filter(|replica| replica.range().span.contains(key))
+    }
+
+    /// The last owner whose span starts below the key.
+    pub fn owner_below(&self, key: &Key) -> Option<&Replica> {
+        self.owners.range(..key).next_back().map(|(_, id)| &self.by_range[id])
+    }
+
+    /// Where the next owner's span starts, from the key on.
+    pub fn next_owned(&self, key: &Key) -> Key {
+        self.owners.range(key..).next().map_or(Key::END, |(start, _)| start.clone())
+    }
+
+    /// The ranges whose replicas here own any key of the span, last first.
+    pub fn owners_within(&self, span: &Span) -> impl Iterator<Item = &Descriptor> {
+        let below = self.owners.range(..&span.end).rev().map(|(_, id)| self.by_range[id].range());
+        below.take_while(|range| range.span.overlaps(span))
+    }
+
+    pub fn take_notices(&mut self) -> Vec<Notice> {
+        std::mem::take(&mut self.notices)
+    }
+
+    pub(super) fn notify(&mut self, notice: Notice) {
+        self.notices.push(notice);
+    }
+
+    pub(super) fn get_mut(&mut self, range: RangeId) -> Option<&mut Replica> {
+        self.by_range.get_mut(&range)
+    }
+
+    /// For a replica that is known to exist.
+    pub(super) fn at(&mut self, range: RangeId) -> &mut Replica {
+        self.by_range.get_mut(&range).unwrap_or_else(|| panic!("range {range} has no replica here"))
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.by_range.values_mut()
+    }
+
+    /// The replica may have something to write, apply or send.
+    pub(super) fn touch(&mut self, range: RangeId) {
+        self.dirty.insert(range);
+    }
+
+    pub(super) fn next_dirty(&mut self) -> Option<RangeId> {
+        self.dirty.pop_first()
+    }
+
+    pub(super) fn await_sync(&mut self, range: RangeId) {
+        self.syncing.insert(range);
+    }
+
+    /// More of the log is durable.
+    pub fn on_synced(&mut self) {
+        self.dirty.append(&mut self.syncing);
+    }
+
+    pub(super) fn distrust(&mut self, range: RangeId) {
+        self.distrusted.insert(range);
+    }
+
+    /// Proposes anything but a write. `None` if this node doesn't lead the range.
+    pub fn propose(&mut self, env: &mut Env, range: RangeId, command: Command) -> Option<(Unique, Receiver<Fate>)> {
+        let id = env.unique();
+        let replica = self.by_range.get_mut(&range).filter(|replica| replica.group.takes_proposals())?;
+        replica.group.propose(vec![Proposal { command, id }.encode(env.formats.active())]);
+        self.dirty.insert(range);
+        Some((id, replica.watchers.watch(id, replica.group.term(), env.now.moment + ANSWER_WITHIN)))
+    }
+
+    /// Watches for a proposal that another node may make in `term`, if the replica here is sure to see its fate.
+    pub fn watch(&mut self, range: RangeId, id: Unique, term: u64, deadline: Moment) -> Option<Receiver<Fate>> {
+        let replica = self.get_mut(range).filter(|own| own.is_live() && own.group.applied().term <= term)?;
+        Some(replica.watchers.watch(id, term, deadline))
+    }
+
+    pub fn unwatch(&mut self, range: RangeId, id: Unique) {
+        self.get_mut(range).map(|replica| replica.watchers.take(id));
+    }
+
+    /// A walk found `exact` where the count was `estimate`.
+    pub fn correct_count(&mut self, range: RangeId, shape: Unique, estimate: Count, exact: Count) -> Served<()> {
+        self.in_shape(range, shape)?;
+        let count = self.at(range).count_mut();
+        *count = Count { estimated: false, ..*count - estimate + exact };
+        Ok(())
+    }
+
+    /// Makes a replica, with whatever the log holds for it.
+    pub(super) fn create(&mut self, env: &mut Env, replica: ReplicaId, state: RangeState, phase: Phase, count: Count) {
+        let RangeState { range, applied, merge } = state;
+        let id = range.id;
+        let stored = records::ballot(&env.store, id).filter(|ballot| ballot.replica == replica);
+        let born = range.member(env.id).filter(|member| member.replica == replica).map(|member| member.born);
+        let mut ballot =
+            stored.clone().unwrap_or(Ballot { replica, cleared: born.unwrap_or_default(), ..Ballot::default() });
+        if ballot.term < applied.term {
+            (ballot.term, ballot.vote) = (applied.term, 0);
+        }
+        if self.distrusted.remove(&id) {
+            ballot.cleared = Epoch::default();
+        }
+        if phase != Phase::Empty {
+            self.owners.insert(range.span.start.clone(), id);
+        }
+        let log = env.store.groups().get(&id).filter(|_| phase != Phase::Empty);
+        let entries = log.iter().flat_map(|log| &log.entries).map(|entry| (entry.position, entry.command.clone()));
+        let commit = log.map_or(0, |log| log.commit);
+        let ballot = (ballot.clone(), stored == Some(ballot));
+        let group = Group::new(range, env.id, ballot, (applied, commit), entries, env.store.epoch());
+        self.by_range.insert(id, Replica::new(group, phase, merge, count, env.unique(), env.now.moment));
+        self.dirty.insert(id);
+    }
+
+    /// Gives an empty replica the keys that its parent here has just split off.
+    pub(super) fn inherit(&mut self, env: &mut Env, range: Descriptor, applied: Position, count: Count) {
+        let id = range.id;
+        self.owners.insert(range.span.start.clone(), id);
+        let child = self.at(id);
+        child.group.restart_from(range, applied);
+        child.enter(Phase::Live);
+        child.reshape(env.unique(), count);
+        self.dirty.insert(id);
+    }
+
+    /// The log can't take the replica any further, so it will have to copy the difference.
+    pub(super) fn await_copy(&mut self, env: &mut Env, range: RangeId) {
+        let replica = self.at(range);
+        replica.enter(Phase::Copying);
+        replica.reshape(env.unique(), replica.count());
+    }
+
+    /// Makes the replica the owner of the snapshot's span, to copy it. Returns its new shape.
+    pub fn begin_copy(&mut self, env: &mut Env, shape: Unique, snapshot: &RangeState) -> Served<Unique> {
+        let (new, range) = (&snapshot.range, snapshot.range.id);
+        let replica = self.in_shape(range, shape)?;
+        let (group, old_span) = (&replica.group, replica.range().span.clone());
+        let behind = replica.phase() == Phase::Empty || replica.range().generation <= new.generation;
+        let applying = replica.is_live() && group.applied().index < group.committed();
+        if !behind || applying || replica.holds_last_state() || snapshot.applied.index < group.committed() {
+            return Err(Fail::Lost);
+        }
+        let overlapping: Vec<_> = self.owners_within(&new.span).filter(|other| other.id != range).collect();
+        // A range keeps its start for life, so one whose start is now another's has been absorbed.
+        if !overlapping.iter().all(|other| new.span.contains(&other.span.start) && other.generation < new.generation) {
+            return Err(Fail::Lost);
+        }
+        for other in overlapping.into_iter().map(|other| other.id).collect::<Vec<_>>() {
+            self.remove(env, other, NEVER_AGAIN);
+        }
+        self.await_copy(env, range);
+        self.at(range).group.set_range(new.clone());
+        self.guards.on_change(&old_span);
+        self.guards.on_change(&new.span);
+        self.owners.insert(new.span.start.clone(), range);
+        self.notices.push(Notice::Disowned);
+        self.dirty.insert(range);
+        Ok(self.at(range).shape())
+    }
+
+    /// Has the replica go on from the snapshot that it has copied, once a checkpoint has made that durable.
+    pub fn finish_copy(&mut self, env: &mut Env, shape: Unique, snapshot: RangeState, count: Count) -> Served<()> {
+        let range = snapshot.range.id;
+        self.in_shape(range, shape)?;
+        let replica = self.at(range);
+        let dropped = replica.group.restart_from(snapshot.range, snapshot.applied);
+        replica.set_merge(snapshot.merge, env.now.moment);
+        replica.note_aged(env.now.moment);
+        *replica.count_mut() = count;
+        replica.enter(Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: false });
+        env.store.drop_entries(range, dropped);
+        self.dirty.insert(range);
+        Ok(())
+    }
+
+    /// Call just before a checkpoint starts.
+    pub fn save(&mut self, store: &mut Store) {
+        for replica in self.by_range.values_mut() {
+            if replica.take_unsaved() {
+                let Count { keys, bytes, estimated } = replica.count();
+                let (id, state, complete) = (replica.group.replica(), replica.state(), replica.phase().is_complete());
+                records::save_replica(store, &records::SavedReplica { id, state, complete, keys, bytes, estimated });
+            }
+        }
+    }
+
+    /// The checkpoint with this number is durable.
+    pub fn on_checkpoint(&mut self, durable: u64) {
+        for (&range, replica) in &mut self.by_range {
+            if matches!(replica.phase(), Phase::AwaitingCheckpoint { number, .. } if number <= durable) {
+                replica.enter(Phase::Live);
+                self.dirty.insert(range);
+            }
+        }
+    }
+
+    /// Ends a replica. Its keys stay, for whichever replica owns them next, or until they are found to be orphans.
+    pub(super) fn remove(&mut self, env: &mut Env, range: RangeId, least_next: ReplicaId) {
+        let replica = self.by_range.remove(&range).expect("the caller found it");
+        tracing::debug!(%range, "dropped a replica");
+        if replica.phase() != Phase::Empty {
+            self.owners.remove(&replica.range().span.start);
+            self.guards.on_change(&replica.range().span);
+            self.notices.push(Notice::Disowned);
+        }
+        env.store.drop_group(range);
+        records::remove_replica(&mut env.store, range);
+        records::save_tombstone(&mut env.store, range, least_next);
+        env.store.request_checkpoint();
+        self.notices.push(Notice::Removed(range));
+    }
+}

@@ -1,0 +1,100 @@
+//! What every replica does as time passes.
+
+use super::{membership, spares, steer, table::Replicas};
+use crate::env::Env;
+use oncekv_replication::Surroundings;
+use oncekv_storage::Result;
+use oncekv_types::RangeId;
+use std::collections::BTreeSet;
+
+/// What a tick has seen, for the node's metrics.
+#[derive(Clone, Copy, Default)]
+pub struct Elections {
+    pub stood: u64,
+    pub failovers: u64,
+}
+
+#[derive(Default)]
+pub struct Ticker {
+    /// The state of the routes in which no replica was obsolete.
+    routes_checked: Option<u64>,
+}
+
+impl Ticker {
+    /// `needed_after` gives the entry after which a follower that is copying a range will need its log.
+    pub fn tick(
+        &mut self,
+        replicas: &mut Replicas,
+        env: &mut Env,
+        needed_after: impl Fn(RangeId) -> Option<u64>,
+    ) -> Result<Elections> {
+        let changes = Some(env.routes.changes());
+        if self.routes_checked != changes {
+            self.routes_checked = changes.filter(|_| !membership::remove_obsolete(replicas, env));
+        }
+        let (now, each_second) = (env.now.moment, env.peers.tick().is_multiple_of(10));
+        let may_stand = !env.peers.own().stopping && !env.peers.own().stalled;
+        let (mut elections, mut retained_bytes) = (Elections::default(), 0);
+        let (mut led, mut busy, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for replica in replicas.iter_mut() {
+            let range = replica.range().id;
+            elections.stood += u64::from(replica.group.tick(&env.peers, may_stand, &mut env.rng));
+            elections.failovers += replica.group.take_failovers();
+            replica.watchers.expire(now);
+            replica.note_progress(now, false);
+            if each_second {
+                replica.meter.roll(replica.is_live());
+                partners.extend(replica.group.partners());
+                let route = env.routes.find(&replica.range().span.start).filter(|route| route.range.id == range);
+                route.into_iter().for_each(|route| replica.group.learn_members(&route.range));
+            }
+            busy.extend(replica.group.has_news().then_some(range));
+            led.extend(replica.group.is_leader().then_some(range));
+            retained_bytes += replica.group.retained_bytes();
+        }
+        replicas.guards.expire(now);
+        busy.into_iter().for_each(|range| replicas.touch(range));
+        partners.into_iter().for_each(|node| env.peers.watch(node));
+        led.into_iter().for_each(|range| steer::steer(replicas, env, range));
+        let limit_bytes = env.settings.retained_log_bytes;
+        if retained_bytes > limit_bytes {
+            // A log that a follower is about to need may grow until all are twice the limit.
+            trim_logs(replicas, limit_bytes / 8 * 7, |range| {
+                needed_after(range).filter(|_| retained_bytes < 2 * limit_bytes)
+            });
+        }
+        if each_second {
+            spares::salvage(replicas, &mut env.store)?;
+        }
+        Ok(elections)
+    }
+}
+
+fn trim_logs(replicas: &mut Replicas, total_bytes: u64, needed_after: impl Fn(RangeId) -> Option<u64>) {
+    let keep_bytes = fair_share(replicas.iter().map(|replica| replica.group.retained_bytes()).collect(), total_bytes);
+    for replica in replicas.iter_mut() {
+        replica.group.trim(needed_after(replica.range().id).unwrap_or(u64::MAX), keep_bytes);
+    }
+}
+
+/// The size to which the largest must shrink for all to fit in the total.
+fn fair_share(mut sizes: Vec<u64>, mut total: u64) -> u64 {
+    sizes.sort_unstable();
+    let share = (1..=sizes.len() as u64).rev().zip(sizes).find_map(|(sharing, size)| {
+        let share = total / sharing;
+        total -= size.min(share);
+        (size > share).then_some(share)
+    });
+    share.unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::fair_share;
+
+    #[test]
+    fn short_logs_leave_their_share_to_long_ones() {
+        assert_eq!(fair_share(vec![500, 10, 300, 30], 240), 100);
+        assert_eq!(fair_share(vec![100, 100], 240), u64::MAX);
+    }
+}

@@ -1,0 +1,74 @@
+//! Those who wait to hear what became of a range's proposals.
+
+use futures_channel::oneshot::{self, Receiver, Sender};
+use oncekv_types::{Error, Moment, Outcome, Unique};
+use std::collections::BTreeMap;
+
+/// How a proposal ended. If its watcher is dropped instead, that is unknown.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Written(Outcome),
+    /// A step of ageing receipts, and where the next begins.
+    Aged {
+        next: Option<bytes::Bytes>,
+    },
+    Applied,
+    /// It did nothing, and never will.
+    Void,
+    /// It was never proposed.
+    Refused(Error),
+}
+
+struct Watcher {
+    term: u64,
+    deadline: Moment,
+    fate: Sender<Fate>,
+}
+
+#[derive(Default)]
+pub struct Watchers(BTreeMap<Unique, Watcher>);
+
+impl Watchers {
+    /// Tells the fate of a proposal that is made in `term`, if at all, and after this call.
+    pub fn watch(&mut self, id: Unique, term: u64, deadline: Moment) -> Receiver<Fate> {
+        let (fate, receiver) = oneshot::channel();
+        self.add(id, term, deadline, fate);
+        receiver
+    }
+
+    pub fn add(&mut self, id: Unique, term: u64, deadline: Moment, fate: Sender<Fate>) {
+        self.0.insert(id, Watcher { term, deadline, fate });
+    }
+
+    pub fn take(&mut self, id: Unique) -> Option<Sender<Fate>> {
+        self.0.remove(&id).map(|watcher| watcher.fate)
+    }
+
+    /// An entry of this term is being applied, so none of an earlier term can follow.
+    pub fn void_before(&mut self, term: u64) {
+        for (_, watcher) in self.0.extract_if(.., |_, watcher| watcher.term < term) {
+            watcher.fate.send(Fate::Void).ok();
+        }
+    }
+
+    pub fn expire(&mut self, now: Moment) {
+        self.0.retain(|_, watcher| now < watcher.deadline);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn a_later_term_voids_a_proposal_but_a_deadline_leaves_it_unknown() {
+        let (mut watchers, at) = (Watchers::default(), |seconds| Moment(Duration::from_secs(seconds)));
+        let id = |serial| Unique { serial, ..Unique::default() };
+        let (mut old, mut current) = (watchers.watch(id(1), 4, at(8)), watchers.watch(id(2), 5, at(8)));
+        watchers.void_before(5);
+        assert_eq!((old.try_recv(), current.try_recv()), (Ok(Some(Fate::Void)), Ok(None)));
+        watchers.expire(at(8));
+        assert!(current.try_recv().is_err());
+    }
+}

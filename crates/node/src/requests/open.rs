@@ -1,0 +1,95 @@
+//! The requests that are being served. Each client's is answered exactly once, and in time.
+
+use super::services::Services;
+use crate::{
+    Effect, RequestId, reads,
+    task::{ANSWER_WITHIN, Fail, Served, Shared},
+    writes::Repeats,
+};
+use oncekv_types::{Error, Moment, NodeId, Request, Unique};
+use oncekv_wire::{Op, Refusal};
+use std::{collections::BTreeMap, sync::Arc};
+
+pub struct Requests {
+    services: Arc<Services>,
+    state: Shared<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Clients', each with what it is told if it runs out of time.
+    open: BTreeMap<RequestId, (Moment, Error)>,
+    /// How many calls are being served.
+    calls: usize,
+    repeats: Repeats,
+    replies: Vec<Effect>,
+}
+
+impl Requests {
+    pub fn new(services: Arc<Services>) -> Self {
+        Self { services, state: Shared::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.state.with(|state| state.open.is_empty() && state.calls == 0)
+    }
+
+    pub fn on_request(self: &Arc<Self>, now: Moment, id: RequestId, request: Request) {
+        let late = if matches!(request, Request::Write(_)) { Error::OutcomeUnknown } else { Error::Unavailable };
+        self.state.with(|state| state.open.insert(id, (now + ANSWER_WITHIN, late)));
+        let this = self.clone();
+        self.services.cx.spawn(async move {
+            let answer = match this.services.route(request).await {
+                Ok(response) => Ok(response),
+                Err(Fail::Refused(Refusal::Failed(error))) => Err(error),
+                Err(Fail::Refused(Refusal::Elsewhere(_))) => Err(Error::Unavailable),
+                Err(Fail::Lost) => Err(late),
+                Err(fatal @ Fail::Disk(_)) => return Err(fatal),
+            };
+            this.state.with(|state| state.replies.extend(state.open.remove(&id).map(|_| Effect::Reply { id, answer })));
+            Ok(())
+        });
+    }
+
+    pub fn on_call(self: &Arc<Self>, from: NodeId, id: Unique, op: Op) {
+        let cx = &self.services.cx;
+        match op {
+            // It needs no task, and reads wait for it.
+            Op::Sight(range) => cx.with(|replicas, env| env.answer(from, id, reads::sight(replicas, range))),
+            Op::Write { callee, .. } if !self.is_first_arrival(from, id, callee) => {}
+            op => {
+                self.state.with(|state| state.calls += 1);
+                cx.spawn(self.clone().serve(from, id, op));
+            }
+        }
+    }
+
+    /// An earlier run of this node may have served the write, and left no trace of that.
+    fn is_first_arrival(&self, from: NodeId, id: Unique, callee: oncekv_types::BootId) -> bool {
+        let boot = self.services.cx.env(|env| env.peers.own().boot);
+        callee == boot && self.state.with(|state| state.repeats.is_new(from, id))
+    }
+
+    async fn serve(self: Arc<Self>, from: NodeId, id: Unique, op: Op) -> Served<()> {
+        let result = match self.services.serve(from, op).await {
+            Ok(reply) => Ok(reply),
+            Err(Fail::Refused(refusal)) => Err(refusal),
+            Err(Fail::Lost) => Err(Refusal::Elsewhere(None)),
+            Err(fatal @ Fail::Disk(_)) => return Err(fatal),
+        };
+        self.state.with(|state| state.calls -= 1);
+        self.services.cx.env(|env| env.answer(from, id, result));
+        Ok(())
+    }
+
+    pub fn on_tick(&self, now: Moment) {
+        self.state.with(|State { open, replies, .. }| {
+            let late = open.extract_if(.., |_, (deadline, _)| now >= *deadline);
+            replies.extend(late.map(|(id, (_, error))| Effect::Reply { id, answer: Err(error) }));
+        });
+    }
+
+    pub fn drain_replies(&self, effects: &mut Vec<Effect>) {
+        self.state.with(|state| effects.append(&mut state.replies));
+    }
+}

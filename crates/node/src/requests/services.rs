@@ -1,0 +1,173 @@
+//! The parts of a node that serve requests, and which of them serves what.
+
+use crate::{
+    checks::Checks,
+    cluster::{Coordination, Metrics, Reports},
+    cx::Cx,
+    reads,
+    recovery::{self, CatchUp, Repair, Snapshots},
+    replicas::steer,
+    routing::{Router, Who, response},
+    scans::{Parts, Scans},
+    shipping::{Feeds, Inbox},
+    task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
+    writes::{Attempt, Forwarder, Leader},
+};
+use oncekv_types::{Error, Formats, Key, NodeId, Request, Response, Span};
+use oncekv_wire::{Op, Reply};
+use std::sync::Arc;
+
+const DONE: Reply = Reply::Client(Response::Done);
+
+pub struct Services {
+    pub cx: Cx,
+    pub router: Arc<Router>,
+    pub inbox: Arc<Shared<Inbox>>,
+    pub feeds: Shared<Feeds>,
+    pub repair: Arc<Repair>,
+    pub catch_up: Arc<CatchUp>,
+    pub snapshots: Snapshots,
+    pub leader: Arc<Leader>,
+    pub forwarder: Arc<Forwarder>,
+    pub parts: Arc<Parts>,
+    pub scans: Scans,
+    pub checks: Arc<Checks>,
+    pub metrics: Arc<Metrics>,
+    pub reports: Arc<Reports>,
+    pub coordination: Arc<Coordination>,
+}
+
+impl Services {
+    /// Each part gets the ones that it may call.
+    pub fn new(cx: Cx) -> Self {
+        let (router, inbox) = (Arc::new(Router::new(cx.clone())), Arc::<Shared<Inbox>>::default());
+        let repair = Arc::new(Repair::new(cx.clone()));
+        let catch_up = Arc::new(CatchUp::new(cx.clone(), repair.clone()));
+        let leader = Arc::new(Leader::new(cx.clone()));
+        let forwarder = Arc::new(Forwarder::new(cx.clone(), router.clone(), leader.clone(), inbox.clone()));
+        let parts = Arc::new(Parts::new(cx.clone(), repair.clone()));
+        let metrics = Arc::new(Metrics::new(cx.clone(), catch_up.clone(), repair.clone(), parts.clone()));
+        Self {
+            feeds: Shared::default(),
+            snapshots: Snapshots::new(cx.clone()),
+            scans: Scans::new(cx.clone(), router.clone()),
+            checks: Arc::new(Checks::new(cx.clone())),
+            reports: Arc::new(Reports::new(cx.clone(), router.clone(), metrics.clone())),
+            coordination: Arc::new(Coordination::new(cx.clone(), router.clone(), forwarder.clone())),
+            cx,
+            router,
+            inbox,
+            repair,
+            catch_up,
+            leader,
+            forwarder,
+            parts,
+            metrics,
+        }
+    }
+
+    /// Takes a client's request to whichever node can serve it.
+    pub(super) async fn route(&self, request: Request) -> Served<Response> {
+        let (key, who) = match request {
+            Request::Write(write) => return self.forwarder.write(write).await.map(Response::Written),
+            Request::Status => return self.coordination.status().await,
+            Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.clone(), Who::Reader),
+            Request::Scan { ref scan, .. } if scan.span.is_empty() => return Ok(Response::Page(Default::default())),
+            Request::Scan { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
+            Request::StartCheck(ref span) => (span.start.clone(), Who::Leader),
+            Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {
+                return self.at_node(cursor.node, request, Error::ScanGone).await;
+            }
+            Request::PollCheck { node, .. } | Request::Replicas { node } | Request::ForceRange { node, .. } => {
+                return self.at_node(node, request, Error::Unavailable).await;
+            }
+            Request::Routes(_) | Request::Metrics | Request::RequireFormat(_) => {
+                return Box::pin(self.serve_client(request)).await;
+            }
+        };
+        response(self.router.call(&key, who, self.cx.now() + FIND_WITHIN, Op::Client(request)).await?.1)
+    }
+
+    async fn at_node(&self, node: NodeId, request: Request, if_lost: Error) -> Served<Response> {
+        if !self.cx.env(|env| env.peers.knows(node)) {
+            return Err(if_lost.into());
+        }
+        match self.cx.call(node, Op::Client(request), self.cx.now() + ANSWER_WITHIN).await {
+            Err(Fail::Lost) => Err(if_lost.into()),
+            other => response(other?),
+        }
+    }
+
+    /// Serves a call on this node, or refuses it.
+    pub(super) async fn serve(&self, from: NodeId, op: Op) -> Served<Reply> {
+        match op {
+            Op::Client(request) => self.serve_client(request).await.map(Reply::Client),
+            Op::Write { range, term, version, write, kept, .. } => {
+                if kept {
+                    self.feeds.with(|feeds| feeds.note_kept(from, version));
+                }
+                let outcome = self.leader.lead(Attempt { range, term, version, write }).await?;
+                Ok(Reply::Client(Response::Written(outcome)))
+            }
+            Op::Locate(key) => Err(self.cx.elsewhere(&key)),
+            Op::Sight(range) => self.cx.with(|replicas, _| reads::sight(replicas, range)).map_err(Fail::Refused),
+            Op::Fetch(wanted) => {
+                wanted.first().into_iter().for_each(|(key, _)| self.snapshots.keep(from, key));
+                self.repair.lend(wanted).await
+            }
+            Op::OpenPart { part, span, hold } => self.parts.open(part, span, hold).await.map(Reply::Part),
+            Op::ConfirmPart(part) => self.parts.confirm(part).await.map(|()| DONE),
+            Op::ReadPart { part, from, folders, size } => self.parts.read(part, from, folders, size).await,
+            Op::KeepParts(parts) => {
+                self.parts.keep(&parts);
+                Ok(DONE)
+            }
+            Op::CloseParts(parts) => {
+                parts.into_iter().for_each(|part| self.parts.close(part));
+                Ok(DONE)
+            }
+            Op::OpenSource { range, replica, least_index } => self.snapshots.open(range, replica, least_index),
+            Op::ListItems { source, from } => self.snapshots.list_items(source, from).await,
+            Op::ListReceipts { source, from } => self.snapshots.list_receipts(source, from).await,
+            Op::Freeze { range, generation } => {
+                self.cx.with(|replicas, env| steer::freeze(replicas, env, range, generation));
+                Ok(DONE)
+            }
+            Op::Vouch { span, generation } => self.repair.vouch(from, &span, generation).map(|()| DONE),
+            Op::Report(report) => self.coordination.on_report(from, *report),
+            Op::ReportNow => self.reports.report_to(from).await.map(|()| DONE),
+        }
+    }
+
+    async fn serve_client(&self, request: Request) -> Served<Response> {
+        match request {
+            Request::Write(_) => Err(self.cx.elsewhere(&Key::END)),
+            Request::Get { key, value } => reads::get(&self.cx, &self.repair, key, value.then_some(u32::MAX)).await,
+            Request::GetWithin { key, room_bytes } => reads::get(&self.cx, &self.repair, key, Some(room_bytes)).await,
+            Request::Scan { scan, page } => self.scans.start(scan, page).await.map(Response::Page),
+            Request::NextPage { cursor, page } => self.scans.next_page(cursor, page).await.map(Response::Page),
+            Request::CloseScan(cursor) => {
+                self.scans.close(cursor.scan);
+                Ok(Response::Done)
+            }
+            Request::Status => self.coordination.survey().await,
+            Request::Routes(span) => Ok(self.routes(&span)),
+            Request::Metrics => Ok(Response::Metrics(Box::new(self.metrics.gather()))),
+            Request::StartCheck(span) => self.checks.propose(span).await,
+            Request::PollCheck { check, .. } => self.checks.poll(check).await,
+            Request::Replicas { .. } => Ok(self.cx.with(|replicas, _| recovery::replica_states(replicas))),
+            Request::RequireFormat(required) => {
+                self.cx.env(|env| env.learn_formats(Formats { required, ..Formats::default() }));
+                Ok(Response::Done)
+            }
+            Request::ForceRange { range, .. } => recovery::force(&self.cx, range).await,
+        }
+    }
+
+    fn routes(&self, span: &Span) -> Response {
+        self.cx.env(|env| {
+            let nodes = env.peers.iter().map(|(_, info)| info).chain([&env.settings.info]).cloned().collect();
+            Response::Routes { routes: env.routes.overlapping(span).cloned().collect(), nodes }
+        })
+    }
+}

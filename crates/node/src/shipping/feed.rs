@@ -1,0 +1,218 @@
+//! Sends one follower its entries, with their values, no faster than it takes them.
+//!
+//! Entries wait here without their values, which are fetched from memory or disk only when their turn comes. So a
+//! slow follower costs the leader little, and a value that has been overwritten by then doesn't travel at all.
+
+use crate::{
+    env::Env,
+    replicas::{Replicas, steer},
+};
+use oncekv_replication::{Command, Proposal, WriteCommand};
+use oncekv_storage::{Reading, Result, disk::JobId};
+use oncekv_types::{Key, NodeId, Position, RangeId, Value, Version};
+use oncekv_wire::{Body, GroupMessage, Message};
+use std::collections::{BTreeSet, VecDeque};
+
+/// How many messages' worth may be read or on the way to the network at once.
+const WINDOW_MESSAGES: u64 = 4;
+/// A follower may hold writes up for this many ticks on end, and for a quarter of the time.
+const PATIENCE_TICKS: i32 = 3;
+const PATIENCE: i32 = 3 * PATIENCE_TICKS;
+
+struct Parcel {
+    message: GroupMessage,
+    /// The puts among its entries whose values it doesn't have.
+    puts: Vec<(usize, Key, Version)>,
+    bytes: u64,
+    reading: Option<JobId>,
+}
+
+#[derive(Default)]
+pub struct Feed {
+    waiting: VecDeque<Parcel>,
+    waiting_bytes: u64,
+    /// Ranges with a heartbeat in `waiting`.
+    heartbeats: BTreeSet<RangeId>,
+    loading: VecDeque<Parcel>,
+    /// Values that the follower has kept. Each is left out once.
+    kept: BTreeSet<Version>,
+    sent_bytes: u64,
+    /// Writes wait for this follower while it is above zero. A follower earns it by keeping up.
+    patience: i32,
+    calm_ticks: u32,
+}
+
+impl Feed {
+    pub fn holds_writes_up(&self, lag_bytes: u64) -> bool {
+        self.patience > 0 && (lag_bytes..2 * lag_bytes).contains(&self.waiting_bytes)
+    }
+
+    pub fn note_kept(&mut self, version: Version) {
+        /// Those of writes that were refused are never used.
+        const MAX_KEPT: usize = 4096;
+        if self.kept.len() == MAX_KEPT {
+            self.kept.pop_first();
+        }
+        self.kept.insert(version);
+    }
+
+    /// Cuts an append into messages of about `message_bytes`.
+    pub fn push(&mut self, mut message: GroupMessage, message_bytes: u64) {
+        let Body::Append { after, commit, entries } = &mut message.body else {
+            if self.heartbeats.insert(message.range) {
+                self.waiting.push_back(Parcel { message, puts: Vec::new(), bytes: 0, reading: None });
+            }
+            return;
+        };
+        let (mut after, commit, mut rest) = (*after, *commit, std::mem::take(entries).into_iter().peekable());
+        loop {
+            let (mut entries, mut puts, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while let Some(mut entry) = rest.next_if(|_| bytes < message_bytes) {
+                if let Some(Proposal { command: Command::Write(WriteCommand { key, put: Some(put), .. }), id }) =
+                    Proposal::decode(&entry.command)
+                {
+                    entry.kept = self.kept.remove(&id);
+                    puts.extend((!entry.kept).then_some((entries.len(), key, id)));
+                    bytes += u64::from(put.fingerprint.size_bytes);
+                }
+                bytes += entry.command.len() as u64;
+                entries.push(entry);
+            }
+            let last =
+                entries.last().map(|entry| Position { term: entry.term, index: after.index + entries.len() as u64 });
+            let message = GroupMessage { body: Body::Append { after, commit, entries }, ..message.clone() };
+            self.waiting_bytes += bytes;
+            self.waiting.push_back(Parcel { message, puts, bytes, reading: None });
+            match last.filter(|_| rest.peek().is_some()) {
+                Some(last) => after = last,
+                None => return,
+            }
+        }
+    }
+
+    /// Sends what is ready, and loads as much more as the window allows.
+    pub fn pump(&mut self, replicas: &mut Replicas, env: &mut Env, to: NodeId) -> Result<()> {
+        let window_bytes = WINDOW_MESSAGES * env.settings.message_bytes;
+        loop {
+            while let Some(parcel) = self.loading.pop_front_if(|parcel| parcel.reading.is_none()) {
+                if let Some(message) = parcel.seal(replicas, env, to) {
+                    self.sent_bytes += message.weight_bytes();
+                    env.peers.send(to, message);
+                }
+            }
+            let open_bytes = self.sent_bytes + self.loading.iter().map(|parcel| parcel.bytes).sum::<u64>();
+            let Some(mut parcel) = self.waiting.pop_front_if(|_| open_bytes < window_bytes) else { return Ok(()) };
+            self.waiting_bytes -= parcel.bytes;
+            if !matches!(parcel.message.body, Body::Append { .. }) {
+                self.heartbeats.remove(&parcel.message.range);
+            }
+            parcel.load(replicas, env)?;
+            self.loading.push_back(parcel);
+        }
+    }
+
+    /// Takes the values if the job is one of its own.
+    pub fn on_read(&mut self, job: JobId, values: &mut Vec<Option<Value>>) -> bool {
+        let parcel = self.loading.iter_mut().find(|parcel| parcel.reading == Some(job));
+        parcel.map(|parcel| parcel.fill(std::mem::take(values))).is_some()
+    }
+
+    pub fn on_drained(&mut self, bytes: u64) {
+        self.sent_bytes -= bytes;
+    }
+
+    /// Drops what waits. What has been sent is still reported as drained.
+    pub fn reset(&mut self) {
+        *self = Self { sent_bytes: self.sent_bytes, ..Self::default() };
+    }
+
+    pub fn on_tick(&mut self, lag_bytes: u64) {
+        self.calm_ticks = if self.waiting_bytes < lag_bytes / 2 { self.calm_ticks + 1 } else { 0 };
+        if self.waiting_bytes >= lag_bytes {
+            self.patience = (self.patience - 3).max(0);
+        } else if self.patience > 0 || self.calm_ticks > 10 {
+            self.patience = (self.patience + 1).min(PATIENCE);
+        }
+    }
+}
+
+impl Parcel {
+    /// Fills in the values that are in memory, and starts reading the others.
+    fn load(&mut self, replicas: &Replicas, env: &mut Env) -> Result<()> {
+        let Body::Append { after, entries, .. } = &mut self.message.body else { return Ok(()) };
+        let (mut wanted, mut unread, store) = (Vec::new(), Vec::new(), &mut env.store);
+        let range = self.message.range;
+        let applied = replicas.get(range).map_or(0, |replica| replica.group().applied().index);
+        for (at, key, version) in self.puts.drain(..) {
+            let index = after.index + 1 + at as u64;
+            // Once an entry has been applied, the index decides: memory also holds values that are dead.
+            let located = if index <= applied {
+                store.view().item(&key)?.and_then(|record| record.locate_version(&key, version))
+            } else {
+                entries[at].value = store.recent(version).cloned();
+                entries[at].value.is_none().then(|| store.locate_entry(range, index, &key, version)).flatten()
+            };
+            if let Some(located) = located {
+                wanted.push(located);
+                unread.push((at, key, version));
+            }
+        }
+        self.puts = unread;
+        match store.read(wanted) {
+            Reading::Ready(values) => self.fill(values),
+            Reading::Started(job) => self.reading = Some(job),
+        }
+        Ok(())
+    }
+
+    fn fill(&mut self, values: Vec<Option<Value>>) {
+        self.reading = None;
+        let Body::Append { entries, .. } = &mut self.message.body else { return };
+        let mut values = values.into_iter();
+        self.puts.retain(|(at, ..)| {
+            entries[*at].value = values.next().flatten();
+            entries[*at].value.is_none()
+        });
+    }
+
+    /// The message, if it may still be sent.
+    fn seal(self, replicas: &mut Replicas, env: &Env, to: NodeId) -> Option<Message> {
+        let Self { mut message, puts: unreadable, .. } = self;
+        let group = replicas.get(message.range)?.group();
+        if !group.is_leader() || group.term() != message.term {
+            return None;
+        }
+        if let Body::Append { after, commit, entries } = &mut message.body {
+            // A follower takes a put without its value only as committed.
+            *commit = group.committed();
+            let mut indexes = unreadable.iter().map(|(at, ..)| after.index + 1 + *at as u64);
+            if let Some(index) = indexes.find(|index| index > commit) {
+                entries.truncate((index - after.index - 1) as usize);
+                // Only what a voter lacks says where the log has to end. Any other member can wait.
+                if group.range().voters().any(|voter| voter == to) {
+                    steer::give_way(replicas, env, message.range, index);
+                }
+            }
+        }
+        Some(Message::Group(message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_that_stays_behind_stops_holding_writes_up_until_it_has_caught_up() {
+        let mut feed = Feed::default();
+        let mut held_ticks = |waiting_bytes, ticks| {
+            feed.waiting_bytes = waiting_bytes;
+            let held = (0..ticks).filter(|_| (feed.holds_writes_up(100), feed.on_tick(100)).0);
+            held.count() as i32
+        };
+        assert_eq!(held_ticks(0, 30), 0);
+        assert_eq!(held_ticks(150, 30), PATIENCE_TICKS);
+        assert_eq!((held_ticks(0, 5), held_ticks(150, 30)), (0, 0));
+        assert_eq!((held_ticks(0, 30), held_ticks(150, 30)), (0, PATIENCE_TICKS));
+    }
+}

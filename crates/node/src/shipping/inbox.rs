@@ -1,0 +1,69 @@
+//! Appends and heartbeats that have arrived. Entries are taken only as fast as the disk takes them, and only if they fit.
+
+use super::kept::Kept;
+use crate::{
+    env::Env,
+    replicas::{Replicas, receive},
+};
+use oncekv_storage::{Result, Room, Store};
+use oncekv_types::{Moment, NodeId, Value, Version};
+use oncekv_wire::{Body, Entry, GroupMessage};
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct Inbox {
+    messages: VecDeque<(NodeId, GroupMessage)>,
+    kept: Kept,
+}
+
+impl Inbox {
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    pub fn push(&mut self, from: NodeId, message: GroupMessage) {
+        self.messages.push_back((from, message));
+    }
+
+    /// Keeps a value that is being forwarded, so that its entry can come back without it. Returns whether there was room.
+    pub fn keep(&mut self, version: Version, value: &Value, now: Moment) -> bool {
+        self.kept.keep(version, value, now)
+    }
+
+    pub fn on_tick(&mut self, now: Moment) {
+        self.kept.tick(now);
+    }
+
+    /// Hands messages to their groups, until one has to wait for the disk.
+    pub fn deliver(&mut self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+        while let Some((_, message)) = self.messages.front_mut() {
+            if let Body::Append { after, commit, entries } = &mut message.body {
+                self.kept.restore(entries);
+                if !fit(&mut env.store, entries, commit.saturating_sub(after.index)) {
+                    break;
+                }
+            }
+            let (from, message) = self.messages.pop_front().expect("it was just looked at");
+            receive::receive(replicas, env, from, message)?;
+        }
+        Ok(())
+    }
+}
+
+/// Cuts the entries down to what the disk will ever have room for. Returns false if they should wait instead.
+fn fit(store: &mut Store, entries: &mut Vec<Entry>, committed: u64) -> bool {
+    if store.is_backlogged(0) {
+        return false;
+    }
+    let bytes =
+        |store: &Store, entry: &Entry| entry.value.as_ref().map_or(0, |value| store.bytes_on_disk(value.fingerprint()));
+    let room = store.room(entries.iter().map(|entry| bytes(store, entry)).sum());
+    if room == Room::Never {
+        // Committed values are safe elsewhere, and are fetched once there is room. The deletes that will make the
+        // room must not be kept waiting behind them.
+        let first_unfit = (0..).zip(&*entries).position(|(at, entry)| at >= committed && bytes(store, entry) > 0);
+        entries.truncate(first_unfit.unwrap_or(entries.len()));
+        entries.iter_mut().filter(|entry| bytes(store, entry) > 0).for_each(|entry| entry.value = None);
+    }
+    room != Room::Soon
+}

@@ -1,0 +1,133 @@
+//! Deletes keys that no replica here owns, a few at a time.
+//!
+//! Keys whose range still names this node are left alone: the replica that comes for them then copies less.
+//!
+//! A range may have removed this node while it was away, and its other copy of a value may be damaged. So the keys go
+//! only once two of its voters have vouched that they lack no value. One of those may be wrong, but not both. A voter
+//! that does lack one borrows it from here.
+
+use crate::{
+    cx::Cx,
+    env::Env,
+    records,
+    replicas::{Replicas, receipts, spares},
+    task::{Served, Shared, survive},
+};
+use futures_util::future::join_all;
+use oncekv_storage::{Result, Store, View};
+use oncekv_types::{Descriptor, Key, Span};
+use oncekv_wire::Op;
+use std::{sync::Arc, time::Duration};
+
+const KEYS_PER_TICK: usize = 4000;
+const GAPS_PER_TICK: usize = 200;
+const EVERY: Duration = Duration::from_secs(1);
+
+pub struct Orphans {
+    cx: Cx,
+    suspected: Shared<bool>,
+}
+
+impl Orphans {
+    pub fn new(cx: Cx) -> Self {
+        Self { cx, suspected: Shared::new(true) }
+    }
+
+    /// Has all keys looked over again.
+    pub fn suspect(&self) {
+        self.suspected.with(|suspected| *suspected = true);
+    }
+
+    pub async fn drop_forever(self: Arc<Self>) -> Served<()> {
+        loop {
+            self.cx.sleep(EVERY).await;
+            let mut from = if self.suspected.with(std::mem::take) { Key::default() } else { Key::END };
+            while from < Key::END {
+                match self.cx.with(|replicas, env| self.next(replicas, env, &mut from))? {
+                    Some((span, range)) if self.is_vouched_for(&span, &range).await? => {
+                        self.drop_span(&span, &range).await?
+                    }
+                    Some(_) => self.suspect(),
+                    None => self.cx.tick().await,
+                }
+            }
+        }
+    }
+
+    /// Looks a little way for orphans of a range that doesn't name this node, and moves `from` past them.
+    fn next(&self, replicas: &Replicas, env: &Env, from: &mut Key) -> Result<Option<(Span, Descriptor)>> {
+        for _ in 0..GAPS_PER_TICK {
+            while let Some(owner) = replicas.owner(from) {
+                *from = owner.range().span.end.clone();
+            }
+            let end = replicas.next_owned(from);
+            let gap = Span { start: std::mem::replace(from, end.clone()), end };
+            if gap.is_empty() {
+                break;
+            }
+            let Some(first) = first_orphan(&env.store, &gap)? else { continue };
+            let range = env.routes.find(&first).map(|route| route.range.clone());
+            let span = range.as_ref().map_or(gap.clone(), |range| range.span.intersection(&gap)).from(&first);
+            *from = span.end.clone();
+            match range.filter(|range| range.member(env.id).is_none()) {
+                Some(range) => return Ok(Some((span, range))),
+                None => self.suspect(),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn is_vouched_for(&self, span: &Span, range: &Descriptor) -> Served<bool> {
+        let (op, deadline) = (Op::Vouch { span: span.clone(), generation: range.generation }, self.cx.now() + EVERY);
+        let mut missing = range.voters().count().min(2);
+        for reply in join_all(range.voters().map(|voter| self.cx.call(voter, op.clone(), deadline))).await {
+            missing = missing.saturating_sub(survive(reply)?.is_some().into());
+        }
+        Ok(missing == 0)
+    }
+
+    async fn drop_span(&self, span: &Span, range: &Descriptor) -> Result<()> {
+        loop {
+            // Reading them off the loop first brings them into the index's cache.
+            let (view, ahead) = (self.cx.env(|env| env.store.view().clone()), span.clone());
+            self.cx.read_index(&view, move |view: &View| view.items(&ahead).take(KEYS_PER_TICK).count()).await;
+            let more = self.cx.with(|replicas, env| {
+                let unchanged = env.routes.find(&span.start).is_some_and(|route| route.range == *range);
+                if !unchanged || replicas.owners_within(span).next().is_some() {
+                    self.suspect();
+                    return Ok(false);
+                }
+                drop_some(&mut env.store, span)
+            })?;
+            if !more {
+                return Ok(());
+            }
+            self.cx.tick().await;
+        }
+    }
+}
+
+fn first_orphan(store: &Store, gap: &Span) -> Result<Option<Key>> {
+    let item = store.view().items(gap).next().transpose()?.map(|(key, _)| key);
+    let receipt = receipts::within(store.view(), gap, &[]).next().transpose()?.map(|(key, _)| receipts::owner(&key));
+    let spares = spares::list(store).into_iter().map(|(_, key, _)| key).filter(|key| gap.contains(key));
+    Ok(spares.chain(item).chain(receipt).min())
+}
+
+/// Returns whether there may be more.
+fn drop_some(store: &mut Store, span: &Span) -> Result<bool> {
+    for (at, ..) in spares::list(store).into_iter().filter(|(_, key, _)| span.contains(key)) {
+        spares::discard(store, at);
+    }
+    let (view, mut dropped) = (store.view().clone(), 0);
+    for row in view.items(span).take(KEYS_PER_TICK) {
+        let (key, record) = row?;
+        store.delete(&key, &record);
+        dropped += 1;
+    }
+    for row in receipts::within(&view, span, &[]).take(KEYS_PER_TICK - dropped) {
+        records::remove_receipt(store, &row?.0);
+        dropped += 1;
+    }
+    Ok(dropped == KEYS_PER_TICK)
+}

@@ -1,0 +1,119 @@
+//! Walks a range's keys, off the loop: to count them exactly after a split, or to find where to split.
+
+use crate::{
+    cx::Cx,
+    env::Env,
+    replicas::{Count, Replica, boundary, steer},
+    task::{Fail, Served, survive},
+};
+use oncekv_storage::{Result, View};
+use oncekv_types::{Item, Key, RangeId, Span, Unique};
+use std::ops::ControlFlow;
+
+/// About 5 ms of work, so that lookups which wait for the same threads get their turn.
+const KEYS_PER_STEP: usize = 15_000;
+
+pub async fn survey_forever(cx: Cx) -> Served<()> {
+    loop {
+        cx.tick().await;
+        let ranges = |wanted: fn(&Replica, &Env) -> bool| -> Vec<_> {
+            cx.with(|replicas, env| {
+                replicas.iter().filter(|it| it.is_live() && wanted(it, env)).map(|it| it.range().id).collect()
+            })
+        };
+        for range in ranges(|replica, _| replica.count().estimated) {
+            survive(recount(&cx, range).await)?;
+        }
+        for range in ranges(is_oversized) {
+            survive(split(&cx, range).await)?;
+        }
+    }
+}
+
+fn is_oversized(replica: &Replica, env: &Env) -> bool {
+    let (count, settings) = (replica.count(), &env.settings);
+    let tally = count.tally();
+    let large = tally.bytes > settings.range_max_bytes || tally.keys > settings.range_max_keys;
+    (large || replica.is_to_be_halved()) && tally.keys > 1 && !count.estimated && steer::may_reshape(replica, env)
+}
+
+fn snapshot(cx: &Cx, range: RangeId) -> Served<(View, Span, Count, Unique)> {
+    cx.with(|replicas, env| {
+        let replica = replicas.get(range).filter(|replica| replica.is_live()).ok_or(Fail::Lost)?;
+        Ok((env.store.view().clone(), replica.range().span.clone(), replica.count(), replica.shape()))
+    })
+}
+
+async fn walk<S: Send + 'static>(
+    cx: &Cx,
+    view: &View,
+    mut span: Span,
+    mut state: S,
+    visit: fn(&mut S, Key, &Item) -> ControlFlow<()>,
+) -> Result<S> {
+    while !span.is_empty() {
+        let step = move |view: &View| {
+            for (seen, row) in view.items(&span).enumerate() {
+                let (key, record) = row?;
+                if seen == KEYS_PER_STEP {
+                    return Ok((state, span.from(&key)));
+                }
+                if visit(&mut state, key, &record.item).is_break() {
+                    break;
+                }
+            }
+            Result::Ok((state, span.from(&span.end)))
+        };
+        (state, span) = cx.read_index(view, step).await?;
+    }
+    Ok(state)
+}
+
+async fn recount(cx: &Cx, range: RangeId) -> Served<()> {
+    let (view, span, estimate, shape) = snapshot(cx, range)?;
+    let count = |exact: &mut Count, _, item: &Item| {
+        exact.replace(None, Some(item));
+        ControlFlow::Continue(())
+    };
+    let exact = walk(cx, &view, span, Count::default(), count).await?;
+    cx.with(|replicas, _| replicas.correct_count(range, shape, estimate, exact))
+}
+
+async fn split(cx: &Cx, range: RangeId) -> Served<()> {
+    let (view, span, count, shape) = snapshot(cx, range)?;
+    let by_bytes = cx.env(|env| count.tally().keys <= env.settings.range_max_keys);
+    let middle = Middle { by_bytes, total: if by_bytes { count.bytes } else { count.keys }, ..Middle::default() };
+    let at = walk(cx, &view, span, middle, Middle::visit).await?.best.ok_or(Fail::Lost)?;
+    cx.with(|replicas, env| {
+        replicas.in_shape(range, shape)?;
+        steer::propose_split(replicas, env, range, at);
+        Ok(())
+    })
+}
+
+/// Looks in the middle fifth for the place where neighbouring keys differ soonest.
+#[derive(Default)]
+struct Middle {
+    by_bytes: bool,
+    total: i64,
+    passed: i64,
+    previous: Option<Key>,
+    best: Option<Key>,
+}
+
+impl Middle {
+    fn visit(&mut self, key: Key, item: &Item) -> ControlFlow<()> {
+        if let Some(previous) = &self.previous {
+            let here = boundary(previous, &key);
+            // Before the middle, the latest gap stands in, in case a large value covers all of it.
+            let before_middle = self.passed * 5 <= self.total * 2;
+            if self.best.as_ref().is_none_or(|best| before_middle || here.raw().len() < best.raw().len()) {
+                self.best = Some(here);
+            }
+        }
+        self.passed += if self.by_bytes { item.size_bytes() as i64 } else { 1 };
+        self.previous = Some(key);
+        let is_past = self.passed * 5 > self.total * 3 && self.best.is_some();
+        if is_past { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}

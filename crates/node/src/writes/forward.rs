@@ -1,0 +1,107 @@
+//! The part of the node that a client gave the write to: it finds the leader, and tries until the outcome is settled.
+
+use super::{
+    admission::{Attempt, WAIT_AT_MOST},
+    flight::Flight,
+    lead::Leader,
+};
+use crate::{
+    cx::Cx,
+    replicas::Fate,
+    routing::{Router, response},
+    shipping::Inbox,
+    task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
+};
+use oncekv_types::{Change, Error, Moment, NodeId, Outcome, Response, Write};
+use oncekv_wire::{Op, Refusal};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// How many messages' worth of puts may always be on their way to one leader.
+const FORWARDED_MESSAGES: u64 = 6;
+
+pub struct Forwarder {
+    cx: Cx,
+    router: Arc<Router>,
+    leader: Arc<Leader>,
+    inbox: Arc<Shared<Inbox>>,
+    /// Puts under way, by the leader that they went to.
+    flights: Shared<BTreeMap<NodeId, Flight>>,
+    least_flight_bytes: u64,
+}
+
+impl Forwarder {
+    pub fn new(cx: Cx, router: Arc<Router>, leader: Arc<Leader>, inbox: Arc<Shared<Inbox>>) -> Self {
+        let least_flight_bytes = FORWARDED_MESSAGES * cx.env(|env| env.settings.message_bytes);
+        Self { cx, router, leader, inbox, flights: Shared::default(), least_flight_bytes }
+    }
+
+    pub fn on_tick(&self, now: Moment) {
+        self.flights.with(|flights| flights.values_mut().for_each(|flight| flight.tick(now, ANSWER_WITHIN)));
+    }
+
+    pub async fn write(&self, write: Write) -> Served<Outcome> {
+        let (own_id, began) = self.cx.env(|env| (env.id, env.now.moment));
+        loop {
+            let (route, leader) = self.router.find_leader(&write.key, began + FIND_WITHIN).await?;
+            if matches!(write.change, Change::Put { .. }) && self.is_jammed(leader) {
+                if self.cx.now() >= began + WAIT_AT_MOST {
+                    return Err(Error::Overloaded.into());
+                }
+                self.cx.news().await;
+                continue;
+            }
+            let version = self.cx.env(|env| env.unique());
+            let attempt = Attempt { range: route.range.id, term: route.term, version, write: write.clone() };
+            let result = match leader == own_id {
+                true => self.leader.lead(attempt).await,
+                false => self.forward(leader, attempt, began + ANSWER_WITHIN).await,
+            };
+            match result {
+                Err(Fail::Refused(Refusal::Elsewhere(_))) => {
+                    self.router.await_other_route(&write.key, &route, began + FIND_WITHIN).await?;
+                }
+                settled => return settled,
+            }
+        }
+    }
+
+    fn is_jammed(&self, leader: NodeId) -> bool {
+        self.flights.with(|flights| flights.get(&leader).is_some_and(|flight| flight.is_full(self.least_flight_bytes)))
+    }
+
+    /// It fails with `Elsewhere` only if the attempt will never apply.
+    async fn forward(&self, leader: NodeId, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
+        let Attempt { range, term, version, write } = attempt;
+        let (callee, seen_here, kept) = self.cx.with(|replicas, env| {
+            // If the leader's answer is lost, a replica here still sees what became of the write.
+            let (seen_here, now) = (replicas.watch(range, version, term, deadline), env.now.moment);
+            let mut kept = false;
+            if let Change::Put { value, .. } = &write.change {
+                kept = seen_here.is_some() && self.inbox.with(|inbox| inbox.keep(version, value, now));
+                self.flights.with(|flights| flights.entry(leader).or_default().begin(version, value.size_bytes(), now));
+            }
+            (env.peers.vitals(leader).expect("it was just found up").boot, seen_here, kept)
+        });
+        let result = self.cx.call(leader, Op::Write { callee, range, term, version, write, kept }, deadline).await;
+        if self.is_jammed(leader) {
+            self.cx.env(|env| env.waiters.on_news());
+        }
+        self.flights.with(|flights| flights.get_mut(&leader).map(|flight| flight.end(version)));
+        let fate = match (result.and_then(response), seen_here) {
+            (Err(Fail::Lost | Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), Some(fate)) => fate.await.ok(),
+            (result, _) => {
+                self.cx.with(|replicas, _| replicas.unwatch(range, version));
+                match result {
+                    Ok(Response::Written(outcome)) => return Ok(outcome),
+                    Ok(_) | Err(Fail::Lost) => None,
+                    Err(refusal) => return Err(refusal),
+                }
+            }
+        };
+        match fate {
+            Some(Fate::Written(outcome)) => Ok(outcome),
+            Some(Fate::Void) => Err(Fail::Refused(Refusal::Elsewhere(None))),
+            _ => Err(Error::OutcomeUnknown.into()),
+        }
+    }
+}

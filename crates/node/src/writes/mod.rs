@@ -1,0 +1,15 @@
+//! A write's way from any node to its leader, and its outcome's way back.
+//!
+//! Each attempt has a version of its own, and is tied to one leader's term. The next attempt is made only once the
+//! last is known not to have applied: the leader refused it, or the log has moved on to a later term without it.
+
+mod admission;
+mod flight;
+mod forward;
+mod lead;
+mod repeats;
+
+pub use admission::Attempt;
+pub use forward::Forwarder;
+pub use lead::Leader;
+pub use repeats::Repeats;

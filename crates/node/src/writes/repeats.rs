@@ -1,0 +1,42 @@
+//! Tells a forwarded write from a repeat of its message. Any answer to a repeat could contradict the first one's.
+
+use oncekv_types::{BootId, NodeId, Unique};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// For each run of a peer. A call older than all of these counts as a repeat.
+const REMEMBERED_CALLS: usize = 256;
+const REMEMBERED_RUNS: usize = 4;
+
+#[derive(Default)]
+pub struct Repeats(BTreeMap<NodeId, Vec<(BootId, BTreeSet<u64>)>>);
+
+impl Repeats {
+    pub fn is_new(&mut self, from: NodeId, call: Unique) -> bool {
+        let runs = self.0.entry(from).or_default();
+        let at = runs.iter().position(|(boot, _)| *boot == call.boot).unwrap_or_else(|| {
+            runs.truncate(REMEMBERED_RUNS - 1);
+            runs.insert(0, (call.boot, BTreeSet::from([0])));
+            0
+        });
+        let seen = &mut runs[at].1;
+        let is_new = seen.first().is_some_and(|&oldest| call.serial > oldest) && seen.insert(call.serial);
+        if seen.len() > REMEMBERED_CALLS {
+            seen.pop_first();
+        }
+        is_new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_is_new_once_even_after_it_has_been_forgotten() {
+        let mut repeats = Repeats::default();
+        let mut is_new = |boot, serial| repeats.is_new(NodeId(1), Unique { boot: BootId(boot), serial });
+        assert_eq!([is_new(1, 5), is_new(1, 3), is_new(1, 5), is_new(2, 5)], [true, true, false, true]);
+        assert!((10..1000).all(|serial| is_new(1, serial)));
+        assert!(!is_new(1, 5) && !is_new(1, 10));
+    }
+}
