@@ -61,7 +61,7 @@ impl RealDisk {
         let disk = Self {
             folder: folder.into(),
             files: Files::new(folder, true),
-            witness: WitnessFile::open(id)?,
+            witness: WitnessFile::open(id),
             index: ballast.make_room_for(|| Index::open(&folder.join(INDEX), cache_bytes))?,
             ballast,
             writes: pool("disk-write", 8)?,
@@ -76,7 +76,7 @@ impl RealDisk {
 
     /// Makes a closed disk empty as far as storage can tell. If this is cut short, the index counts as damaged.
     pub fn discard(folder: &Path, id: DiskId) -> Result<(), DiskError> {
-        WitnessFile::open(id)?.set(None)?;
+        WitnessFile::open(id).set(None)?;
         let discard = || {
             if_present(fs::remove_dir_all(folder.join(INDEX)))?;
             if_present(fs::remove_file(folder.join(FileId::Journal.to_string())))?;

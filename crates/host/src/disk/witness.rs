@@ -1,5 +1,7 @@
 //! Keeps the [`Witness`] in the machine's memory: it outlives a killed process, but no reboot, and no copy of the
 //! disk can bring it back. It is named by the disk's id, so an old copy of the disk meets the newer witness.
+//!
+//! A node can do without one: its next start then counts as a reboot. What it must never leave is one that lags.
 
 use crate::{
     errors::io_error,
@@ -7,12 +9,14 @@ use crate::{
 };
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{DiskError, Witness};
+use parking_lot::Mutex;
 use rustix::{fs::OFlags, process::geteuid};
 use std::{
-    fs::{self, File},
-    io,
+    fs::File,
+    io::{self, Read},
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
+    sync::Once,
 };
 
 /// Drawn at random when a folder is first used.
@@ -22,28 +26,87 @@ pub struct DiskId(#[n(0)] pub u128);
 
 pub struct WitnessFile {
     path: PathBuf,
-    file: File,
+    /// Locked, so that two copies of one folder can't both go on from it.
+    file: Mutex<Option<File>>,
+    warning: Once,
+}
+
+fn claim(path: &Path) -> io::Result<File> {
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+    let file = File::options().read(true).write(true).create(true).mode(0o600).custom_flags(flags).open(path)?;
+    if file.metadata()?.uid() != geteuid().as_raw() {
+        return Err(io::Error::other("it belongs to another user"));
+    }
+    file.try_lock().map_err(|_| io::Error::other("a process with a copy of this folder is using it"))?;
+    Ok(file)
 }
 
 impl WitnessFile {
-    pub fn open(disk: DiskId) -> Result<Self, DiskError> {
-        let path = PathBuf::from(format!("/dev/shm/oncekv-{:032x}", disk.0));
-        let open = || {
-            let mut options = File::options();
-            options.write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
-            let file = options.open(&path)?;
-            let is_ours = file.metadata()?.uid() == geteuid().as_raw();
-            if is_ours { Ok(file) } else { Err(io::Error::other("it belongs to another user; remove it")) }
-        };
-        Ok(Self { file: open().map_err(|error| io_error(path.display(), error))?, path })
+    pub fn open(disk: DiskId) -> Self {
+        Self::at(format!("/dev/shm/oncekv-{:032x}", disk.0).into())
+    }
+
+    fn at(path: PathBuf) -> Self {
+        Self { file: Mutex::new(claim(&path).ok()), path, warning: Once::new() }
     }
 
     pub fn get(&self) -> Option<Witness> {
-        unseal(&fs::read(&self.path).ok()?)?
+        let (file, mut bytes) = (self.file.lock(), Vec::new());
+        let mut file = file.as_ref()?;
+        io::Seek::rewind(&mut file).and_then(|()| file.read_to_end(&mut bytes)).ok()?;
+        unseal(&bytes)?
     }
 
+    /// Fails only if an older witness can be neither replaced nor emptied.
     pub fn set(&self, witness: Option<Witness>) -> Result<(), DiskError> {
-        let written = self.file.write_all_at(&seal(&witness), 0);
-        written.map_err(|error| DiskError::Io(format!("{}: {error}", self.path.display())))
+        let mut held = self.file.lock();
+        // systemd removes a user's files from /dev/shm when that user logs out.
+        held.take_if(|file| file.metadata().is_ok_and(|found| found.nlink() == 0));
+        let written = held.take().map_or_else(|| claim(&self.path), Ok);
+        let Err(error) = written.and_then(|file| held.insert(file).write_all_at(&seal(&witness), 0)) else {
+            return Ok(());
+        };
+        self.warning.call_once(|| {
+            let path = self.path.display();
+            tracing::warn!(%path, %error, "can't keep a witness; until it can, a restart of this node counts as a reboot")
+        });
+        held.iter().try_for_each(|file| file.set_len(0)).map_err(|error| io_error(self.path.display(), error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_types::Epoch;
+
+    fn witness(batch: u64) -> Option<Witness> {
+        Some(Witness { epoch: Epoch(7), batch, checkpoint: 1 })
+    }
+
+    #[test]
+    fn a_node_runs_without_a_place_for_it_and_keeps_it_again_once_there_is_one() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, path) = (root.path().join("shm"), root.path().join("shm/witness"));
+        let file = WitnessFile::at(path.clone());
+        file.set(witness(1)).unwrap();
+        assert_eq!(file.get(), None);
+
+        std::fs::create_dir(folder).unwrap();
+        file.set(witness(2)).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        file.set(witness(3)).unwrap();
+        drop(file);
+        assert_eq!(WitnessFile::at(path).get(), witness(3));
+    }
+
+    #[test]
+    fn only_one_of_two_running_copies_has_it() {
+        let root = tempfile::tempdir().unwrap();
+        let first = WitnessFile::at(root.path().join("witness"));
+        first.set(witness(1)).unwrap();
+        let second = WitnessFile::at(root.path().join("witness"));
+        assert_eq!(second.get(), None);
+        second.set(witness(9)).unwrap();
+        assert_eq!(first.get(), witness(1));
     }
 }

@@ -29,7 +29,6 @@ pub struct Card {
     pub info: NodeInfo,
     #[n(1)]
     pub boot: BootId,
-    /// Of two live nodes with one name, the one that has run for longer keeps it.
     #[n(2)]
     pub uptime: Duration,
     #[n(3)]
@@ -37,9 +36,22 @@ pub struct Card {
     /// Unknown until it has a cluster.
     #[n(4)]
     pub formats: Formats,
+    /// A member that knew its name has let it in.
+    #[n(5)]
+    pub accepted: bool,
 }
 
 impl Card {
+    /// Which of two live processes keeps their name. A second one is accepted only while the first doesn't answer, so
+    /// if both have been, the later has replaced the earlier, and may hold writes that the earlier lacks.
+    pub fn outranks(&self, other: &Self) -> bool {
+        match (self.accepted, other.accepted) {
+            (true, true) => self.uptime < other.uptime,
+            (false, false) => self.uptime > other.uptime,
+            (accepted, _) => accepted,
+        }
+    }
+
     /// Two nodes talk in the later of their active formats, provided that both their releases can be in the cluster.
     pub fn agree(&self, other: &Card) -> Result<(), Refusal> {
         let formats = self.formats.merge(other.formats);
@@ -94,6 +106,9 @@ pub struct Welcome {
     /// Only in answer to [`Purpose::Ask`].
     #[cbor(n(1), decode_with = "format::strict")]
     pub standing: Option<Standing>,
+    /// The callee knew the caller's name, and has found no other process that outranks it.
+    #[n(2)]
+    pub accepts: bool,
 }
 
 #[derive(Clone, Encode, Decode, CborLen)]
@@ -126,7 +141,7 @@ pub enum Refusal {
     #[error("it is node {0:?} now")]
     #[n(1)]
     OtherNode(#[n(0)] String),
-    #[error("a node named {:?} is running already, at {}; give this one another name", .0.name, .0.peer_address)]
+    #[error("a node named {:?} is running already, at {}; give this one another name, or leave it stopped if that one has replaced it", .0.name, .0.peer_address)]
     #[n(2)]
     NameTaken(#[n(0)] NodeInfo),
     #[error("it is not running yet")]

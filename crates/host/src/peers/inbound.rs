@@ -58,6 +58,8 @@ impl Peers {
             anyhow::Ok((hello::receive::<Hello>(&mut stream).await?, stream))
         };
         let (hello, mut stream) = timeout(HELLO_TIMEOUT, greeting).await.context("it did not greet us in time")??;
+        let accepts =
+            !matches!(hello.purpose, Purpose::Probe) && self.state.lock().members.contains_key(&hello.from.info.id());
         let verdict = self.judge(&hello).await.and_then(|()| match hello.purpose {
             Purpose::Link { lane, .. } => self.open_lane(&hello.from.info, lane).map(|way_in| Some((lane, way_in))),
             Purpose::Probe | Purpose::Ask => Ok(None),
@@ -66,7 +68,7 @@ impl Peers {
             self.introduce(hello.from.info.clone());
         }
         let standing = matches!(hello.purpose, Purpose::Ask).then(|| self.standing());
-        let reply: Reply = verdict.clone().map(|_| Welcome { from: self.card(), standing });
+        let reply: Reply = verdict.clone().map(|_| Welcome { from: self.card(), standing, accepts });
         hello::send(&mut stream, &reply).await?;
 
         let Ok(Some((lane, (inbox, session)))) = verdict else { return Ok(()) };
@@ -90,7 +92,7 @@ impl Peers {
             Purpose::Probe => Ok(()),
             Purpose::Link { to, .. } if to != self.info.id() => Err(Refusal::OtherNode(self.info.name.clone())),
             Purpose::Ask | Purpose::Link { .. } => match self.namesake(&hello.from).await {
-                Some(other) if other.uptime > hello.from.uptime => Err(Refusal::NameTaken(other.info)),
+                Some(other) if other.outranks(&hello.from) => Err(Refusal::NameTaken(other.info)),
                 _ => self.card().agree(&hello.from),
             },
         }

@@ -57,6 +57,8 @@ pub struct Peers {
 #[derive(Default)]
 struct State {
     charter: Option<Charter>,
+    /// See [`Card::accepted`].
+    accepted: bool,
     /// Set while the node runs.
     inbox: Option<Inbox>,
     /// The addresses that the node has asked us to use.
@@ -100,6 +102,7 @@ impl Peers {
             boot: self.boot,
             uptime: self.began.elapsed(),
             release: Release::this(),
+            accepted: self.state.lock().accepted,
             formats: *self.formats.borrow(),
         }
     }
@@ -174,7 +177,9 @@ impl Peers {
             {
                 let _ = self.ousted.set(refusal.clone());
             }
-            Ok((stream, reply?))
+            let welcome = reply?;
+            self.state.lock().accepted |= welcome.accepts;
+            Ok((stream, welcome))
         };
         timeout(HELLO_TIMEOUT, greet).await.context("it did not greet us in time")?
     }
