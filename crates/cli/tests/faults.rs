@@ -19,6 +19,8 @@ scenarios! {
     the_cut_off_side_refuses: CutOff,
     an_empty_disk_makes_no_majority: EmptyDisk,
     an_old_disk_makes_no_majority: OldDisk,
+    a_replaced_disk_makes_no_majority: ReplacedDisk,
+    a_hung_node_gives_way_to_its_successor: HungNode,
     an_empty_node_frees_one_that_rebooted_beside_a_dead_one: RebootBesideDead,
     a_lagging_node_gets_only_the_difference: CatchUp,
     a_dead_node_is_replaced_and_returns_harmless: LostNode,

@@ -6,6 +6,7 @@ mod drive;
 pub mod files;
 mod machine;
 mod network;
+mod successor;
 
 pub use disk::FileSystem;
 
@@ -47,7 +48,7 @@ struct Node {
     /// The files that it has been seen to keep on a memory file system.
     witnesses: BTreeSet<PathBuf>,
     disk: Option<Disk>,
-    /// Its disk has failed, which is the one excuse for a node to exit.
+    /// Its disk has failed, or another process has its name. Nothing else excuses an exit.
     may_exit: bool,
 }
 
@@ -56,6 +57,9 @@ pub struct Cluster {
     /// For the first admin key, if the cluster is secure.
     pub access: Access,
     folder: PathBuf,
+    /// Their peer addresses.
+    founders: Vec<String>,
+    settings: Vec<String>,
     nodes: Vec<Node>,
     pub network: Arc<Network>,
     record: Arc<Record>,
@@ -73,37 +77,53 @@ fn claim_ports() -> Result<(TcpListener, [SocketAddr; 4])> {
 
 impl Cluster {
     pub fn launch(bench: &Bench, folder: &Path, shape: &Shape, record: Arc<Record>) -> Result<Self> {
-        let (mut settings, mut access, mut scheme) = (shape.settings.clone(), Access::default(), "http");
+        let (mut settings, mut access) = (shape.settings.clone(), Access::default());
         if bench.secure {
             output_of(Command::new(&bench.binary).arg("secrets").arg(folder.join("secrets")).arg("127.0.0.1"))?;
             let file = |name: &str| folder.join("secrets/127.0.0.1").join(name);
             settings.extend(SECRETS.map(|(key, name)| format!("{key} = {:?}", file(name))));
-            (access, scheme) = (Access::read(Some(&file("admin.key")), Some(&file("ca.crt")))?, "https");
+            access = Access::read(Some(&file("admin.key")), Some(&file("ca.crt")))?;
         }
-        let (nodes, network) = (Vec::new(), Arc::default());
-        let mut cluster = Self { bench: bench.clone(), access, folder: folder.into(), nodes, network, record };
         let ports = (0..shape.nodes).map(|_| claim_ports()).collect::<Result<Vec<_>>>()?;
         let founders: Vec<_> = ports.iter().take(3).map(|(_, [proxy, ..])| proxy.to_string()).collect();
-        for (node, (listener, [proxy, peer, http, s3])) in ports.into_iter().enumerate() {
-            let (name, entry) = (name(node), if node < founders.len() { "founders" } else { "join" });
-            let disk = bench.disks.map(|kind| Disk::make(&cluster.file(node, "disk"), kind)).transpose()?;
-            let endpoint = Endpoint { http: format!("{scheme}://{http}"), s3: Some(format!("{scheme}://{s3}")) };
-            cluster.nodes.push(Node { process: None, endpoint, witnesses: BTreeSet::new(), disk, may_exit: false });
-            let config = format!(
-                "name = \"{name}\"\ncluster = \"faults\"\ndir = {:?}\n{entry} = {founders:?}\n\
-                 http.listen = \"{http}\"\ns3.listen = \"{s3}\"\n\
-                 peer.listen = \"{peer}\"\npeer.advertise = \"{proxy}\"\n{}\n",
-                cluster.data(node),
-                settings.join("\n")
-            );
-            fs::write(cluster.file(node, "toml"), config)?;
-            if node < founders.len() {
-                output_of(Command::new(&bench.binary).args(["init", "--config"]).arg(cluster.file(node, "toml")))?;
+        let (bench, folder, nodes, network) = (bench.clone(), folder.into(), Vec::new(), Arc::default());
+        let mut cluster = Self { bench, access, folder, founders, settings, nodes, network, record };
+        for (node, (listener, addresses)) in ports.into_iter().enumerate() {
+            let founds = node < cluster.founders.len();
+            let disk = cluster.bench.disks.map(|kind| Disk::make(&cluster.file(node, "disk"), kind)).transpose()?;
+            cluster.add_node(&name(node), if founds { "founders" } else { "join" }, listener, addresses, disk)?;
+            if founds {
+                let config = cluster.file(node, "toml");
+                output_of(Command::new(&cluster.bench.binary).args(["init", "--config"]).arg(config))?;
             }
-            cluster.network.serve(listener, node, peer)?;
         }
         cluster.start_all()?;
         Ok(cluster)
+    }
+
+    /// `entry` is the setting that names the founders.
+    fn add_node(
+        &mut self,
+        name: &str,
+        entry: &str,
+        listener: TcpListener,
+        [proxy, peer, http, s3]: [SocketAddr; 4],
+        disk: Option<Disk>,
+    ) -> Result<usize> {
+        let (node, scheme) = (self.nodes.len(), if self.bench.secure { "https" } else { "http" });
+        let endpoint = Endpoint { http: format!("{scheme}://{http}"), s3: Some(format!("{scheme}://{s3}")) };
+        self.nodes.push(Node { process: None, endpoint, witnesses: BTreeSet::new(), disk, may_exit: false });
+        let config = format!(
+            "name = \"{name}\"\ncluster = \"faults\"\ndir = {:?}\n{entry} = {:?}\n\
+             http.listen = \"{http}\"\ns3.listen = \"{s3}\"\n\
+             peer.listen = \"{peer}\"\npeer.advertise = \"{proxy}\"\n{}\n",
+            self.data(node),
+            self.founders,
+            self.settings.join("\n")
+        );
+        fs::write(self.file(node, "toml"), config)?;
+        self.network.serve(listener, node, peer)?;
+        Ok(node)
     }
 
     pub fn all(&self) -> Range<usize> {

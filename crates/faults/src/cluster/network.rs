@@ -30,8 +30,8 @@ struct State {
     links: BTreeMap<(usize, usize), Link>,
     pids: BTreeMap<usize, u32>,
     connections: Vec<(usize, usize, Weak<TcpStream>)>,
-    proxies: Vec<SocketAddr>,
-    closed: bool,
+    /// Of the nodes that are served.
+    proxies: BTreeMap<usize, SocketAddr>,
 }
 
 #[derive(Default)]
@@ -43,10 +43,13 @@ pub struct Network {
 impl Network {
     /// Passes the connections that reach `proxy` on to node `to`, which listens at `target`.
     pub fn serve(self: &Arc<Self>, proxy: TcpListener, to: usize, target: SocketAddr) -> io::Result<()> {
-        self.state.lock().proxies.push(proxy.local_addr()?);
+        let address = proxy.local_addr()?;
+        self.state.lock().proxies.insert(to, address);
         let network = self.clone();
         thread::spawn(move || {
-            for inbound in proxy.incoming().flatten().take_while(|_| !network.state.lock().closed) {
+            for inbound in
+                proxy.incoming().flatten().take_while(|_| network.state.lock().proxies.get(&to) == Some(&address))
+            {
                 let network = network.clone();
                 thread::spawn(move || network.connect(inbound, to, target));
             }
@@ -86,10 +89,15 @@ impl Network {
 
     /// Ends the proxies' threads, once the nodes are gone.
     pub fn close(&self) {
-        self.state.lock().closed = true;
         self.heal();
-        let proxies = self.state.lock().proxies.clone();
-        proxies.iter().for_each(|proxy| drop(TcpStream::connect(proxy)));
+        let served: Vec<_> = self.state.lock().proxies.keys().copied().collect();
+        served.into_iter().for_each(|node| self.stop_serving(node));
+    }
+
+    pub fn stop_serving(&self, node: usize) {
+        let proxy = self.state.lock().proxies.remove(&node);
+        // The proxy's thread notices when it next accepts.
+        proxy.into_iter().for_each(|proxy| drop(TcpStream::connect(proxy)));
     }
 
     fn connect(&self, inbound: TcpStream, to: usize, target: SocketAddr) -> Option<()> {

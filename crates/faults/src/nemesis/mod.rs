@@ -4,6 +4,7 @@
 //! until the cluster is healthy again and, after damage, until `verify` passes.
 
 mod machine;
+mod successor;
 
 use crate::{
     Bench,
@@ -44,6 +45,10 @@ pub enum Fault {
     EmptyDisk,
     /// A node comes back with an earlier copy of its folder
     OldDisk,
+    /// A node runs on an empty folder or another machine for a while, and goes back to its first disk and witness
+    ReplacedDisk,
+    /// A node hangs, an empty one takes its name for a while, and the first wakes
+    Namesake,
     /// One of a node's files has bits flipped, is cut short or is removed
     Damage,
     /// Large puts fill the cluster until they are refused, and are then deleted
@@ -61,6 +66,11 @@ pub enum Fault {
 }
 
 impl Fault {
+    fn loses_data(self) -> bool {
+        use Fault::*;
+        matches!(self, EmptyDisk | OldDisk | ReplacedDisk | Namesake | Damage | FailDisk)
+    }
+
     /// Those that can be made on this bench.
     pub fn possible(bench: &Bench) -> Vec<Self> {
         let possible = |fault: &Self| match fault {
@@ -183,7 +193,7 @@ impl Nemesis {
     /// Makes one fault, often beside a partition, and undoes it. `prefix` is where it may put keys.
     pub fn strike(&mut self, trial: &mut Trial, fault: Fault, prefix: &str) -> Result<()> {
         *self.drawn.entry(fault).or_default() += 1;
-        if matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::Damage | Fault::FailDisk) {
+        if fault.loses_data() {
             self.cure(trial)?;
         }
         trial.say(format_args!("{fault:?}"));
@@ -246,6 +256,10 @@ impl Nemesis {
                 trial.wait(Duration::from_secs(3))
             }
             Fault::EmptyDisk | Fault::OldDisk | Fault::Damage => self.wound(trial, fault, node),
+            Fault::ReplacedDisk | Fault::Namesake => {
+                self.wound = Some(Wound::Loss);
+                if fault == Fault::Namesake { trial.wake_beside_namesake(node) } else { trial.replace_disk(node) }
+            }
             Fault::Fill => trial.fill(&format!("{prefix}http/")),
             Fault::Drain if count > 3 => {
                 let path = format!("/v1/drains/{}", name(node));

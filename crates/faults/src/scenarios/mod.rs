@@ -5,6 +5,7 @@ mod lasting;
 mod placement;
 mod quorum;
 mod repair;
+mod replaced;
 
 use crate::{Bench, Fault, Pace, Soak, client::Change, cluster::name, trial::Trial};
 use anyhow::{Result, ensure};
@@ -29,6 +30,10 @@ pub enum Scenario {
     EmptyDisk,
     /// Nor does a node with an old copy of its disk, rebooted or not
     OldDisk,
+    /// Nor does a disk that returns after an empty one, or a copy on another machine, has acted in its place
+    ReplacedDisk,
+    /// Nor does a hung node that wakes after another has taken its name. If that one still runs, it keeps the name
+    HungNode,
     /// A node that reboots while another is dead waits, and an empty node in the dead one's place loses nothing
     RebootBesideDead,
     /// A node that missed changes to 1% of the data receives little more than those
@@ -69,6 +74,8 @@ impl Scenario {
                 quorum::forgetful(bench, quorum::Loss::Old)?;
                 quorum::forgetful(bench, quorum::Loss::OldAndRebooted)
             }
+            Self::ReplacedDisk => [true, false].into_iter().try_for_each(|empty| replaced::replaced_disk(bench, empty)),
+            Self::HungNode => [true, false].into_iter().try_for_each(|lives| replaced::hung_node(bench, lives)),
             Self::RebootBesideDead => quorum::reboot_beside_dead(bench),
             Self::CatchUp => repair::catch_up(bench),
             Self::LostNode => repair::lost_node(bench),

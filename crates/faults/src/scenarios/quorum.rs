@@ -11,12 +11,12 @@ use oncekv_history::Outcome;
 use std::thread;
 
 /// Enough for several ranges.
-fn documents() -> Vec<Change> {
+pub(super) fn documents() -> Vec<Change> {
     puts("doc/", 48, 300_000)
 }
 
 /// Tries reads, scans and writes through each node at once. Each must be answered, and none granted.
-fn all_refuse(client: &Client, nodes: &[usize]) -> Result<()> {
+pub(super) fn all_refuse(client: &Client, nodes: &[usize]) -> Result<()> {
     let attempts: [fn(&Client, &str) -> bool; 3] = [
         |client, key| client.get(key).is_some(),
         |client, key| client.scan(&ScanPlan::whole(key)).is_some(),

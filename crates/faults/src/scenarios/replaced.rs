@@ -1,0 +1,82 @@
+//! Disks and processes that return after another has acted in their name. Nothing on their machine shows it.
+
+use super::quorum::{all_refuse, documents};
+use crate::{
+    Bench,
+    cluster::{Shape, files},
+    trial::Trial,
+};
+use anyhow::{Result, ensure};
+
+/// B is the one that is replaced.
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+impl Trial {
+    /// Once B's successor has everything, it and A take writes that C lacks. Then A is killed too.
+    fn write_without_c(&mut self) -> Result<()> {
+        self.mend()?;
+        self.cluster.kill([C])?;
+        self.client.at(A).must_write_all(&documents())?;
+        self.cluster.kill([A])
+    }
+
+    fn refuse_until_a_returns(&mut self) -> Result<()> {
+        self.until(|client| [B, C].iter().try_for_each(|&node| client.at(node).call("GET", "/healthz").map(drop)))?;
+        all_refuse(&self.client, &[B, C])?;
+        self.cluster.start(A)?;
+        [A, B, C].into_iter().try_for_each(|node| self.client.at(node).must_scan("doc/").map(drop))
+    }
+}
+
+/// B starts on its bare mount point, or on another machine with a copy of its folder. Then it goes back.
+pub fn replaced_disk(bench: &Bench, empty: bool) -> Result<()> {
+    bench.trial(Shape::small(3), |trial| {
+        trial.client.must_write_all(&documents())?;
+        trial.settle()?;
+        trial.cluster.kill([B])?;
+        let left = trial.cluster.leave_behind(B)?;
+        if empty {
+            files::empty(&trial.cluster.data(B))?;
+        }
+        trial.cluster.start(B)?;
+        trial.write_without_c()?;
+
+        trial.cluster.kill([B])?;
+        trial.cluster.go_back(left)?;
+        trial.say("n1 is dead, n2 has its first disk back, and n3 missed the last writes");
+        [B, C].into_iter().try_for_each(|node| trial.cluster.start(node))?;
+        trial.refuse_until_a_returns()
+    })
+}
+
+/// B hangs, and an empty node takes its name. When B wakes, that one is still running, or has died.
+pub fn hung_node(bench: &Bench, successor_lives: bool) -> Result<()> {
+    bench.trial(Shape::small(3), |trial| {
+        trial.client.must_write_all(&documents())?;
+        trial.settle()?;
+        trial.cluster.freeze(B)?;
+        let successor = trial.cluster.start_namesake(B)?;
+        trial.write_without_c()?;
+        if !successor_lives {
+            trial.cluster.kill([successor])?;
+        }
+
+        trial.say("n1 is dead, n2 wakes, and n3 missed the last writes");
+        trial.cluster.thaw(B)?;
+        trial.cluster.start(C)?;
+        if successor_lives {
+            trial.client.at(C).must_scan("doc/")?;
+            crate::eventually(crate::DEADLINE, || {
+                ensure!(!trial.cluster.is_running(B)?, "the node that was replaced still runs");
+                Ok(())
+            })?;
+            ensure!(trial.cluster.log(B)?.contains("is running already"), "it did not say why it ended");
+            ensure!(trial.cluster.is_running(successor)?, "the successor was told to exit");
+        } else {
+            trial.refuse_until_a_returns()?;
+        }
+        trial.cluster.end_namesake(B)
+    })
+}
