@@ -13,6 +13,7 @@ mod scenarios;
 mod soak;
 mod timings;
 mod trial;
+mod upgrades;
 
 pub use client::{Access, Endpoint};
 pub use cluster::FileSystem;

@@ -49,6 +49,16 @@ enum Command {
     },
     /// Run named scenarios [default: all]
     Scenario { names: Vec<Scenario> },
+    /// Upgrade under load from a release with an older format, roll back, and upgrade again
+    Upgrade {
+        #[arg(long, value_name = "BINARY")]
+        from: PathBuf,
+    },
+    /// Kill release 0.1.0 under load, and carry on with its folders
+    Migrate {
+        #[arg(long, value_name = "BINARY")]
+        from: PathBuf,
+    },
     /// Measure how soon writes resume after a leader is lost, and count elections under load
     Timings,
     /// Run and check clients against a cluster whose faults you make. Writes under `faults/`
@@ -121,6 +131,8 @@ fn main() -> Result<()> {
                 scenario.run(&bench)?;
             }
         }
+        Command::Upgrade { from } => [false, true].into_iter().try_for_each(|zoned| bench.upgrade(&from, zoned))?,
+        Command::Migrate { from } => bench.migrate(&from)?,
         Command::Timings => oncekv_faults::measure_timings(&bench)?,
         Command::Clients { target, pace, outage } => {
             oncekv_faults::watch(&bench, &target.endpoints()?, &target.access()?, target.time.into(), pace, &outage)?

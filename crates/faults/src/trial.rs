@@ -4,13 +4,13 @@ use crate::{
     DEADLINE, FileSystem,
     client::Client,
     cluster::{Cluster, Shape, name},
-    eventually,
+    eventually, output_of,
     record::Record,
 };
 use anyhow::{Context, Result};
 use oncekv_types::ClusterStatus;
 use rand::{SeedableRng, rngs::SmallRng};
-use std::{fmt::Display, path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{fmt::Display, path::PathBuf, process::Command, sync::Arc, thread, time::Duration};
 
 /// What every trial needs.
 #[derive(Clone, Debug, Default)]
@@ -35,7 +35,8 @@ pub(crate) struct Trial {
     pub cluster: Cluster,
     pub client: Client,
     pub rng: SmallRng,
-    binary: PathBuf,
+    /// For client commands.
+    pub binary: PathBuf,
 }
 
 impl Shape {
@@ -46,7 +47,7 @@ impl Shape {
 
     pub(crate) fn sized(nodes: usize, capacity: &str, range_size: &str) -> Self {
         let sizes = [format!("storage.capacity = {capacity:?}"), format!("range.max_size = {range_size:?}")];
-        Self { nodes, settings: sizes.into_iter().chain(["repair.after = \"4s\"".into()]).collect() }
+        Self { nodes, zones: 0, settings: sizes.into_iter().chain(["repair.after = \"4s\"".into()]).collect() }
     }
 }
 
@@ -112,6 +113,13 @@ impl Trial {
     pub fn mend(&mut self) -> Result<()> {
         let binary = self.binary.clone();
         self.until(|client| client.healthy().and_then(|_| client.verify(&binary))).map(drop)
+    }
+
+    /// Runs a client command that takes no arguments.
+    pub fn command(&self, name: &str) -> Result<String> {
+        let mut command = Command::new(&self.binary);
+        self.client.access.grant(&mut command);
+        output_of(command.args([name, "--endpoint", &self.client.endpoint().http]))
     }
 
     /// The node that leads the most ranges.

@@ -121,6 +121,7 @@ pub struct NodeStatus {
 
 /// One node's own figures. Totals count from the start of its process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[serde(default)]
 pub struct NodeMetrics {
     /// Whether it can reach a leader, and is not stopping.
     #[n(0)]
@@ -156,6 +157,7 @@ pub struct NodeMetrics {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[serde(default)]
 pub struct DiskMetrics {
     #[n(0)]
     pub capacity_bytes: u64,

@@ -19,6 +19,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::{
     collections::BTreeSet,
     fs::{self, File},
+    io::Write,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     ops::Range,
     path::{Path, PathBuf},
@@ -38,11 +39,14 @@ const SECRETS: [(&str, &str); 4] =
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub nodes: usize,
+    /// Nodes take them in turn. Zero for none.
+    pub zones: usize,
     /// Lines for each node's configuration, such as `range.max_size = "4MiB"`.
     pub settings: Vec<String>,
 }
 
 struct Node {
+    binary: PathBuf,
     process: Option<Child>,
     endpoint: Endpoint,
     /// The files that it has been seen to keep on a memory file system.
@@ -86,13 +90,18 @@ impl Cluster {
         }
         let ports = (0..shape.nodes).map(|_| claim_ports()).collect::<Result<Vec<_>>>()?;
         let founders: Vec<_> = ports.iter().take(3).map(|(_, [proxy, ..])| proxy.to_string()).collect();
+        // Release 0.1.0 founds a cluster without it.
+        let has_init = output_of(Command::new(&bench.binary).args(["help", "init"])).is_ok();
         let (bench, folder, nodes, network) = (bench.clone(), folder.into(), Vec::new(), Arc::default());
         let mut cluster = Self { bench, access, folder, founders, settings, nodes, network, record };
         for (node, (listener, addresses)) in ports.into_iter().enumerate() {
             let founds = node < cluster.founders.len();
             let disk = cluster.bench.disks.map(|kind| Disk::make(&cluster.file(node, "disk"), kind)).transpose()?;
             cluster.add_node(&name(node), if founds { "founders" } else { "join" }, listener, addresses, disk)?;
-            if founds {
+            if let Some(zone) = node.checked_rem(shape.zones) {
+                writeln!(File::options().append(true).open(cluster.file(node, "toml"))?, "zone = \"z{zone}\"")?;
+            }
+            if founds && has_init {
                 let config = cluster.file(node, "toml");
                 output_of(Command::new(&cluster.bench.binary).args(["init", "--config"]).arg(config))?;
             }
@@ -112,7 +121,14 @@ impl Cluster {
     ) -> Result<usize> {
         let (node, scheme) = (self.nodes.len(), if self.bench.secure { "https" } else { "http" });
         let endpoint = Endpoint { http: format!("{scheme}://{http}"), s3: Some(format!("{scheme}://{s3}")) };
-        self.nodes.push(Node { process: None, endpoint, witnesses: BTreeSet::new(), disk, may_exit: false });
+        self.nodes.push(Node {
+            binary: self.bench.binary.clone(),
+            process: None,
+            endpoint,
+            witnesses: BTreeSet::new(),
+            disk,
+            may_exit: false,
+        });
         let config = format!(
             "name = \"{name}\"\ncluster = \"faults\"\ndir = {:?}\n{entry} = {:?}\n\
              http.listen = \"{http}\"\ns3.listen = \"{s3}\"\n\
@@ -157,16 +173,33 @@ impl Cluster {
 
     pub fn start(&mut self, node: usize) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.file(node, "log"))?;
-        let mut command = Command::new(&self.bench.binary);
+        let mut command = Command::new(&self.nodes[node].binary);
         command.args(["serve", "--config"]).arg(self.file(node, "toml"));
         if let Some(library) = &self.bench.faketime {
             clock::follow(&mut command, library, &self.file(node, "clock"))?;
         }
         let child = command.env("RUST_BACKTRACE", "1").stdout(log.try_clone()?).stderr(log).spawn();
-        let child = child.with_context(|| format!("starting {}", self.bench.binary.display()))?;
+        let child = child.with_context(|| format!("starting {}", self.nodes[node].binary.display()))?;
         self.network.set_pid(node, child.id());
         self.nodes[node].process = Some(child);
         Ok(())
+    }
+
+    /// For the node's later starts.
+    pub fn install(&mut self, node: usize, binary: &Path) {
+        self.nodes[node].binary = binary.into();
+    }
+
+    /// Starts a node that must exit with an error, and returns its last words.
+    pub fn start_in_vain(&mut self, node: usize) -> Result<String> {
+        self.start(node)?;
+        let child = self.nodes[node].process.as_mut().expect("it was just started");
+        let exit = crate::eventually(crate::DEADLINE, || child.try_wait()?.context("it was not refused"))?;
+        self.nodes[node].process = None;
+        ensure!(exit.code() == Some(1), "{} ended with {exit}", name(node));
+        let words = self.log(node)?.lines().last().unwrap_or_default().to_string();
+        self.record.say(format_args!("{} is refused: {words}", name(node)));
+        Ok(words)
     }
 
     /// Starts those that are not running.

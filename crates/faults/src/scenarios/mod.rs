@@ -101,6 +101,6 @@ impl Trial {
 }
 
 /// Puts for `count` new values under `prefix`.
-fn puts(prefix: &str, count: usize, size_bytes: usize) -> Vec<Change> {
+pub(crate) fn puts(prefix: &str, count: usize, size_bytes: usize) -> Vec<Change> {
     (0..count).map(|number| Change::put(&format!("{prefix}{number:04}"), size_bytes)).collect()
 }

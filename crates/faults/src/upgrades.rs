@@ -1,0 +1,169 @@
+//! From one release to another: node by node under load, and from format 1 with a full stop.
+
+use crate::{
+    Bench, Pace,
+    client::{Change, Client},
+    cluster::{Shape, files, name},
+    load::Crowd,
+    scenarios::puts,
+    trial::Trial,
+};
+use anyhow::{Result, ensure};
+use oncekv_history::Outcome;
+use rand::RngExt;
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    thread,
+    time::Duration,
+};
+
+const REFUSALS: [u16; 5] = [429, 500, 503, 504, 507];
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// Counts, for each node, how often its restart has begun or ended. So it is odd while the node may be unreachable.
+type Restarts = Arc<[AtomicU64]>;
+
+/// As behind a load balancer, only a request whose node is being restarted may go on to the next node.
+fn serve(client: &Client, restarts: &Restarts, first: usize, attempt: impl Fn(&Client) -> bool) {
+    for node in (first..).map(|turn| turn % client.nodes()) {
+        let before = restarts[node].load(SeqCst);
+        if attempt(&client.at(node)) {
+            return;
+        }
+        if before.is_multiple_of(2) && restarts[node].load(SeqCst) == before {
+            return client.record.wrong(format_args!("{} failed a request while it was in service", name(node)));
+        }
+    }
+}
+
+fn load(trial: &Trial, restarts: &Restarts) -> Crowd {
+    let mut crowd = Crowd::default();
+    for id in 0..6 {
+        let (client, restarts, mut turn) = (trial.client.sibling(id), restarts.clone(), id);
+        crowd.add(move || {
+            turn += 7;
+            let key = format!("faults/http/doc/{:04}", turn % 48);
+            let change = match turn % 5 {
+                0 => Change::delete(&key),
+                _ => Change { idempotency_key: Some(format!("{id}-{turn}")), ..Change::put(&key, 50_000) },
+            };
+            let is_done = |outcome| matches!(outcome, Outcome::Stored { .. } | Outcome::Deleted);
+            serve(&client, &restarts, turn, |client| is_done(client.write(&change)));
+            serve(&client, &restarts, turn, |client| client.get(&key).is_some());
+            thread::sleep(Duration::from_millis(10));
+        });
+    }
+    crowd
+}
+
+/// Restarts the nodes together.
+fn install(trial: &mut Trial, restarts: &Restarts, nodes: &[usize], binary: &Path) -> Result<()> {
+    trial.say(format_args!(
+        "installing {} on {:?}",
+        binary.display(),
+        Vec::from_iter(nodes.iter().map(|&it| name(it)))
+    ));
+    nodes.iter().for_each(|&node| _ = restarts[node].fetch_add(1, SeqCst));
+    nodes.iter().try_for_each(|&node| trial.cluster.stop(node))?;
+    trial.wait(PAUSE)?;
+    for &node in nodes {
+        trial.cluster.install(node, binary);
+        trial.cluster.start(node)?;
+    }
+    trial.settle()?;
+    nodes.iter().for_each(|&node| _ = restarts[node].fetch_add(1, SeqCst));
+    trial.wait(PAUSE)
+}
+
+fn says(said: &str, words: &str) -> Result<()> {
+    ensure!(said.contains(words), "expected {words:?}, and got: {said}");
+    Ok(())
+}
+
+impl Bench {
+    /// From the `earlier` release, whose newest format is older than this one's. With zones, one zone at a time.
+    pub fn upgrade(&self, earlier: &Path, zoned: bool) -> Result<()> {
+        let mut shape = Shape { zones: if zoned { 3 } else { 0 }, ..Shape::small(if zoned { 6 } else { 4 }) };
+        shape.settings.retain(|line| !line.starts_with("repair.after"));
+        let steps = if zoned { 3 } else { shape.nodes };
+        let steps: Vec<Vec<_>> = (0..steps).map(|first| (first..shape.nodes).step_by(steps).collect()).collect();
+        Bench { binary: earlier.into(), ..self.clone() }.trial(shape, |trial| {
+            trial.binary.clone_from(&self.binary);
+            trial.client.must_make_bucket()?;
+            trial.client.must_write_all(&puts("faults/http/doc/", 48, 300_000))?;
+            let before = trial.settle()?.formats().active;
+            let refusals = trial.client.record.tally().count(&REFUSALS);
+            let restarts: Restarts = trial.cluster.all().map(|_| AtomicU64::new(0)).collect();
+            let crowd = load(trial, &restarts);
+
+            steps.iter().try_for_each(|nodes| install(trial, &restarts, nodes, &self.binary))?;
+            says(&trial.command("status")?, "Next: `oncekv finish-upgrade`")?;
+            install(trial, &restarts, &steps[0], earlier)?;
+            says(&trial.command("finish-upgrade").err().map(|it| it.to_string()).unwrap_or_default(), "n1 still runs")?;
+            install(trial, &restarts, &steps[0], &self.binary)?;
+
+            trial.say(trial.command("finish-upgrade")?.trim());
+            ensure!(trial.client.metric("format_active")? > before.0.into(), "format {before} is still active");
+            // This node replays entries of the new format.
+            install(trial, &restarts, &steps[1], &self.binary)?;
+            drop(crowd);
+            let tally = trial.client.record.tally();
+            ensure!(tally.count(&REFUSALS) == refusals, "requests were refused: {tally}");
+
+            let last = trial.cluster.all().end - 1;
+            trial.cluster.stop(last)?;
+            trial.cluster.install(last, earlier);
+            says(&trial.cluster.start_in_vain(last)?, "install a later one")?;
+            files::empty(&trial.cluster.data(last))?;
+            says(&trial.cluster.start_in_vain(last)?, "can't be in this cluster")?;
+            trial.cluster.install(last, &self.binary);
+            trial.cluster.start(last)?;
+            trial.settle()?;
+            trial.client.read_back("faults/")
+        })
+    }
+
+    /// From release 0.1.0, which is killed under load while it is moving, splitting and catching up.
+    pub fn migrate(&self, earlier: &Path) -> Result<()> {
+        Bench { binary: earlier.into(), ..self.clone() }.trial(Shape::small(4), |trial| {
+            trial.binary.clone_from(&self.binary);
+            trial.client.must_make_bucket()?;
+            let crowd = Crowd::mixed(&trial.client, "faults/", Pace { clients: 12, rest_ms: 2 }, trial.rng.random());
+            trial.client.must_write_all(&puts("faults/http/doc/", 600, 30_000))?;
+
+            trial.say("starting the new release too early");
+            trial.cluster.kill([0])?;
+            trial.cluster.install(0, &self.binary);
+            says(&trial.cluster.start_in_vain(0)?, "Stop every node")?;
+            trial.cluster.install(0, earlier);
+            trial.client.must_write_all(&puts("faults/http/doc/", 300, 20_000))?;
+            trial.cluster.start(0)?;
+            let catching_up = Duration::from_millis(trial.rng.random_range(100..1500));
+            trial.wait(catching_up)?;
+
+            trial.say("killing every node");
+            trial.cluster.kill(trial.cluster.all())?;
+            for node in trial.cluster.all() {
+                trial.cluster.install(node, &self.binary);
+                for _ in 0..trial.rng.random_range(0..6) {
+                    trial.cluster.start(node)?;
+                    let time = Duration::from_micros(trial.rng.random_range(0..60_000));
+                    trial.wait(time)?;
+                    match self.disks {
+                        Some(_) => drop(trial.cluster.cut_power(&[node], &mut trial.rng)?),
+                        None => trial.cluster.kill([node])?,
+                    }
+                }
+            }
+            trial.cluster.start_all()?;
+            trial.settle()?;
+            trial.wait(Duration::from_secs(2))?;
+            drop(crowd);
+            trial.client.read_back("faults/")
+        })
+    }
+}
