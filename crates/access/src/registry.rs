@@ -179,7 +179,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         let value = Value::new(serde_json::to_vec(records).expect("records have text keys").into());
         let write = Write {
             key: self.key.clone(),
-            change: Change::Put { value, attributes: Default::default() },
+            change: Change::Put { value, attributes: Default::default(), modified_unix_ms: None },
             condition: version.map_or_else(Condition::absent, Condition::version),
             idempotency_key: None,
         };

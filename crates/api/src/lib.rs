@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// A value's attributes other than its content type, written like a query string.
 pub const ATTRIBUTES: &str = "oncekv-attributes";
+/// The time that a restored value was last modified, in RFC 3339.
+pub const MODIFIED: &str = "oncekv-modified";
 /// The attribute that travels as the header of the same name.
 pub const CONTENT_TYPE: &str = "content-type";
 

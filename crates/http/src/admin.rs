@@ -40,7 +40,11 @@ impl Api {
 
     pub(crate) async fn set_drain(&self, call: &Call, name: &str, draining: bool) -> Result<Reply, Failure> {
         let node = self.member(call, name).await?;
-        let mark = Change::Put { value: Value::new(Default::default()), attributes: Default::default() };
+        let mark = Change::Put {
+            value: Value::new(Default::default()),
+            attributes: Default::default(),
+            modified_unix_ms: None,
+        };
         self.change(drain_key(&node.name), if draining { mark } else { Change::Delete }).await
     }
 

@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, RESTORE};
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, MODIFIED, RESTORE};
 use oncekv_gate::{Download, Upload};
 use oncekv_types::{Attributes, Change, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Request, Response, Value, Write};
 use std::time::{Duration, SystemTime};
@@ -18,8 +18,10 @@ use std::time::{Duration, SystemTime};
 impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
+        let modified_unix_ms = given_time(&call.head.headers)?;
         let (bytes, _lease) = self.receive(call, upload).await?;
-        self.write(Write { change: Change::Put { value: Value::new(bytes), attributes }, ..write }).await
+        self.write(Write { change: Change::Put { value: Value::new(bytes), attributes, modified_unix_ms }, ..write })
+            .await
     }
 
     pub(crate) async fn delete(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
@@ -88,6 +90,16 @@ fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     let (key, headers) = (key(call, path, Role::ReadWrite)?, &call.head.headers);
     let idempotency_key = idempotency_key(headers)?;
     Ok(Write { key, change: Change::Delete, condition: conditions::condition(headers)?, idempotency_key })
+}
+
+fn given_time(headers: &HeaderMap) -> Result<Option<u64>, Failure> {
+    let parse = |text| {
+        let time =
+            humantime::parse_rfc3339(text).ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        let bad = || Failure::bad("bad_header", format!("{MODIFIED} is a time such as 2027-01-05T14:30:00.000Z"));
+        time.map(|time| time.as_millis() as u64).ok_or_else(bad)
+    };
+    text(headers, MODIFIED)?.map(parse).transpose()
 }
 
 fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {

@@ -14,7 +14,7 @@ use hyper::body::Frame;
 use oncekv_access::{Grant, Role};
 use oncekv_api::{Record, ScanLine};
 use oncekv_gate::{Batch, Pages, Start};
-use oncekv_types::{Error, Folders, Key, Scan, ScanEntry, Span};
+use oncekv_types::{Error, Folders, Key, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64};
 
 /// A smaller value is copied in among the lines, which costs less than a chunk of its own.
@@ -47,8 +47,9 @@ impl Api {
 
 fn start(query: &mut Query, grant: &Grant) -> Result<Start, Failure> {
     if let Some(text) = query.text("cursor") {
-        let cursor =
+        let mut cursor =
             cursor::decode(&text).ok_or(Failure::bad("bad_cursor", "this is no cursor that a scan gave out"))?;
+        cursor.next = cursor.next.max(Key::new(Space::User, &query.bound("start")?));
         grant.require_key(Role::ReadOnly, &cursor.next)?;
         return Ok(Start::Resume(cursor));
     }

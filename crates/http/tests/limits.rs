@@ -34,7 +34,11 @@ impl Server {
     }
 
     async fn store(&self, key: Key, size: usize) {
-        let change = Change::Put { value: Value::new(vec![b'x'; size].into()), attributes: Default::default() };
+        let change = Change::Put {
+            value: Value::new(vec![b'x'; size].into()),
+            attributes: Default::default(),
+            modified_unix_ms: None,
+        };
         let write = Write { key, change, condition: Default::default(), idempotency_key: None };
         self.store.call(Request::Write(write)).await.unwrap();
     }

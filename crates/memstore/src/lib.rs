@@ -140,11 +140,12 @@ impl State {
         if !write.condition.holds(current) {
             return Outcome::ConditionFailed { current };
         }
-        let Change::Put { value, attributes } = write.change else {
+        let Change::Put { value, attributes, modified_unix_ms } = write.change else {
             self.items.remove(&write.key);
             return Outcome::Deleted;
         };
-        let (version, modified_unix_ms) = (self.unique(), SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+        let (version, modified_unix_ms) =
+            (self.unique(), modified_unix_ms.unwrap_or(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64));
         let item =
             Item { version, fingerprint: value.fingerprint(), modified_unix_ms, attributes, form: Default::default() };
         self.items.insert(write.key, (item, value));

@@ -27,7 +27,7 @@ impl Digested {
 
     pub fn put(&self, mut attributes: Attributes) -> Change {
         attributes.extend(self.digests.clone());
-        Change::Put { value: self.value.clone(), attributes }
+        Change::Put { value: self.value.clone(), attributes, modified_unix_ms: None }
     }
 }
 

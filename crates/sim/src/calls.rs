@@ -117,7 +117,7 @@ impl Cluster {
         let change = size_bytes.map_or(Change::Delete, |size_bytes| {
             let value = Value::new(self.clients.fresh_bytes(size_bytes));
             let attributes = Attributes::from([("sum".into(), value.fingerprint().checksum.to_string())]);
-            Change::Put { value, attributes }
+            Change::Put { value, attributes, modified_unix_ms: None }
         });
         Write { key: Key::new(Space::User, key), change, condition: Condition::default(), idempotency_key: None }
     }

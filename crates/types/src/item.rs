@@ -79,7 +79,7 @@ pub struct Item {
     pub version: Version,
     #[n(1)]
     pub fingerprint: Fingerprint,
-    /// By the clock of the leader that took the write. Nothing depends on it but `Last-Modified`.
+    /// By the clock of the leader that took the write, unless that gave a time. Nothing depends on it but `Last-Modified`.
     #[n(2)]
     pub modified_unix_ms: u64,
     #[n(3)]

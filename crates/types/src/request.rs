@@ -17,6 +17,9 @@ pub enum Change {
         value: Value,
         #[n(1)]
         attributes: Attributes,
+        /// For a value that is being restored. Any other gets the leader's time.
+        #[n(2)]
+        modified_unix_ms: Option<u64>,
     },
     #[n(1)]
     Delete,

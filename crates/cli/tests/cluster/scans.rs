@@ -71,3 +71,19 @@ fn a_cursor_works_for_the_last_key_and_is_gone_after_a_restart() {
     cluster.try_start("").unwrap();
     assert_eq!(cluster.node(1).get(&rest).status, 410);
 }
+
+#[test]
+fn a_cursor_skips_ahead_at_its_own_point_in_time_and_a_given_time_is_kept() {
+    let cluster = Cluster::start("");
+    let (node, time) = (cluster.node(2), "2001-02-03T04:05:06.789Z");
+    for key in ["a", "b", "c", "d"] {
+        assert_eq!(node.send("PUT", &format!("/v1/kv/{key}"), &[("Oncekv-Modified", time)], b"old").status, 200);
+    }
+    assert_eq!(node.send("PUT", "/v1/kv/e", &[("Oncekv-Modified", "yesterday")], b"").status, 400);
+    let first = node.get("/v1/scan?limit=1");
+    let end: serde_json::Value = serde_json::from_str(first.text().lines().last().unwrap()).unwrap();
+    node.put("c", "new");
+    let page = node.get(&format!("/v1/scan?values=true&limit=1&start=c&cursor={}", end["cursor"].as_str().unwrap()));
+    let lines: Vec<_> = page.text().lines().collect();
+    assert!(lines[0].contains("\"key\":\"c\"") && lines[0].contains(time) && lines[1] == "old", "{lines:?}");
+}

@@ -95,7 +95,7 @@ impl Coordination {
 
     async fn register(self: Arc<Self>, info: NodeInfo) -> Served<()> {
         let value = Value::new(format::encode(&info));
-        let change = Change::Put { value, attributes: Attributes::new() };
+        let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None };
         let write = Write { key: node_key(&info.name), change, condition: Condition::default(), idempotency_key: None };
         let written = self.writes.write(write).await;
         if written.is_err() {

@@ -97,7 +97,12 @@ impl Call<'_> {
         attributes.insert(PART_SIZES.into(), sizes.join(","));
         attributes.extend(checksum.map(|(algorithm, sum)| (algorithm.header().into(), sum)));
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
-        self.write_if(object.clone(), Change::Put { value, attributes: attributes.clone() }, &conditions).await?;
+        self.write_if(
+            object.clone(),
+            Change::Put { value, attributes: attributes.clone(), modified_unix_ms: None },
+            &conditions,
+        )
+        .await?;
         Ok(attributes)
     }
 

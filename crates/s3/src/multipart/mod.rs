@@ -97,7 +97,7 @@ impl Call<'_> {
 
         // The time comes first, because S3 lists an object's uploads oldest first.
         let id = format!("{:012x}{}", now_unix_ms(), hex::encode(rand::random::<[u8; 10]>()));
-        let record = Change::Put { value: Value::new(Default::default()), attributes };
+        let record = Change::Put { value: Value::new(Default::default()), attributes, modified_unix_ms: None };
         self.store.change(Upload::new(&object, &id)?.record(), record).await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
