@@ -16,14 +16,18 @@ use oncekv_types::{Error, Key, RangeId, Response, Span};
 use oncekv_wire::{Op, Refusal, Reply};
 
 /// This node's part in confirming a read.
-pub fn sight(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusal> {
-    replicas.get(range).and_then(|replica| replica.group().sight()).map(Reply::Sight).ok_or(Refusal::Elsewhere(None))
+pub fn read_state(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusal> {
+    replicas
+        .get(range)
+        .and_then(|replica| replica.group().read_state())
+        .map(Reply::ReadState)
+        .ok_or(Refusal::Elsewhere(None))
 }
 
 /// Returns the first range's part of the span. Until the caller's next `await`, the index holds every write to
 /// that part that was committed before this call.
 pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
-    let (range, mut sights, asked) = cx.with(|replicas, env| {
+    let (range, mut states, asked) = cx.with(|replicas, env| {
         let replica = replicas.owner(&span.start).filter(|replica| replica.serves());
         let led = replica.and_then(|replica| Some((replica.group(), replica.group().leader()?)));
         let (group, leader) = led.ok_or_else(|| env.elsewhere(&span.start))?;
@@ -31,18 +35,18 @@ pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
         let two_suffice = leader != env.id && range.has_quorum(|node| node == leader || node == env.id);
         let needed = range.voters().filter(|&node| node != env.id && (node == leader || !two_suffice));
         let asked: Vec<_> = needed.filter(|&node| env.peers.is_up(node)).collect();
-        Served::Ok((range, Vec::from_iter(group.sight().map(|sight| (env.id, sight))), asked))
+        Served::Ok((range, Vec::from_iter(group.read_state().map(|state| (env.id, state))), asked))
     })?;
     let (id, deadline) = (range.id, cx.now() + FIND_WITHIN / 2);
-    let ask = |node| async move { (node, cx.call(node, Op::Sight(id), deadline).await) };
+    let ask = |node| async move { (node, cx.call(node, Op::ReadState(id), deadline).await) };
     let mut answers: FuturesUnordered<_> = asked.into_iter().map(ask).collect();
     loop {
-        if let Some(commit) = confirmed_commit(&range, &sights) {
+        if let Some(commit) = confirmed_commit(&range, &states) {
             return cx.with(|replicas, env| settle::current_part(replicas, env, id, span, commit));
         }
         let Some((node, answer)) = answers.next().await else { return Err(cx.elsewhere(&span.start)) };
-        if let Some(Reply::Sight(sight)) = survive(answer)? {
-            sights.push((node, sight));
+        if let Some(Reply::ReadState(state)) = survive(answer)? {
+            states.push((node, state));
         }
     }
 }

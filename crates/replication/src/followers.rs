@@ -82,7 +82,7 @@ impl Followers {
     fn send_heartbeat(&mut self, raft: &mut Consensus, to: ReplicaId, now: u64) {
         let (commit, follower) = (raft.commit(), self.get_mut(raft, to));
         (follower.heartbeat_at, follower.urgent, follower.commits) = (now, false, [follower.commits[1], commit.index]);
-        raft.say(to, Body::Beat { commit, trimmed: raft.trimmed() });
+        raft.say(to, Body::Heartbeat { commit, trimmed: raft.trimmed() });
     }
 
     pub fn tick(&mut self, raft: &mut Consensus, around: &impl Surroundings) {

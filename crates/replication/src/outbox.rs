@@ -100,5 +100,5 @@ fn claims_entries(body: &Body) -> bool {
 }
 
 fn introduces(body: &Body) -> bool {
-    matches!(body, Body::Beat { .. } | Body::Vote { .. } | Body::Inquire { .. } | Body::InquireReply { .. })
+    matches!(body, Body::Heartbeat { .. } | Body::Vote { .. } | Body::Inquire { .. } | Body::InquireReply { .. })
 }

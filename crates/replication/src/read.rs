@@ -2,19 +2,19 @@
 
 use crate::fence::is_ended;
 use oncekv_types::{Descriptor, NodeId, Position};
-use oncekv_wire::Sight;
+use oncekv_wire::ReadState;
 
 /// The leader's commit index, if these answers show that a majority has not passed its term. Every write that was
 /// acknowledged before they were asked for is then at or below that index.
-pub fn confirmed_commit(range: &Descriptor, sights: &[(NodeId, Sight)]) -> Option<Position> {
-    let is_fenced = |sight: &Sight| {
-        sights.iter().any(|(_, other)| is_ended(sight.replica, &sight.incarnations, &other.incarnations))
+pub fn confirmed_commit(range: &Descriptor, states: &[(NodeId, ReadState)]) -> Option<Position> {
+    let is_fenced = |state: &ReadState| {
+        states.iter().any(|(_, other)| is_ended(state.replica, &state.incarnations, &other.incarnations))
     };
-    let valid = || sights.iter().filter(|(_, sight)| !is_fenced(sight));
-    let (_, leader) = valid().find(|(_, sight)| sight.commit.is_some() && sight.generation == range.generation)?;
+    let valid = || states.iter().filter(|(_, state)| !is_fenced(state));
+    let (_, leader) = valid().find(|(_, state)| state.commit.is_some() && state.generation == range.generation)?;
     let agrees = |node| {
         let replica = range.member(node).map(|member| member.replica);
-        valid().any(|(from, sight)| *from == node && Some(sight.replica) == replica && sight.term <= leader.term)
+        valid().any(|(from, state)| *from == node && Some(state.replica) == replica && state.term <= leader.term)
     };
     leader.commit.filter(|_| range.has_quorum(agrees))
 }

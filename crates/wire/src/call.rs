@@ -36,9 +36,9 @@ pub enum Op {
     /// Always refused, with the routes that the callee knows.
     #[n(2)]
     Locate(#[n(0)] Key),
-    /// `Sight`: the callee's part in confirming a read.
+    /// `ReadState`: the callee's part in confirming a read.
     #[n(3)]
-    Sight(#[n(0)] RangeId),
+    ReadState(#[n(0)] RangeId),
     /// `Values`, each `None` unless it is the key's current version at the callee, and intact.
     #[n(4)]
     Fetch(#[n(0)] Vec<(Key, Version)>),
@@ -131,7 +131,7 @@ pub enum Reply {
     #[n(0)]
     Client(#[n(0)] Response),
     #[n(1)]
-    Sight(#[n(0)] Sight),
+    ReadState(#[n(0)] ReadState),
     #[n(2)]
     Values(#[n(0)] Vec<Option<Value>>),
     #[n(3)]
@@ -176,7 +176,7 @@ pub enum Refusal {
 
 /// What a replica that may vote knew at some moment after a read began.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
-pub struct Sight {
+pub struct ReadState {
     #[n(0)]
     pub replica: ReplicaId,
     #[n(1)]

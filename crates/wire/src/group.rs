@@ -80,7 +80,7 @@ pub enum Body {
     },
     /// `trimmed` is the last entry that the leader can no longer send.
     #[n(2)]
-    Beat {
+    Heartbeat {
         #[n(0)]
         commit: Position,
         #[n(1)]
@@ -162,6 +162,6 @@ pub struct LogState {
 impl Body {
     /// Whether it must arrive behind the entries sent before it.
     pub fn is_ordered(&self) -> bool {
-        matches!(self, Self::Append { .. } | Self::Beat { .. })
+        matches!(self, Self::Append { .. } | Self::Heartbeat { .. })
     }
 }

@@ -95,9 +95,10 @@ impl Message {
         match self {
             Self::Group(message) if message.body.is_ordered() => Lane::Log,
             Self::Ping { .. } | Self::Pong { .. } | Self::Group(_) | Self::Route(_) => Lane::Control,
-            Self::Call { op: Op::Sight(_) | Op::Locate(_) | Op::ConfirmPart(_), .. } => Lane::Control,
+            Self::Call { op: Op::ReadState(_) | Op::Locate(_) | Op::ConfirmPart(_), .. } => Lane::Control,
             Self::Return {
-                result: Ok(Reply::Sight(_) | Reply::Client(Response::Written(_) | Response::Done)), ..
+                result: Ok(Reply::ReadState(_) | Reply::Client(Response::Written(_) | Response::Done)),
+                ..
             } => Lane::Control,
             Self::Call { .. } | Self::Return { .. } => Lane::Request,
         }

@@ -40,7 +40,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         return Ok(());
     };
     let repairing = match message.body {
-        Body::Beat { .. } => !env.store.needing_repair(&replica.range().span, 1)?.is_empty(),
+        Body::Heartbeat { .. } => !env.store.needing_repair(&replica.range().span, 1)?.is_empty(),
         _ => false,
     };
     if replica.group.receive(from, message, &env.peers, repairing) {
@@ -54,7 +54,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
 /// Learns from the sender's descriptor, and tells the sender of a later one.
 fn take_descriptor(replicas: &mut Replicas, env: &mut Env, from: NodeId, message: &GroupMessage) -> Result<()> {
     let Some(range) = message.descriptor.as_deref() else { return Ok(()) };
-    let leads = matches!(message.body, Body::Beat { .. });
+    let leads = matches!(message.body, Body::Heartbeat { .. });
     env.learn(&Route {
         range: range.clone(),
         term: if leads { message.term } else { 0 },

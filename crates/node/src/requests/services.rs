@@ -110,7 +110,9 @@ impl Services {
                 Ok(Reply::Client(Response::Written(outcome)))
             }
             Op::Locate(key) => Err(self.cx.elsewhere(&key)),
-            Op::Sight(range) => self.cx.with(|replicas, _| reads::sight(replicas, range)).map_err(Fail::Refused),
+            Op::ReadState(range) => {
+                self.cx.with(|replicas, _| reads::read_state(replicas, range)).map_err(Fail::Refused)
+            }
             Op::Fetch(wanted) => {
                 wanted.first().into_iter().for_each(|(key, _)| self.snapshots.keep(from, key));
                 self.repair.lend(wanted).await

@@ -26,7 +26,7 @@ pub fn to_raft(from: u64, to: u64, term: u64, body: Body) -> Option<Message> {
             (message.log_term, message.reject_hint) = (hint.term, hint.index);
         }
         // The commit index stays out of it: Raft would take it on trust, and this log may have gone back in time.
-        Body::Beat { .. } => message.msg_type = MsgHeartbeat,
+        Body::Heartbeat { .. } => message.msg_type = MsgHeartbeat,
         Body::HeartbeatReply { .. } => message.msg_type = MsgHeartbeatResponse,
         Body::Vote { pre, handover, last, commit } => {
             message.msg_type = if pre { MsgRequestPreVote } else { MsgRequestVote };

@@ -61,12 +61,12 @@ impl Group {
                     self.inquire(around);
                 }
             }
-            Body::Beat { .. } if self.is_in_doubt() => {
+            Body::Heartbeat { .. } if self.is_in_doubt() => {
                 let (state, commit) = (FollowerState::InDoubt, Position::default());
                 self.raft.say_in_term(from, term, Body::HeartbeatReply { state, applied: 0, lacks: None, commit });
             }
             _ if self.is_in_doubt() => {}
-            Body::Beat { commit, trimmed } => {
+            Body::Heartbeat { commit, trimmed } => {
                 self.raft.step(from, term, body);
                 let leads = term == self.term() && self.note_leader(from, around);
                 return leads && !self.reply_to_heartbeat(from, commit, trimmed, repairing);

@@ -9,7 +9,7 @@ use crate::{
 use bytes::Bytes;
 use oncekv_storage::log::Lsn;
 use oncekv_types::{Descriptor, Epoch, Member, NodeId, Position, ReplicaId, Route};
-use oncekv_wire::{FollowerState, GroupMessage, Sight};
+use oncekv_wire::{FollowerState, GroupMessage, ReadState};
 use std::fmt;
 
 pub struct Group {
@@ -149,8 +149,8 @@ impl Group {
     }
 
     /// Its part in confirming a read: see [`crate::confirmed_commit`].
-    pub fn sight(&self) -> Option<Sight> {
-        (!self.is_in_doubt()).then(|| Sight {
+    pub fn read_state(&self) -> Option<ReadState> {
+        (!self.is_in_doubt()).then(|| ReadState {
             replica: self.replica(),
             term: self.term(),
             generation: self.range().generation,

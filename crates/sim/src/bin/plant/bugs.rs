@@ -46,7 +46,7 @@ pub const BUGS: [Bug; 9] = [
     },
     Bug {
         name: "read-past-the-fence",
-        edit: ("crates/replication/src/read.rs", "!is_fenced(sight)", "true || !is_fenced(sight)"),
+        edit: ("crates/replication/src/read.rs", "!is_fenced(state)", "true || !is_fenced(state)"),
     },
     Bug {
         name: "scan-at-different-moments",
