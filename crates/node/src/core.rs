@@ -4,6 +4,7 @@ use crate::{
     Effect, Event, Now, Settings, Start,
     cx::Cx,
     env::{Env, PeerNews},
+    recovery,
     replicas::{Notice, Replicas, open, receive, settle, tick::Ticker},
     requests::{Requests, Services},
     stop::Stop,
@@ -40,11 +41,16 @@ impl Core {
         let mut env = Env::open(settings, disk, &start, now)?;
         start.known.into_iter().for_each(|info| env.peers.meet(info, false));
         let mut replicas = open::load(&mut env)?;
+        let rejoins = replicas.iter().len() > 0;
+        replicas.set_rejoining(rejoins);
         if let Some(genesis) = start.genesis {
             open::found(&mut replicas, &mut env, &genesis)?;
         }
         let cx = Cx::new(replicas, env, spawned);
         let (services, orphans) = (Arc::new(Services::new(cx.clone())), Arc::new(Orphans::new(cx.clone())));
+        if rejoins {
+            cx.spawn(recovery::rejoin(cx.clone()));
+        }
         cx.spawn(services.reports.clone().report_forever());
         cx.spawn(upkeep::survey_forever(cx.clone()));
         cx.spawn(orphans.clone().drop_forever());

@@ -17,11 +17,8 @@ use oncekv_wire::{Op, Refusal, Reply};
 
 /// This node's part in confirming a read.
 pub fn read_state(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusal> {
-    replicas
-        .get(range)
-        .and_then(|replica| replica.group().read_state())
-        .map(Reply::ReadState)
-        .ok_or(Refusal::Elsewhere(None))
+    let replica = replicas.get(range).filter(|_| !replicas.is_rejoining());
+    replica.and_then(|replica| replica.group().read_state()).map(Reply::ReadState).ok_or(Refusal::Elsewhere(None))
 }
 
 /// Returns the first range's part of the span. Until the caller's next `await`, the index holds every write to

@@ -13,6 +13,8 @@ pub struct Settings {
     /// A range splits above either of these.
     pub range_max_bytes: u64,
     pub range_max_keys: u64,
+    /// How long a node may be silent before it loses its votes, so that the others can reboot without it.
+    pub suspend_after: Duration,
     /// How long a node may be silent before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
     /// Placement's paces. Its range sizes and `repair_after` are taken from above.
@@ -45,6 +47,7 @@ impl Settings {
             storage: oncekv_storage::Settings::new(capacity_bytes),
             range_max_bytes,
             range_max_keys,
+            suspend_after: Duration::from_secs(50),
             repair_after,
             placement: oncekv_placement::Settings::new(range_max_bytes, range_max_keys, repair_after),
             retained_log_bytes: (capacity_bytes / 512).clamp(4 * MIB, 64 * MIB),

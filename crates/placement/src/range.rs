@@ -146,7 +146,7 @@ impl Range {
             match member.role {
                 Role::Learner { replaces } => (receiver, removed) = (Some(member.node), replaces.or(removed)),
                 Role::Outgoing | Role::Retired => removed = Some(member.node),
-                Role::Voter | Role::Incoming => {}
+                Role::Voter | Role::Incoming | Role::Suspended => {}
             }
         }
         let homes = self.route.range.nodes().chain(added).filter(|&node| Some(node) != removed);

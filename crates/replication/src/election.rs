@@ -12,6 +12,8 @@ use rand::{Rng, RngExt};
 const TURN_TICKS: u64 = 3;
 /// A vote takes a sync at each end, and a busy disk makes each wait.
 const VOTE_TICKS: u64 = 8;
+/// Two nodes notice within this long of each other that a third has gone silent.
+const NOTICE_TICKS: u64 = 4;
 /// Until it has a successor, a former leader says again that it has stopped. The first time may have been lost.
 const REMIND_TICKS: u64 = 5;
 /// A leader's node can be up while its group has forgotten this follower. Heartbeats come several times as often.
@@ -25,6 +27,8 @@ pub struct Election {
     /// It has followed a leader or been one, and has not been asked to take over since.
     was_led: bool,
     failovers: u64,
+    /// A pre-vote that it ignored as it still had a leader, with the tick, the sender and the term.
+    ignored: Option<(u64, ReplicaId, u64, Body)>,
     /// These three are ticks.
     stand_at: Option<u64>,
     aside_until: u64,
@@ -100,6 +104,15 @@ impl Election {
 
     fn announce_resignation(&self, raft: &mut Consensus) {
         raft.others().into_iter().for_each(|member| raft.say_in_term(member.replica, self.led_term, Body::Resign));
+    }
+
+    pub fn ignore_pre_vote(&mut self, now: u64, from: ReplicaId, term: u64, body: Body) {
+        self.ignored = Some((now, from, term, body));
+    }
+
+    /// A pre-vote whose sender was only quicker to notice that the leader has gone.
+    pub fn take_ignored_pre_vote(&mut self, now: u64) -> Option<(ReplicaId, u64, Body)> {
+        self.ignored.take().filter(|(at, ..)| now <= at + NOTICE_TICKS).map(|(_, from, term, body)| (from, term, body))
     }
 
     pub fn stand_aside_until(&mut self, tick: u64) {

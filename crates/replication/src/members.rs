@@ -3,9 +3,13 @@
 //! The goal is in the descriptor, so a new leader carries on where the last one stopped. A voter is first demoted
 //! through a joint configuration, and removed only afterwards: until the others know that the joint one has ended,
 //! they may still need its vote.
+//!
+//! A voter that stays silent is *suspended* in the same way, but not removed. Every commit then needs both of the
+//! other two, so each can vouch for the other after a reboot. The price is that if one of them fails before the third
+//! has its vote back, the range waits for that one.
 
 use crate::{Command, Group, Surroundings};
-use oncekv_types::{Descriptor, Epoch, Member, NodeId, ReplicaId, Role};
+use oncekv_types::{Descriptor, Epoch, Member, NodeId, REPLICAS, ReplicaId, Role};
 
 /// What a leader should do next about its members.
 pub enum Step {
@@ -38,35 +42,57 @@ impl Group {
         }
     }
 
-    /// The next step of the change under way, if it can be taken. `is_gone` says that a node is given up for dead.
-    pub fn next_step(&self, around: &impl Surroundings, is_gone: impl Fn(NodeId) -> bool) -> Option<Step> {
-        let members = &self.range().members;
-        let without = |node| self.step_to(members.iter().filter(|member| member.node != node).copied().collect());
+    /// The next change of members, if one is due and can be made. `is_absent` says that a node has been silent for
+    /// long enough to be suspended, and `is_gone` that it is given up for dead.
+    pub fn next_step(
+        &self,
+        around: &impl Surroundings,
+        is_absent: impl Fn(NodeId) -> bool,
+        is_gone: impl Fn(NodeId) -> bool,
+    ) -> Option<Step> {
+        let (range, members) = (self.range(), &self.range().members);
         if self.range().is_joint() {
             if self.range().member(self.node()).is_some_and(|me| me.role == Role::Outgoing) {
                 return Some(Step::HandOver);
             }
+            // A voter is removed if it is not needed, or was ordered out while it still answers.
+            let is_replaced = members.iter().any(|member| member.role == Role::Incoming);
+            let is_missed = !is_replaced && range.voters().count() <= REPLICAS;
             return Some(self.step_to(self.with_roles(|member| match member.role {
                 Role::Incoming => Role::Voter,
+                Role::Outgoing if is_missed && !around.is_up(member.node) => Role::Suspended,
                 Role::Outgoing => Role::Retired,
                 role => role,
             })));
         }
         if let Some(retired) = members.iter().find(|member| member.role == Role::Retired) {
-            return Some(without(retired.node));
+            return Some(self.without(retired.node));
         }
-        let (learner, replaces) = members.iter().find_map(|member| match member.role {
+        // It need not have caught up: it is then a voter that lags, as it would be had it never been suspended.
+        let restore = range.suspended().find(|&node| around.is_able(node)).map(|node| (Some(node), None));
+        let absent = range.voters().find(|&node| is_absent(node)).filter(|_| range.voters().count() >= REPLICAS);
+        let change = restore.or(absent.map(|node| (None, Some(node))));
+        change
+            .and_then(|(incoming, outgoing)| self.swap(incoming, outgoing, around))
+            .or_else(|| self.move_on(around, is_gone))
+    }
+
+    /// The next step for a learner.
+    fn move_on(&self, around: &impl Surroundings, is_gone: impl Fn(NodeId) -> bool) -> Option<Step> {
+        let range = self.range();
+        let (learner, replaces) = range.members.iter().find_map(|member| match member.role {
             Role::Learner { replaces } => {
                 Some((member.node, replaces.filter(|&node| self.range().member(node).is_some())))
             }
             _ => None,
         })?;
         // This move would keep a dead voter, so it gives way to the repair.
-        let misdirected = replaces.is_some_and(|node| !is_gone(node)) && self.range().voters().any(&is_gone);
+        let misdirected =
+            replaces.is_some_and(|node| !is_gone(node)) && range.voters().chain(range.suspended()).any(&is_gone);
         // A value may have no copy left. That must not keep new writes from getting theirs, where nobody has to leave.
         let only_adds = replaces.is_none() && self.only_lacks_values(learner, around);
         if is_gone(learner) || misdirected {
-            Some(without(learner))
+            Some(self.without(learner))
         } else if only_adds || self.keeps_up(learner, around) {
             self.swap(Some(learner), replaces, around)
         } else {
@@ -80,18 +106,28 @@ impl Group {
         if outgoing == Some(self.node()) && (incoming.is_none() || self.range().voters().count() > 1) {
             return Some(Step::HandOver);
         }
+        let suspended = outgoing.filter(|&node| self.range().suspended().any(|it| it == node));
+        if let (None, Some(node)) = (incoming, suspended) {
+            return Some(self.without(node));
+        }
         let members = self.with_roles(|member| match Some(member.node) {
             node if node == incoming => Role::Incoming,
+            node if node == suspended => Role::Retired,
             node if node == outgoing => Role::Outgoing,
             _ => member.role,
         });
-        let mut staying = members.iter().filter(|member| member.role.stays());
+        let mut staying = members.iter().filter(|member| member.role.stays() || member.role == Role::Suspended);
         let joint = Descriptor { members: members.clone(), ..self.range().clone() };
         // A working replica is not given up while another lacks something.
         let needless_risk = outgoing.is_some_and(|node| self.keeps_up(node, around))
             && !staying.all(|member| self.keeps_up(member.node, around));
         let works = joint.has_quorum(|node| around.is_able(node) && self.matched(node) > 0);
         (works && !needless_risk).then(|| self.step_to(members))
+    }
+
+    /// For a member that doesn't vote.
+    fn without(&self, node: NodeId) -> Step {
+        self.step_to(self.range().members.iter().filter(|member| member.node != node).copied().collect())
     }
 
     fn with_roles(&self, role: impl Fn(&Member) -> Role) -> Vec<Member> {

@@ -74,7 +74,7 @@ impl Cluster {
                 other => return Err(format!("a check of {rest:?} got {other:?}")),
             };
             let mut readings: Vec<CheckProgress> = Vec::new();
-            for member in range.voters() {
+            for member in range.voters().chain(range.suspended()) {
                 let deadline = self.now + secs(5);
                 readings.push(loop {
                     match self.call(node, Request::PollCheck { node: member, check }) {

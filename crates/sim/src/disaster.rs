@@ -1,7 +1,8 @@
 //! Random runs that lose more nodes than the promises allow, and then do what `oncekv recover` does.
 //!
 //! Keys that its previews don't name must keep every promise. Where a preview keeps a copy, a key may go back, but
-//! not to before all replicas last agreed. Afterwards, all keys keep every promise again.
+//! not to before all replicas last agreed. Afterwards, all keys keep every promise again, even though
+//! some of the disks that were given up start again.
 
 use crate::{Cluster, Cut, Load, faults::MAX_NODES, losses::Loss, ms, secs};
 use oncekv_placement::survivors::{self, Survivor};
@@ -32,7 +33,8 @@ impl Cluster {
         for _ in 1..self.dice.within(2..self.machines.len()) {
             dead.extend(self.dice.pick_any(self.nodes().filter(|node| !dead.contains(node))));
         }
-        dead.iter().for_each(|&node| self.destroy(node));
+        let lose = self.dice.pick(&[Self::destroy, Self::give_up]);
+        dead.iter().for_each(|&node| lose(self, node));
         self.end_faults();
         self.sleep(secs(2));
         self.set_load(None);
@@ -42,8 +44,9 @@ impl Cluster {
         let mut losses = Vec::new();
         self.eventually("not recovered", |cluster| cluster.recover(agreed, &mut losses));
         let first = losses.len();
-        for node in dead {
-            if self.machines.len() < MAX_NODES && self.dice.chance(50) {
+        let percent = self.dice.pick(&[50, 100]);
+        for &node in &dead {
+            if self.machines.len() < MAX_NODES && self.dice.chance(percent) {
                 self.join();
             } else {
                 self.take_over(node);
@@ -55,6 +58,13 @@ impl Cluster {
         });
         self.coverage.add("operator: a range forced by a later recovery", (losses.len() - first) as u64);
         self.accept(&losses);
+        self.work_for_a_while();
+        for node in dead {
+            if self.machines[node].destroyed && self.dice.chance(80) {
+                self.coverage.hit("operator: a disk that was given up starts again");
+                self.resurrect(node);
+            }
+        }
         self.work_for_a_while();
         self.end_faults();
     }

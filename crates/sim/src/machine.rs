@@ -200,12 +200,24 @@ impl Cluster {
     /// It is gone for good, with its disk.
     pub fn destroy(&mut self, node: usize) {
         self.cut_power(node);
-        self.swap_disk(node, None);
+        self.machines[node].destroyed = true;
+    }
+
+    /// Its peers can't tell this from [`Cluster::destroy`], but it keeps its disk and its witness.
+    pub fn give_up(&mut self, node: usize) {
+        self.machines[node].powered = false;
+        self.kill(node);
         self.machines[node].destroyed = true;
     }
 
     /// Starts an empty node under a destroyed one's name.
     pub fn take_over(&mut self, node: usize) {
+        self.swap_disk(node, None);
+        self.resurrect(node);
+    }
+
+    /// Starts a node that was taken to be destroyed, on the disk that it had.
+    pub fn resurrect(&mut self, node: usize) {
         self.machines[node].destroyed = false;
         self.start(node);
     }

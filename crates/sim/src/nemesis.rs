@@ -163,9 +163,11 @@ impl Nemesis {
             if old.generation < new.generation {
                 cluster.coverage.add("range: split", (new.span.end < old.span.end).into());
                 cluster.coverage.add("range: merge", (new.span.end > old.span.end).into());
+                let is_new = |node| old.voters().chain(old.suspended()).all(|was| was != node);
+                cluster.coverage.add("range: move", new.voters().any(is_new).into());
                 cluster
                     .coverage
-                    .add("range: move", new.voters().any(|node| old.voters().all(|was| was != node)).into());
+                    .add("range: a voter suspended", (new.suspended().count() > old.suspended().count()).into());
                 self.routes.insert(new.id, route.clone());
             }
         }

@@ -100,6 +100,7 @@ impl Shape {
         storage.batch_bytes = dice.pick(&[16, 48, 1024]) * KIB;
         settings.range_max_bytes = dice.pick(&[32, 64, 64, 512]) * KIB;
         settings.range_max_keys = dice.pick(&[10, 1000, 1000]);
+        settings.suspend_after = secs(dice.pick(&[2, 3, 6, 50]));
         settings.repair_after = secs(dice.pick(&[2, 4, 10]));
         settings.retained_log_bytes = dice.pick(&[1, 8, 256]) * KIB;
         settings.step_keys = dice.pick(&[2, 5, 100]);

@@ -27,6 +27,9 @@ pub enum Role {
     /// A former voter, about to be removed.
     #[n(4)]
     Retired,
+    /// A voter that has been silent for long. It keeps its copy, and gets its vote back once it answers.
+    #[n(5)]
+    Suspended,
 }
 
 impl Role {
@@ -82,9 +85,13 @@ impl Descriptor {
         self.members.iter().filter(|member| member.role.votes()).map(|member| member.node)
     }
 
+    pub fn suspended(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().filter(|member| member.role == Role::Suspended).map(|member| member.node)
+    }
+
     /// Whether no change of members is under way.
     pub fn is_settled(&self) -> bool {
-        self.members.iter().all(|member| member.role == Role::Voter)
+        self.members.iter().all(|member| matches!(member.role, Role::Voter | Role::Suspended))
     }
 
     /// Whether it takes a majority of the old voters and one of the new.

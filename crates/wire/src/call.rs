@@ -123,6 +123,9 @@ pub enum Op {
         #[n(1)]
         generation: u64,
     },
+    /// `Routes`: those that the callee knows for these keys, where they are later than the given generations.
+    #[n(17)]
+    LaterRoutes(#[n(0)] Vec<(Key, u64)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -162,6 +165,8 @@ pub enum Reply {
     },
     #[n(8)]
     Update(#[n(0)] Box<Update>),
+    #[n(9)]
+    Routes(#[n(0)] Vec<Route>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

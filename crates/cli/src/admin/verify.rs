@@ -136,7 +136,8 @@ impl Verifier<'_> {
             Response::CheckStarted { check, range } if range.span.contains(&span.start) => (check, range),
             other => bail!("expected a check of this span, and got {other:?}"),
         };
-        let readings = join_all(range.voters().map(async |node| (node, self.reading(node, check).await))).await;
+        let holders = range.voters().chain(range.suspended());
+        let readings = join_all(holders.map(async |node| (node, self.reading(node, check).await))).await;
         Ok(Check { range: range.id, span: range.span.intersection(span), readings })
     }
 

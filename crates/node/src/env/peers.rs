@@ -105,6 +105,11 @@ impl Peers {
         vitals.map_or_else(Epoch::default, |vitals| vitals.epoch)
     }
 
+    /// Whether it was in a clean stop when it last answered.
+    pub fn was_stopping(&self, node: NodeId) -> bool {
+        self.all.get(&node).is_some_and(|peer| peer.vitals.stopping)
+    }
+
     /// For how many ticks it has been pinged in vain.
     pub fn silent_ticks(&self, node: NodeId) -> u64 {
         self.all.get(&node).filter(|peer| !peer.up).map_or(0, |peer| self.tick - peer.answered)

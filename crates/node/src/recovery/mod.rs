@@ -3,10 +3,12 @@
 mod budget;
 mod catch_up;
 mod force;
+mod rejoin;
 mod repair;
 mod snapshots;
 
 pub use catch_up::CatchUp;
 pub use force::{force, replica_states};
+pub use rejoin::{later_routes, rejoin};
 pub use repair::Repair;
 pub use snapshots::Snapshots;

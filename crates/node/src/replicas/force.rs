@@ -12,7 +12,7 @@ use oncekv_wire::{Merge, RangeState};
 use rand::RngExt;
 
 /// Far enough that no descriptor or entry of the lost members can be later.
-const LEAP: u64 = 1 << 20;
+pub(super) const LEAP: u64 = 1 << 20;
 
 /// Makes a new range with the lost one's span, and whatever keys this node has there. Nothing that the lost members
 /// say, should they return, concerns it. It is durable once it is live.

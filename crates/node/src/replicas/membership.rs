@@ -2,6 +2,7 @@
 
 use super::{
     count::Count,
+    force::LEAP,
     replica::{Phase, Replica},
     table::{NEVER_AGAIN, Replicas},
 };
@@ -43,7 +44,9 @@ fn superseded<'a>(env: &'a Env, range: &Descriptor, replica: ReplicaId) -> Optio
 fn awaits_absorption(replicas: &Replicas, env: &Env, upper: &Replica) -> bool {
     let range = upper.range();
     let absorbs = |lower: &Replica| {
-        let behind = |route: &Route| route.range.generation > lower.range().generation;
+        // A forced recovery leaps generations, and the neighbour here will never follow that.
+        let own = lower.range().generation;
+        let behind = |route: &Route| (own + 1..own + LEAP / 2).contains(&route.range.generation);
         matches!(lower.merge(), Merge::Absorbing(right) if right.id == range.id)
             || (lower.range().span.end == range.span.start
                 && env.routes.find(&lower.range().span.start).is_some_and(behind))
@@ -52,7 +55,7 @@ fn awaits_absorption(replicas: &Replicas, env: &Env, upper: &Replica) -> bool {
 }
 
 /// Removes the replicas that the routes show to be obsolete. Returns whether to look again even if no route changes.
-pub(super) fn remove_obsolete(replicas: &mut Replicas, env: &mut Env) -> bool {
+pub fn remove_obsolete(replicas: &mut Replicas, env: &mut Env) -> bool {
     let (mut obsolete, mut spared) = (Vec::new(), false);
     for replica in replicas.iter() {
         let (range, own) = (replica.range(), replica.group.replica());

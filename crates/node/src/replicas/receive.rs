@@ -18,6 +18,9 @@ use std::collections::VecDeque;
 pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message: GroupMessage) -> Result<()> {
     let range = message.range;
     take_descriptor(replicas, env, from, &message)?;
+    if replicas.is_rejoining() && !matches!(message.body, Body::Inquire { .. } | Body::InquireReply { .. }) {
+        return Ok(());
+    }
     let mut values = VecDeque::new();
     if let Body::Append { after, commit, entries } = &mut message.body {
         if let Some(error) = entries.iter().find_map(|entry| Proposal::check(&entry.command).err()) {

@@ -30,15 +30,17 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
         replicas.notify(Notice::AgeReceipts { range, generation, term });
     }
     let replica = replicas.get(range).expect("it leads");
-    let gone_ticks = env.settings.repair_after.div_duration_f64(TICK) as u64;
+    let peers = &env.peers;
+    let silent_for = |limit: Duration| move |node| peers.silent_ticks(node) > limit.div_duration_f64(TICK) as u64;
     let step = match replica.merge() {
         _ if env.peers.own().stopping => Some(Step::HandOver),
         _ if !replica.may_steer(now) => None,
         Merge::Absorbing(right) => merge::next_command(replicas, env, generation, right).map(Step::Propose),
-        Merge::None if !replica.range().is_settled() => {
-            replica.group.next_step(&env.peers, |node| env.peers.silent_ticks(node) > gone_ticks)
+        Merge::None => {
+            let (is_absent, is_gone) = (silent_for(env.settings.suspend_after), silent_for(env.settings.repair_after));
+            replica.group.next_step(&env.peers, is_absent, is_gone)
         }
-        Merge::None | Merge::Frozen(_) => None,
+        Merge::Frozen(_) => None,
     };
     step.into_iter().for_each(|step| take_step(replicas, env, range, step));
 }
@@ -86,6 +88,15 @@ pub fn may_reshape(replica: &Replica, env: &Env) -> bool {
         && *replica.merge() == Merge::None
         && replica.range().is_settled()
         && replica.group.has_working_quorum(&env.peers)
+}
+
+/// The last step of a clean stop. See [`oncekv_replication::Group::park`].
+pub fn park(replicas: &mut Replicas, env: &Env) {
+    let ranges: Vec<_> = replicas.iter().map(|replica| replica.range().id).collect();
+    for range in ranges {
+        replicas.at(range).group.park(&env.peers, |node| env.peers.was_stopping(node));
+        replicas.touch(range);
+    }
 }
 
 /// The member that would best take over from this node.

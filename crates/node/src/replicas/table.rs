@@ -65,6 +65,7 @@ pub struct Replicas {
     /// Ranges whose next replica starts in doubt, since entries that it may have acknowledged were dropped.
     distrusted: BTreeSet<RangeId>,
     notices: Vec<Notice>,
+    rejoining: bool,
 }
 
 impl Replicas {
@@ -101,6 +102,15 @@ impl Replicas {
     pub fn owners_within(&self, span: &Span) -> impl Iterator<Item = &Descriptor> {
         let below = self.owners.range(..&span.end).rev().map(|(_, id)| self.by_range[id].range());
         below.take_while(|range| range.span.overlaps(span))
+    }
+
+    /// Whether the node has just started, and has yet to hear if its ranges still exist. Until then they don't act.
+    pub fn is_rejoining(&self) -> bool {
+        self.rejoining
+    }
+
+    pub fn set_rejoining(&mut self, rejoining: bool) {
+        self.rejoining = rejoining;
     }
 
     pub fn take_notices(&mut self) -> Vec<Notice> {

@@ -33,7 +33,7 @@ impl Ticker {
             self.routes_checked = changes.filter(|_| !membership::remove_obsolete(replicas, env));
         }
         let (now, each_second) = (env.now.moment, env.peers.tick().is_multiple_of(10));
-        let may_stand = !env.peers.own().stopping && !env.peers.own().stalled;
+        let may_stand = !env.peers.own().stopping && !env.peers.own().stalled && !replicas.is_rejoining();
         let (mut elections, mut retained_bytes) = (Elections::default(), 0);
         let (mut led, mut busy, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
         for replica in replicas.iter_mut() {

@@ -109,6 +109,7 @@ impl Services {
                 let outcome = self.leader.lead(Attempt { range, term, version, write }).await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
+            Op::LaterRoutes(ranges) => Ok(self.cx.env(|env| recovery::later_routes(env, &ranges))),
             Op::Locate(key) => Err(self.cx.elsewhere(&key)),
             Op::ReadState(range) => {
                 self.cx.with(|replicas, _| reads::read_state(replicas, range)).map_err(Fail::Refused)

@@ -22,6 +22,9 @@ impl Group {
             self.election.tick_with_leader(&self.raft);
             return false;
         }
+        if let Some((from, term, body)) = self.election.take_ignored_pre_vote(around.tick()) {
+            self.on_election(from, term, body, around);
+        }
         let stood = self.election.tick_without_leader(&mut self.raft, around) && may_stand && self.stand(around);
         if stood {
             self.election.back_off(around.tick(), rng);
@@ -267,7 +270,8 @@ impl Group {
         }
         match body {
             Body::Vote { pre: true, .. } if self.has_able_leader(around) => {
-                self.followers.heartbeat_soon(&self.raft, from)
+                self.followers.heartbeat_soon(&self.raft, from);
+                self.election.ignore_pre_vote(around.tick(), from, term, body);
             }
             Body::Vote { last, .. } if last < self.trust.floor() => {}
             Body::TakeOver if !self.is_eligible() => {}

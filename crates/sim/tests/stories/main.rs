@@ -11,6 +11,7 @@ mod forced;
 mod later_formats;
 mod lost_disks;
 mod placement;
+mod reboots;
 mod replaced_disks;
 mod requests;
 mod reshaping;

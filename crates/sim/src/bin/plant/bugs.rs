@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 9] = [
+pub const BUGS: [Bug; 10] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -43,6 +43,10 @@ pub const BUGS: [Bug; 9] = [
     Bug {
         name: "no-fence",
         edit: ("crates/replication/src/group/mod.rs", "fence.renew(epoch);", "let _ = &mut fence;"),
+    },
+    Bug {
+        name: "revive-given-up-range",
+        edit: ("crates/node/src/core.rs", "let rejoins = replicas.iter().len() > 0;", "let rejoins = false;"),
     },
     Bug {
         name: "read-past-the-fence",

@@ -1,0 +1,168 @@
+//! Reboots beside a node that is dead. A rebooted disk can't be told from an old one.
+
+use crate::{fill, members, tell, time_to_write, version};
+use oncekv_sim::{Cluster, Cut, Load, Media, Shape, secs};
+use oncekv_types::Error;
+
+fn stop(cluster: &mut Cluster, node: usize) {
+    cluster.stop(node);
+    assert!(cluster.run_until(secs(3), |cluster| !cluster.machines[node].is_up()), "it did not stop");
+}
+
+fn reboot(cluster: &mut Cluster, node: usize) {
+    cluster.cut_power(node);
+    cluster.start(node);
+}
+
+/// With the product's own `repair.after` and time until suspension.
+fn many_ranges(nodes: usize) -> Shape {
+    let (mut shape, defaults) = (Shape { nodes, ..Shape::tiny() }, Shape::default().settings);
+    (shape.settings.repair_after, shape.settings.suspend_after) = (defaults.repair_after, defaults.suspend_after);
+    shape
+}
+
+fn serves_all(cluster: &mut Cluster, node: usize) {
+    for key in (0..40).map(Load::key) {
+        assert!(time_to_write(cluster, node, &key) < secs(4));
+        version(cluster.get(node, &key));
+    }
+}
+
+#[test]
+fn once_a_node_has_been_silent_for_a_minute_all_others_may_reboot() {
+    for nodes in [3, 5] {
+        tell(many_ranges(nodes), |cluster| {
+            fill(cluster, 0, 0..40, 9000);
+            cluster.sleep(secs(10));
+            cluster.cut_power(1);
+            cluster.sleep(secs(60));
+            reboot(cluster, 0);
+            serves_all(cluster, 2);
+            cluster.nodes().filter(|&node| node != 1).for_each(|node| reboot(cluster, node));
+            serves_all(cluster, 0);
+
+            // Once it is back, any two of three serve again.
+            cluster.start(1);
+            cluster.wait_until_healthy();
+            cluster.kill(2);
+            serves_all(cluster, 1);
+        });
+    }
+}
+
+#[test]
+fn ranges_split_and_are_repaired_while_a_voter_is_suspended() {
+    let mut shape = many_ranges(4);
+    shape.settings.repair_after = secs(90);
+    tell(shape, |cluster| {
+        let [a, _, c] = members(cluster, &Load::key(0));
+        cluster.destroy(c);
+        cluster.sleep(secs(60));
+        fill(cluster, a, 0..40, 9000);
+        cluster.sleep(secs(5));
+        let routes = cluster.routes(a);
+        assert!(routes.iter().filter(|route| route.range.suspended().count() == 1).count() > 3, "{routes:?}");
+        cluster.wait_until_healthy();
+    });
+}
+
+#[test]
+fn any_two_of_three_serve_after_a_shorter_silence() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        cluster.kill(c);
+        cluster.sleep(secs(45));
+        let written = version(cluster.put(a, "k", 9000));
+        cluster.kill(a);
+        cluster.start(c);
+        assert!(time_to_write(cluster, b, "other") < secs(4));
+        assert_eq!(version(cluster.get(c, "k")), written);
+    });
+}
+
+#[test]
+fn a_disk_from_before_the_suspension_makes_no_majority_with_the_suspended_node() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        let image = cluster.image(b);
+        cluster.kill(c);
+        cluster.sleep(secs(60));
+        let written = version(cluster.put(a, "k", 9000));
+        cluster.kill(a);
+        cluster.swap_disk(b, Some(image));
+        [b, c].into_iter().for_each(|node| cluster.start(node));
+        assert_eq!(cluster.get(c, "k"), Err(Error::Unavailable));
+
+        cluster.kill(c);
+        cluster.start(a);
+        time_to_write(cluster, b, "other");
+        assert_eq!(version(cluster.get(b, "k")), written);
+    });
+}
+
+#[test]
+fn clean_reboots_wait_for_no_node_that_has_just_crashed() {
+    for nodes in [3, 5] {
+        tell(many_ranges(nodes), |cluster| {
+            fill(cluster, 0, 0..40, 9000);
+            cluster.sleep(secs(10));
+            cluster.cut_power(1);
+            cluster.sleep(secs(3));
+            for node in [0, 2, 0] {
+                stop(cluster, node);
+                reboot(cluster, node);
+                serves_all(cluster, node);
+            }
+        });
+    }
+}
+
+/// C is dead, and B has stopped cleanly. Returns B's disk as it was then.
+fn park(cluster: &mut Cluster, [a, b, c]: [usize; 3]) -> Media {
+    version(cluster.put(a, "k", 9000));
+    cluster.kill(c);
+    cluster.sleep(secs(1));
+    stop(cluster, b);
+    cluster.image(b)
+}
+
+#[test]
+fn a_cleanly_stopped_disk_is_vouched_for_only_once() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        let image = park(cluster, [a, b, c]);
+        reboot(cluster, b);
+        cluster.start(c);
+        cluster.wait_until_healthy();
+        cluster.isolate(a, Cut::Drop);
+        time_to_write(cluster, b, "other");
+        let written = version(cluster.put(b, "k", 9000));
+
+        cluster.kill(c);
+        cluster.swap_disk(b, Some(image));
+        cluster.heal_network();
+        cluster.start(b);
+        for node in [a, b] {
+            assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
+        }
+        cluster.end_faults();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(b, "k")), written);
+    });
+}
+
+#[test]
+fn any_two_of_three_serve_after_all_have_stopped_cleanly_in_turn() {
+    for absent in 0..3 {
+        tell(Shape::default(), |cluster| {
+            let written = version(cluster.put(0, "k", 9000));
+            for node in cluster.nodes() {
+                stop(cluster, node);
+                cluster.sleep(secs(3));
+            }
+            cluster.nodes().filter(|&node| node != absent).for_each(|node| cluster.start(node));
+            assert!(time_to_write(cluster, (absent + 1) % 3, "other") < secs(4));
+            assert_eq!(version(cluster.get((absent + 2) % 3, "k")), written);
+        });
+    }
+}
