@@ -1,62 +1,108 @@
-//! Finds out who signed a request, and refuses what we don't support, before any of its body is read.
+//! Hands a signed request to the library to be parsed, and refuses what we don't support before any body is read.
+//!
+//! The library gets the request in path style, and without the fields that we read ourselves. It would refuse much
+//! that HTTP allows in those: `Expires: 0`, a file name outside ASCII, a list of ETags, the older forms of dates.
 
 use crate::{
+    address::Address,
     error::{denied, failed},
     screen::{self, MAX_XML_BYTES},
+    signature::Signed,
     store::Store,
     support,
 };
+use bytes::Bytes;
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Uri};
+use http_body_util::BodyExt;
 use oncekv_access::{Access, Role};
 use s3s::{
-    S3Request, S3Result,
+    Body, S3Result,
     access::{S3Access, S3AccessContext},
-    auth::{S3Auth, SecretKey},
-    dto::GetObjectInput,
     s3_error,
 };
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+const LIBRARY_HEADERS: [&str; 4] = ["content-length", "range", "x-amz-checksum-type", "x-amz-mp-object-size"];
+const COPY_SOURCE: &str = "x-amz-copy-source";
+
+/// The request as its client sent it.
 #[derive(Clone)]
+pub struct Sent {
+    pub uri: Uri,
+    pub headers: HeaderMap,
+}
+
+/// An XML body as the library read it. The library parses it, but checks none of its digests.
+#[derive(Clone, Default)]
+pub struct XmlBody(Arc<Mutex<Option<Vec<u8>>>>);
+
+impl XmlBody {
+    fn kept(&self) -> std::sync::MutexGuard<'_, Option<Vec<u8>>> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    /// `None` if the operation has no such body.
+    pub fn take(&self) -> Option<Bytes> {
+        self.kept().take().map(Bytes::from)
+    }
+}
+
+pub fn for_library(request: Request<Body>, address: &Address) -> S3Result<Request<Body>> {
+    let (mut head, mut body) = request.into_parts();
+    let is_ours = |name: &str| name.starts_with("response-") || screen::is_signature_or_header(&head.uri, name);
+    let pairs = head.uri.query().unwrap_or_default().split_terminator('&');
+    let query: Vec<_> = pairs.filter(|pair| !is_ours(pair.split('=').next().unwrap_or_default())).collect();
+    let target = if query.is_empty() { address.path.clone() } else { format!("{}?{}", address.path, query.join("&")) };
+    let uri = target.parse().map_err(|_| s3_error!(InvalidURI))?;
+
+    let wanted = head.headers.iter().filter(|(name, _)| LIBRARY_HEADERS.contains(&name.as_str()));
+    let mut headers: HeaderMap = wanted.map(|(name, value)| (name.clone(), value.clone())).collect();
+    if let Some(source) = screen::text(&head.headers, COPY_SOURCE) {
+        // Amazon decodes it like a form, and s5cmd relies on that.
+        let source = HeaderValue::try_from(source.replace('+', "%20")).expect("it was a header");
+        headers.insert(HeaderName::from_static(COPY_SOURCE), source);
+    }
+    if head.method == http::Method::POST || !address.names_object() {
+        let xml = XmlBody::default();
+        head.extensions.insert(xml.clone());
+        body = Body::http_body(body.inspect_frame(move |frame| {
+            xml.kept().get_or_insert_default().extend(frame.data_ref().into_iter().flatten());
+        }));
+    }
+    let sent =
+        Sent { uri: std::mem::replace(&mut head.uri, uri), headers: std::mem::replace(&mut head.headers, headers) };
+    head.extensions.insert(sent);
+    Ok(Request::from_parts(head, body))
+}
+
 pub struct Admission {
     pub access: Access,
     pub store: Arc<Store>,
 }
 
 #[async_trait::async_trait]
-impl S3Auth for Admission {
-    async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
-        let (secret, _) = self.access.look_up(id).await.map_err(denied)?;
-        Ok(secret.expose().into())
-    }
-}
-
-#[async_trait::async_trait]
 impl S3Access for Admission {
     /// Leaves the signer's `Grant` among the request's extensions.
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
-        let signer = request.credentials().ok_or_else(|| s3_error!(AccessDenied, "every request must be signed"))?;
-        let (_, grant) = self.access.look_up(&signer.access_key).await.map_err(denied)?;
-        let operation = request.s3_op().name();
-        support::check(operation, request.method(), request.uri(), request.headers())?;
+        let operation = request.s3_op().name().to_owned();
+        let extensions = request.extensions_mut();
+        let signed: &Signed = extensions.get().expect("its signature was checked");
+        let (_, grant) = self.access.look_up(&signed.key_id).await.map_err(denied)?;
+        let Sent { uri, headers } = extensions.get().expect("it was prepared for the library");
+        support::check(&operation, uri, headers)?;
 
         // The library reads these bodies by itself, so they are charged here: as bytes, parsed, and in the answer.
-        if matches!(operation, "CreateBucket" | "DeleteObjects" | "CompleteMultipartUpload") {
+        if matches!(&*operation, "CreateBucket" | "PutBucketCors" | "DeleteObjects" | "CompleteMultipartUpload") {
             grant.require(Role::ReadWrite).map_err(denied)?;
-            let declared = screen::text(request.headers(), "content-length").and_then(|bytes| bytes.parse().ok());
+            let declared = screen::text(headers, "content-length").and_then(|bytes| bytes.parse().ok());
             let xml_bytes = declared.unwrap_or(MAX_XML_BYTES);
             if xml_bytes > MAX_XML_BYTES {
                 return Err(s3_error!(MaxMessageLengthExceeded, "an XML body may have at most {MAX_XML_BYTES} bytes"));
             }
             let lease = self.store.gate.reserve(4 * xml_bytes).await.map_err(failed)?;
-            request.extensions_mut().insert(Arc::new(lease));
+            extensions.insert(Arc::new(lease));
         }
-        request.extensions_mut().insert(grant);
-        Ok(())
-    }
-
-    /// The library would refuse a file name that is not ASCII. We set the header from the query ourselves.
-    async fn get_object(&self, request: &mut S3Request<GetObjectInput>) -> S3Result {
-        request.input.response_content_disposition = None;
+        extensions.insert(grant);
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ macro_rules! operations {
         impl s3s::S3 for Api {
             $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
                 let (call, input) = Call::split(&self.0, request);
+                call.verify_xml().await?;
                 call.$name(input).await
             })*
         }
@@ -23,9 +24,14 @@ operations! {
     delete_bucket: DeleteBucketInput => DeleteBucketOutput,
     head_bucket: HeadBucketInput => HeadBucketOutput,
     get_bucket_location: GetBucketLocationInput => GetBucketLocationOutput,
+    get_bucket_versioning: GetBucketVersioningInput => GetBucketVersioningOutput,
+    get_bucket_cors: GetBucketCorsInput => GetBucketCorsOutput,
+    put_bucket_cors: PutBucketCorsInput => PutBucketCorsOutput,
+    delete_bucket_cors: DeleteBucketCorsInput => DeleteBucketCorsOutput,
     list_buckets: ListBucketsInput => ListBucketsOutput,
     list_objects: ListObjectsInput => ListObjectsOutput,
     list_objects_v2: ListObjectsV2Input => ListObjectsV2Output,
+    list_object_versions: ListObjectVersionsInput => ListObjectVersionsOutput,
     get_object: GetObjectInput => GetObjectOutput,
     head_object: HeadObjectInput => HeadObjectOutput,
     get_object_tagging: GetObjectTaggingInput => GetObjectTaggingOutput,

@@ -39,7 +39,8 @@ pub fn from_headers(headers: &HeaderMap) -> S3Result<Attributes> {
             _ => text.to_owned(),
         };
         if !text.is_empty() || name.as_str().starts_with("x-amz-meta-") {
-            attributes.insert(name.to_string(), text);
+            // Several lines of one header are a list.
+            attributes.entry(name.to_string()).and_modify(|list| *list = format!("{list},{text}")).or_insert(text);
         }
     }
     within_limit(attributes)

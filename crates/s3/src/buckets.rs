@@ -1,31 +1,16 @@
-//! Buckets. One is only a record that says that its name may be used: its objects are the keys under `name/`.
+//! The operations on buckets.
 
 use crate::{
-    attributes::{now_unix_ms, timestamp},
+    attributes::timestamp,
     call::{Call, Reply, span},
-    error::{self, denied, failed},
+    catalog::MAX_BUCKETS,
+    error::{self, denied},
     list::{self, owner},
 };
-use oncekv_access::{Records, Role};
-use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
-use serde::{Deserialize, Serialize};
+use oncekv_access::Role;
+use s3s::{S3Response, dto::*, s3_error};
 
 const REGION: &str = "us-east-1";
-const MAX_BUCKETS: usize = 10_000;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct BucketRecord {
-    created_unix_ms: u64,
-}
-
-/// Lets an edit of the registry fail in S3's terms.
-struct Refusal(S3Error);
-
-impl From<oncekv_types::Error> for Refusal {
-    fn from(error: oncekv_types::Error) -> Self {
-        Self(failed(error))
-    }
-}
 
 impl Call<'_> {
     /// As in Amazon's `us-east-1`, creating a bucket that exists succeeds. Some clients do so before each upload.
@@ -44,43 +29,18 @@ impl Call<'_> {
         if name.contains(".-") || name.contains("-.") {
             return Err(s3_error!(InvalidBucketName, "a dot can't be next to a dash"));
         }
-        if !self.may_see(name) || self.store.buckets.get(name).await.map_err(failed)?.is_none() {
+        if !self.may_see(name) || !self.store.buckets.keep(name).await? {
             self.grant.require_span(Role::ReadWrite, &span(name, "")).map_err(denied)?;
-            self.record_bucket(name, &BucketRecord { created_unix_ms: now_unix_ms() }).await?;
+            self.store.buckets.create(name).await?;
         }
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }))
     }
 
-    async fn record_bucket(&self, name: &str, record: &BucketRecord) -> S3Result {
-        let insert = |buckets: &mut Records<BucketRecord>| {
-            buckets.entry(name.into()).or_insert_with(|| record.clone());
-            if buckets.len() > MAX_BUCKETS {
-                return Err(Refusal(s3_error!(TooManyBuckets, "a cluster holds at most {MAX_BUCKETS} buckets")));
-            }
-            Ok(())
-        };
-        self.store.buckets.change(insert).await.map_err(|Refusal(error)| error)
-    }
-
-    /// Other nodes take puts until they have seen the record go. So we look again after that, and if one got in, the
-    /// bucket comes back.
     pub async fn delete_bucket(&self, input: DeleteBucketInput) -> Reply<DeleteBucketOutput> {
         let name = &input.bucket;
         let objects = self.objects(Role::ReadWrite, name, "").await?;
-        let is_empty = async || S3Result::Ok(self.store.list(objects.clone(), None, 1).await?.entries.is_empty());
-        let not_empty = || s3_error!(BucketNotEmpty, "the bucket still holds objects");
-        if !is_empty().await? {
-            return Err(not_empty());
-        }
-        let record = self.store.buckets.cached(name);
-        let (Some(record), true) = (record, self.store.buckets.remove(name).await.map_err(failed)?) else {
-            return Err(s3_error!(NoSuchBucket, "the bucket does not exist"));
-        };
-        let still_empty = is_empty().await;
-        if !matches!(still_empty, Ok(true)) {
-            self.record_bucket(name, &record).await.map_err(|_| failed(oncekv_types::Error::OutcomeUnknown))?;
-            return Err(still_empty.err().unwrap_or_else(not_empty));
-        }
+        let is_empty = || async { Ok(self.store.list(objects.clone(), None, 1).await?.entries.is_empty()) };
+        self.store.buckets.delete(name, is_empty).await?;
         self.store.drop_uploads_in(name).await;
         Ok(S3Response::new(DeleteBucketOutput {}))
     }
@@ -96,6 +56,12 @@ impl Call<'_> {
         Ok(S3Response::new(GetBucketLocationOutput { location_constraint: None }))
     }
 
+    /// No status is how S3 says that versioning has never been on.
+    pub async fn get_bucket_versioning(&self, input: GetBucketVersioningInput) -> Reply<GetBucketVersioningOutput> {
+        self.require_bucket(&input.bucket).await?;
+        Ok(S3Response::new(GetBucketVersioningOutput::default()))
+    }
+
     pub async fn list_buckets(&self, input: ListBucketsInput) -> Reply<ListBucketsOutput> {
         let limit = list::limit(input.max_buckets, MAX_BUCKETS)?.max(1);
         let wanted = |name: &str| {
@@ -104,7 +70,7 @@ impl Call<'_> {
                 && name > input.continuation_token.as_deref().unwrap_or_default()
                 && input.bucket_region.as_deref().is_none_or(|region| region == REGION)
         };
-        let records = self.store.buckets.all().await.map_err(failed)?;
+        let records = self.store.buckets.all().await?;
         let mut matching = records.into_iter().filter(|(name, _)| wanted(name)).map(|(name, record)| Bucket {
             name: Some(name),
             creation_date: timestamp(record.created_unix_ms),

@@ -1,8 +1,12 @@
 //! One signed request. Its methods here are the only way from a bucket and a name to a key, so none skips a check.
 
 use crate::{
-    error::{denied, failed},
+    admit::{Sent, XmlBody},
+    catalog::{BucketRecord, no_such_bucket},
+    digests::Claims,
+    error::denied,
     screen,
+    signature::Signed,
     store::Store,
 };
 use http::{Extensions, HeaderMap, Uri};
@@ -25,10 +29,25 @@ pub struct Call<'a> {
 
 impl<'a> Call<'a> {
     pub fn split<T>(store: &'a Store, request: S3Request<T>) -> (Self, T) {
-        let S3Request { input, uri, headers, mut extensions, trailing_headers: trailers, .. } = request;
+        let S3Request { input, mut extensions, .. } = request;
+        let Sent { uri, headers } = extensions.remove().expect("it was prepared for the library");
+        let Signed { trailers, .. } = extensions.remove().expect("its signature was checked");
         let grant = extensions.remove().expect("admission leaves a grant");
         let caller = extensions.remove().expect("the gate names the caller");
         (Self { store, grant, caller, uri, headers, trailers, extensions }, input)
+    }
+
+    /// Checks the XML that the library has parsed, if there was any.
+    pub async fn verify_xml(&self) -> S3Result {
+        let Some(xml) = self.extensions.get().and_then(XmlBody::take) else { return Ok(()) };
+        // The library skips CDATA, so it would name other keys than the client did.
+        if xml.windows(9).any(|text| text == b"<![CDATA[") {
+            return Err(s3_error!(NotImplemented, "CDATA is not supported; escape the text instead"));
+        }
+        let mut claims = Claims::of(&self.headers)?;
+        // When an upload is completed, a checksum is that of the object.
+        claims.algorithm.take_if(|_| screen::parameter(&self.uri, "uploadId").is_some());
+        claims.verify(self, xml).await.map(drop)
     }
 
     pub fn header(&self, name: &str) -> Option<&str> {
@@ -59,25 +78,30 @@ impl<'a> Call<'a> {
         self.grant.span().overlaps(&span(bucket, ""))
     }
 
-    pub async fn require_bucket(&self, bucket: &str) -> S3Result {
+    pub async fn require_bucket(&self, bucket: &str) -> S3Result<BucketRecord> {
         if !self.may_see(bucket) {
             return Err(denied(oncekv_access::AccessError::OutsidePrefix));
         }
-        match self.store.buckets.get(bucket).await.map_err(failed)? {
-            Some(_) => Ok(()),
-            None => Err(s3_error!(NoSuchBucket, "the bucket does not exist")),
-        }
+        self.store.buckets.find(bucket).await?.ok_or_else(no_such_bucket)
     }
 
     /// Amazon's SDKs send one invocation id with all attempts at a call, so their retries take effect once.
     pub fn idempotency_key(&self) -> S3Result<Option<String>> {
-        match self.header("idempotency-key").or(self.header("amz-sdk-invocation-id")) {
-            Some(key) if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => {
-                Err(s3_error!(InvalidArgument, "an idempotency key has 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"))
+        let Some(key) = self.headers.get("idempotency-key").or(self.headers.get("amz-sdk-invocation-id")) else {
+            return Ok(None);
+        };
+        match str::from_utf8(key.as_bytes()) {
+            Ok(key) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
+            _ => {
+                Err(s3_error!(InvalidArgument, "an idempotency key is 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes of UTF-8"))
             }
-            key => Ok(key.map(String::from)),
         }
     }
+}
+
+/// The bucket of an object's key.
+pub fn bucket_of(object: &Key) -> String {
+    object.name().split('/').next().unwrap_or_default().into()
 }
 
 pub fn span(bucket: &str, prefix: &str) -> Span {

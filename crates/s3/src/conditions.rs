@@ -3,9 +3,15 @@
 //! The store compares versions, and S3 clients compare MD5s. So we read the item, judge it, and write on the
 //! condition that its version is still the one that we judged. If it isn't, we judge the new one.
 
-use crate::{attributes, call::Call, error};
+use crate::{
+    attributes,
+    call::{Call, bucket_of},
+    catalog::no_such_bucket,
+    digests::md5_hex,
+    error,
+};
 use http::{HeaderMap, StatusCode};
-use oncekv_types::{Change, Condition, Item, Key, Outcome, Write};
+use oncekv_types::{Change, Condition, Item, Key, Outcome, Versions, Write};
 use s3s::{S3Error, S3Result, s3_error};
 use std::time::SystemTime;
 
@@ -36,27 +42,43 @@ pub fn conflict() -> S3Error {
 }
 
 impl Conditions {
-    /// From the headers whose names are `start`, then `if-match` and so on.
-    pub fn of(headers: &HeaderMap, start: &str) -> S3Result<Self> {
-        let list = |name| {
+    /// From the headers whose names are `start`, then `if-match` and so on. Also names a date that it had to leave out.
+    fn of(headers: &HeaderMap, start: &str) -> (Self, Option<String>) {
+        let list = |name: &str| {
             let lines = headers.get_all(format!("{start}{name}")).iter();
             let lines = lines.map(|line| String::from_utf8_lossy(line.as_bytes()).into_owned());
             lines.reduce(|list, line| format!("{list},{line}"))
         };
-        let date = |name| {
-            let date = list(name).map(|text| httpdate::parse_http_date(&text)).transpose();
-            date.map_err(|_| s3_error!(InvalidArgument, "{start}{name} is not an HTTP date"))
-        };
-        Ok(Self {
-            if_match: list("if-match"),
-            if_none_match: list("if-none-match"),
-            unmodified_since: date("if-unmodified-since")?,
-            modified_since: date("if-modified-since")?,
-        })
+        let date = |name| httpdate::parse_http_date(&list(name)?).ok();
+        let dates = ["if-unmodified-since", "if-modified-since"];
+        let invalid = dates.into_iter().find(|name| list(name).is_some() && date(name).is_none());
+        let [unmodified_since, modified_since] = dates.map(date);
+        let (if_match, if_none_match) = (list("if-match"), list("if-none-match"));
+        (
+            Self { if_match, if_none_match, unmodified_since, modified_since },
+            invalid.map(|name| format!("{start}{name}")),
+        )
+    }
+
+    /// Ignoring a date here could overwrite what the client meant to keep.
+    fn strictly(headers: &HeaderMap, start: &str) -> S3Result<Self> {
+        match Self::of(headers, start) {
+            (_, Some(name)) => Err(s3_error!(InvalidArgument, "{name} is not an HTTP date")),
+            (conditions, None) => Ok(conditions),
+        }
+    }
+
+    /// As HTTP asks, an invalid date is ignored.
+    pub fn for_read(headers: &HeaderMap) -> Self {
+        Self::of(headers, "").0
+    }
+
+    pub fn for_source(headers: &HeaderMap) -> S3Result<Self> {
+        Self::strictly(headers, "x-amz-copy-source-")
     }
 
     pub fn for_write(headers: &HeaderMap) -> S3Result<Self> {
-        Ok(Self { modified_since: None, ..Self::of(headers, "")? })
+        Ok(Self { modified_since: None, ..Self::strictly(headers, "")? })
     }
 
     pub fn if_match(etag: Option<&str>) -> Self {
@@ -87,6 +109,21 @@ impl Conditions {
         }
     }
 
+    /// What the store must find for a write to take effect, if the key holds `current`.
+    fn pin(&self, current: Option<&Item>) -> S3Result<Condition> {
+        let Some(item) = current else {
+            return if self.if_match.is_some() { Err(error::no_such_key()) } else { Ok(Condition::absent()) };
+        };
+        if self.judge(item) != Verdict::Holds {
+            return Err(precondition_failed());
+        }
+        if self.if_match.is_none() && self.unmodified_since == Some(attributes::time(item.modified_unix_ms)) {
+            let message = "the object was written within that very second, and perhaps twice; use If-Match";
+            return Err(s3_error!(PreconditionFailed, "{message}"));
+        }
+        Ok(Condition::version(item.version))
+    }
+
     /// The same condition in the store's terms, if it has them.
     fn exact(&self) -> Option<Condition> {
         let absent = Self { if_none_match: Some("*".into()), ..Self::default() };
@@ -96,15 +133,33 @@ impl Conditions {
 
 impl Call<'_> {
     /// Returns the time of a put.
+    ///
+    /// Each attempt has an idempotency key of its own. A client's retry goes through the same ones, and so meets the
+    /// one that took effect, although the condition no longer holds.
     pub async fn write_if(&self, key: Key, change: Change, conditions: &Conditions) -> S3Result<u64> {
+        let idempotency_key = self.idempotency_key()?;
         if let Some(condition) = conditions.exact() {
-            let write = Write { key, change, condition, idempotency_key: self.idempotency_key()? };
-            return applied(self.store.write(write).await?)?.ok_or_else(precondition_failed);
+            let outcome = self.write_object(Write { key, change, condition, idempotency_key }).await?;
+            return applied(outcome)?.ok_or_else(precondition_failed);
         }
-        for _ in 0..ATTEMPTS {
+        for attempt in 0..ATTEMPTS {
             let current = self.store.head(&key).await?;
-            if let Some(modified_unix_ms) = self.write_over(&key, current.as_ref(), change.clone(), conditions).await? {
+            let (condition, refusal) = match conditions.pin(current.as_ref()) {
+                Ok(condition) => (condition, None),
+                Err(refusal) if idempotency_key.is_none() || self.is_first_try() => return Err(refusal),
+                Err(refusal) => (never(), Some(refusal)),
+            };
+            let of_attempt = |text: &String| md5_hex(format!("{attempt} {text}").as_bytes());
+            let idempotency_key = idempotency_key.as_ref().map(of_attempt);
+            let write = Write { key: key.clone(), change: change.clone(), condition, idempotency_key };
+            let outcome = self.write_object(write).await?;
+            if let Some(modified_unix_ms) = applied(outcome)? {
                 return Ok(modified_unix_ms);
+            }
+            // With another version, this may be the outcome of an earlier try, which then went on to the next attempt.
+            let is_settled = outcome == Outcome::ConditionFailed { current: current.map(|item| item.version) };
+            if let Some(refusal) = refusal.filter(|_| is_settled || attempt + 1 == ATTEMPTS) {
+                return Err(refusal);
             }
         }
         Err(conflict())
@@ -114,19 +169,38 @@ impl Call<'_> {
     pub async fn write_over(
         &self,
         key: &Key,
-        current: Option<&Item>,
+        current: &Item,
         change: Change,
         conditions: &Conditions,
     ) -> S3Result<Option<u64>> {
-        let condition = match current {
-            Some(item) if conditions.judge(item) == Verdict::Holds => Condition::version(item.version),
-            Some(_) => return Err(precondition_failed()),
-            None if change == Change::Delete => return Ok(Some(0)),
-            None if conditions.if_match.is_some() => return Err(error::no_such_key()),
-            None => Condition::absent(),
-        };
-        applied(self.store.write(Write { key: key.clone(), change, condition, idempotency_key: None }).await?)
+        let condition = conditions.pin(Some(current))?;
+        applied(self.write_object(Write { key: key.clone(), change, condition, idempotency_key: None }).await?)
     }
+
+    /// A put and the deletion of its bucket never both succeed.
+    async fn write_object(&self, write: Write) -> S3Result<Outcome> {
+        let bucket = bucket_of(&write.key);
+        if write.change != Change::Delete && !self.store.buckets.keep(&bucket).await? {
+            return Err(no_such_bucket());
+        }
+        let outcome = self.store.write(write).await?;
+        if matches!(outcome, Outcome::Stored { .. }) && !matches!(self.store.buckets.keep(&bucket).await, Ok(true)) {
+            let message = "the object was written, but its bucket may have been deleted meanwhile";
+            return Err(error::custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
+        }
+        Ok(outcome)
+    }
+
+    /// Amazon's SDKs count their tries at a call.
+    fn is_first_try(&self) -> bool {
+        let counted = self.header("amz-sdk-request").filter(|_| self.header("idempotency-key").is_none());
+        counted.is_some_and(|fields| fields.split(';').any(|field| field.trim() == "attempt=1"))
+    }
+}
+
+/// A write on this condition changes nothing, but still gets the outcome of an earlier one with its idempotency key.
+fn never() -> Condition {
+    Condition { if_match: Some(Versions::OneOf(Vec::new())), if_none_match: None }
 }
 
 /// `None` if the condition failed.

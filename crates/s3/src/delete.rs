@@ -3,8 +3,6 @@
 use crate::{
     call::{Call, Reply},
     conditions::Conditions,
-    digests::Claims,
-    screen::PostedBody,
 };
 use futures_util::future::join_all;
 use oncekv_access::Role;
@@ -22,12 +20,6 @@ impl Call<'_> {
     pub async fn delete_objects(&self, input: DeleteObjectsInput) -> Reply<DeleteObjectsOutput> {
         let (bucket, Delete { objects, quiet }) = (&input.bucket, input.delete);
         self.require_bucket(bucket).await?;
-        let body = self.extensions.get::<PostedBody>().expect("a POST's body is kept").take();
-        // The library skips CDATA, so it would name other keys than the client did.
-        if body.windows(9).any(|text| text == b"<![CDATA[") {
-            return Err(s3_error!(NotImplemented, "CDATA is not supported; escape the keys instead"));
-        }
-        Claims::of(&self.headers)?.verify(self, body).await?;
         if objects.len() > MAX_BATCH_KEYS {
             return Err(s3_error!(MalformedXML, "a batch may name at most {MAX_BATCH_KEYS} objects"));
         }

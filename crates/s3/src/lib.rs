@@ -1,14 +1,18 @@
 //! The S3 API, over the same [`Service`] as the HTTP API. Object `K` in bucket `B` is the key `B/K`.
 //!
-//! A request passes `screen` (what must be refused before its signature is looked at), the `s3s` library (signature,
-//! routing, XML), `admit` (who is asking, and whether we support all that it asks for), and then one method of `Call`.
+//! A request passes `address` (which bucket it is for), `screen` (what must be refused before its signature is looked
+//! at), `signature`, `admit` (whether we support all that it asks for), the `s3s` library (routing and XML), and then
+//! one method of `Call`.
 
+mod address;
 mod admit;
 mod api;
 mod attributes;
 mod buckets;
 mod call;
+mod catalog;
 mod conditions;
+mod cors;
 mod delete;
 mod digests;
 mod error;
@@ -16,14 +20,18 @@ mod list;
 mod multipart;
 mod read;
 mod screen;
+mod signature;
 mod store;
 mod support;
 mod write;
 
+pub use address::Names;
+
+use address::Address;
 use bytes::Bytes;
-use http::{HeaderValue, Method, Request, Response, header};
+use http::{HeaderMap, HeaderValue, Method, Request, Response, header};
 use hyper::body::Body as _;
-use oncekv_access::{Access, Registry};
+use oncekv_access::Access;
 use oncekv_gate::Gate;
 use oncekv_types::Service;
 use s3s::{
@@ -31,6 +39,7 @@ use s3s::{
     config::{S3Config, StaticConfigProvider},
     service::{S3Service, S3ServiceBuilder},
 };
+use signature::{Checked, Signatures};
 use std::{sync::Arc, time::Duration};
 
 /// A log filter must turn this target off. The library logs signatures and request bodies.
@@ -38,10 +47,11 @@ pub const UNSAFE_LOG_TARGET: &str = "s3s";
 
 const DEFAULT_UPLOAD_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
-/// Cheap to clone.
-#[derive(Clone)]
 pub struct S3 {
+    names: Names,
     access: Access,
+    store: Arc<store::Store>,
+    signatures: Signatures,
     library: S3Service,
 }
 
@@ -52,9 +62,10 @@ impl S3 {
         service: Arc<dyn Service>,
         gate: Arc<Gate>,
         access: Access,
+        names: Names,
         upload_lifetime: Option<Duration>,
-    ) -> Self {
-        let buckets = Registry::start(service.clone(), "s3-buckets");
+    ) -> Arc<Self> {
+        let buckets = catalog::Catalog::start(service.clone());
         let store = Arc::new(store::Store { service, gate, buckets });
         tokio::spawn(multipart::keep_sweeping(
             Arc::downgrade(&store),
@@ -63,21 +74,35 @@ impl S3 {
 
         let mut config = S3Config::default();
         config.xml_max_body_size = screen::MAX_XML_BYTES;
-        let admission = admit::Admission { access: access.clone(), store: store.clone() };
-        let mut builder = S3ServiceBuilder::new(api::Api(store));
+        let mut builder = S3ServiceBuilder::new(api::Api(store.clone()));
         builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-        builder.set_auth(admission.clone());
-        builder.set_access(admission);
-        Self { access, library: builder.build() }
+        // It sees no signatures here, but asks for admission only if it has a source of secrets.
+        builder.set_auth(signature::Secrets(access.clone()));
+        builder.set_access(admit::Admission { access: access.clone(), store: store.clone() });
+        let signatures = Signatures::new(access.clone());
+        Arc::new(Self { names, access, store, signatures, library: builder.build() })
+    }
+
+    /// The label that metrics count a request under.
+    pub fn operation<B>(&self, request: &Request<B>) -> &'static str {
+        let address = self.names.address(request.uri(), request.headers());
+        match (address.is_ok_and(|address| address.names_object()), request.method().as_str()) {
+            (true, "GET" | "HEAD") => "s3_get",
+            (true, "PUT") => "s3_put",
+            (true, "DELETE") => "s3_delete",
+            (false, "GET") => "s3_list",
+            _ => "s3_other",
+        }
     }
 
     /// A handler for [`Gate::listen`].
-    pub async fn handle(self, request: Request<oncekv_gate::Upload>) -> Response<Body> {
+    pub async fn handle(self: Arc<Self>, request: Request<oncekv_gate::Upload>) -> Response<Body> {
         let (id, method) = (format!("{:016X}", rand::random::<u64>()), request.method().clone());
         // hyper sends no `100 Continue` for an empty body. Many releases of botocore then take this answer's status
         // for that of the next put on the connection, so the connection must end here.
         let skips_continue = request.headers().contains_key(header::EXPECT) && request.body().is_end_stream();
-        let answer = oncekv_gate::in_time(request, |request| self.answer(request.map(Body::http_body_unsync))).await;
+        let mut cors = HeaderMap::new();
+        let answer = oncekv_gate::in_time(request, |it| self.answer(it.map(Body::http_body_unsync), &mut cors)).await;
         let mut response = match answer.unwrap_or_else(|late| Err(error::failed(late))) {
             Ok(response) => response,
             Err(error) => error.to_http_response().expect("an error is written to memory"),
@@ -93,6 +118,7 @@ impl S3 {
             *response.body_mut() = xml.into();
         }
         response.headers_mut().insert("x-amz-request-id", id.try_into().expect("an id is plain text"));
+        response.headers_mut().extend(cors);
         if skips_continue {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
@@ -100,27 +126,55 @@ impl S3 {
         response
     }
 
-    async fn answer(&self, request: Request<Body>) -> S3Result<Response<Body>> {
+    /// Adds to `cors` what a page needs to see the answer, even if that is an error.
+    async fn answer(&self, request: Request<Body>, cors: &mut HeaderMap) -> S3Result<Response<Body>> {
         oncekv_gate::check_head(&request).map_err(|error| s3s::s3_error!(InvalidRequest, "{error}"))?;
-        self.access.screen(request.headers()).map_err(error::denied)?;
+        let address = self.names.address(request.uri(), request.headers())?;
+        let invited = self.invite(&request, &address, cors).await?;
+        if request.method() == Method::OPTIONS {
+            return if invited { Ok(Response::default()) } else { Err(cors::refuse_preflight(request.headers())) };
+        }
         let request = screen::screen(request)?;
-        self.library.call(request).await.map_err(|error| {
-            tracing::error!(?error, "an S3 answer could not be written");
-            s3s::s3_error!(InternalError)
-        })
+        self.screen_web_pages(request.headers(), &address, invited)?;
+        match self.signatures.check(request, &address).await? {
+            Checked::Refused(answer) => Ok(answer),
+            Checked::Right(request) => {
+                address.refuse_if_ambiguous(&self.store).await?;
+                call_library(&self.library, admit::for_library(request, &address)?).await
+            }
+        }
+    }
+
+    /// Whether the request is from a page that its bucket's CORS rules allow.
+    async fn invite(&self, request: &Request<Body>, address: &Address, cors: &mut HeaderMap) -> S3Result<bool> {
+        let bucket = match address.bucket() {
+            Some(name) if request.headers().contains_key(header::ORIGIN) => self.store.buckets.find(name).await?,
+            name => name.and_then(|name| self.store.buckets.cached(name)),
+        };
+        let Some(rules) = bucket.map(|bucket| bucket.cors).filter(|rules| !rules.is_empty()) else { return Ok(false) };
+        let permit = cors::permit(&rules, request.method(), request.headers());
+        cors.extend([cors::vary()]);
+        Ok(permit.map(|permit| cors.extend(permit)).is_some())
+    }
+
+    /// Where no credentials are asked for, any page could sign. So it gets only to a bucket that has invited it.
+    fn screen_web_pages(&self, headers: &HeaderMap, address: &Address, invited: bool) -> S3Result {
+        let stays_in_bucket = invited && !headers.contains_key("x-amz-copy-source");
+        let suspect = |name: &str| match name {
+            "host" => address.unknown_host.is_some(),
+            _ => !stays_in_bucket && matches!(name, "origin" | "sec-fetch-site"),
+        };
+        let suspects = headers.iter().filter(|(name, _)| suspect(name.as_str()));
+        let suspects = suspects.map(|(name, value)| (name.clone(), value.clone())).collect();
+        self.access.screen(&suspects).map_err(error::denied)
     }
 }
 
-/// The label that metrics count a request under.
-pub fn operation(method: &Method, path: &str) -> &'static str {
-    let names_object = path.trim_start_matches('/').split_once('/').is_some_and(|(_, name)| !name.is_empty());
-    match (names_object, method.as_str()) {
-        (true, "GET" | "HEAD") => "s3_get",
-        (true, "PUT") => "s3_put",
-        (true, "DELETE") => "s3_delete",
-        (false, "GET") => "s3_list",
-        _ => "s3_other",
-    }
+async fn call_library(library: &S3Service, request: Request<Body>) -> S3Result<Response<Body>> {
+    library.call(request).await.map_err(|error| {
+        tracing::error!(?error, "an S3 answer could not be written");
+        s3s::s3_error!(InternalError)
+    })
 }
 
 /// The library writes a key's control characters as they are, and an XML parser would then read `\r` as `\n`.

@@ -80,11 +80,9 @@ impl Call<'_> {
         let input = ListObjectsV2Input::from(input);
         let marker = input.start_after.clone().unwrap_or_default();
         let (listing, naming) = self.page(&input, &marker).await?;
-        let prefix = input.prefix.unwrap_or_default();
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(input.bucket),
-            // boto3 doesn't decode this one field, so it is encoded only if XML could not hold it.
-            prefix: Some(if prefix.contains(|c| c < ' ' && c != '\n') { naming.encode(prefix) } else { prefix }),
+            prefix: Some(naming.encode(input.prefix.unwrap_or_default())),
             delimiter: input.delimiter.filter(|text| !text.is_empty()).map(|text| naming.encode(text)),
             marker: Some(naming.encode(marker)),
             max_keys: input.max_keys.or(Some(MAX_ENTRIES as i32)),
@@ -118,6 +116,44 @@ impl Call<'_> {
             is_truncated: Some(listing.more),
             next_continuation_token: listing.last().map(|key| BASE64_URL_SAFE_NO_PAD.encode(naming.plain(key))),
             request_charged: None,
+        }))
+    }
+
+    /// Each object has one version, whose id is `null`. Tools that empty a bucket list it this way.
+    pub async fn list_object_versions(&self, input: ListObjectVersionsInput) -> Reply<ListObjectVersionsOutput> {
+        let ListObjectVersionsInput { bucket, delimiter, encoding_type, key_marker, max_keys, prefix, .. } = input;
+        let null = || Some("null".to_owned());
+        if input.version_id_marker.as_deref().is_some_and(|id| !["", "null"].contains(&id)) {
+            return Err(s3_error!(InvalidArgument, "the only version id is null"));
+        }
+        let marker = key_marker;
+        let input =
+            ListObjectsInput { bucket, delimiter, encoding_type, marker, max_keys, prefix, ..Default::default() };
+        let page = self.list_objects(input).await?.output;
+        let version = |Object { key, e_tag, size, last_modified, owner, .. }| ObjectVersion {
+            key,
+            e_tag,
+            size,
+            last_modified,
+            owner,
+            version_id: null(),
+            is_latest: Some(true),
+            storage_class: Some(ObjectVersionStorageClass::from_static(ObjectVersionStorageClass::STANDARD)),
+            ..Default::default()
+        };
+        Ok(S3Response::new(ListObjectVersionsOutput {
+            name: page.name,
+            prefix: page.prefix,
+            delimiter: page.delimiter,
+            key_marker: page.marker,
+            max_keys: page.max_keys,
+            encoding_type: page.encoding_type,
+            versions: Some(page.contents.into_iter().flatten().map(version).collect()),
+            common_prefixes: page.common_prefixes,
+            is_truncated: page.is_truncated,
+            next_version_id_marker: page.next_marker.as_ref().and_then(|_| null()),
+            next_key_marker: page.next_marker,
+            ..Default::default()
         }))
     }
 

@@ -25,7 +25,7 @@ struct Selection {
 impl Call<'_> {
     pub async fn get_object(&self, input: GetObjectInput) -> Reply<GetObjectOutput> {
         let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
-        let conditions = Conditions::of(&self.headers, "")?;
+        let conditions = Conditions::for_read(&self.headers);
         if conditions.revalidates() {
             check(&conditions, &self.store.head(&key).await?.ok_or_else(no_such_key)?)?;
         }
@@ -41,7 +41,7 @@ impl Call<'_> {
     pub async fn head_object(&self, input: HeadObjectInput) -> Reply<HeadObjectOutput> {
         let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
         let item = self.store.head(&key).await?.ok_or_else(no_such_key)?;
-        check(&Conditions::of(&self.headers, "")?, &item)?;
+        check(&Conditions::for_read(&self.headers), &item)?;
         let Selection { content_range, headers, .. } = self.select(&item, input.range, input.part_number)?;
         Ok(S3Response::with_headers(HeadObjectOutput { content_range, ..Default::default() }, headers))
     }

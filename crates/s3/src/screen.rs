@@ -1,29 +1,25 @@
 //! Closes the gaps in `s3s` 0.14, before the library sees a request.
 //!
-//! Left alone it would take version 2 signatures (compared in variable time), `x-amz-` headers that the signature
-//! doesn't cover, presigned URLs that never expire, forms of any size before their signature is checked, and chunks
-//! of any size.
+//! Left alone it would take version 2 signatures, `x-amz-` headers that the signature doesn't cover, presigned URLs that
+//! never expire, forms of any size before their signature is checked, and chunks of any size. It would also overlook a
+//! header or a parameter that is given twice.
 
-use crate::error;
-use bytes::Bytes;
+use crate::{error, signature};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, header};
-use http_body_util::{BodyExt, Limited};
+use http_body_util::Limited;
 use oncekv_types::MAX_VALUE_BYTES;
 use s3s::{
-    Body, S3Result,
+    Body, S3Error, S3Result,
     dto::{Timestamp, TimestampFormat},
     s3_error,
 };
-use std::{
-    borrow::Cow,
-    sync::{Arc, Mutex},
-};
+use std::{borrow::Cow, collections::BTreeSet};
 
 /// Room for a batch delete of 1,000 keys of the greatest length.
 pub const MAX_XML_BYTES: usize = 2 << 20;
-const MAX_PRESIGNED_SECONDS: i64 = 7 * 24 * 3600;
+pub const MAX_PRESIGNED_SECONDS: u64 = 7 * 24 * 3600;
 
-/// The query parameters that make up a presigned URL's signature.
+/// The query parameters that make up a version 4 signature.
 const SIGNATURE_PARAMETERS: [&str; 7] = [
     "X-Amz-Algorithm",
     "X-Amz-Content-Sha256",
@@ -34,15 +30,8 @@ const SIGNATURE_PARAMETERS: [&str; 7] = [
     "X-Amz-SignedHeaders",
 ];
 
-/// A POST's body as the library read it. The library parses it, but checks none of its digests.
-#[derive(Clone, Default)]
-pub struct PostedBody(Arc<Mutex<Vec<u8>>>);
-
-impl PostedBody {
-    pub fn take(&self) -> Bytes {
-        std::mem::take(&mut *self.0.lock().expect("no holder panics")).into()
-    }
-}
+/// Each of these has one value, as has any header of Amazon's that is not metadata. The gate checks HTTP's others.
+const SINGLE_HEADERS: [&str; 3] = ["amz-sdk-invocation-id", "content-disposition", "expires"];
 
 pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name).and_then(|value| str::from_utf8(value.as_bytes()).ok())
@@ -60,48 +49,83 @@ pub fn is_amazon(name: &str) -> bool {
     name.get(..6).is_some_and(|start| start.eq_ignore_ascii_case("x-amz-"))
 }
 
+/// Whether a query parameter is part of a signature, or stands for a header.
+pub fn is_signature_or_header(uri: &Uri, name: &str) -> bool {
+    is_amazon(name) || ((signature::V2_PARAMETERS.contains(&name) || stands_for_header(name)) && signature::is_v2(uri))
+}
+
+fn stands_for_header(name: &str) -> bool {
+    is_amazon(name) || signature::V2_HEADERS.contains(&name)
+}
+
+pub fn use_version_4() -> S3Error {
+    s3_error!(
+        InvalidRequest,
+        "The authorization mechanism you have provided is not supported. Please use AWS4-HMAC-SHA256 \
+         (in boto3: Config(signature_version='s3v4'))."
+    )
+}
+
+pub fn lasts_too_long() -> S3Error {
+    let message = format!("a presigned URL may last at most {MAX_PRESIGNED_SECONDS} seconds");
+    error::custom(StatusCode::BAD_REQUEST, "AuthorizationQueryParametersError", message)
+}
+
 pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
     let (mut head, mut body) = request.into_parts();
     let content_type = text(&head.headers, "content-type").unwrap_or_default();
     if head.method == Method::POST && content_type.to_ascii_lowercase().contains("multipart/form-data") {
         return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported; use a presigned PUT"));
     }
-    check_coverage(&head.headers, &signed_headers(&head.uri, &head.headers)?)?;
+    check_fields(&head.uri, &head.headers)?;
+    if !signature::is_v2(&head.uri) {
+        check_coverage(&head.headers, &signed_headers(&head.uri, &head.headers)?)?;
+    } else if head.headers.contains_key("x-amz-content-sha256") {
+        // Only the library can check such a body, or take it out of its framing.
+        return Err(use_version_4());
+    }
     if let Some(limit_bytes) = chunked_limit_bytes(&head.headers)? {
         body = Body::http_body(Limited::new(body, limit_bytes));
     }
     lift_headers(&head.uri, &mut head.headers)?;
-    if let Some(time) = text(&head.headers, "date").and_then(signing_time) {
+    if let Some(time) = text(&head.headers, "date").and_then(signing_time).filter(|_| !signature::is_v2(&head.uri)) {
         head.headers.entry("x-amz-date").or_insert(time);
     }
-    if head.method == Method::POST {
-        let posted = PostedBody::default();
-        head.extensions.insert(posted.clone());
-        body = Body::http_body(body.inspect_frame(move |frame| {
-            posted.0.lock().expect("no holder panics").extend(frame.data_ref().into_iter().flatten());
-        }));
-    }
     Ok(Request::from_parts(head, body))
+}
+
+fn check_fields(uri: &Uri, headers: &HeaderMap) -> S3Result {
+    let mut seen = BTreeSet::new();
+    if let Some((name, _)) = parameters(uri).find(|(name, _)| !seen.insert(name.clone())) {
+        return Err(s3_error!(InvalidArgument, "the parameter {name:?} is given twice"));
+    }
+    let is_single =
+        |name: &str| SINGLE_HEADERS.contains(&name) || (is_amazon(name) && !name.starts_with("x-amz-meta-"));
+    for name in headers.keys().filter(|name| is_single(name.as_str())) {
+        if headers.get_all(name).iter().count() > 1 {
+            return Err(s3_error!(InvalidArgument, "the header {name} is given twice"));
+        }
+        // The library leaves such a header out of the signature, and we would take it for absent.
+        if text(headers, name.as_str()).is_none() {
+            return Err(s3_error!(InvalidArgument, "the header {name} is not UTF-8"));
+        }
+    }
+    Ok(())
 }
 
 /// The names that a version 4 signature claims to cover, joined by `;`. The library checks the claim.
 fn signed_headers<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> S3Result<Cow<'a, str>> {
     let authorization = text(headers, "authorization");
-    if parameter(uri, "Signature").is_some() || authorization.is_some_and(|a| !a.starts_with("AWS4-HMAC-SHA256 ")) {
-        return Err(s3_error!(
-            InvalidRequest,
-            "The authorization mechanism you have provided is not supported. Please use AWS4-HMAC-SHA256 \
-             (in boto3: Config(signature_version='s3v4'))."
-        ));
+    if authorization.is_some_and(|text| !text.starts_with("AWS4-HMAC-SHA256 ")) {
+        return Err(use_version_4());
     }
     if parameter(uri, "X-Amz-Signature").is_some() {
         let seconds = parameter(uri, "X-Amz-Expires").and_then(|seconds| seconds.parse::<i64>().ok());
         if seconds.is_some_and(i64::is_negative) {
             return Err(s3_error!(AccessDenied, "Request has expired"));
         }
-        if seconds.is_none_or(|seconds| seconds > MAX_PRESIGNED_SECONDS) {
-            let message = format!("X-Amz-Expires must be at most {MAX_PRESIGNED_SECONDS} seconds");
-            return Err(error::custom(StatusCode::BAD_REQUEST, "AuthorizationQueryParametersError", message));
+        if seconds.is_none_or(|seconds| seconds as u64 > MAX_PRESIGNED_SECONDS) {
+            return Err(lasts_too_long());
         }
         return Ok(parameter(uri, "X-Amz-SignedHeaders").unwrap_or_default());
     }
@@ -115,14 +139,10 @@ fn signed_headers<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> S3Result<Cow<'a, 
 
 /// Or the holder of a presigned PUT could add `x-amz-copy-source`, and so read any object.
 fn check_coverage(headers: &HeaderMap, signed: &str) -> S3Result {
-    for (name, value) in headers {
+    for name in headers.keys() {
         let matters = name == header::HOST || (is_amazon(name.as_str()) && name != "x-amz-content-sha256");
         if matters && !signed.split(';').any(|signed| name.as_str() == signed) {
             return Err(s3_error!(AccessDenied, "the header {name} must be signed"));
-        }
-        // The library leaves such a header out of the signature.
-        if matters && str::from_utf8(value.as_bytes()).is_err() {
-            return Err(s3_error!(InvalidArgument, "the header {name} is not UTF-8"));
         }
     }
     Ok(())
@@ -150,9 +170,11 @@ fn signing_time(date: &str) -> Option<HeaderValue> {
     digits.chain(*b"Z").collect::<Vec<u8>>().try_into().ok()
 }
 
-/// Presigners move `x-amz-` headers into the query, which is signed too. This moves them back.
+/// Presigners move headers into the query, which is signed too. This moves them back.
 fn lift_headers(uri: &Uri, headers: &mut HeaderMap) -> S3Result {
-    for (name, value) in parameters(uri).filter(|(name, _)| is_amazon(name)) {
+    for (name, value) in
+        parameters(uri).filter(|(name, _)| stands_for_header(name) && is_signature_or_header(uri, name))
+    {
         // Amazon's JavaScript SDK puts the checksum of an empty body into every presigned PUT.
         let placeholder = name == "x-amz-checksum-crc32" && value == "AAAAAA==";
         if placeholder || SIGNATURE_PARAMETERS.contains(&&*name) {

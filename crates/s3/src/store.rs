@@ -1,10 +1,11 @@
 //! The few kinds of request that this crate makes of the store.
 
-use crate::{buckets::BucketRecord, error::failed};
-use oncekv_access::Registry;
+use crate::{catalog::Catalog, error::failed};
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use oncekv_gate::{Caller, Gate, Start};
 use oncekv_types::{
-    Change, Condition, Folders, Item, Key, Outcome, Request, Response, Scan, ScanEntry, Service, Span, Value, Write,
+    Change, Condition, Folders, Item, Key, Outcome, PageSize, Request, Response, Scan, ScanEntry, Service, Span, Value,
+    Write,
 };
 use s3s::S3Result;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 pub struct Store {
     pub service: Arc<dyn Service>,
     pub gate: Arc<Gate>,
-    pub buckets: Arc<Registry<BucketRecord>>,
+    pub buckets: Catalog,
 }
 
 /// The first entries of a span, as of one point in time.
@@ -66,6 +67,18 @@ impl Store {
 
     pub async fn change(&self, key: Key, change: Change) -> S3Result<Outcome> {
         self.write(Write { key, change, condition: Condition::default(), idempotency_key: None }).await
+    }
+
+    /// Every item of a span, from as many listings as it takes.
+    pub fn list_all(&self, span: Span) -> BoxStream<'_, S3Result<(Key, Item)>> {
+        let pages = stream::try_unfold(Some(span), move |span| async move {
+            let Some(span) = span else { return S3Result::Ok(None) };
+            let listing = self.list(span.clone(), None, PageSize::MAX_ENTRIES as usize).await?;
+            let items: Vec<_> =
+                listing.items().map(|(key, item)| S3Result::<_>::Ok((key.clone(), item.clone()))).collect();
+            S3Result::<_>::Ok(Some((stream::iter(items), listing.last().map(|last| span.from(&last.successor())))))
+        });
+        pages.try_flatten().boxed()
     }
 
     pub async fn list(&self, span: Span, folders: Option<Folders>, limit: usize) -> S3Result<Listing> {

@@ -4,7 +4,7 @@
 //! would empty the object.
 
 use crate::{digests::Algorithm, screen};
-use http::{HeaderMap, Method, Uri};
+use http::{HeaderMap, Uri};
 use s3s::{S3Result, s3_error};
 
 /// Query parameters or headers. `name=value` allows that value alone, and `name*` any name that begins so.
@@ -16,11 +16,13 @@ const ALWAYS: Allowed = &[
     "versionId=null",
     "x-amz-acl=private",
     "x-amz-acl=bucket-owner-full-control",
+    "x-amz-api-version=2006-03-01",
     "x-amz-bucket-object-lock-enabled=false",
     "x-amz-bypass-governance-retention",
     "x-amz-checksum-mode",
     "x-amz-content-sha256",
     "x-amz-date",
+    "x-amz-expected-bucket-owner=oncekv",
     "x-amz-object-ownership=BucketOwnerEnforced",
     "x-amz-optional-object-attributes=RestoreStatus",
     "x-amz-request-payer",
@@ -30,10 +32,33 @@ const ALWAYS: Allowed = &[
     "x-amz-te",
     "x-amz-user-agent",
 ];
-const BODY: Allowed = &["x-amz-decoded-content-length", "x-amz-trailer", "x-amz-checksum-algorithm"];
+const BODY: Allowed = &["content-md5", "x-amz-decoded-content-length", "x-amz-trailer", "x-amz-checksum-algorithm"];
+/// Stands for the header of each [`Algorithm`].
+const CHECKSUM: &str = "a checksum";
+/// For a body whose coding is not kept as metadata.
+const PLAIN: Allowed = &["content-encoding=aws-chunked", "content-encoding=identity", CHECKSUM];
+/// HTTP's headers that change what a request means. The others are of no concern to us.
+const MEANINGFUL: Allowed = &[
+    "content-digest",
+    "content-encoding",
+    "content-md5",
+    "content-range",
+    "digest",
+    "if-match",
+    "if-none-match",
+    "if-unmodified-since",
+    "oncekv-attributes",
+    "repr-digest",
+];
 const CONDITIONS: Allowed = &["if-match", "if-none-match", "if-unmodified-since"];
-const METADATA: Allowed = &["x-amz-meta-*"];
-const SOURCE: Allowed = &["x-amz-copy-source", "x-amz-copy-source-if-*"];
+const METADATA: Allowed = &["x-amz-meta-*", "content-encoding"];
+const SOURCE: Allowed = &[
+    "x-amz-copy-source",
+    "x-amz-copy-source-if-match",
+    "x-amz-copy-source-if-modified-since",
+    "x-amz-copy-source-if-none-match",
+    "x-amz-copy-source-if-unmodified-since",
+];
 const PART: Allowed = &["uploadId", "partNumber"];
 const LIST: Allowed = &["prefix", "delimiter", "encoding-type"];
 const RESPONSE: Allowed = &[
@@ -47,14 +72,19 @@ const RESPONSE: Allowed = &[
 
 fn allowed(operation: &str) -> Option<&'static [Allowed]> {
     Some(match operation {
-        "CreateBucket" | "DeleteBucket" | "HeadBucket" => &[],
+        "CreateBucket" => &[BODY, PLAIN],
+        "DeleteBucket" | "HeadBucket" => &[],
+        "GetBucketVersioning" => &[&["versioning"]],
+        "GetBucketCors" | "DeleteBucketCors" => &[&["cors"]],
+        "PutBucketCors" => &[BODY, PLAIN, &["cors"]],
         "GetBucketLocation" => &[&["location"]],
         "ListBuckets" => &[&["prefix", "max-buckets", "continuation-token", "bucket-region"]],
         "ListObjects" => &[LIST, &["max-keys", "marker"]],
         "ListObjectsV2" => &[LIST, &["max-keys", "list-type", "continuation-token", "start-after", "fetch-owner"]],
-        "GetObject" | "HeadObject" => &[RESPONSE, &["partNumber"]],
+        "ListObjectVersions" => &[LIST, &["versions", "max-keys", "key-marker", "version-id-marker"]],
+        "GetObject" | "HeadObject" => &[RESPONSE, CONDITIONS, &["partNumber"]],
         "GetObjectTagging" => &[&["tagging"]],
-        "PutObject" => &[BODY, CONDITIONS, METADATA],
+        "PutObject" => &[BODY, CONDITIONS, METADATA, &[CHECKSUM]],
         "CopyObject" => &[
             SOURCE,
             CONDITIONS,
@@ -63,11 +93,13 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
             &["x-amz-tagging-directive", "x-amz-object-annotation-directive", "x-amz-checksum-algorithm"],
         ],
         "DeleteObject" => &[CONDITIONS],
-        "DeleteObjects" => &[&["delete"]],
+        "DeleteObjects" => &[BODY, PLAIN, &["delete"]],
         "CreateMultipartUpload" => &[METADATA, &["uploads", "x-amz-checksum-algorithm", "x-amz-checksum-type"]],
-        "UploadPart" => &[PART, BODY],
+        "UploadPart" => &[PART, BODY, PLAIN],
         "UploadPartCopy" => &[PART, SOURCE, &["x-amz-copy-source-range"]],
-        "CompleteMultipartUpload" => &[CONDITIONS, &["uploadId", "x-amz-checksum-type", "x-amz-mp-object-size"]],
+        "CompleteMultipartUpload" => {
+            &[CONDITIONS, PLAIN, &["uploadId", "content-md5", "x-amz-checksum-type", "x-amz-mp-object-size"]]
+        }
         "AbortMultipartUpload" => &[&["uploadId"]],
         "ListParts" => &[&["uploadId", "max-parts", "part-number-marker"]],
         "ListMultipartUploads" => &[LIST, &["uploads", "max-uploads", "key-marker", "upload-id-marker"]],
@@ -75,7 +107,7 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
     })
 }
 
-pub fn check(operation: &str, method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result {
+pub fn check(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result {
     let allowed = allowed(operation).ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
     let check = |name: &str, value: &str| {
         if ALWAYS.iter().chain(allowed.iter().copied().flatten()).any(|rule| permits(rule, name, value)) {
@@ -83,14 +115,16 @@ pub fn check(operation: &str, method: &Method, uri: &Uri, headers: &HeaderMap) -
         }
         Err(s3_error!(NotImplemented, "{operation} does not support {name:?}, or this value of it"))
     };
-    // Parameters that begin with `x-amz-` are the signature, or are among the headers by now.
-    for (name, value) in screen::parameters(uri).filter(|(name, _)| !screen::is_amazon(name)) {
+    for (name, value) in screen::parameters(uri).filter(|(name, _)| !screen::is_signature_or_header(uri, name)) {
         check(&name, &value)?;
     }
+    // With no body, there is nothing that a coding or a digest could be wrong about.
+    let has_body =
+        headers.contains_key("transfer-encoding") || headers.get("content-length").is_some_and(|it| it != "0");
     for (name, value) in headers {
         let name = name.as_str();
-        let limits_a_write = !method.is_safe() && (CONDITIONS.contains(&name) || name == "content-range");
-        if limits_a_write || (screen::is_amazon(name) && Algorithm::of_header(name).is_none()) {
+        let is_idle = !has_body && matches!(name, "content-encoding" | "content-md5");
+        if !is_idle && (MEANINGFUL.contains(&name) || screen::is_amazon(name)) {
             check(name, value.to_str().unwrap_or_default())?;
         }
     }
@@ -101,6 +135,7 @@ fn permits(rule: &str, name: &str, value: &str) -> bool {
     match (rule.split_once('='), rule.strip_suffix('*')) {
         (Some((allowed_name, allowed_value)), _) => name == allowed_name && value.eq_ignore_ascii_case(allowed_value),
         (None, Some(start)) => name.starts_with(start),
+        (None, None) if rule == CHECKSUM => Algorithm::of_header(name).is_some(),
         (None, None) => name == rule,
     }
 }

@@ -48,7 +48,7 @@ impl Call<'_> {
     pub async fn copy_object(&self, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
         let key = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
         let (asked, conditions) = (Claims::of(&self.headers)?.algorithm, Conditions::for_write(&self.headers)?);
-        let replace = input.metadata_directive.is_some_and(|it| it.as_str().eq_ignore_ascii_case("REPLACE"));
+        let replace = self.header("x-amz-metadata-directive").is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
         for _ in 0..ATTEMPTS {
             let source = self.source(&input.copy_source).await?;
             if source.key == key && !replace && asked.is_none() {
@@ -60,7 +60,7 @@ impl Call<'_> {
             let copy = digests::digest(source.value.bytes().clone(), algorithm).await;
             // A copy onto itself only changes metadata, so it must not undo a put that came in between.
             let written = match source.key == key {
-                true => self.write_over(&key, Some(&source.item), copy.put(description), &conditions).await?,
+                true => self.write_over(&key, &source.item, copy.put(description), &conditions).await?,
                 false => Some(self.write_if(key.clone(), copy.put(description), &conditions).await?),
             };
             let Some(modified_unix_ms) = written else { continue };
@@ -89,7 +89,7 @@ impl Call<'_> {
         let size_bytes = self.store.head(&key).await?.ok_or_else(no_such_key)?.size_bytes();
         let lease = self.store.gate.reserve(size_bytes as usize).await.map_err(failed)?;
         let (item, value) = self.store.get(&key, true).await?.ok_or_else(no_such_key)?;
-        match Conditions::of(&self.headers, "x-amz-copy-source-")?.judge(&item) {
+        match Conditions::for_source(&self.headers)?.judge(&item) {
             Verdict::Holds => Ok(Source { key, item, value, _lease: lease }),
             Verdict::Failed | Verdict::NotModified => Err(precondition_failed()),
         }

@@ -45,9 +45,12 @@ impl Options {
         };
         let gate = Gate::new(limits(&config), config.dir.clone());
         let api = Api::new(host.service(), gate.clone(), access.clone());
-        let (s3, counter) = (S3::start(host.service(), gate.clone(), access, config.s3.upload_lifetime), api.clone());
+        let names =
+            oncekv_s3::Names { domain: config.s3.domain.clone(), own: Some(config.http_address().host().into()) };
+        let s3 = S3::start(host.service(), gate.clone(), access, names, config.s3.upload_lifetime);
+        let counter = api.clone();
         gate.listen(s3_listener, tls.clone(), move |request| {
-            let operation = oncekv_s3::operation(request.method(), request.uri().path());
+            let operation = s3.operation(&request);
             counter.clone().count(operation, s3.clone().handle(request))
         });
         gate.listen(http_listener, tls, move |request| api.clone().answer(request));

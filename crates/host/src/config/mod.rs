@@ -72,6 +72,8 @@ pub struct Http {
 #[serde(default, deny_unknown_fields)]
 pub struct S3 {
     pub listen: SocketAddr,
+    /// A request to `BUCKET.` and this name is for that bucket.
+    pub domain: Option<String>,
     /// How long a multipart upload may stay unfinished.
     #[serde(with = "humantime_serde")]
     pub upload_lifetime: Option<Duration>,
@@ -92,7 +94,7 @@ impl Default for Http {
 
 impl Default for S3 {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 8400).into(), upload_lifetime: None }
+        Self { listen: (Ipv4Addr::LOCALHOST, 8400).into(), domain: None, upload_lifetime: None }
     }
 }
 

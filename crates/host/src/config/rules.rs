@@ -63,7 +63,9 @@ impl Config {
                 require(address.can_be_dialled(), key, problem)?;
             }
         }
-        Ok(())
+        let is_label = |label: &str| !label.is_empty() && label.chars().all(|c| c.is_ascii_alphanumeric() || c == '-');
+        let is_name = |name: &String| name.split('.').all(is_label) && name.parse::<std::net::IpAddr>().is_err();
+        require(self.s3.domain.iter().all(is_name), "s3.domain", "must be a DNS name with no port, like s3.example.com")
     }
 
     fn check_amounts(&self) -> Result<(), Fault> {

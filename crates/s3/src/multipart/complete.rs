@@ -68,7 +68,7 @@ impl Call<'_> {
             return Err(s3_error!(BadDigest, "the upload was created with another checksum type"));
         }
         let claimed: Vec<_> =
-            checksum_fields!(input).filter_map(|(algorithm, sum)| Some((algorithm, sum.take()?))).collect();
+            Algorithm::ALL.into_iter().filter_map(|it| Some((it, self.header(it.header())?))).collect();
         let algorithm = algorithm_of(&record)?.or(claimed.first().map(|(algorithm, _)| *algorithm));
         let composite = kind == Some(COMPOSITE);
 

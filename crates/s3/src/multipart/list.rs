@@ -1,6 +1,6 @@
 //! Lists the uploads that are under way, and their parts.
 
-use super::{ALGORITHM, ID_DIGITS, MAX_PART_NUMBER, RECORDS, Upload};
+use super::{ALGORITHM, ID_DIGITS, MAX_PART_NUMBER, RECORDS, Upload, begun_unix_ms};
 use crate::{
     attributes::{etag, timestamp},
     call::{Call, Reply},
@@ -79,7 +79,7 @@ impl Call<'_> {
             MultipartUpload {
                 key: Some(naming.encode(name)),
                 upload_id: Some(id),
-                initiated: timestamp(record.modified_unix_ms),
+                initiated: timestamp(begun_unix_ms(key)),
                 checksum_algorithm: record.attributes.get(ALGORITHM).cloned().map(Into::into),
                 checksum_type: record.attributes.get(CHECKSUM_TYPE).cloned().map(Into::into),
                 storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),

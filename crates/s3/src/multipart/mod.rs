@@ -27,6 +27,7 @@ use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 const RECORDS: &str = "s3/upload/";
 const PARTS: &str = "s3/part/";
 const ID_DIGITS: usize = 32;
+const TIME_DIGITS: usize = 12;
 const MAX_PART_NUMBER: PartNumber = 10_000;
 const ALGORITHM: &str = "x-amz-checksum-algorithm";
 
@@ -65,6 +66,12 @@ impl Upload {
     }
 }
 
+/// An id begins with the time.
+fn begun_unix_ms(record: &Key) -> u64 {
+    let name = record.name();
+    u64::from_str_radix(&name[name.len() - ID_DIGITS..][..TIME_DIGITS], 16).expect("an id is hexadecimal")
+}
+
 fn no_such_upload() -> S3Error {
     s3_error!(NoSuchUpload, "the upload does not exist: it may have been completed, aborted or left for too long")
 }
@@ -96,7 +103,7 @@ impl Call<'_> {
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
 
         // The time comes first, because S3 lists an object's uploads oldest first.
-        let id = format!("{:012x}{}", now_unix_ms(), hex::encode(rand::random::<[u8; 10]>()));
+        let id = format!("{:0TIME_DIGITS$x}{}", now_unix_ms(), hex::encode(rand::random::<[u8; 10]>()));
         let record = Change::Put { value: Value::new(Default::default()), attributes, modified_unix_ms: None };
         self.store.change(Upload::new(&object, &id)?.record(), record).await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {

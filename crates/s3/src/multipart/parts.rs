@@ -33,7 +33,7 @@ impl Call<'_> {
     pub async fn upload_part_copy(&self, input: UploadPartCopyInput) -> Reply<UploadPartCopyOutput> {
         let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
         let source = self.source(&input.copy_source).await?;
-        let bytes = cut(source.value.bytes(), input.copy_source_range.as_deref())?;
+        let bytes = cut(source.value.bytes(), self.header("x-amz-copy-source-range"))?;
         self.check_room(&upload, input.part_number, bytes.len() as u64).await?;
         let part = digests::digest(bytes, algorithm_of(&record)?).await;
         let last_modified = self.store_part(&upload, input.part_number, &part).await?.and_then(timestamp);

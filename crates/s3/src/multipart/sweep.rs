@@ -1,22 +1,37 @@
 //! Removes uploads that have ended or been abandoned. Every node does this, and any step may be repeated or cut short.
+//!
+//! No single clock decides that an upload is abandoned. It must be old by the time of day, and must also have sat
+//! through a lifetime of sweeps. A clock that jumps, by whatever amount, brings forward one sweep.
 
-use super::{PARTS, RECORDS, Upload};
-use crate::{attributes::now_unix_ms, list::MAX_ENTRIES, store::Store};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use oncekv_types::{Change, Key, Space, Span};
+use super::{PARTS, RECORDS, Upload, begun_unix_ms};
+use crate::{attributes::now_unix_ms, store::Store};
+use futures_util::TryStreamExt;
+use oncekv_types::{Change, Condition, Item, Key, Space, Span, Value, Write};
 use s3s::S3Result;
-use std::{sync::Weak, time::Duration};
+use std::{collections::HashMap, sync::Weak, time::Duration};
 
-const LEAST_INTERVAL: Duration = Duration::from_secs(1);
+const SWEEPS_IN_A_LIFETIME: u32 = 24;
+/// The attribute of an upload's record that keeps its count of sweeps, for when the nodes restart.
+const SWEEPS: &str = "s3-sweeps";
 const DELETES_AT_ONCE: usize = 128;
 
-/// Sweeps about 24 times in an upload's lifetime, at random so that nodes take turns, until the store is dropped.
+/// For each upload's record, how many sweeps it has sat through. A full store can't keep this for us.
+type Counts = HashMap<Key, u32>;
+
+/// Sweeps until the store is dropped.
 pub async fn keep_sweeping(store: Weak<Store>, lifetime: Duration) {
+    let mut counts = Counts::new();
     loop {
-        tokio::time::sleep((lifetime / 24).max(LEAST_INTERVAL).mul_f64(rand::random_range(0.5..1.5))).await;
+        tokio::time::sleep(lifetime / SWEEPS_IN_A_LIFETIME).await;
         let Some(store) = store.upgrade() else { return };
         let cutoff_unix_ms = now_unix_ms().saturating_sub(lifetime.as_millis() as u64);
-        store.sweep("", cutoff_unix_ms).await;
+        let swept = async {
+            counts = store.drop_abandoned(&counts, cutoff_unix_ms).await?;
+            store.drop_orphans(under(PARTS, "")).await
+        };
+        if let Err(error) = swept.await {
+            tracing::warn!(%error, "a sweep of abandoned uploads was cut short");
+        }
     }
 }
 
@@ -26,7 +41,13 @@ fn under(root: &str, prefix: &str) -> Span {
 
 impl Store {
     pub async fn drop_uploads_in(&self, bucket: &str) {
-        self.sweep(&format!("{bucket}/"), u64::MAX).await;
+        let dropped = async {
+            let records = self.list_all(under(RECORDS, &format!("{bucket}/")));
+            records.try_for_each(|(key, _)| async move { self.drop_upload(&Upload::of_record(&key)).await }).await
+        };
+        if let Err(error) = dropped.await {
+            tracing::warn!(%error, "a deleted bucket's uploads are left for the sweep");
+        }
     }
 
     /// Fails only if the upload may still be under way.
@@ -39,53 +60,50 @@ impl Store {
     }
 
     async fn drop_parts(&self, upload: &Upload) -> S3Result {
-        loop {
-            let listing = self.list(upload.parts(), None, MAX_ENTRIES).await?;
-            let keys: Vec<Key> = listing.items().map(|(key, _)| key.clone()).collect();
-            let deletes = stream::iter(keys).map(|key| self.change(key, Change::Delete));
-            deletes.buffer_unordered(DELETES_AT_ONCE).try_collect::<Vec<_>>().await?;
-            if !listing.more {
-                return Ok(());
-            }
-        }
+        let deletes = self.list_all(upload.parts()).map_ok(|(key, _)| self.change(key, Change::Delete));
+        deletes.try_buffer_unordered(DELETES_AT_ONCE).try_for_each(async |_| Ok(())).await
     }
 
-    /// Drops the uploads to keys under `prefix` that began before the cutoff, and then parts that have no record.
-    async fn sweep(&self, prefix: &str, cutoff_unix_ms: u64) {
-        let swept = async {
-            self.drop_records(under(RECORDS, prefix), cutoff_unix_ms).await?;
-            self.drop_orphans(under(PARTS, prefix)).await
+    /// Returns the counts of the uploads that stay.
+    async fn drop_abandoned(&self, before: &Counts, cutoff_unix_ms: u64) -> S3Result<Counts> {
+        let (mut records, mut counts) = (self.list_all(under(RECORDS, "")), Counts::new());
+        while let Some((key, record)) = records.try_next().await? {
+            let stored = record.attributes.get(SWEEPS).and_then(|count| count.parse().ok()).unwrap_or(0);
+            let count = before.get(&key).map_or(0, |count| count + 1).max(stored);
+            if count >= SWEEPS_IN_A_LIFETIME && begun_unix_ms(&key) < cutoff_unix_ms {
+                self.drop_upload(&Upload::of_record(&key)).await?;
+                continue;
+            }
+            if count > stored {
+                self.note_sweeps(key.clone(), record, count).await;
+            }
+            counts.insert(key, count);
+        }
+        Ok(counts)
+    }
+
+    async fn note_sweeps(&self, key: Key, mut record: Item, count: u32) {
+        record.attributes.insert(SWEEPS.into(), count.to_string());
+        let change = Change::Put {
+            value: Value::new(Default::default()),
+            attributes: record.attributes,
+            modified_unix_ms: None,
         };
-        if let Err(error) = swept.await {
-            tracing::warn!(%error, "a sweep of abandoned uploads was cut short");
+        let write = Write { key, change, condition: Condition::version(record.version), idempotency_key: None };
+        if let Err(error) = self.write(write).await {
+            tracing::debug!(%error, "an upload's count of sweeps is kept only in memory");
         }
     }
 
-    async fn drop_records(&self, mut span: Span, cutoff_unix_ms: u64) -> S3Result {
-        loop {
-            let listing = self.list(span.clone(), None, MAX_ENTRIES).await?;
-            for (key, record) in listing.items() {
-                if record.modified_unix_ms < cutoff_unix_ms {
-                    self.drop_upload(&Upload::of_record(key)).await?;
-                }
+    async fn drop_orphans(&self, span: Span) -> S3Result {
+        let (mut parts, mut last) = (self.list_all(span), None);
+        while let Some((key, _)) = parts.try_next().await? {
+            let (upload, _) = Upload::of_part(&key);
+            if last.as_ref() != Some(&upload) && self.head(&upload.record()).await?.is_none() {
+                self.drop_parts(&upload).await?;
             }
-            let Some(last) = listing.last() else { return Ok(()) };
-            span = span.from(&last.successor());
+            last = Some(upload);
         }
-    }
-
-    async fn drop_orphans(&self, mut span: Span) -> S3Result {
-        loop {
-            let listing = self.list(span.clone(), None, MAX_ENTRIES).await?;
-            let mut uploads: Vec<Upload> = listing.items().map(|(key, _)| Upload::of_part(key).0).collect();
-            uploads.dedup();
-            for upload in uploads {
-                if self.head(&upload.record()).await?.is_none() {
-                    self.drop_parts(&upload).await?;
-                }
-            }
-            let Some(last) = listing.last() else { return Ok(()) };
-            span = span.from(&last.successor());
-        }
+        Ok(())
     }
 }

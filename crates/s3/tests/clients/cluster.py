@@ -17,14 +17,16 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 BINARY = os.environ.get("ONCEKV", Path(__file__).parents[4] / "target/debug/oncekv")
+FIRST_PORT = int(os.environ.get("ONCEKV_TEST_PORT", "18000"))
 MIB = 1 << 20
 S3_OFFSET = 1000
+DOMAIN = "s3.oncekv.test"
 
 
 def free_port():
     """A first port such that all nine of the cluster's are free."""
     while True:
-        first = random.randrange(18000, 18900)
+        first = FIRST_PORT + random.randrange(900)
         with ExitStack() as held:
             try:
                 for port in (first + offset + node for offset in (0, 1000, 2000) for node in range(3)):
@@ -46,7 +48,7 @@ class Cluster:
         self.folder, self.port, self.scheme = folder, free_port(), "https" if secure else "http"
         self.ca = str(folder / "secrets/ca.crt") if secure else None
         command = [BINARY, "dev", "--dir", folder, "--port", str(self.port), *(["--secure"] if secure else [])]
-        command += [f"--set={setting}" for setting in ("storage.capacity=1GiB", *settings)]
+        command += [f"--set={setting}" for setting in ("storage.capacity=1GiB", f"s3.domain={DOMAIN}", *settings)]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
 
     def __enter__(self):
@@ -58,13 +60,13 @@ class Cluster:
         self.process.terminate()
         self.process.wait()
 
-    def s3_url(self, node=0):
-        return f"{self.scheme}://127.0.0.1:{self.port + S3_OFFSET + node}"
+    def s3_url(self, node=0, host="127.0.0.1"):
+        return f"{self.scheme}://{host}:{self.port + S3_OFFSET + node}"
 
-    def s3(self, node=0, token=None, **config):
+    def s3(self, node=0, token=None, host="127.0.0.1", verify=True, **config):
         key_id, secret = (token or self.token).split(".")
         return boto3.Session(key_id, secret, region_name="us-east-1").client(
-            "s3", endpoint_url=self.s3_url(node), verify=self.ca, config=Config(**config)
+            "s3", endpoint_url=self.s3_url(node, host), verify=verify and self.ca, config=Config(**config)
         )
 
     def fetch(self, method, url, body=None, headers=None):

@@ -10,7 +10,7 @@ from cluster import MIB, Cluster
 
 for name in [name for name in os.environ if name.startswith("AWS_")]:
     del os.environ[name]
-os.environ.update(AWS_CONFIG_FILE=os.devnull, AWS_EC2_METADATA_DISABLED="true", no_proxy="127.0.0.1")
+os.environ.update(AWS_CONFIG_FILE=os.devnull, AWS_EC2_METADATA_DISABLED="true", no_proxy="*")
 
 
 @pytest.fixture(scope="session", params=["open", "secure"])

@@ -18,6 +18,21 @@ def test_a_deleted_bucket_is_gone_on_every_node(cluster, s3, bucket):
         s3.put_object(Bucket=bucket, Key="a")
 
 
+def test_a_slow_put_does_not_outlive_its_bucket(cluster, s3, bucket):
+    def body():
+        yield b"begun"
+        cluster.s3(node=2).delete_bucket(Bucket=bucket)
+        yield b"ended"
+
+    url = s3.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "a"})
+    assert cluster.fetch("PUT", url, body(), {"Content-Length": "10"}).status == 404
+    assert cluster.kv("GET", f"{bucket}/a").status == 404
+
+
+def test_an_encoded_listing_encodes_its_prefix(s3, bucket):
+    assert s3.list_objects(Bucket=bucket, Prefix="a+b %/", EncodingType="url")["Prefix"] == "a%2Bb%20%25/"
+
+
 def test_only_create_bucket_makes_a_bucket(cluster, s3):
     cluster.kv("PUT", "early/a", b"text")
     with refused("NoSuchBucket"):
@@ -26,14 +41,14 @@ def test_only_create_bucket_makes_a_bucket(cluster, s3):
     assert s3.get_object(Bucket="early", Key="a")["Body"].read() == b"text"
 
 
-@pytest.mark.parametrize("call", ["list_objects", "list_objects_v2"])
+@pytest.mark.parametrize("call", ["list_objects", "list_objects_v2", "list_object_versions"])
 @pytest.mark.parametrize("page_size", [1, 2, 1000])
 def test_pages_give_each_name_and_folder_once(s3, bucket, call, page_size):
     for name in ["d", "d/", "d/a", "d/a/1", "d/a/2", "d/a0", "d/b+/1", "d/c", "e/a"]:
         s3.put_object(Bucket=bucket, Key=name)
     query = {"Bucket": bucket, "Prefix": "d/", "Delimiter": "/", "PaginationConfig": {"PageSize": page_size}}
     listing = s3.get_paginator(call).paginate(**query).build_full_result()
-    assert [found["Key"] for found in listing["Contents"]] == ["d/", "d/a", "d/a0", "d/c"]
+    assert [found["Key"] for found in listing.get("Contents") or listing["Versions"]] == ["d/", "d/a", "d/a0", "d/c"]
     assert [found["Prefix"] for found in listing["CommonPrefixes"]] == ["d/a/", "d/b+/"]
 
 

@@ -92,8 +92,9 @@ def test_ranges(s3, bucket):
 
 def test_conditions(s3, bucket):
     a = {"Bucket": bucket, "Key": "a"}
-    with refused("NoSuchKey"):
-        s3.put_object(**a, IfMatch='"none"')
+    for call in (s3.put_object, s3.delete_object):
+        with refused("NoSuchKey"):
+            call(**a, IfMatch='"none"')
     first = s3.put_object(**a, Body=b"1", IfNoneMatch="*")["ETag"]
     second = s3.put_object(**a, Body=b"2", IfMatch=first)["ETag"]
     for call in (s3.put_object, s3.get_object, s3.delete_object):
@@ -130,13 +131,45 @@ def test_checksums_are_verified_and_kept(s3, bucket, algorithm, digest):
     assert claim.items() <= s3.head_object(Bucket=bucket, Key="a", ChecksumMode="ENABLED").items()
 
 
-def test_presigned_urls(cluster, bucket):
-    signer = cluster.s3(signature_version="s3v4")
-    put, get = (signer.generate_presigned_url(f"{v}_object", {"Bucket": bucket, "Key": "a b"}) for v in ("put", "get"))
-    assert cluster.fetch("PUT", put, b"text").status == 200
-    assert cluster.fetch("GET", get).body == b"text"
-    assert cluster.fetch("DELETE", get).status == 403
-    assert cluster.fetch("GET", get.replace("a%20b", "other")).status == 403
+@pytest.mark.parametrize("signature", [None, "s3v4"])
+def test_a_presigned_url_allows_what_was_signed_and_no_more(cluster, s3, bucket, signature):
+    def presign(call, seconds=60, **extra):
+        where = {"Bucket": bucket, "Key": "a b+é"}
+        return cluster.s3(signature_version=signature).generate_presigned_url(call, where | extra, seconds)
+
+    put, get = presign("put_object"), presign("get_object", ResponseContentDisposition="inline; filename=é")
+    assert cluster.fetch("PUT", put, b"text", {"Content-Type": "text/plain"}).status == 200
+    got = cluster.fetch("GET", get)
+    assert (got.body, got.getheader("Content-Disposition").encode("latin1")) == (b"text", "inline; filename=é".encode())
+    described = presign("put_object", ContentType="text/csv", Metadata={"owner": "ann"})
+    assert (
+        cluster.fetch("PUT", described, b"1,2", {"Content-Type": "text/csv", "x-amz-meta-owner": "ann"}).status == 200
+    )
+    assert s3.head_object(Bucket=bucket, Key="a b+é")["Metadata"] == {"owner": "ann"}
+
+    for method, url, headers in [
+        ("DELETE", get, {}),
+        ("GET", get.replace("a%20b", "other"), {}),
+        ("GET", get.replace("inline", "attachment"), {}),
+        ("GET", presign("get_object", -10), {}),
+        ("PUT", put, {"x-amz-copy-source": f"{bucket}/other"}),
+        ("PUT", f"{put}&x-amz-copy-source={bucket}/other", {}),
+        ("PUT", described, {"Content-Type": "text/html", "x-amz-meta-owner": "ann"}),
+    ]:
+        assert cluster.fetch(method, url, headers=headers).status == 403, (method, url)
+    assert cluster.fetch("GET", presign("get_object", 8 * 24 * 3600)).status == 400
+
+    upload_id = s3.create_multipart_upload(Bucket=bucket, Key="a b+é")["UploadId"]
+    assert cluster.fetch("PUT", presign("upload_part", UploadId=upload_id, PartNumber=1), b"part").status == 200
+
+
+def test_download_headers_are_kept_as_they_were_sent(cluster, s3, bucket):
+    sent = {"Content-Disposition": 'attachment; filename="résumé 文書.pdf"'.encode(), "Expires": b"0"}
+    put, get = (s3.generate_presigned_url(f"{v}_object", {"Bucket": bucket, "Key": "a"}) for v in ("put", "get"))
+    assert cluster.fetch("PUT", put, b"text", sent).status == 200
+    assert {name: cluster.fetch("GET", get).getheader(name).encode("latin1") for name in sent} == sent
+    s3.put_object(Bucket=bucket, Key="a", ContentDisposition="inline; filename=é")
+    assert cluster.fetch("GET", get).getheader("Content-Disposition").encode("latin1") == "inline; filename=é".encode()
 
 
 def test_a_signature_may_take_its_time_from_the_date_header(cluster, bucket):
@@ -146,6 +179,7 @@ def test_a_signature_may_take_its_time_from_the_date_header(cluster, bucket):
 
 
 def test_the_rest_is_not_implemented(s3, bucket):
+    assert "Status" not in s3.get_bucket_versioning(Bucket=bucket)
     for extra in ({"ACL": "public-read"}, {"Tagging": "a=b"}, {"StorageClass": "GLACIER"}):
         with refused("NotImplemented"):
             s3.put_object(Bucket=bucket, Key="a", **extra)

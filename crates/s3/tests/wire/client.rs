@@ -37,7 +37,7 @@ impl Server {
             Some(admin) => Access::required(store.clone(), admin),
             None => Access::open(store.clone(), Vec::new()),
         };
-        let s3 = S3::start(store.clone(), gate.clone(), access.clone(), upload_lifetime);
+        let s3 = S3::start(store.clone(), gate.clone(), access.clone(), Default::default(), upload_lifetime);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Self { store, access, admin, address: listener.local_addr().unwrap() };
         gate.listen(listener, None, move |request| s3.clone().handle(request));

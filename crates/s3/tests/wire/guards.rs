@@ -23,7 +23,7 @@ async fn a_presigned_url_allows_only_what_was_signed() {
 }
 
 #[tokio::test]
-async fn only_a_version_4_signature_is_taken() {
+async fn a_listing_takes_only_a_version_4_signature() {
     let server = Server::open().await;
     let list = || server.request("GET", "/docs");
     assert_eq!(list().send_as_it_is().await.outcome(), "403 AccessDenied");

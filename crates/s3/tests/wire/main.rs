@@ -4,4 +4,5 @@ mod bodies;
 mod client;
 mod faults;
 mod guards;
+mod meanings;
 mod uploads;

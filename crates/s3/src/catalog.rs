@@ -1,0 +1,144 @@
+//! The list of buckets, of which every node keeps a copy. A bucket is only a record that says that its name may be
+//! used: its objects are the keys under `name/`.
+//!
+//! A bucket is deleted in three steps: mark it, wait until every node has the mark, and remove it if it is still empty
+//! and still marked. A put clears any mark that it meets, before its write and again after it. So either the deletion
+//! sees the object, or the put sees the deletion. A mark that a crash left behind does no harm.
+
+use crate::{attributes::now_unix_ms, cors::Rule, error::failed};
+use oncekv_access::{REFRESH_INTERVAL, Records, Registry};
+use oncekv_types::{MAX_VALUE_BYTES, Service};
+use s3s::{S3Error, S3Result, s3_error};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+pub const MAX_BUCKETS: usize = 10_000;
+/// The list is one value, and this leaves room for the most buckets that have no rules.
+const MAX_BYTES_WITH_RULES: usize = MAX_VALUE_BYTES / 4;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BucketRecord {
+    pub created_unix_ms: u64,
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub cors: Arc<[Rule]>,
+    /// Names the deletion that is under way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    mark: Option<u32>,
+}
+
+/// Lets an edit of the registry fail in S3's terms.
+struct Refusal(S3Error);
+
+impl From<oncekv_types::Error> for Refusal {
+    fn from(error: oncekv_types::Error) -> Self {
+        Self(failed(error))
+    }
+}
+
+pub fn no_such_bucket() -> S3Error {
+    s3_error!(NoSuchBucket, "the bucket does not exist")
+}
+
+fn not_empty() -> S3Error {
+    s3_error!(BucketNotEmpty, "the bucket still holds objects")
+}
+
+pub struct Catalog(Arc<Registry<BucketRecord>>);
+
+impl Catalog {
+    pub fn start(service: Arc<dyn Service>) -> Self {
+        Self(Registry::start(service, "s3-buckets"))
+    }
+
+    pub async fn find(&self, name: &str) -> S3Result<Option<BucketRecord>> {
+        let record = self.0.get(name).await.map_err(failed)?;
+        if record.as_ref().is_none_or(|record| record.mark.is_none()) {
+            return Ok(record);
+        }
+        self.0.refresh().await.map_err(failed)?;
+        Ok(self.0.cached(name))
+    }
+
+    /// From this node's copy alone.
+    pub fn cached(&self, name: &str) -> Option<BucketRecord> {
+        self.0.cached(name)
+    }
+
+    pub async fn all(&self) -> S3Result<Records<BucketRecord>> {
+        self.0.all().await.map_err(failed)
+    }
+
+    /// Makes any deletion that is under way fail. False if the bucket is gone.
+    pub async fn keep(&self, name: &str) -> S3Result<bool> {
+        match self.find(name).await? {
+            Some(BucketRecord { mark: Some(_), .. }) => {
+                let unmark = |buckets: &mut Records<BucketRecord>| {
+                    buckets.entry(name.into()).and_modify(|record| record.mark = None);
+                    Ok(())
+                };
+                self.change(unmark).await?;
+                Ok(self.cached(name).is_some())
+            }
+            record => Ok(record.is_some()),
+        }
+    }
+
+    pub async fn create(&self, name: &str) -> S3Result {
+        let record = BucketRecord { created_unix_ms: now_unix_ms(), cors: Arc::default(), mark: None };
+        self.change(|buckets| {
+            buckets.entry(name.into()).or_insert_with(|| record.clone());
+            if buckets.len() > MAX_BUCKETS {
+                return Err(s3_error!(TooManyBuckets, "a cluster holds at most {MAX_BUCKETS} buckets"));
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn delete<F>(&self, name: &str, is_empty: impl Fn() -> F) -> S3Result
+    where
+        F: Future<Output = S3Result<bool>>,
+    {
+        if !is_empty().await? {
+            return Err(not_empty());
+        }
+        // Deletions that meet share one mark, so that they don't fail each other.
+        let own = rand::random();
+        self.change(|buckets| Ok(_ = buckets.get_mut(name).ok_or_else(no_such_bucket)?.mark.get_or_insert(own)))
+            .await?;
+        let mark = self.cached(name).ok_or_else(no_such_bucket)?.mark.ok_or_else(not_empty)?;
+        self.wait_for_other_nodes().await;
+        if !is_empty().await? {
+            self.keep(name).await?;
+            return Err(not_empty());
+        }
+        self.change(|buckets| match buckets.remove(name) {
+            Some(record) if record.mark != Some(mark) => Err(not_empty()),
+            _ => Ok(()),
+        })
+        .await
+    }
+
+    pub async fn set_cors(&self, name: &str, rules: Vec<Rule>) -> S3Result {
+        let rules: Arc<[Rule]> = rules.into();
+        self.change(|buckets| {
+            buckets.get_mut(name).ok_or_else(no_such_bucket)?.cors = rules.clone();
+            let size_bytes = serde_json::to_vec(buckets).expect("records have text keys").len();
+            if !rules.is_empty() && size_bytes > MAX_BYTES_WITH_RULES {
+                return Err(s3_error!(InvalidRequest, "all buckets' rules may take {MAX_BYTES_WITH_RULES} bytes"));
+            }
+            Ok(())
+        })
+        .await?;
+        self.wait_for_other_nodes().await;
+        Ok(())
+    }
+
+    async fn change(&self, edit: impl Fn(&mut Records<BucketRecord>) -> S3Result) -> S3Result {
+        self.0.change(|buckets| edit(buckets).map_err(Refusal)).await.map_err(|Refusal(error)| error)
+    }
+
+    async fn wait_for_other_nodes(&self) {
+        tokio::time::sleep(REFRESH_INTERVAL + REFRESH_INTERVAL / 4).await;
+    }
+}

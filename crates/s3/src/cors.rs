@@ -1,0 +1,139 @@
+//! A bucket's CORS rules, which say what other sites' pages may send to it. A request still needs its signature.
+
+use crate::{
+    call::{Call, Reply},
+    error::custom,
+    screen,
+};
+use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use oncekv_access::Role;
+use s3s::{S3Response, S3Result, dto::*, s3_error};
+use serde::{Deserialize, Serialize};
+
+const MAX_RULES: usize = 100;
+const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
+const REQUEST_METHOD: &str = "access-control-request-method";
+const REQUEST_HEADERS: &str = "access-control-request-headers";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Rule {
+    id: Option<String>,
+    /// Each of these, and of `headers`, may have one `*` for any text.
+    origins: Vec<String>,
+    methods: Vec<String>,
+    headers: Vec<String>,
+    exposed: Vec<String>,
+    max_age_seconds: Option<i32>,
+}
+
+fn fits(pattern: &str, text: &str) -> bool {
+    let (pattern, text) = (pattern.to_ascii_lowercase(), text.to_ascii_lowercase());
+    match pattern.split_once('*') {
+        Some((start, end)) => text.strip_prefix(start).is_some_and(|rest| rest.ends_with(end)),
+        None => pattern == text,
+    }
+}
+
+/// The headers that let a page see the answer to this request, or send the one that this preflight asks about.
+/// `None` unless a rule allows it.
+pub fn permit(rules: &[Rule], method: &Method, request: &HeaderMap) -> Option<HeaderMap> {
+    let origin = screen::text(request, "origin")?;
+    let (method, asked) = match *method {
+        Method::OPTIONS => (screen::text(request, REQUEST_METHOD)?, screen::text(request, REQUEST_HEADERS)),
+        _ => (method.as_str(), None),
+    };
+    let names = || asked.unwrap_or_default().split(',').map(str::trim).filter(|name| !name.is_empty());
+    let rule = rules.iter().find(|rule| {
+        rule.origins.iter().any(|pattern| fits(pattern, origin))
+            && rule.methods.iter().any(|allowed| allowed == method)
+            && names().all(|name| rule.headers.iter().any(|pattern| fits(pattern, name)))
+    })?;
+    let anyone = rule.origins.iter().any(|pattern| pattern == "*");
+    let lines = [
+        (header::ACCESS_CONTROL_ALLOW_ORIGIN, if anyone { "*" } else { origin }.into()),
+        (header::ACCESS_CONTROL_ALLOW_CREDENTIALS, if anyone { "" } else { "true" }.into()),
+        (header::ACCESS_CONTROL_ALLOW_METHODS, rule.methods.join(", ")),
+        (header::ACCESS_CONTROL_ALLOW_HEADERS, names().collect::<Vec<_>>().join(", ")),
+        (header::ACCESS_CONTROL_EXPOSE_HEADERS, rule.exposed.join(", ")),
+        (header::ACCESS_CONTROL_MAX_AGE, rule.max_age_seconds.map(|it| it.to_string()).unwrap_or_default()),
+    ];
+    let lines = lines.into_iter().filter(|(_, text)| !text.is_empty());
+    lines.map(|(name, text)| Some((name, HeaderValue::try_from(text).ok()?))).collect()
+}
+
+/// For every answer from a bucket that has rules. Or a cache would give a page the answer that a plain link got.
+pub fn vary() -> (header::HeaderName, HeaderValue) {
+    (header::VARY, HeaderValue::from_static("Origin, Access-Control-Request-Headers, Access-Control-Request-Method"))
+}
+
+pub fn refuse_preflight(request: &HeaderMap) -> s3s::S3Error {
+    if !request.contains_key(header::ORIGIN) || !request.contains_key(REQUEST_METHOD) {
+        return custom(StatusCode::BAD_REQUEST, "BadRequest", "a preflight needs Origin and a method to ask about");
+    }
+    custom(StatusCode::FORBIDDEN, "AccessForbidden", "no CORS rule of the bucket allows this request")
+}
+
+impl TryFrom<CORSRule> for Rule {
+    type Error = s3s::S3Error;
+
+    fn try_from(rule: CORSRule) -> S3Result<Self> {
+        let rule = Self {
+            id: rule.id,
+            origins: rule.allowed_origins,
+            methods: rule.allowed_methods,
+            headers: rule.allowed_headers.unwrap_or_default(),
+            exposed: rule.expose_headers.unwrap_or_default(),
+            max_age_seconds: rule.max_age_seconds,
+        };
+        let problem = if !rule.methods.iter().all(|method| METHODS.contains(&method.as_str())) {
+            "a CORS rule's methods are GET, HEAD, PUT, POST and DELETE"
+        } else if rule.origins.iter().chain(&rule.headers).any(|pattern| pattern.matches('*').count() > 1) {
+            "an allowed origin or header may have at most one *"
+        } else if rule.exposed.iter().any(|name| header::HeaderName::try_from(name).is_err()) {
+            "an exposed header is not a valid name"
+        } else {
+            return Ok(rule);
+        };
+        Err(s3_error!(InvalidRequest, "{problem}"))
+    }
+}
+
+impl From<Rule> for CORSRule {
+    fn from(rule: Rule) -> Self {
+        Self {
+            id: rule.id,
+            allowed_origins: rule.origins,
+            allowed_methods: rule.methods,
+            allowed_headers: Some(rule.headers),
+            expose_headers: Some(rule.exposed),
+            max_age_seconds: rule.max_age_seconds,
+        }
+    }
+}
+
+impl Call<'_> {
+    pub async fn put_bucket_cors(&self, input: PutBucketCorsInput) -> Reply<PutBucketCorsOutput> {
+        self.objects(Role::ReadWrite, &input.bucket, "").await?;
+        let rules = input.cors_configuration.cors_rules;
+        if !(1..=MAX_RULES).contains(&rules.len()) {
+            return Err(s3_error!(MalformedXML, "a bucket has 1 to {MAX_RULES} CORS rules"));
+        }
+        let rules = rules.into_iter().map(Rule::try_from).collect::<S3Result<_>>()?;
+        self.store.buckets.set_cors(&input.bucket, rules).await?;
+        Ok(S3Response::new(PutBucketCorsOutput {}))
+    }
+
+    pub async fn delete_bucket_cors(&self, input: DeleteBucketCorsInput) -> Reply<DeleteBucketCorsOutput> {
+        self.objects(Role::ReadWrite, &input.bucket, "").await?;
+        self.store.buckets.set_cors(&input.bucket, Vec::new()).await?;
+        Ok(S3Response::new(DeleteBucketCorsOutput {}))
+    }
+
+    pub async fn get_bucket_cors(&self, input: GetBucketCorsInput) -> Reply<GetBucketCorsOutput> {
+        let rules = self.require_bucket(&input.bucket).await?.cors;
+        if rules.is_empty() {
+            return Err(custom(StatusCode::NOT_FOUND, "NoSuchCORSConfiguration", "the bucket has no CORS rules"));
+        }
+        Ok(S3Response::new(GetBucketCorsOutput { cors_rules: Some(rules.iter().cloned().map(Into::into).collect()) }))
+    }
+}

@@ -1,0 +1,73 @@
+"""A page on another site uses presigned URLs, in a real Chromium found on PATH."""
+
+import shutil
+import threading
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from playwright.sync_api import sync_playwright
+
+from cluster import refused
+
+SEND = """async ([method, url]) => {
+    const body = method == "PUT" ? new File(["from the page"], "a.txt", { type: "text/plain" }) : null;
+    try {
+        const answer = await fetch(url, { method, body });
+        return [answer.status, answer.headers.get("etag"), await answer.text()];
+    } catch {
+        return "blocked";
+    }
+}"""
+
+
+@pytest.fixture
+def site(tmp_path):
+    """Gives its port."""
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server.server_port
+        server.shutdown()
+
+
+@pytest.fixture
+def page():
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        yield browser.new_page(ignore_https_errors=True)
+        browser.close()
+
+
+@pytest.mark.parametrize("signature", [None, "s3v4"])
+def test_only_an_allowed_page_uploads_and_downloads(cluster, s3, bucket, site, page, signature):
+    signer = cluster.s3(node=2, signature_version=signature)
+
+    def send(method, key="a"):
+        url = signer.generate_presigned_url(f"{method.lower()}_object", {"Bucket": bucket, "Key": key})
+        return page.evaluate(SEND, [method, url])
+
+    page.goto(f"http://localhost:{site}/")
+    assert send("PUT") == "blocked"
+    rule = {
+        "AllowedOrigins": [f"http://localhost:{site}"],
+        "AllowedMethods": ["GET", "PUT"],
+        "AllowedHeaders": ["*"],
+        "ExposeHeaders": ["ETag"],
+    }
+    s3.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": [rule]})
+    assert s3.get_bucket_cors(Bucket=bucket)["CORSRules"] == [rule]
+
+    uploaded, stored = send("PUT"), s3.head_object(Bucket=bucket, Key="a")
+    assert (uploaded, stored["ContentType"]) == ([200, stored["ETag"], ""], "text/plain")
+    assert send("GET") == [200, stored["ETag"], "from the page"]
+    assert send("GET", "absent")[0] == 404
+    assert send("DELETE") == "blocked"
+
+    page.goto(f"http://127.0.0.1:{site}/")
+    assert send("PUT", "b") == "blocked"
+    page.goto(f"http://localhost:{site}/")
+    s3.delete_bucket_cors(Bucket=bucket)
+    assert send("PUT", "c") == "blocked"
+    with refused("NoSuchCORSConfiguration"):
+        s3.get_bucket_cors(Bucket=bucket)
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 1

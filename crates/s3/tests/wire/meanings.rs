@@ -1,0 +1,99 @@
+//! A request does what it says, or is refused.
+
+use crate::client::Server;
+use oncekv_types::Space;
+use std::time::{Duration, SystemTime};
+
+#[tokio::test]
+async fn a_header_that_would_change_a_write_is_never_ignored() {
+    let server = Server::open().await;
+    server.put("/docs/a", "kept").await;
+    let put = || server.request("PUT", "/docs/a").body("other");
+    let copy = || server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a");
+    let batch = || server.request("POST", "/docs?delete=").body("<Delete><Object><Key>a</Key></Object></Delete>");
+    let md5 = "1B2M2Y8AsgTpgAmY7PhCfg==";
+    let cases = [
+        (put().header("content-digest", "sha-256=:AAAA:"), "501 NotImplemented"),
+        (put().header("repr-digest", "sha-256=:AAAA:"), "501 NotImplemented"),
+        (put().header("x-http-method-override", "DELETE"), "400 InvalidRequest"),
+        (put().header("if-unmodified-since", "yesterday"), "400 InvalidArgument"),
+        (put().unsigned_header("Content-MD5", md5).unsigned_header("content-md5", md5), "400 InvalidRequest"),
+        (put().unsigned_header("Idempotency-Key", 1).unsigned_header("idempotency-key", 2), "400 InvalidRequest"),
+        (copy().header("x-amz-copy-source-if-size", 1), "501 NotImplemented"),
+        (copy().header("x-amz-checksum-crc32", "AAAAAA=="), "501 NotImplemented"),
+        (batch().header("content-encoding", "gzip"), "501 NotImplemented"),
+        (batch().header("if-match", "\"tag\""), "501 NotImplemented"),
+        (server.request("DELETE", "/docs/a?versionId=3&versionId=null"), "400 InvalidArgument"),
+        (server.request("GET", "/docs").header("if-match", "\"tag\""), "501 NotImplemented"),
+    ];
+    for (index, (request, refusal)) in cases.into_iter().enumerate() {
+        assert_eq!(request.send().await.outcome(), refusal, "case {index}");
+    }
+    assert_eq!((&*server.get("/docs/a").await.body, server.keys_in(Space::User)), ("kept", 1));
+}
+
+#[tokio::test]
+async fn a_read_takes_every_form_of_date_and_ignores_an_invalid_one() {
+    let server = Server::open().await;
+    let etag = server.put("/docs/a", "text").await.header("etag").unwrap().to_owned();
+    let get = |name, text: &str| server.request("GET", "/docs/a").header("range", "bytes=1-").header(name, text).send();
+    for old in ["Sun, 06 Nov 1994 08:49:37 GMT", "Sunday, 06-Nov-94 08:49:37 GMT", "Wed Nov 16 08:49:37 1994"] {
+        assert_eq!(get("if-unmodified-since", old).await.outcome(), "412 PreconditionFailed", "{old}");
+        assert_eq!(get("if-modified-since", old).await.outcome(), "206", "{old}");
+        assert_eq!(get("if-range", old).await.body, "text", "{old}");
+    }
+    for name in ["if-unmodified-since", "if-modified-since"] {
+        assert_eq!(get(name, "0").await.outcome(), "206");
+    }
+    assert_eq!(get("if-match", &format!("\"other\", {etag}")).await.outcome(), "206");
+}
+
+#[tokio::test]
+async fn a_date_does_not_let_a_write_past_another_of_the_same_second() {
+    let server = Server::open().await;
+    server.put("/docs/a", "first").await;
+    let seen = server.get("/docs/a").await.header("last-modified").unwrap().to_owned();
+    server.put("/docs/a", "second").await;
+    let since = |method, date: &str| server.request(method, "/docs/a").header("if-unmodified-since", date).send();
+    for method in ["PUT", "DELETE"] {
+        assert_eq!(since(method, &seen).await.outcome(), "412 PreconditionFailed");
+    }
+    assert_eq!(server.get("/docs/a").await.body, "second");
+    let later = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(2));
+    assert_eq!(since("PUT", &later).await.outcome(), "200");
+}
+
+#[tokio::test]
+async fn a_retried_conditional_write_gets_its_first_answer() {
+    let server = Server::open().await;
+    for (method, answer) in [("PUT", "200"), ("DELETE", "204")] {
+        let etag = server.put("/docs/a", "first").await.header("etag").unwrap().to_owned();
+        let write = server.request(method, "/docs/a").header("if-match", etag).header("amz-sdk-invocation-id", method);
+        let attempt = |number| write.clone().header("amz-sdk-request", format!("attempt={number}; max=3")).send();
+        assert_eq!(attempt(1).await.outcome(), answer);
+        assert_eq!(attempt(2).await.outcome(), answer);
+        server.put("/docs/a", "later").await;
+        assert_eq!(attempt(3).await.outcome(), answer);
+        assert_eq!(write.header("amz-sdk-invocation-id", answer).send().await.outcome(), "412 PreconditionFailed");
+        assert_eq!(server.get("/docs/a").await.body, "later");
+    }
+}
+
+#[tokio::test]
+async fn a_put_and_the_deletion_of_its_bucket_never_both_succeed() {
+    let server = Server::open().await;
+    let race = async |number: u64| {
+        let bucket = format!("/race{number}");
+        server.put(&bucket, "").await;
+        let put = async {
+            tokio::time::sleep(Duration::from_millis(number * 50)).await;
+            server.put(&format!("{bucket}/a"), "text").await
+        };
+        let (put, deletion) = tokio::join!(put, server.request("DELETE", &bucket).send());
+        [put.outcome(), deletion.outcome(), server.get(&format!("{bucket}/a")).await.outcome()].join(", ")
+    };
+    for outcomes in futures_util::future::join_all((0..40).map(race)).await {
+        let right = ["200, 409 BucketNotEmpty, 200", "404 NoSuchBucket, 204, 404 NoSuchBucket"];
+        assert!(right.contains(&&*outcomes), "{outcomes}");
+    }
+}
