@@ -62,7 +62,7 @@ impl Site {
                     && RealDisk::inspect_index(&folder.path) != Ok(Vec::new())
                     && folder.is_within_reach()
             }
-            DiskError::Full | DiskError::Io(_) => false,
+            DiskError::Full | DiskError::Io(_) | DiskError::Malformed(_) => false,
         }
     }
 

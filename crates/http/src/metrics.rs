@@ -95,7 +95,7 @@ impl Page {
         self.figure("missing_values", disk.missing_values, "Values that wait for repair from a peer");
         self.figure("damaged_values_total", disk.damaged_values_total, "Values found damaged");
         self.figure("saved_bytes_total", disk.saved_bytes_total, "Bytes of values that entered the log");
-        self.figure("written_bytes_total", disk.written_bytes_total, "Bytes written, not counting the index");
+        self.figure("written_bytes_total", disk.written_bytes_total, "Bytes written, with the index");
         self.figure("rewritten_bytes_total", disk.rewritten_bytes_total, "Bytes copied by cleanup");
         self.figure("scrubbed_bytes_total", disk.scrubbed_bytes_total, "Bytes read in search of damage");
         self.figure("freed_bytes_total", disk.freed_bytes_total, "Bytes of dead values given back");

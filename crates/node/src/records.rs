@@ -26,14 +26,8 @@ impl Tag {
     }
 
     fn load<T: for<'b> Decode<'b, ()>>(self, view: &View) -> Result<Vec<T>> {
-        view.shelf(Shelf::Node, &[self as u8], &[self as u8 + 1])
-            .map(|row| row.map(|(_, record): (_, Bytes)| dec(&record)))
-            .collect()
+        view.shelf(Shelf::Node, &[self as u8], &[self as u8 + 1]).map(|row| Ok(row?.1)).collect()
     }
-}
-
-fn dec<T: for<'b> Decode<'b, ()>>(bytes: &Bytes) -> T {
-    format::decode(bytes).expect("TEMPORARY")
 }
 
 #[derive(Encode, Decode, CborLen)]
@@ -68,9 +62,7 @@ pub fn load_peers(view: &View) -> Result<Vec<(NodeInfo, Epoch)>> {
 /// `None` forgets the node.
 pub fn save_peer(store: &mut Store, node: NodeId, known: Option<(NodeInfo, Epoch)>) {
     match known {
-        Some((info, epoch)) => {
-            store.shelve(Shelf::Node, &Tag::Peer.key(node.0), &format::encode(&SavedPeer { info, epoch }))
-        }
+        Some((info, epoch)) => store.shelve(Shelf::Node, &Tag::Peer.key(node.0), &SavedPeer { info, epoch }),
         None => store.unshelve(Shelf::Node, &Tag::Peer.key(node.0)),
     }
 }
@@ -80,7 +72,7 @@ pub fn load_replicas(view: &View) -> Result<Vec<SavedReplica>> {
 }
 
 pub fn save_replica(store: &mut Store, replica: &SavedReplica) {
-    store.shelve(Shelf::Node, &Tag::Replica.key(replica.state.range.id.0), &format::encode(replica));
+    store.shelve(Shelf::Node, &Tag::Replica.key(replica.state.range.id.0), replica);
 }
 
 pub fn remove_replica(store: &mut Store, range: RangeId) {
@@ -88,12 +80,12 @@ pub fn remove_replica(store: &mut Store, range: RangeId) {
 }
 
 pub fn save_tombstone(store: &mut Store, range: RangeId, least_next: ReplicaId) {
-    store.shelve(Shelf::Node, &Tag::Tombstone.key(range.0), &format::encode(&least_next));
+    store.shelve(Shelf::Node, &Tag::Tombstone.key(range.0), &least_next);
 }
 
 /// The least id that a new replica of the range may have here.
 pub fn least_replica(store: &Store, range: RangeId) -> Result<ReplicaId> {
-    let tombstone = store.view().shelved(Shelf::Node, &Tag::Tombstone.key(range.0))?.map(|it: Bytes| dec(&it));
+    let tombstone = store.view().shelved(Shelf::Node, &Tag::Tombstone.key(range.0))?;
     Ok(tombstone.max(ballot(store, range).map(|ballot| ballot.replica)).unwrap_or_default())
 }
 
@@ -108,7 +100,7 @@ pub fn append_ballot(store: &mut Store, range: RangeId, ballot: &Ballot) -> Lsn 
 }
 
 pub fn receipt(view: &View, key: &[u8]) -> Result<Option<Receipt>> {
-    Ok(view.shelved(Shelf::Receipts, key)?.map(|it: Bytes| dec(&it)))
+    view.shelved(Shelf::Receipts, key)
 }
 
 /// From `start` to before `end`.
@@ -117,11 +109,11 @@ pub fn receipts<'a>(
     start: &[u8],
     end: &[u8],
 ) -> impl Iterator<Item = Result<(Bytes, Receipt)>> + use<'a> {
-    view.shelf(Shelf::Receipts, start, end).map(|row| row.map(|(key, it): (_, Bytes)| (key, dec(&it))))
+    view.shelf(Shelf::Receipts, start, end)
 }
 
 pub fn save_receipt(store: &mut Store, key: &[u8], receipt: &Receipt) {
-    store.shelve(Shelf::Receipts, key, &format::encode(receipt));
+    store.shelve(Shelf::Receipts, key, receipt);
 }
 
 pub fn remove_receipt(store: &mut Store, key: &[u8]) {

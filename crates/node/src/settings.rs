@@ -21,8 +21,6 @@ pub struct Settings {
     pub placement: oncekv_placement::Settings,
     /// Memory for applied entries, without their values. A follower that is further behind copies the difference.
     pub retained_log_bytes: u64,
-    /// Catch-up and repair get this much, however little the disk has to spare.
-    pub least_copy_bytes_per_s: u64,
     /// Writes wait for a follower that is this far behind, unless it keeps falling behind.
     pub follower_lag_bytes: u64,
     /// Writes are refused while this much waits to be proposed.
@@ -51,7 +49,6 @@ impl Settings {
             repair_after,
             placement: oncekv_placement::Settings::new(range_max_bytes, range_max_keys, repair_after),
             retained_log_bytes: (capacity_bytes / 512).clamp(4 * MIB, 64 * MIB),
-            least_copy_bytes_per_s: MIB / 4,
             follower_lag_bytes: 16 * MIB,
             waiting_bytes: 128 * MIB,
             message_bytes: MIB,

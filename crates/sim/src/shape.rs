@@ -63,6 +63,7 @@ impl Shape {
             idle_after: ms(500),
             idle_bytes_per_s: 30 * KIB,
             step_bytes: 64 * KIB,
+            least_copy_bytes_per_s: 128 * KIB,
             scrub_bytes_per_s: 256 * KIB,
             scrub_rest: secs(10),
             ..settings.storage
@@ -78,7 +79,6 @@ impl Shape {
             range_max_bytes: 64 * KIB,
             repair_after: secs(4),
             retained_log_bytes: 8 * KIB,
-            least_copy_bytes_per_s: 128 * KIB,
             follower_lag_bytes: 128 * KIB,
             waiting_bytes: 512 * KIB,
             message_bytes: 16 * KIB,

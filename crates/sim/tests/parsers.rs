@@ -4,10 +4,7 @@
 
 use bytes::Bytes;
 use oncekv_sim::{Cluster, Load, Shape, secs};
-use oncekv_storage::{
-    Record,
-    log::{GroupLog, batch::Batch},
-};
+use oncekv_storage::log::Batch;
 use oncekv_types::checksum;
 use oncekv_wire::{MAX_VALUES_BYTES, Partial, WireError};
 use proptest::{
@@ -21,7 +18,6 @@ struct Corpus {
     messages: Vec<(Vec<u8>, Vec<Bytes>)>,
     /// Each with its salt.
     batches: Vec<(u64, Bytes)>,
-    rows: Vec<(Bytes, Bytes)>,
 }
 
 static CORPUS: LazyLock<Corpus> = LazyLock::new(|| {
@@ -33,16 +29,16 @@ static CORPUS: LazyLock<Corpus> = LazyLock::new(|| {
     cluster.start(1);
     cluster.sleep(secs(5));
     let image = cluster.image(0);
-    let (blocks, rows) = (image.journal_blocks(), image.index_rows());
+    let blocks = image.journal_blocks();
     cluster.finish();
 
     // A few of each kind and size, so that pings don't crowd out the rest.
     let heard = cluster.overheard.take().unwrap().into_iter();
     let messages: BTreeMap<_, _> = heard.map(|message| ((message.0[1], message.0.len()), message)).collect();
     let salted = blocks.into_iter().filter_map(|block| Some((u64::from_le_bytes(*block.first_chunk()?), block)));
-    let batches: Vec<_> = salted.filter(|(salt, block)| Batch::decode(block, *salt).is_some()).collect();
-    assert!(messages.len() > 100 && batches.len() > 5 && rows.len() > 50);
-    Corpus { messages: messages.into_values().collect(), batches, rows }
+    let batches: Vec<_> = salted.filter(|(salt, block)| Batch::decode(block, *salt).unwrap().is_some()).collect();
+    assert!(messages.len() > 100 && batches.len() > 5);
+    Corpus { messages: messages.into_values().collect(), batches }
 });
 
 #[derive(Clone, Debug)]
@@ -77,13 +73,6 @@ fn mutate(bytes: &[u8], edits: &[Edit]) -> Vec<u8> {
         }
     }
     bytes
-}
-
-/// Whatever decodes must encode to something that decodes to the same.
-fn is_stable<T: serde::Serialize + serde::de::DeserializeOwned>(bytes: &[u8]) -> bool {
-    let again =
-        |bytes: &[u8]| postcard::from_bytes::<T>(bytes).ok().map(|parsed| postcard::to_stdvec(&parsed).unwrap());
-    again(bytes).is_none_or(|once| again(&once) == Some(once))
 }
 
 fn config() -> Config {
@@ -123,27 +112,20 @@ proptest! {
     #[test]
     fn a_batch_is_read_as_it_was_written_or_not_at_all(which: Index, edits in edits(), other_salt: u64) {
         let (salt, bytes) = which.get(&CORPUS.batches);
-        let (batch, len_bytes) = Batch::decode(bytes, *salt).unwrap();
+        let (batch, len_bytes) = Batch::decode(bytes, *salt).unwrap().unwrap();
         prop_assert_eq!(batch.encode(*salt), bytes.slice(..len_bytes as usize));
-        prop_assert_eq!(Batch::decode(bytes, other_salt), None);
-        prop_assert!(Batch::decode(&mutate(bytes, &edits), *salt).is_none_or(|read| read == (batch, len_bytes)));
+        prop_assert_eq!(Batch::decode(bytes, other_salt), Ok(None));
+        prop_assert!(Batch::decode(&mutate(bytes, &edits), *salt).unwrap().is_none_or(|read| read == (batch, len_bytes)));
     }
 
     #[test]
-    fn a_garbled_batch_with_a_right_checksum_is_harmless_to_parse(which: Index, edits in edits()) {
+    fn a_garbled_batch_with_a_right_checksum_is_read_or_stops_the_node(which: Index, edits in edits()) {
         let (salt, bytes) = which.get(&CORPUS.batches);
         let body = mutate(&bytes[20..], &edits);
         let checked = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
         let forged = [&salt.to_le_bytes()[..], &checksum(&checked).to_le_bytes(), &checked].concat();
-        prop_assert!(Batch::decode(&forged, *salt).is_none_or(|(_, len_bytes)| len_bytes == forged.len() as u64));
-        prop_assert!(is_stable::<Batch>(&body));
-    }
-
-    #[test]
-    fn a_garbled_index_record_is_harmless_to_parse(which: Index, edits in edits()) {
-        let (key, row) = which.get(&CORPUS.rows);
-        prop_assert!(key[0] != b'k' || postcard::from_bytes::<Record>(row).is_ok());
-        let garbled = mutate(row, &edits);
-        prop_assert!(is_stable::<Record>(&garbled) && is_stable::<GroupLog>(&garbled));
+        // It must never pass for a torn end, or for damage, which would be dropped.
+        let read = Batch::decode(&forged, *salt).map(|read| read.map(|(_, len_bytes)| len_bytes));
+        prop_assert!(read.is_err() || read == Ok(Some(forged.len() as u64)));
     }
 }

@@ -1,159 +1,120 @@
-//! Checkpoints: the index, the space accounts and the groups' logs become durable together.
+//! Decides when the index, the space accounts and the groups' logs become durable together.
 //!
-//! Replay starts at the last one, so they also bound the time to restart. Blocks that died before one began are
-//! released when it ends and the reads begun before then have finished.
+//! Replay starts at the last checkpoint, so they also bound the time to restart.
 
-use crate::{
-    Result, Store,
-    disk::{Changes, DiskError, Job, JobId, Witness},
-    log::JournalPoint,
-    schema::{FORMAT, Table},
-    space::{self, Extent},
-    store::Task,
-};
-use oncekv_types::{Epoch, Key, Moment};
-use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, time::Duration};
+use crate::{Settings, model::Checkpoint};
+use oncekv_types::Moment;
+use std::time::Duration;
 
 /// How long dead blocks wait for company when little is being written.
 const LINGER: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub format: u16,
-    pub number: u64,
-    pub epoch: Epoch,
-    pub salt: u64,
-    pub journal_bytes: u64,
-    pub replay_from: JournalPoint,
-    pub missing_values: u64,
-    pub scrub_from: Key,
+/// What a checkpoint would relieve.
+#[derive(Clone, Copy, Default)]
+pub struct Pressure {
+    pub journal_is_half_full: bool,
+    pub index_memory_bytes: u64,
+    pub dead_bytes: u64,
+    /// What the next puts can have without it.
+    pub free_bytes: u64,
+    pub file_system_free_bytes: u64,
+    pub room_is_awaited: bool,
 }
 
 #[derive(Default)]
 pub struct Checkpoints {
-    /// The last one that is durable.
-    pub last: Checkpoint,
-    running: Option<(Checkpoint, Vec<Extent>)>,
-    /// Dead since the last one began.
-    dead: Vec<Extent>,
-    dead_bytes: u64,
-    /// Each waits for the reads up to a job.
-    unread: VecDeque<(JobId, Vec<Extent>)>,
+    last: Checkpoint,
+    running: Option<Checkpoint>,
     wanted: u64,
     ended: Moment,
     failed: bool,
+    total: u64,
 }
 
 impl Checkpoints {
-    pub fn bury(&mut self, extents: &[Extent]) {
-        self.dead.extend(extents);
-        self.dead_bytes += space::total_bytes(extents);
+    pub fn new(last: Checkpoint) -> Self {
+        Self { last, ..Self::default() }
     }
 
-    pub fn extents(&self) -> impl Iterator<Item = &Extent> {
-        let running = self.running.iter().flat_map(|(_, dead)| dead);
-        self.dead.iter().chain(running).chain(self.unread.iter().flat_map(|(_, dead)| dead))
+    /// The last one that is durable.
+    pub fn last(&self) -> &Checkpoint {
+        &self.last
     }
 
     pub fn has_failed(&self) -> bool {
         self.failed
     }
-}
 
-impl Store {
-    /// Asks for a checkpoint. Every change made so far is durable once [`Store::checkpointed`] reaches the result.
-    pub fn request_checkpoint(&mut self) -> u64 {
-        let checkpoints = &mut self.checkpoints;
-        checkpoints.wanted = checkpoints.last.number + 1 + u64::from(checkpoints.running.is_some());
-        checkpoints.wanted
+    pub fn total(&self) -> u64 {
+        self.total
     }
 
-    pub fn checkpointed(&self) -> u64 {
-        self.checkpoints.last.number
+    /// Returns the number of the first that will cover every change made so far.
+    pub fn request(&mut self) -> u64 {
+        self.wanted = self.last.number + 1 + u64::from(self.running.is_some());
+        self.wanted
     }
 
-    /// If so, the node shelves what it has applied, and calls [`Store::start_checkpoint`].
-    pub fn wants_checkpoint(&self) -> bool {
-        let (checkpoints, settings) = (&self.checkpoints, &self.settings);
-        let waited = self.now - checkpoints.ended;
-        if checkpoints.running.is_some() || checkpoints.failed {
-            return checkpoints.running.is_none() && waited >= RETRY_AFTER;
+    pub fn is_due(&self, now: Moment, pressure: Pressure, settings: &Settings) -> bool {
+        let (waited, dead_bytes) = (now - self.ended, pressure.dead_bytes);
+        if self.running.is_some() || self.failed {
+            return self.running.is_none() && waited >= RETRY_AFTER;
         }
         // Near a full disk, dead blocks are the only ones that the next puts can have.
-        let within_reach = self.space.totals().free + self.space.growable_bytes().max(0);
-        let needed = self.wanted_bytes > 0 || checkpoints.dead_bytes as i64 > within_reach || waited >= LINGER;
-        checkpoints.wanted > checkpoints.last.number
-            || self.log.synced_point.offset_bytes - self.log.tail_bytes > settings.journal_bytes / 2
+        let needed = pressure.room_is_awaited || dead_bytes > pressure.free_bytes || waited >= LINGER;
+        self.wanted > self.last.number
+            || pressure.journal_is_half_full
             // It must start while the file system still has room for it.
-            || self.index.fresh_bytes() > settings.memtable_bytes.min(self.space.usage.free_bytes / 4)
-            || checkpoints.dead_bytes >= settings.checkpoint_dead_bytes
-            || (checkpoints.dead_bytes > 0 && needed)
+            || pressure.index_memory_bytes > settings.memtable_bytes.min(pressure.file_system_free_bytes / 4)
+            || dead_bytes >= settings.checkpoint_dead_bytes
+            || (dead_bytes > 0 && needed)
     }
 
-    pub fn start_checkpoint(&mut self) {
-        let changes = self.freeze();
-        self.start(Job::Commit(changes), Task::Checkpoint);
+    pub fn start(&mut self, checkpoint: Checkpoint) {
+        assert!(self.running.replace(checkpoint).is_none(), "two checkpoints at once");
     }
 
-    pub(crate) fn freeze(&mut self) -> Changes {
-        let checkpoint = Checkpoint {
-            format: FORMAT,
-            number: self.checkpoints.last.number + 1,
-            epoch: self.epoch,
-            salt: self.log.salt,
-            journal_bytes: self.settings.journal_bytes,
-            replay_from: self.log.synced_point,
-            missing_values: self.metrics.missing_values,
-            scrub_from: self.scrub.next.clone(),
-        };
-        self.space.save(&mut self.index);
-        self.log.groups.save(&mut self.index);
-        self.index.insert(Table::Checkpoint, &[], &checkpoint);
-        self.checkpoints.dead_bytes = 0;
-        self.checkpoints.running = Some((checkpoint, std::mem::take(&mut self.checkpoints.dead)));
-        self.index.freeze()
-    }
-
-    pub(crate) fn finish_checkpoint(&mut self, result: Result<()>) -> Result<()> {
-        let (checkpoint, dead) = self.checkpoints.running.take().expect("one was started");
-        self.checkpoints.ended = self.now;
-        self.checkpoints.failed = result.is_err();
-        if result == Err(DiskError::Full) {
-            tracing::warn!("the file system has no room for a checkpoint; trying again");
-            self.checkpoints.bury(&dead);
-            return Ok(());
-        }
-        result?;
-        self.index.committed(self.disk.tables());
-        self.log.tail_bytes = checkpoint.replay_from.offset_bytes;
-        self.checkpoints.last = checkpoint;
-        self.checkpoints.unread.push_back((self.last_job, dead));
-        self.metrics.checkpoints_total += 1;
-        self.testify()
-    }
-
-    pub(crate) fn release_unread(&mut self) {
-        if self.checkpoints.unread.is_empty() {
-            return;
-        }
-        let oldest_read = self.tasks.iter().find(|(_, task)| matches!(task, Task::Read(_))).map(|(&job, _)| job);
-        while let Some((_, mut dead)) =
-            self.checkpoints.unread.pop_front_if(|(through, _)| oldest_read.is_none_or(|read| read > *through))
-        {
-            dead.sort_unstable();
-            self.metrics.freed_pieces_total += dead.chunk_by(Extent::adjoins).count() as u64;
-            for extent in dead {
-                self.metrics.freed_bytes_total += space::bytes(extent.blocks);
-                self.space.release(extent);
-            }
+    pub fn finish(&mut self, now: Moment, durable: bool) {
+        let checkpoint = self.running.take().expect("one was started");
+        (self.ended, self.failed) = (now, !durable);
+        if durable {
+            (self.last, self.total) = (checkpoint, self.total + 1);
         }
     }
+}
 
-    /// Records how far the disk has got, before anyone is told so.
-    pub(crate) fn testify(&self) -> Result<()> {
-        let (batch, checkpoint) = (self.log.synced_point.batch, self.checkpoints.last.number);
-        self.disk.set_witness(Some(Witness { epoch: self.epoch, batch, checkpoint }))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CALM: Pressure = Pressure {
+        journal_is_half_full: false,
+        index_memory_bytes: 0,
+        dead_bytes: 4096,
+        free_bytes: 1 << 30,
+        file_system_free_bytes: 1 << 30,
+        room_is_awaited: false,
+    };
+
+    #[test]
+    fn a_few_dead_blocks_wait_for_company_unless_a_put_waits_for_them() {
+        let (checkpoints, settings, start) = (Checkpoints::default(), Settings::new(4 << 30), Moment::default());
+        assert!(!checkpoints.is_due(start, CALM, &settings));
+        assert!(checkpoints.is_due(start + LINGER, CALM, &settings));
+        assert!(checkpoints.is_due(start, Pressure { room_is_awaited: true, ..CALM }, &settings));
+    }
+
+    #[test]
+    fn a_request_is_met_by_no_checkpoint_that_had_begun_or_that_fails() {
+        let (mut checkpoints, settings, now) = (Checkpoints::default(), Settings::new(4 << 30), Moment::default());
+        checkpoints.start(Checkpoint { number: 1, ..Checkpoint::default() });
+        assert_eq!(checkpoints.request(), 2);
+        checkpoints.finish(now, true);
+        assert!(checkpoints.is_due(now, CALM, &settings));
+        checkpoints.start(Checkpoint { number: 2, ..Checkpoint::default() });
+        checkpoints.finish(now, false);
+        assert_eq!(checkpoints.last().number, 1);
+        assert!(!checkpoints.is_due(now, CALM, &settings) && checkpoints.is_due(now + RETRY_AFTER, CALM, &settings));
     }
 }

@@ -6,13 +6,12 @@
 pub use crate::work::{Output, Work};
 use bytes::Bytes;
 use oncekv_types::Epoch;
-use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
 
 /// Every offset and length in a job is a multiple of this.
 pub use oncekv_types::BLOCK_BYTES;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum SegmentKind {
     /// Filled by the log, in arrival order.
     Log,
@@ -21,7 +20,7 @@ pub enum SegmentKind {
 }
 
 /// A file of values. Its number is never used again while anything refers to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SegmentId {
     pub number: u32,
     pub kind: SegmentKind,
@@ -101,6 +100,10 @@ pub enum DiskError {
     /// The index fails its checksums, or has lost a file. The node has to start afresh from its peers.
     #[error("the index is damaged: {0}")]
     IndexDamaged(String),
+    /// A record has passed its checksum, and can't be decoded. That is no damage: a later release may have written it.
+    /// The node stops, and changes nothing.
+    #[error("{0}; the data may be from a later release")]
+    Malformed(String),
     /// A read found its file missing or short, or the device could not give the bytes.
     #[error("{0}")]
     Unreadable(String),

@@ -4,18 +4,25 @@
 
 use crate::{
     Result,
-    disk::{Changes, Pair, Tables},
-    schema::{self, Shelf, Table},
+    disk::{Changes, Pair, SegmentId, Tables},
+    format::{self, Shelf, Table, rows},
+    model::{Checkpoint, Extent, Record},
 };
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use itertools::{EitherOrBoth, Itertools};
-use serde::{Serialize, de::DeserializeOwned};
+use minicbor::{Decode, Encode, encode::write::Writer};
+use oncekv_types::{Key, Span};
+use smallvec::SmallVec;
 use std::{cmp::Ordering, sync::Arc};
 
 /// What one change takes in memory, beyond its bytes.
-const CHANGE_OVERHEAD_BYTES: u64 = 140;
+const CHANGE_OVERHEAD_BYTES: u64 = 110;
+/// Keys and values are cut from buffers of this size, so that a change allocates nothing of its own.
+const BUFFER_BYTES: usize = 16 << 10;
 
 /// The index at one moment. A clone is a snapshot, and costs next to nothing.
+///
+/// Any lookup may wait for the disk, unless a job has just made the same one.
 #[derive(Clone)]
 pub struct View {
     fresh: Changes,
@@ -25,22 +32,76 @@ pub struct View {
 }
 
 impl View {
-    pub(crate) fn get<T: DeserializeOwned>(&self, table: Table, key: &[u8]) -> Result<Option<T>> {
-        let key = table.key(key);
-        let found = match self.fresh.get(&key).or_else(|| self.frozen.get(&key)) {
-            Some(change) => change.clone(),
-            None => self.tables.get(&key)?,
-        };
-        found.map(|bytes| schema::decode(&bytes)).transpose()
+    pub fn item(&self, key: &Key) -> Result<Option<Record>> {
+        self.get(Table::Items, key.raw(), rows::record)
+    }
+
+    /// Whether the key's item can be looked up without waiting for the disk.
+    pub fn is_cached(&self, key: &Key) -> bool {
+        let tagged = tagged(Table::Items, key.raw());
+        self.in_memory(&tagged).is_some() || self.tables.get_without_waiting(&tagged).is_some()
+    }
+
+    pub fn items<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
+        let found = self.range(Table::Items, span.start.raw(), Some(span.end.raw()));
+        found.map(|row| row.and_then(|(key, row)| Ok((Key::from_raw(&key), rows::record(&row)?))))
+    }
+
+    /// The first keys in the span that have a blob waiting for repair.
+    pub fn needing_repair(&self, span: &Span, limit: usize) -> Result<Vec<Key>> {
+        let found = self.range(Table::Damaged, span.start.raw(), Some(span.end.raw()));
+        found.take(limit).map(|row| Ok(Key::from_raw(&row?.0))).collect()
+    }
+
+    pub fn shelved<T: for<'b> Decode<'b, ()>>(&self, shelf: Shelf, key: &[u8]) -> Result<Option<T>> {
+        self.get(shelf.into(), key, |row| format::decode(row))
+    }
+
+    /// From `start` to before `end`.
+    pub fn shelf<'a, T: for<'b> Decode<'b, ()>>(
+        &'a self,
+        shelf: Shelf,
+        start: &[u8],
+        end: &[u8],
+    ) -> impl Iterator<Item = Result<(Bytes, T)>> + use<'a, T> {
+        let found = self.range(shelf.into(), start, Some(end));
+        found.map(|row| row.and_then(|(key, row)| Ok((key, format::decode(&row)?))))
+    }
+
+    /// A new store has the default.
+    pub(crate) fn checkpoint(&self) -> Result<Checkpoint> {
+        Ok(self.get(Table::Checkpoint, &[], rows::checkpoint)?.unwrap_or_default())
+    }
+
+    /// A segment's live extents in order, and whose they are.
+    pub(crate) fn live_extents(&self, segment: SegmentId) -> impl Iterator<Item = Result<(Extent, Key)>> + '_ {
+        let (start, end) = (format::extent_key(segment, 0), format::extent_key(segment, u32::MAX));
+        self.range(Table::Extents, &start, Some(&end)).map(move |row| {
+            let (at, row) = row?;
+            let rows::ExtentRow { len_bytes, key } = format::decode(&row)?;
+            Ok((Extent { segment, offset_bytes: format::number(&at) as u32, len_bytes }, Key::from_raw(key)))
+        })
+    }
+
+    pub(crate) fn get<T>(&self, table: Table, key: &[u8], decode: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
+        let tagged = tagged(table, key);
+        match self.in_memory(&tagged) {
+            Some(change) => change.as_deref().map(decode).transpose(),
+            None => self.tables.get(&tagged)?.as_deref().map(decode).transpose(),
+        }
+    }
+
+    fn in_memory(&self, tagged: &[u8]) -> Option<&Option<Bytes>> {
+        self.fresh.get(tagged).or_else(|| self.frozen.get(tagged))
     }
 
     /// From `start` to before `end`, or to the table's end. Keys come without their tag.
-    pub(crate) fn range<'a, T: DeserializeOwned>(
+    pub(crate) fn range<'a>(
         &'a self,
         table: Table,
         start: &[u8],
         end: Option<&[u8]>,
-    ) -> impl Iterator<Item = Result<(Bytes, T)>> + use<'a, T> {
+    ) -> impl Iterator<Item = Result<Pair>> + use<'a> {
         let start = table.key(start);
         let end = end.map_or_else(|| vec![table as u8 + 1].into(), |end| table.key(end));
         let merged = (start < end).then(|| {
@@ -48,33 +109,17 @@ impl View {
             let older = overlay(&self.frozen, bounds.clone(), self.tables.range(&start, &end));
             overlay(&self.fresh, bounds, older)
         });
-        merged.into_iter().flatten().map(|pair| {
-            let (key, value) = pair?;
-            Ok((key.slice(1..), schema::decode(&value)?))
+        merged.into_iter().flatten().map_ok(|(mut key, value)| {
+            bytes::Buf::advance(&mut key, 1);
+            (key, value)
         })
     }
+}
 
-    /// Whether the key's item can be looked up without waiting for the disk.
-    pub fn is_cached(&self, key: &oncekv_types::Key) -> bool {
-        let key = Table::Items.key(key.raw());
-        self.fresh.contains_key(&key)
-            || self.frozen.contains_key(&key)
-            || self.tables.get_without_waiting(&key).is_some()
-    }
-
-    pub fn shelved<T: DeserializeOwned>(&self, shelf: Shelf, key: &[u8]) -> Result<Option<T>> {
-        self.get(shelf.into(), key)
-    }
-
-    /// From `start` to before `end`.
-    pub fn shelf<'a, T: DeserializeOwned>(
-        &'a self,
-        shelf: Shelf,
-        start: &[u8],
-        end: &[u8],
-    ) -> impl Iterator<Item = Result<(Bytes, T)>> + use<'a, T> {
-        self.range(shelf.into(), start, Some(end))
-    }
+fn tagged(table: Table, key: &[u8]) -> SmallVec<[u8; 128]> {
+    let mut tagged = SmallVec::from_slice(&[table as u8]);
+    tagged.extend_from_slice(key);
+    tagged
 }
 
 fn overlay<'a>(
@@ -92,22 +137,42 @@ fn overlay<'a>(
         })
 }
 
+/// Tables with no rows.
+pub struct Empty;
+
+impl Tables for Empty {
+    fn get(&self, _: &[u8]) -> Result<Option<Bytes>> {
+        Ok(None)
+    }
+
+    fn range(&self, _: &[u8], _: &[u8]) -> Box<dyn Iterator<Item = Result<Pair>> + '_> {
+        Box::new(std::iter::empty())
+    }
+}
+
+/// The memory that a snapshot keeps from being freed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Footprint {
+    /// Snapshots with the same number share most of their bytes.
+    pub generation: u64,
+    pub bytes: u64,
+    /// How many changes had been made since the start.
+    pub changes: u64,
+}
+
 pub struct Index {
     view: View,
+    buffer: BytesMut,
     fresh_bytes: u64,
     frozen_bytes: u64,
-    /// Counts the times that `fresh` was started anew.
     freezes: u64,
+    changes: u64,
 }
 
 impl Index {
     pub fn new(tables: Arc<dyn Tables>) -> Self {
-        Self {
-            view: View { fresh: Changes::new(), frozen: Changes::new(), tables },
-            fresh_bytes: 0,
-            frozen_bytes: 0,
-            freezes: 0,
-        }
+        let view = View { fresh: Changes::new(), frozen: Changes::new(), tables };
+        Self { view, buffer: BytesMut::new(), fresh_bytes: 0, frozen_bytes: 0, freezes: 0, changes: 0 }
     }
 
     pub fn view(&self) -> &View {
@@ -119,31 +184,56 @@ impl Index {
         self.fresh_bytes
     }
 
-    /// The memory that a snapshot taken now would keep, and a number that all snapshots which share it have.
-    pub fn footprint(&self) -> (u64, u64) {
-        (self.freezes, self.fresh_bytes + self.frozen_bytes)
+    /// That of a snapshot taken now.
+    pub fn footprint(&self) -> Footprint {
+        Footprint { generation: self.freezes, bytes: self.fresh_bytes + self.frozen_bytes, changes: self.changes }
     }
 
-    pub fn insert(&mut self, table: Table, key: &[u8], value: &impl Serialize) {
-        self.change(table.key(key), Some(schema::encode(value)));
+    pub fn insert(&mut self, table: Table, key: &[u8], row: &impl Encode<()>) {
+        let key = self.buffered(table, key);
+        minicbor::encode(row, Writer::new((&mut self.buffer).writer())).expect("the buffer grows");
+        let row = self.buffer.split().freeze();
+        self.change(key, Some(row));
+    }
+
+    /// For a row that is encoded already.
+    pub fn insert_bytes(&mut self, table: Table, key: &[u8], row: Bytes) {
+        let key = self.buffered(table, key);
+        self.change(key, Some(row));
     }
 
     pub fn remove(&mut self, table: Table, key: &[u8]) {
-        self.change(table.key(key), None);
+        let key = self.buffered(table, key);
+        self.change(key, None);
     }
 
-    /// Adds a key that is absent, or removes one that is present, in a table without values. A key that comes and
-    /// goes between two checkpoints leaves no tombstone for later walks to step over.
+    /// Removes a key that is present, in a table whose keys are inserted only while no checkpoint has them. One that
+    /// comes and goes between two checkpoints leaves no tombstone.
+    pub fn withdraw(&mut self, table: Table, key: &[u8]) {
+        self.flip(table, key, false);
+    }
+
+    /// Adds a key that is absent, or removes one that is present, in a table without values.
     pub fn flip(&mut self, table: Table, key: &[u8], present: bool) {
-        let key = table.key(key);
+        let key = self.buffered(table, key);
         if self.view.fresh.remove(&key).is_none() {
             self.change(key, present.then(Bytes::new));
         }
     }
 
-    fn change(&mut self, key: Bytes, value: Option<Bytes>) {
-        self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (key.len() + value.as_ref().map_or(0, Bytes::len)) as u64;
-        self.view.fresh.insert(key, value);
+    fn buffered(&mut self, table: Table, key: &[u8]) -> Bytes {
+        if self.buffer.capacity() < key.len() + 256 {
+            self.buffer = BytesMut::with_capacity(BUFFER_BYTES);
+        }
+        self.buffer.put_u8(table as u8);
+        self.buffer.extend_from_slice(key);
+        self.buffer.split().freeze()
+    }
+
+    fn change(&mut self, key: Bytes, row: Option<Bytes>) {
+        self.changes += 1;
+        self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64;
+        self.view.fresh.insert(key, row);
     }
 
     /// Everything that the tables lack, for a commit. It includes the changes of a commit that failed.
@@ -158,13 +248,14 @@ impl Index {
         self.view.frozen.clone()
     }
 
-    pub fn committed(&mut self, tables: Arc<dyn Tables>) {
-        self.view.frozen.clear();
+    /// Returns the changes that were committed, as dropping many takes a while.
+    pub fn committed(&mut self, tables: Arc<dyn Tables>) -> Changes {
         self.frozen_bytes = 0;
         self.refresh(tables);
+        std::mem::take(&mut self.view.frozen)
     }
 
-    /// Lets go of files that compaction has replaced.
+    /// Lets go of files that merges have replaced.
     pub fn refresh(&mut self, tables: Arc<dyn Tables>) {
         self.view.tables = tables;
     }
@@ -174,29 +265,31 @@ impl Index {
 mod tests {
     use super::*;
 
-    struct Empty;
-
-    impl Tables for Empty {
-        fn get(&self, _: &[u8]) -> Result<Option<Bytes>> {
-            Ok(None)
-        }
-
-        fn range(&self, _: &[u8], _: &[u8]) -> Box<dyn Iterator<Item = Result<Pair>> + '_> {
-            Box::new(std::iter::empty())
-        }
-    }
-
     #[test]
     fn a_key_flipped_back_is_as_the_last_checkpoint_had_it() {
         let mut index = Index::new(Arc::new(Empty));
         let mut after = |flips: &[bool]| {
             flips.iter().for_each(|&present| index.flip(Table::Damaged, b"key", present));
-            let present = index.view().get::<()>(Table::Damaged, b"key").unwrap().is_some();
+            let present = index.view().get(Table::Damaged, b"key", |_| Ok(())).unwrap().is_some();
             (present, index.freeze().len())
         };
         assert_eq!(after(&[true, false]), (false, 0));
         assert_eq!(after(&[true]), (true, 1));
         assert_eq!(after(&[false, true]), (true, 1));
         assert_eq!(after(&[false]), (false, 1));
+    }
+
+    #[test]
+    fn a_snapshot_keeps_its_rows_through_later_changes_and_checkpoints() {
+        let mut index = Index::new(Arc::new(Empty));
+        let rows = |view: &View| view.shelf::<u8>(Shelf::Node, b"", b"z").map(|row| row.unwrap().1).collect_vec();
+        index.insert(Table::Node, b"a", &1u8);
+        index.freeze();
+        index.insert(Table::Node, b"b", &2u8);
+        let snapshot = index.view().clone();
+        index.remove(Table::Node, b"a");
+        index.insert(Table::Node, b"b", &3u8);
+        index.freeze();
+        assert_eq!((rows(&snapshot), rows(index.view())), (vec![1, 2], vec![3]));
     }
 }

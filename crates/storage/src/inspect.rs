@@ -3,17 +3,16 @@
 //! Keys and values are those of the last checkpoint. Later writes are in the journal, whose headers are checked.
 
 use crate::{
-    Record, Result,
-    checkpoint::Checkpoint,
+    Result,
     disk::{Disk, DiskError, FileId, Job},
+    format::{self, Table, rows::ExtentRow},
     index::{Index, View},
-    items::Site,
-    open::find_batches,
-    read::assemble,
-    schema::{Table, extent_key},
-    space::Extent,
+    log::replay::find_batches,
+    model::{Checkpoint, Extent, Record, Site},
+    read::{assemble, cut},
 };
-use oncekv_types::{Key, Span, Value};
+use bytes::Bytes;
+use oncekv_types::{Fingerprint, Key, Span, Value};
 use serde::Serialize;
 
 /// Values are read side by side, up to this many, or this many bytes.
@@ -46,7 +45,7 @@ impl Inspection {
     /// Only ever asks the disk to read. Fails if the index can't be read.
     pub fn run(&mut self, disk: &dyn Disk, progress: impl Fn(&Self)) -> Result<()> {
         let index = Index::new(disk.tables());
-        let last: Checkpoint = index.view().get(Table::Checkpoint, &[])?.unwrap_or_default();
+        let last = index.view().checkpoint()?;
         self.checkpoint = last.number;
         self.check_files(disk, &last)?;
 
@@ -54,7 +53,7 @@ impl Inspection {
         for row in index.view().items(&Span::all()) {
             let (key, record) = row?;
             self.check_accounts(index.view(), &key, &record)?;
-            step_bytes += record.item.size_bytes();
+            step_bytes += record.item.stored_bytes();
             step.push((key, record));
             if step.len() == STEP_VALUES || step_bytes >= STEP_BYTES {
                 self.check_values(disk, std::mem::take(&mut step))?;
@@ -74,7 +73,7 @@ impl Inspection {
         if journal_bytes < last.journal_bytes {
             self.note_fault(format_args!("the journal has {journal_bytes} of its {} bytes", last.journal_bytes));
         }
-        let found = find_batches(disk, last, journal_bytes.min(last.journal_bytes))?;
+        let found = find_batches(disk, last, journal_bytes)?;
         let expected = last.replay_from.batch + 1..;
         self.batches_since = expected.take_while(|number| found.contains_key(number)).count() as u64;
         let lost = last.replay_from.batch + self.batches_since + 1;
@@ -85,9 +84,14 @@ impl Inspection {
     }
 
     fn check_accounts(&mut self, view: &View, key: &Key, record: &Record) -> Result<()> {
-        for extent in record.place.extents() {
-            let listed = view.get::<(u32, Key)>(Table::Extents, &extent_key(extent.segment.number, extent.start))?;
-            if listed != Some((extent.blocks, key.clone())) {
+        for extent in extents(record) {
+            let matches = |row: &[u8]| {
+                Ok(format::decode::<ExtentRow>(row)?
+                    == ExtentRow { len_bytes: extent.len_bytes, key: key.raw().into() })
+            };
+            if view.get(Table::Extents, &format::extent_key(extent.segment, extent.offset_bytes), matches)?
+                != Some(true)
+            {
                 self.note_fault(format_args!("{:?}: its blocks in {} count as free", key.name(), place(extent)));
             }
         }
@@ -95,35 +99,46 @@ impl Inspection {
     }
 
     fn check_values(&mut self, disk: &dyn Disk, step: Vec<(Key, Record)>) -> Result<()> {
-        let regions = step.iter().flat_map(|(_, record)| record.place.extents()).map(Extent::region).collect();
-        let mut pieces = disk.run(Job::Read(regions)).into_regions()?.into_iter();
-        for (key, Record { item, place: stored, .. }) in step {
+        let regions = step.iter().flat_map(|(_, record)| extents(record)).map(Extent::region).collect();
+        let mut regions = disk.run(Job::Read(regions)).into_regions()?.into_iter();
+        for (key, record) in step {
             self.keys += 1;
-            self.live_bytes += item.size_bytes();
-            let fault = match stored.0 {
-                Site::Nowhere => Some("the value is absent".into()),
-                Site::Inline(bytes) => {
-                    Value::checked(bytes, item.fingerprint).is_none().then(|| "the value fails its checksum".into())
+            self.live_bytes += record.item.size_bytes();
+            for (blob, slot) in record.blobs() {
+                let own = regions.by_ref().take(slot.place.extents().len()).collect();
+                if let Some(fault) = fault(&slot.place.0, blob.fingerprint, own)? {
+                    let what = if blob.version == record.item.version { "" } else { "its base: " };
+                    self.note_fault(format_args!("{:?}: {what}{fault}", key.name()));
                 }
-                Site::Blocks(extents) => {
-                    let own: Vec<_> = pieces.by_ref().take(extents.len()).collect();
-                    match own.into_iter().collect::<Result<_>>().map(|own| assemble(own, item.fingerprint)) {
-                        Ok(Some(_)) => None,
-                        Ok(None) => Some(format!("the value in {} fails its checksum", place(&extents[0]))),
-                        Err(DiskError::Unreadable(cause)) => Some(cause),
-                        Err(error) => return Err(error),
-                    }
-                }
-            };
-            if let Some(fault) = fault {
-                self.note_fault(format_args!("{:?}: {fault}", key.name()));
             }
         }
         Ok(())
     }
 }
 
+fn extents(record: &Record) -> impl Iterator<Item = &Extent> {
+    record.slots().flat_map(|slot| slot.place.extents())
+}
+
+/// `regions` were read from the blob's extents.
+fn fault(site: &Site, fingerprint: Fingerprint, regions: Vec<Result<Bytes>>) -> Result<Option<String>> {
+    Ok(match site {
+        Site::Nowhere => Some("the value is absent".into()),
+        Site::Inline(bytes) => {
+            Value::checked(bytes.clone(), fingerprint).is_none().then(|| "the value fails its checksum".into())
+        }
+        Site::Extents(extents) => {
+            let pieces = regions.into_iter().zip(extents).map(|(blocks, &it)| Ok(cut(&blocks?, it.blocks(), it)));
+            match pieces.collect::<Result<_>>().map(|pieces| assemble(pieces, fingerprint)) {
+                Ok(Some(_)) => None,
+                Ok(None) => Some(format!("the value in {} fails its checksum", place(&extents[0]))),
+                Err(DiskError::Unreadable(cause)) => Some(cause),
+                Err(error) => return Err(error),
+            }
+        }
+    })
+}
+
 fn place(extent: &Extent) -> String {
-    let region = extent.region();
-    format!("{} at byte {}", region.file, region.offset_bytes)
+    format!("{} at byte {}", FileId::Segment(extent.segment), extent.offset_bytes)
 }

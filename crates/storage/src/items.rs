@@ -1,157 +1,140 @@
-//! The state machine: each key's item, and a pointer to its value.
+//! The state machine: each key's item, and a pointer to each of its blobs.
+//!
+//! Every change to a record goes through [`Items::replace`], which keeps the list of live extents, the space
+//! accounts and the list of missing blobs in step with it.
 
 use crate::{
-    Located, Result, Shelf, Store, View,
-    schema::Table,
-    space::{self, Extent},
+    Result,
+    format::{
+        self, Table,
+        rows::{ExtentRow, RecordRow},
+    },
+    garbage::Garbage,
+    index::Index,
+    model::{Extent, Located, Place, Record, Slot},
+    space::Space,
 };
-use bytes::Bytes;
-use oncekv_types::{Item, Key, Span};
-use serde::{Deserialize, Serialize};
+use oncekv_types::{Item, Key, Version};
 
-/// Where this node keeps a value. It means nothing on another node, so no message has room for one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place(pub(crate) Site);
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Site {
-    /// The value never arrived: it had been overwritten by the time it was sent, or there was no room for it.
-    #[default]
-    Nowhere,
-    Inline(Bytes),
-    Blocks(Vec<Extent>),
+/// The parts that a change to a record touches, borrowed for one change.
+pub struct Items<'a> {
+    pub index: &'a mut Index,
+    pub space: &'a mut Space,
+    pub garbage: &'a mut Garbage,
+    pub health: &'a mut Health,
+    /// The last one that is synced.
+    pub batch: u64,
 }
 
-impl Place {
-    pub(crate) fn extents(&self) -> &[Extent] {
-        match &self.0 {
-            Site::Blocks(extents) => extents,
-            Site::Nowhere | Site::Inline(_) => &[],
-        }
-    }
-
-    pub(crate) fn disk_bytes(&self) -> u64 {
-        space::total_bytes(self.extents())
-    }
+#[derive(Default)]
+pub struct Health {
+    missing_keys: u64,
+    damaged_total: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    pub item: Item,
-    pub(crate) place: Place,
-    /// The value is absent, or failed its checksum. A damaged one keeps its blocks until it is replaced, as the
-    /// fault may pass.
-    pub(crate) needs_repair: bool,
-}
-
-impl Record {
-    pub fn needs_repair(&self) -> bool {
-        self.needs_repair
+impl Health {
+    pub fn new(missing_keys: u64) -> Self {
+        Self { missing_keys, damaged_total: 0 }
     }
 
-    pub fn locate(&self, key: &Key) -> Located {
-        let Item { version, fingerprint, .. } = self.item;
-        Located { key: key.clone(), version, fingerprint, place: self.place.clone() }
+    /// Those with a blob that waits for repair.
+    pub fn missing_keys(&self) -> u64 {
+        self.missing_keys
     }
 
-    pub fn locate_all(&self, key: &Key) -> impl Iterator<Item = Located> + use<> {
-        [self.locate(key)].into_iter()
-    }
-
-    pub fn locate_missing(&self, key: &Key) -> impl Iterator<Item = Located> + use<> {
-        self.needs_repair.then(|| self.locate(key)).into_iter()
-    }
-
-    pub fn locate_version(&self, key: &Key, version: oncekv_types::Version) -> Option<Located> {
-        self.locate_all(key).find(|located| located.version == version)
+    pub fn damaged_total(&self) -> u64 {
+        self.damaged_total
     }
 }
 
-impl View {
-    pub fn item(&self, key: &Key) -> Result<Option<Record>> {
-        self.get(Table::Items, key.raw())
-    }
-
-    pub fn items<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
-        let rows = self.range(Table::Items, span.start.raw(), Some(span.end.raw()));
-        rows.map(|row| row.map(|(key, record)| (Key::from_raw(&key), record)))
-    }
-}
-
-impl Store {
-    /// Points `key`, whose record is `old`, at a value that [`Store::take_entry`] placed. With the default place,
-    /// the value waits for repair.
+impl Items<'_> {
+    /// `place` is for the item's own blob. A blob that `old` has already stays where it is, unless it needs repair.
     pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, place: Place) {
-        let needs_repair = place.0 == Site::Nowhere;
-        self.replace(key, old, Some(Record { item, place, needs_repair }));
+        let kept = |blob| Some(old?.blobs().find(|&(other, _)| other == blob)?.1.clone());
+        let base = item.blobs().nth(1).map(|base| kept(base).unwrap_or_default());
+        let own = self.better(kept(item.blob()), place);
+        self.replace(key, old, Some(&Record { item, own, base }));
     }
 
-    /// Gives a place to the blob of `old` that has this version, and waits for repair.
-    pub fn supply(&mut self, key: &Key, old: &Record, version: oncekv_types::Version, place: Place) {
-        assert_eq!(old.item.version, version);
-        self.put(key, Some(old), old.item.clone(), place);
+    /// Offers a place for one of the record's blobs.
+    pub fn supply(&mut self, key: &Key, old: &Record, version: Version, place: Place) {
+        let slot = self.better(old.slot(version).cloned(), place);
+        self.replace(key, Some(old), Some(&old.with_slot(version, slot)));
     }
 
-    /// Whether any blob on this node waits for repair.
-    pub fn is_missing_any(&self) -> bool {
-        self.metrics.missing_values > 0
-    }
-
-    pub fn delete(&mut self, key: &Key, old: &Record) {
-        self.replace(key, Some(old), None);
-    }
-
-    /// Gives up a placed value that no key will point at.
-    pub fn discard(&mut self, place: Place) {
-        self.checkpoints.bury(place.extents());
-    }
-
-    pub(crate) fn replace(&mut self, key: &Key, old: Option<&Record>, new: Option<Record>) {
-        let (old_place, new_place) = (old.map(|old| &old.place), new.as_ref().map(|new| &new.place));
-        if old_place != new_place {
-            let dead = old_place.map_or(&[][..], Place::extents);
-            for &extent in dead {
-                self.space.detach(&mut self.index, extent);
+    fn better(&mut self, kept: Option<Slot>, offered: Place) -> Slot {
+        match kept {
+            Some(kept) if offered.is_nowhere() || !kept.needs_repair() => {
+                self.garbage.bury(offered.extents());
+                kept
             }
-            if !self.pins.hold(key, dead) {
-                self.checkpoints.bury(dead);
+            _ => Slot::new(offered, self.batch),
+        }
+    }
+
+    /// The key's record, if it still has the blob where it was located.
+    fn unchanged(&self, from: &Located) -> Result<Option<Record>> {
+        let record = self.index.view().item(&from.key)?;
+        Ok(record.filter(|record| record.slot(from.version).is_some_and(|slot| slot.is_at(&from.slot))))
+    }
+
+    /// Points at a synced copy of a blob, unless it has been overwritten or moved since it was located.
+    pub fn repoint(&mut self, from: &Located, to: Place) -> Result<()> {
+        match self.unchanged(from)? {
+            Some(old) => {
+                let new = old.with_slot(from.version, Slot::new(to, self.batch));
+                self.replace(&from.key, Some(&old), Some(&new));
             }
-            for &extent in new_place.map_or(&[][..], Place::extents) {
-                self.space.attach(&mut self.index, extent, key);
+            None => self.garbage.bury(to.extents()),
+        }
+        Ok(())
+    }
+
+    /// A blob that has died since it was located is not damaged: its blocks may have been written again.
+    pub fn mark_damaged(&mut self, blob: &Located, cause: &str) -> Result<()> {
+        let intact = |old: &Record| old.slot(blob.version).is_some_and(|slot| !slot.needs_repair());
+        let Some(old) = self.unchanged(blob)?.filter(intact) else { return Ok(()) };
+        let region = blob.place().extents().first().map(Extent::region);
+        tracing::warn!(key = ?blob.key, ?region, cause, "a value is damaged, and will be repaired from a peer");
+        self.health.damaged_total += 1;
+        let new = old.with_slot(blob.version, Slot { damaged: true, ..blob.slot.clone() });
+        self.replace(&blob.key, Some(&old), Some(&new));
+        Ok(())
+    }
+
+    pub fn replace(&mut self, key: &Key, old: Option<&Record>, new: Option<&Record>) {
+        for slot in only_in(old, new) {
+            for &extent in slot.place.extents() {
+                self.space.detach(extent);
+                // An extent is written again only after a checkpoint without it, so it can be withdrawn.
+                self.index.withdraw(Table::Extents, &format::extent_key(extent.segment, extent.offset_bytes));
+                self.garbage.bury_live(key, extent, slot.since_batch);
             }
         }
-        match (old.is_some_and(Record::needs_repair), new.as_ref().is_some_and(Record::needs_repair)) {
-            (false, true) => {
-                self.index.flip(Table::Damaged, key.raw(), true);
-                self.metrics.missing_values += 1;
-            }
-            (true, false) => {
-                self.index.flip(Table::Damaged, key.raw(), false);
-                self.metrics.missing_values -= 1;
-            }
-            _ => {}
+        for &extent in only_in(new, old).flat_map(|slot| slot.place.extents()) {
+            self.space.attach(extent);
+            list_extent(self.index, extent, key);
+        }
+        let missing = new.is_some_and(Record::needs_repair);
+        if missing != old.is_some_and(Record::needs_repair) {
+            self.index.flip(Table::Damaged, key.raw(), missing);
+            self.health.missing_keys =
+                if missing { self.health.missing_keys + 1 } else { self.health.missing_keys - 1 };
         }
         match new {
-            Some(record) => self.index.insert(Table::Items, key.raw(), &record),
+            Some(record) => self.index.insert(Table::Items, key.raw(), &RecordRow::from(record)),
             None => self.index.remove(Table::Items, key.raw()),
         }
     }
+}
 
-    /// The first keys in the span whose values wait for repair.
-    pub fn needing_repair(&self, span: &Span, limit: usize) -> Result<Vec<Key>> {
-        if self.metrics.missing_values == 0 {
-            return Ok(Vec::new());
-        }
-        let rows = self.view().range::<()>(Table::Damaged, span.start.raw(), Some(span.end.raw()));
-        rows.take(limit).map(|row| Ok(Key::from_raw(&row?.0))).collect()
-    }
+pub fn list_extent(index: &mut Index, extent: Extent, key: &Key) {
+    let row = ExtentRow { len_bytes: extent.len_bytes, key: key.raw().into() };
+    index.insert(Table::Extents, &format::extent_key(extent.segment, extent.offset_bytes), &row);
+}
 
-    /// Durable with the next checkpoint, together with every change made so far.
-    pub fn shelve(&mut self, shelf: Shelf, key: &[u8], value: &impl Serialize) {
-        self.index.insert(shelf.into(), key, value);
-    }
-
-    pub fn unshelve(&mut self, shelf: Shelf, key: &[u8]) {
-        self.index.remove(shelf.into(), key);
-    }
+/// The slots of `record` whose extents `other` doesn't have.
+fn only_in<'a>(record: Option<&'a Record>, other: Option<&'a Record>) -> impl Iterator<Item = &'a Slot> {
+    let slots = |record: Option<&'a Record>| record.into_iter().flat_map(Record::slots);
+    slots(record).filter(move |slot| slots(other).all(|other| other.place.extents() != slot.place.extents()))
 }

@@ -7,34 +7,49 @@
 //! are used again only after a checkpoint that no longer points at them, and once their readers have finished.
 //!
 //! Nothing here waits, spawns or reads a clock: see [`disk`].
+//!
+//! A module uses only those in the rows below its own.
+//!
+//! | Modules | What they own |
+//! |---|---|
+//! | `store`, `import`, `inspect` | Nothing: [`Store`] passes each call on to the owners |
+//! | `cleanup` | How far the scrub and sorting have got, and what space to give back |
+//! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
+//! | `garbage`, `read`, `rewrite` | Dead extents and pins; the cache and reads; copies being written |
+//! | `space` | The segments, their holes and their files |
+//! | `index`, `budget`, `checkpoint`, `room` | Changes to the index; the disk's time; when to checkpoint; who waits |
+//! | `format`, `jobs` | The bytes of records; the jobs under way |
+//! | `model`, [`disk`], `settings` | Nothing: plain values |
 
-mod audit;
-mod cache;
+mod budget;
 mod checkpoint;
 mod cleanup;
 pub mod disk;
+mod format;
+mod garbage;
+pub mod import;
 mod index;
 mod inspect;
 mod items;
+mod jobs;
 pub mod log;
-mod open;
-mod pins;
+mod model;
 mod read;
 mod rewrite;
 mod room;
-mod schema;
 mod settings;
 mod space;
 mod store;
 mod work;
 
+pub use budget::Duty;
+pub use format::Shelf;
+pub use garbage::PinId;
 pub use index::View;
 pub use inspect::Inspection;
-pub use items::{Place, Record};
-pub use pins::PinId;
-pub use read::{Located, Reading};
+pub use model::{Located, Place, Record};
+pub use read::Reading;
 pub use room::Room;
-pub use schema::Shelf;
 pub use settings::Settings;
 pub use store::{Finished, Store};
 

@@ -1,62 +1,100 @@
-//! Whether the disk has room for more values: now, soon, or not until something is deleted.
+//! Whether the disk has room for more blobs: now, soon, or not until something is deleted.
 
-use crate::{Store, space, store::Task};
+use crate::Settings;
+use oncekv_types::Moment;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Room {
     Now,
-    /// A new file or a checkpoint is on its way. Ask again after the next job ends.
+    /// A new file, a survey or a checkpoint is on its way. Ask again after the next job ends.
     Soon,
     Never,
 }
 
-impl Store {
-    /// Whether values that take `bytes` on disk can be appended. Only space that is already reserved counts, so
-    /// what is appended can always be written.
-    pub fn room(&mut self, bytes: u64) -> Room {
-        let needed = self.log.queued_bytes + bytes;
-        if needed as i64 <= self.space.totals().free {
-            return Room::Now;
-        }
-        if needed + self.settings.log_reserve_bytes / 4 > self.space.available_bytes() {
+/// The room that the disk may yet have.
+#[derive(Clone, Copy, Debug)]
+pub struct Prospects {
+    /// What is free, and what new files, checkpoints and broken pins can give.
+    pub prospect_bytes: u64,
+    /// With what may be out of reach: unapplied entries hold it, or it is too little for a file.
+    pub available_bytes: u64,
+}
+
+/// Remembers those who were told to wait.
+#[derive(Default)]
+pub struct Waiters {
+    /// The most that anyone was told to ask again for, since the last flush.
+    awaited_bytes: u64,
+    /// When someone was first told that, since more blocks last became ready.
+    short_since: Option<Moment>,
+    /// Since when this much has been out of prospect.
+    hopeless_since: Option<(Moment, u64)>,
+}
+
+impl Waiters {
+    pub fn awaited_bytes(&self) -> u64 {
+        self.awaited_bytes
+    }
+
+    /// For `bytes` that are not ready, beyond `promised_bytes`. `making_room` is whether a job that may bring more is
+    /// under way.
+    pub fn ask(
+        &mut self,
+        now: Moment,
+        (promised_bytes, bytes): (u64, u64),
+        prospects: Prospects,
+        making_room: bool,
+        settings: &Settings,
+    ) -> Room {
+        let needed_bytes = promised_bytes + bytes;
+        if needed_bytes + settings.log_reserve_bytes / 4 > prospects.available_bytes {
             return Room::Never;
         }
-        self.wanted_bytes = self.wanted_bytes.max(bytes);
-        self.short_since.get_or_insert(self.now);
-        if self.is_starved() { Room::Never } else { Room::Soon }
+        self.awaited_bytes = self.awaited_bytes.max(bytes);
+        self.short_since.get_or_insert(now);
+        // Entries that are applied meanwhile may yet free something.
+        let hopeless = needed_bytes > prospects.prospect_bytes
+            && now - self.hopeless_since.get_or_insert((now, needed_bytes)).0 > settings.stall_after;
+        if hopeless || (!making_room && self.has_waited_long(now, settings)) { Room::Never } else { Room::Soon }
     }
 
-    /// Space that counts as available may be out of reach: unapplied entries hold it, or it is too little for a file.
-    fn is_starved(&self) -> bool {
-        let frees_space = |task: &Task| matches!(task, Task::Resize(_) | Task::Checkpoint | Task::Sort(_));
-        self.short_since.is_some_and(|since| self.now - since > self.settings.stall_after)
-            && !self.tasks.values().any(frees_space)
+    pub fn has_waited_long(&self, now: Moment, settings: &Settings) -> bool {
+        self.short_since.is_some_and(|since| now - since > settings.stall_after)
     }
 
-    /// Whether those who were told [`Room::Soon`] since the last flush need more than a new file and a checkpoint
-    /// can give.
-    pub fn is_short_of_room(&self) -> bool {
-        let in_prospect = self.space.growable_bytes().max(0) + space::total_bytes(self.checkpoints.extents()) as i64;
-        (self.log.queued_bytes + self.wanted_bytes) as i64 > self.space.totals().free + in_prospect
+    pub fn on_more_ready(&mut self) {
+        self.short_since = None;
     }
 
-    /// How much new puts may take.
-    pub fn spare_bytes(&self) -> u64 {
-        // Entries that wait for a majority count too, or a range that can't commit would fill the disk with them.
-        let taken_bytes = self.log.queued_bytes + self.log.groups.held_bytes;
-        let spare = self.space.available_bytes().saturating_sub(taken_bytes + self.settings.log_reserve_bytes);
-        let at_hand = (self.space.totals().free as u64).saturating_sub(self.log.queued_bytes);
-        if self.checkpoints.has_failed() {
-            0
-        } else if self.is_starved() {
-            spare.min(at_hand)
-        } else {
-            spare
-        }
+    pub fn on_flush(&mut self, prospects: Prospects) {
+        self.awaited_bytes = 0;
+        self.hopeless_since.take_if(|(_, needed_bytes)| *needed_bytes <= prospects.prospect_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    const MIB: u64 = 1 << 20;
+
+    /// What a put of 2 MiB is told each second, while blocks keep trickling in.
+    fn answers(prospects: Prospects) -> [Room; 3] {
+        let (mut waiters, settings) = (Waiters::default(), Settings::new(128 * MIB));
+        [0, 1, 2].map(|seconds| {
+            waiters.on_more_ready();
+            waiters.on_flush(prospects);
+            waiters.ask(Moment::default() + Duration::from_secs(seconds), (0, 2 * MIB), prospects, true, &settings)
+        })
     }
 
-    /// Whether the disk has room beyond what writes under way may need.
-    pub fn has_room_for_repairs(&self) -> bool {
-        self.space.available_bytes() > self.settings.log_reserve_bytes / 2
+    #[test]
+    fn a_put_waits_only_for_room_that_is_in_prospect() {
+        let prospects =
+            |prospect, available| Prospects { prospect_bytes: prospect * MIB, available_bytes: available * MIB };
+        assert_eq!(answers(prospects(2, 9)), [Room::Soon; 3]);
+        assert_eq!(answers(prospects(1, 9)), [Room::Soon, Room::Soon, Room::Never]);
+        assert_eq!(answers(prospects(1, 1)), [Room::Never; 3]);
     }
 }

@@ -1,5 +1,6 @@
 //! Storage's sizes and paces. The defaults follow from the disk's capacity alone.
 
+use oncekv_types::{BLOCK_BYTES, Fingerprint};
 use std::time::Duration;
 
 const KIB: u64 = 1 << 10;
@@ -23,7 +24,7 @@ pub struct Settings {
     /// journal is half full.
     pub checkpoint_dead_bytes: u64,
     pub memtable_bytes: u64,
-    /// Index changes that only open scans still keep in memory.
+    /// What only open scans still keep in memory: index changes, and lists of dead extents.
     pub snapshot_bytes: u64,
     /// Recently written and read values.
     pub cache_bytes: u64,
@@ -38,6 +39,8 @@ pub struct Settings {
     pub sort_below_bytes: u64,
     /// The most that one step of cleanup reads and writes, unless a single value is larger.
     pub step_bytes: u64,
+    /// What copies from peers and sorting get, however busy the disk is.
+    pub least_copy_bytes_per_s: u64,
     pub scrub_bytes_per_s: u64,
     /// The pause between two rounds of the scrub.
     pub scrub_rest: Duration,
@@ -67,9 +70,16 @@ impl Settings {
             idle_bytes_per_s: MIB,
             sort_below_bytes: 32 * KIB,
             step_bytes: 2 * MIB,
+            least_copy_bytes_per_s: MIB / 4,
             scrub_bytes_per_s: (capacity_bytes / (14 * 24 * 3600)).max(4 * MIB),
             scrub_rest: Duration::from_secs(60),
             stall_after: Duration::from_millis(1500),
         }
+    }
+
+    /// The most room that a blob needs.
+    pub fn bytes_on_disk(&self, blob: Fingerprint) -> u64 {
+        let size_bytes = u64::from(blob.size_bytes);
+        if size_bytes <= self.inline_bytes { 0 } else { size_bytes.next_multiple_of(BLOCK_BYTES) }
     }
 }

@@ -187,7 +187,7 @@ pub struct DiskMetrics {
     /// Bytes of values that entered the log.
     #[n(10)]
     pub saved_bytes_total: u64,
-    /// Bytes written to the log and by cleanup and catch-up, with padding. The index is not counted.
+    /// Bytes written to the log and the index, and by cleanup and catch-up, with padding.
     #[n(11)]
     pub written_bytes_total: u64,
     #[n(12)]

@@ -1,6 +1,5 @@
 //! How a replica gets what the log can't give it: a whole range's difference, or single values.
 
-mod budget;
 mod catch_up;
 mod force;
 mod rejoin;

@@ -2,7 +2,6 @@
 //!
 //! A version's bytes never change, and each is checked against its fingerprint, so any node that has them will do.
 
-use super::budget::Budget;
 use crate::{
     cx::Cx,
     env::Env,
@@ -11,7 +10,7 @@ use crate::{
 };
 use futures_util::future::{Either, select};
 use oncekv_replication::Surroundings;
-use oncekv_storage::{Located, Room};
+use oncekv_storage::{Duty, Located, Room};
 use oncekv_types::{Key, Moment, NodeId, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
@@ -27,7 +26,6 @@ pub struct Repair {
 struct State {
     /// Nodes that keep values of ranges that they have left, and until when to ask them too for a missing one.
     former_members: BTreeMap<NodeId, Moment>,
-    budget: Budget,
     fetched_bytes: u64,
 }
 
@@ -37,11 +35,10 @@ impl Repair {
     }
 
     /// With `hurry`, clients are held up elsewhere until this node's copies are done.
-    pub fn on_tick(&self, replicas: &Replicas, env: &Env, hurry: bool) {
-        self.state.with(|state| {
-            state.former_members.retain(|_, until| env.now.moment < *until);
-            state.budget.on_tick(replicas, hurry, env.settings.least_copy_bytes_per_s);
-        });
+    pub fn on_tick(&self, replicas: &Replicas, env: &mut Env, hurry: bool) {
+        self.state.with(|state| state.former_members.retain(|_, until| env.now.moment < *until));
+        let leads = replicas.iter().any(|it| it.group().is_leader() && it.meter().per_second().write_bytes > 0.0);
+        env.store.set_duty(Duty { leads, hurry });
     }
 
     pub fn fetched_bytes(&self) -> u64 {
@@ -113,7 +110,7 @@ impl Repair {
             still_wanted()?;
             let chunk = self.next_chunk(&mut wanted);
             let bytes = chunk.iter().map(|located| u64::from(located.fingerprint.size_bytes)).sum();
-            while !self.state.with(|state| state.budget.begin(bytes)) {
+            while !self.cx.env(|env| env.store.begin_copy(bytes)) {
                 self.cx.tick().await;
             }
             let mut values = vec![None; chunk.len()];
@@ -122,7 +119,7 @@ impl Repair {
                 self.store(chunk, values).await
             };
             let copied = copied.await;
-            self.state.with(|state| state.budget.end(bytes));
+            self.cx.env(|env| env.store.end_copy());
             copied?;
         }
         Ok(())
@@ -169,8 +166,7 @@ impl Repair {
 
     /// Takes a chunk off the front. It holds all of each of its keys' values.
     fn next_chunk(&self, wanted: &mut Vec<Located>) -> Vec<Located> {
-        let most_bytes = self.cx.env(|env| 2 * env.settings.message_bytes);
-        let mut room_bytes = self.state.with(|state| state.budget.chunk_bytes(most_bytes)) as i64;
+        let mut room_bytes = self.cx.env(|env| env.store.copy_chunk_bytes(2 * env.settings.message_bytes)) as i64;
         let fits = |of_one_key: &&[Located]| {
             let fits = room_bytes > 0;
             room_bytes -= of_one_key.iter().map(|located| i64::from(located.fingerprint.size_bytes)).sum::<i64>();

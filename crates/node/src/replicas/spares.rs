@@ -6,7 +6,7 @@
 
 use super::table::{Notice, Replicas};
 use oncekv_replication::{Command, Proposal};
-use oncekv_storage::{Result, Store, log::batch::Entry};
+use oncekv_storage::{Result, Store, log::Entry};
 use oncekv_types::{Key, Version};
 
 /// Each with its place in the store's list. The last comes first, so that taking one moves none of the rest.

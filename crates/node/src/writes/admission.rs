@@ -116,11 +116,6 @@ impl Admission {
                 break;
             }
             let verdict = match round.judge(replicas, env, feeds, &waiting) {
-                Verdict::Wait
-                    if overdue && round.waits_for_room && waiting.value().is_some() && env.store.is_short_of_room() =>
-                {
-                    Verdict::End(Fate::Refused(Error::NoSpace))
-                }
                 Verdict::Wait | Verdict::Propose { .. } if overdue => Verdict::End(Fate::Refused(Error::Overloaded)),
                 verdict => verdict,
             };

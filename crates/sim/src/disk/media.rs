@@ -77,10 +77,6 @@ impl Media {
         self.files.get(&FileId::Journal).into_iter().flat_map(|file| file.blocks.iter().flatten().cloned()).collect()
     }
 
-    pub fn index_rows(&self) -> Vec<(Bytes, Bytes)> {
-        self.index.rows.clone().into_iter().collect()
-    }
-
     pub(super) fn usage(&self) -> Usage {
         Usage {
             free_bytes: self.room_bytes.saturating_sub(self.used_bytes()),

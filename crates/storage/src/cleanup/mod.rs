@@ -5,70 +5,109 @@
 //!    rewritten into key-sorted files. Sorted files that decay are merged with their key neighbours in the same way.
 //!
 //! Beside them, the [`scrub`] reads everything in turn, so that damage is found before it is needed.
+//!
+//! A step is three jobs: one searches the index, one reads the blobs that it found, and one writes them.
 
 mod release;
 mod scrub;
+mod search;
 mod sort;
 mod vacate;
 mod walk;
 
-use crate::{Located, Result, Settings, View};
-use oncekv_types::{Key, Moment, Span};
-pub use release::Release;
-pub use scrub::Scrub;
-pub use sort::Sorter;
-use std::time::Duration;
+use crate::{
+    Result, Settings,
+    budget::Budget,
+    index::View,
+    jobs::{Chore, Jobs},
+    model::Located,
+    space::{Demand, Space, Target},
+};
+use oncekv_types::{Key, Moment};
+use release::Release;
+use scrub::Scrub;
+use sort::Sorter;
 
-/// How hard clients are working the disk.
-pub struct Activity {
-    bytes: u64,
-    measured: Moment,
-    /// Smoothed over about a second.
-    bytes_per_s: u64,
-    last_busy: Moment,
-    idle: bool,
+/// What cleanup works with, borrowed for one call.
+pub struct Tools<'a> {
+    pub now: Moment,
+    pub settings: &'a Settings,
+    pub view: &'a View,
+    pub space: &'a mut Space,
+    pub budget: &'a mut Budget,
+    pub jobs: &'a mut Jobs,
+    pub demand: Demand,
+    /// What checkpoints are about to free.
+    pub dying_bytes: u64,
+    pub saved_bytes_total: u64,
 }
 
-impl Activity {
-    pub fn new(now: Moment) -> Self {
-        Self { bytes: 0, measured: now, bytes_per_s: 0, last_busy: now, idle: false }
-    }
-
-    pub fn add(&mut self, bytes: u64) {
-        self.bytes += bytes;
-    }
-
-    pub fn tick(&mut self, now: Moment, settings: &Settings) {
-        let elapsed = (now - self.measured).max(Duration::from_millis(1)).as_secs_f64();
-        let (latest, weight) = (std::mem::take(&mut self.bytes) as f64 / elapsed, (elapsed * 2.0).min(1.0));
-        self.bytes_per_s = (self.bytes_per_s as f64 * (1.0 - weight) + latest * weight) as u64;
-        self.measured = now;
-        if self.bytes_per_s > settings.idle_bytes_per_s {
-            self.last_busy = now;
-        }
-        self.idle = now - self.last_busy >= settings.idle_after;
+impl Tools<'_> {
+    /// Whether the log's holes can take this much beside what they are promised to.
+    fn has_holes_for(&self, bytes: u64) -> bool {
+        self.demand.promised_bytes + bytes <= self.space.ready_bytes()
     }
 }
 
-/// The next values on disk from `next` on, up to about `limit_bytes`. Moves `next` past them, to [`Key::END`] at last.
-fn window(view: &View, next: &mut Key, limit_bytes: u64) -> Result<Vec<Located>> {
-    const MAX_KEYS: usize = 512;
-    let (mut values, mut bytes) = (Vec::new(), 0);
-    let span = Span { start: std::mem::replace(next, Key::END), end: Key::END };
-    for (seen, row) in view.items(&span).enumerate() {
-        let (key, record) = row?;
-        if seen == MAX_KEYS || bytes >= limit_bytes {
-            *next = key;
-            break;
-        }
-        if !record.needs_repair && record.place.disk_bytes() > 0 {
-            bytes += record.place.disk_bytes();
-            values.push(record.locate(&key));
-        }
-    }
-    Ok(values)
+pub struct Cleanup {
+    release: Release,
+    sorter: Sorter,
+    scrub: Scrub,
 }
 
-fn disk_bytes<'a>(values: impl IntoIterator<Item = &'a Located>) -> u64 {
-    values.into_iter().map(|value| value.place.disk_bytes()).sum()
+impl Cleanup {
+    pub fn new(scrub_from: Key) -> Self {
+        Self { release: Release::default(), sorter: Sorter::default(), scrub: Scrub::new(scrub_from) }
+    }
+
+    pub fn scrub(&self) -> &Scrub {
+        &self.scrub
+    }
+
+    pub fn rewritten_bytes_total(&self) -> u64 {
+        self.sorter.rewritten_bytes_total()
+    }
+
+    /// Since when a put has waited for the file that is being made.
+    pub fn blocked_since(&self) -> Option<Moment> {
+        self.release.blocked_since()
+    }
+
+    /// Whether it has emptied a file since the last call, which only a checkpoint lets go of.
+    pub fn take_checkpoint_wish(&mut self) -> bool {
+        self.sorter.take_checkpoint_wish()
+    }
+
+    pub fn tick(&mut self, tools: &mut Tools) {
+        self.release.shed_surplus(self.sorter.is_sorting(), tools);
+        self.sorter.search(tools);
+        self.scrub.search(tools);
+    }
+
+    pub fn flush(&mut self, tools: &mut Tools) {
+        self.release.keep_ready(tools);
+    }
+
+    /// Returns the blobs to read. [`Cleanup::on_step_end`] must follow, unless there are none.
+    pub fn on_search(&mut self, chore: Chore, tools: &mut Tools) -> Result<Vec<Located>> {
+        match chore {
+            Chore::Scrub => self.scrub.on_search(tools),
+            Chore::Sort => self.sorter.on_search(tools),
+        }
+    }
+
+    /// Where to write the blobs that were read intact, if anywhere. They take at most `bytes`.
+    pub fn target(&mut self, chore: Chore, bytes: u64, tools: &mut Tools) -> Option<Target> {
+        match chore {
+            Chore::Scrub => None,
+            Chore::Sort => self.sorter.target(bytes, tools),
+        }
+    }
+
+    pub fn on_step_end(&mut self, chore: Chore, tools: &mut Tools) {
+        match chore {
+            Chore::Scrub => self.scrub.on_step_end(tools),
+            Chore::Sort => self.sorter.on_step_end(tools),
+        }
+    }
 }

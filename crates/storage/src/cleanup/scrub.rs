@@ -1,37 +1,62 @@
-//! Reads every value in turn, at a set pace. Reading is enough: it checks the value, and marks damage for repair.
+//! Reads every blob in turn, at a set pace. Reading is enough: it checks the blob, and marks damage for repair.
 
-use crate::{Result, Store, disk::JobId};
+use super::{
+    Tools,
+    search::{Page, disk_bytes, window},
+};
+use crate::{
+    Result,
+    budget::User,
+    disk::Output,
+    jobs::{Chore, Task},
+    model::Located,
+};
 use oncekv_types::{Key, Moment};
-use std::time::Duration;
 
 pub struct Scrub {
-    /// Kept across restarts, so that the last keys get their turn too.
-    pub next: Key,
-    pub reading: Option<JobId>,
+    next: Key,
+    search: Option<Output<Result<Page>>>,
+    reading: bool,
     not_before: Moment,
+    bytes_total: u64,
 }
 
 impl Scrub {
-    pub fn new(next: Key, now: Moment) -> Self {
-        Self { next, reading: None, not_before: now }
+    pub(super) fn new(next: Key) -> Self {
+        Self { next, search: None, reading: false, not_before: Moment::default(), bytes_total: 0 }
     }
-}
 
-impl Store {
-    pub(crate) fn scrub_some(&mut self) -> Result<()> {
-        if self.scrub.reading.is_some() || self.now < self.scrub.not_before || self.settings.scrub_bytes_per_s == 0 {
-            return Ok(());
+    /// It is kept across restarts, so that the last keys get their turn too.
+    pub fn next_key(&self) -> &Key {
+        &self.next
+    }
+
+    pub fn bytes_total(&self) -> u64 {
+        self.bytes_total
+    }
+
+    pub(super) fn search(&mut self, tools: &mut Tools) {
+        if self.search.is_none() && !self.reading && tools.now >= self.not_before && tools.budget.allows(User::Scrub) {
+            let (view, mut next, bytes) = (tools.view.clone(), self.next.clone(), tools.settings.scrub_bytes_per_s / 8);
+            let search = move || Ok((window(&view, &mut next, bytes)?, next));
+            self.search = Some(tools.jobs.work(Task::Search(Chore::Scrub), search).1);
         }
-        let bytes_per_s = self.settings.scrub_bytes_per_s;
-        let values = super::window(self.index.view(), &mut self.scrub.next, bytes_per_s / 8)?;
-        let bytes = super::disk_bytes(&values);
-        self.metrics.scrubbed_bytes_total += bytes;
-        self.scrub.not_before = self.now + Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
-        if self.scrub.next == Key::END {
-            self.scrub.next = Key::default();
-            self.scrub.not_before = self.now + self.settings.scrub_rest;
+    }
+
+    pub(super) fn on_search(&mut self, tools: &mut Tools) -> Result<Vec<Located>> {
+        let blobs;
+        (blobs, self.next) = self.search.take().expect("one was started").take()?;
+        if self.next == Key::END {
+            (self.next, self.not_before) = (Key::default(), tools.now + tools.settings.scrub_rest);
         }
-        self.scrub.reading = self.read_for_cleanup(values);
-        Ok(())
+        tools.budget.spend(User::Scrub, disk_bytes(&blobs));
+        self.bytes_total += disk_bytes(&blobs);
+        self.reading = !blobs.is_empty();
+        Ok(blobs)
+    }
+
+    pub(super) fn on_step_end(&mut self, tools: &mut Tools) {
+        self.reading = false;
+        self.search(tools);
     }
 }

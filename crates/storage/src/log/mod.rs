@@ -1,211 +1,280 @@
 //! The one log that all of a node's Raft groups share.
 //!
 //! Records wait in a queue, and leave it in batches. A batch is a header in the journal, which orders the
-//! records, and their values in whatever blocks were free; one round of syncs covers it all. Batches count as
+//! records, and their blobs in whatever blocks were free; one round of syncs covers it all. Batches count as
 //! synced strictly in order, so after a crash the log is a prefix of what was appended.
 
-pub mod batch;
-mod group;
-mod window;
-mod write;
+mod groups;
+mod journal;
+mod queue;
+pub(crate) mod replay;
 
-use crate::{Located, Place, Store, items::Site, space};
-use batch::{Note, Placed};
+pub use crate::model::{Batch, Entry, GroupLog, Note, Placed};
+use crate::{
+    Settings,
+    budget::Budget,
+    disk::Job,
+    format::Table,
+    garbage::Garbage,
+    index::Index,
+    jobs::{Jobs, Task},
+    model::{Extent, JournalPoint, Place},
+    read::Reads,
+    space::{Space, Target},
+};
 use bytes::Bytes;
-pub use group::{GroupLog, Groups};
-use oncekv_types::{Fingerprint, Key, Moment, Position, RangeId, Value, Version};
-use std::collections::{BTreeMap, HashMap, VecDeque};
+pub(crate) use groups::Groups;
+pub(crate) use journal::Journal;
+use oncekv_types::{Key, Moment, RangeId};
+pub use queue::{Lsn, NewEntry};
+use queue::{Queue, Queued};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-/// Counts the records appended since this start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Lsn(u64);
-
-/// A Raft entry. It replaces the group's entries from its index on.
-pub struct NewEntry {
-    pub position: Position,
-    /// The group's commit index, at most this entry's.
-    pub commit: u64,
-    pub command: Bytes,
-    /// The key that applying it will look up.
-    pub key: Option<Key>,
-    /// The room for it must have been checked with [`Store::room`].
-    pub value: Option<(Version, Value)>,
-}
-
-struct Queued {
-    note: Note,
-    key: Option<Key>,
-    /// A value that still needs its blocks.
-    value: Option<Value>,
-}
+/// Batches overlap when they are large, or when syncs are slow.
+const MAX_IN_FLIGHT: usize = 4;
+/// The least time from one batch to the next, while the first is still under way.
+const OVERLAP_AFTER: Duration = Duration::from_millis(2);
+/// Below this size the index stays in memory, and warming it would be wasted work.
+pub(crate) const WARM_ABOVE_BYTES: u64 = 64 << 20;
+/// What a record takes in memory, roughly.
+const RECORD_BYTES: u64 = 512;
 
 struct InFlight {
-    number: u64,
-    /// Where the journal goes on after it.
-    end_bytes: u64,
+    end: JournalPoint,
+    /// The last `appended` of them came from the queue, up to `last`.
+    notes: Vec<Note>,
+    appended: usize,
     last: Lsn,
-    /// Each with its place in the queue.
-    notes: Vec<(Lsn, Note)>,
     value_bytes: u64,
-    /// Its own values, and those of the batches that were ahead of it.
+    /// Its own blobs, and those of the batches that were ahead of it.
     load_bytes: u64,
     started: Moment,
     jobs_left: u8,
 }
 
-/// A point between two batches. Offsets count on past the journal's end, and wrap only when they are used.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct JournalPoint {
-    /// The batch before it.
-    pub batch: u64,
-    pub offset_bytes: u64,
-}
-
-#[derive(Default)]
-pub struct Log {
-    pub(crate) groups: Groups,
-    /// Tells this start's batches from any older bytes in the journal.
-    pub(crate) salt: u64,
-    queue: VecDeque<Queued>,
-    /// What the queued values will take on disk.
-    pub(crate) queued_bytes: u64,
+pub(crate) struct Log {
+    settings: Settings,
+    groups: Groups,
+    journal: Journal,
+    queue: Queue,
     /// Applied indexes, which ride along with the next batch.
     applied: BTreeMap<RangeId, u64>,
     in_flight: VecDeque<InFlight>,
-    unsynced_values: HashMap<Version, Value>,
     /// Records of dropped groups that are still on their way to the disk.
     void_through: BTreeMap<RangeId, Lsn>,
-    appended: Lsn,
     synced: Lsn,
-    head: JournalPoint,
-    pub(crate) synced_point: JournalPoint,
-    /// Where replay would start: the journal is in use from here to the head.
-    pub(crate) tail_bytes: u64,
-    pub(crate) pace: write::Pace,
-    window: window::Window,
+    started_at: Moment,
+    /// How many batches in a row had one record. Such a writer would wait for company that never comes.
+    lone_batches: u32,
+    /// Since when a batch has been due, and has had to wait for a checkpoint.
+    blocked_since: Option<Moment>,
+    batches_total: u64,
 }
 
 impl Log {
-    pub(crate) fn new(groups: Groups, salt: u64, point: JournalPoint) -> Self {
-        Self { groups, salt, head: point, synced_point: point, tail_bytes: point.offset_bytes, ..Self::default() }
+    pub fn new(settings: Settings, groups: Groups, journal: Journal) -> Self {
+        Self {
+            queue: Queue::new(settings.clone()),
+            settings,
+            groups,
+            journal,
+            applied: BTreeMap::new(),
+            in_flight: VecDeque::new(),
+            void_through: BTreeMap::new(),
+            synced: Lsn::default(),
+            started_at: Moment::default(),
+            lone_batches: 0,
+            blocked_since: None,
+            batches_total: 0,
+        }
     }
 
-    pub(crate) fn unsynced_value(&self, version: Version) -> Option<&Value> {
-        self.unsynced_values.get(&version)
+    pub fn groups(&self) -> &Groups {
+        &self.groups
     }
 
-    pub(crate) fn waiting_since(&self) -> Option<Moment> {
-        self.in_flight.front().map(|batch| batch.started).or(self.pace.blocked_since)
+    pub fn journal(&self) -> &Journal {
+        &self.journal
     }
 
-    pub(crate) fn in_flight_places(&self) -> impl Iterator<Item = &Place> {
-        self.in_flight.iter().flat_map(|batch| &batch.notes).filter_map(|(_, note)| Some(&note.value()?.place))
+    pub fn synced(&self) -> Lsn {
+        self.synced
+    }
+
+    /// What the queued blobs may take on disk.
+    pub fn queued_bytes(&self) -> u64 {
+        self.queue.disk_bytes()
+    }
+
+    pub fn saved_bytes_total(&self) -> u64 {
+        self.queue.saved_bytes_total()
+    }
+
+    pub fn batches_total(&self) -> u64 {
+        self.batches_total
+    }
+
+    pub fn waiting_since(&self) -> Option<Moment> {
+        self.in_flight.front().map(|batch| batch.started).or(self.blocked_since)
     }
 
     fn in_flight_bytes(&self) -> u64 {
         self.in_flight.iter().map(|batch| batch.value_bytes).sum()
     }
 
-    fn push(&mut self, queued: Queued) -> Lsn {
-        self.queue.push_back(queued);
-        self.appended.0 += 1;
-        self.appended
+    pub fn is_backlogged(&self, more_bytes: u64, window_bytes: u64) -> bool {
+        self.queued_bytes() + self.in_flight_bytes() + more_bytes > window_bytes
+            || self.queue.appended().since(self.synced) * RECORD_BYTES > self.settings.backlog_bytes
     }
-}
 
-fn locate(entry: &batch::Entry, key: &Key, version: Version) -> Option<Located> {
-    let Placed { fingerprint, place, .. } = entry.value.as_ref().filter(|placed| placed.version == version)?.clone();
-    Some(Located { key: key.clone(), version, fingerprint, place })
-}
+    /// Those of entries that are being written, or have been and are not taken yet.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        let writing = self.in_flight.iter().flat_map(|batch| &batch.notes).flat_map(Note::extents);
+        writing.copied().chain(self.groups.held_extents())
+    }
 
-impl Store {
-    /// Appends the group's term, vote and whatever else must be durable with them.
     pub fn append_ballot(&mut self, range: RangeId, ballot: Bytes) -> Lsn {
-        self.log.push(Queued { note: Note::Ballot { range, ballot }, key: None, value: None })
+        self.queue.push_ballot(range, ballot)
     }
 
     pub fn append_entry(&mut self, range: RangeId, entry: NewEntry) -> Lsn {
-        let NewEntry { position, commit, command, key, value } = entry;
-        let mut unplaced = None;
-        let placed = value.map(|(version, value)| {
-            self.metrics.saved_bytes_total += value.size_bytes();
-            self.activity.add(value.size_bytes());
-            self.log.queued_bytes += self.bytes_on_disk(value.fingerprint());
-            self.log.unsynced_values.insert(version, value.clone());
-            let (fingerprint, inline) = (value.fingerprint(), self.inline(&value));
-            unplaced = inline.is_none().then_some(value);
-            Placed { version, fingerprint, place: inline.unwrap_or_default() }
-        });
-        let entry = batch::Entry { position, command, value: placed };
-        self.log.push(Queued { note: Note::Entry { range, commit, entry }, key, value: unplaced })
+        self.queue.push_entry(range, entry)
     }
 
-    /// Every record up to this one is durable.
-    pub fn synced(&self) -> Lsn {
-        self.log.synced
-    }
-
-    /// Whether too much waits for the disk, with `more_bytes` that are about to. Callers then stop appending.
-    pub fn is_backlogged(&self, more_bytes: u64) -> bool {
-        /// What a record takes in memory, roughly.
-        const RECORD_BYTES: u64 = 512;
-        let (log, most_bytes) = (&self.log, self.settings.backlog_bytes);
-        let value_bytes = log.queued_bytes + log.in_flight_bytes() + more_bytes;
-        value_bytes > log.window.bytes(most_bytes) || (log.appended.0 - log.synced.0) * RECORD_BYTES > most_bytes
-    }
-
-    /// What is durable of each group, less the entries that have been taken.
-    pub fn groups(&self) -> &BTreeMap<RangeId, GroupLog> {
-        self.log.groups.all()
-    }
-
-    /// Hands over a synced entry's value, for the caller to [`Store::put`] or [`Store::discard`] at once.
     pub fn take_entry(&mut self, range: RangeId, index: u64) -> Place {
-        self.log.applied.insert(range, index);
-        self.log.groups.take(range, index)
+        self.applied.insert(range, index);
+        self.groups.take(range, index)
     }
 
-    /// The entries that were dropped with a value. Each keeps it, across restarts, until it is taken.
-    pub fn spares(&self) -> &[batch::Entry] {
-        &self.log.groups.spares
-    }
-
-    /// Like [`Store::take_entry`]. The last spare moves to `at`.
     pub fn take_spare(&mut self, at: usize) -> Place {
-        self.log.groups.take_spare(at)
+        self.groups.take_spare(at)
     }
 
-    /// Where the value of a synced entry that has not been taken is.
-    pub fn locate_entry(&self, range: RangeId, index: u64, key: &Key, version: Version) -> Option<Located> {
-        locate(self.groups().get(&range)?.entry(index)?, key, version)
-    }
-
-    pub fn locate_spare(&self, key: &Key, version: Version) -> Option<Located> {
-        self.spares().iter().find_map(|entry| locate(entry, key, version))
-    }
-
-    /// Makes spares of the group's entries up to `index`. None of its records may be unsynced.
     pub fn drop_entries(&mut self, range: RangeId, index: u64) {
-        self.log.groups.drop_entries(range, index);
+        self.groups.drop_entries(range, index);
     }
 
-    /// Forgets the group, as of the next checkpoint.
     pub fn drop_group(&mut self, range: RangeId) {
-        self.drop_entries(range, u64::MAX);
-        self.log.groups.remove(range);
-        self.log.applied.remove(&range);
-        self.log.void_through.insert(range, self.log.appended);
+        self.groups.drop_entries(range, u64::MAX);
+        self.groups.remove(range);
+        self.applied.remove(&range);
+        self.void_through.insert(range, self.queue.appended());
     }
 
-    pub(crate) fn inline(&self, value: &Value) -> Option<Place> {
-        (value.size_bytes() <= self.settings.inline_bytes).then(|| Place(Site::Inline(value.bytes().clone())))
+    pub fn save(&mut self, index: &mut Index) {
+        self.groups.save(index);
     }
 
-    /// The room that a value needs.
-    pub fn bytes_on_disk(&self, value: Fingerprint) -> u64 {
-        match u64::from(value.size_bytes) {
-            size_bytes if size_bytes <= self.settings.inline_bytes => 0,
-            size_bytes => space::bytes(space::blocks(size_bytes)),
+    pub fn on_checkpoint(&mut self, replay_from: JournalPoint) {
+        self.journal.on_checkpoint(replay_from);
+    }
+
+    /// `spacing` is the least time between two batches that are not large.
+    pub fn next_batch_at(&self, spacing: Duration) -> Option<Moment> {
+        let spacing = match self.in_flight.len() {
+            _ if self.queue.is_empty() => return None,
+            MAX_IN_FLIGHT.. => return None,
+            _ if self.queued_bytes() >= self.settings.batch_bytes / 4 => Duration::ZERO,
+            0 if self.lone_batches >= 2 => Duration::ZERO,
+            0 => spacing,
+            _ => spacing.max(OVERLAP_AFTER),
+        };
+        Some(self.started_at + spacing)
+    }
+
+    /// Starts those that are due, unless the index or the journal needs a checkpoint first.
+    pub fn start_batches(
+        &mut self,
+        now: Moment,
+        index_is_behind: bool,
+        budget: &Budget,
+        space: &mut Space,
+        jobs: &mut Jobs,
+    ) {
+        while self.next_batch_at(budget.thrift().spacing()).is_some_and(|at| at <= now) {
+            if index_is_behind || self.journal.is_full() {
+                self.blocked_since.get_or_insert(now);
+                break;
+            }
+            self.blocked_since = None;
+            self.start_batch(now, space, jobs);
         }
     }
+
+    fn start_batch(&mut self, now: Moment, space: &mut Space, jobs: &mut Jobs) {
+        let (number, queued_before) = (self.journal.head().batch + 1, self.queued_bytes());
+        let riders = std::mem::take(&mut self.applied);
+        let (queued, last) =
+            self.queue.take_batch(self.journal.header_bytes().saturating_sub(20 * riders.len() as u64));
+        let (appended, value_bytes) = (queued.len(), queued_before - self.queued_bytes());
+
+        let mut jobs_left = 1;
+        if space.usage().index_bytes > WARM_ABOVE_BYTES {
+            let keys = index_keys(queued.iter().filter_map(|queued| queued.key.as_ref()));
+            for keys in keys.chunks(keys.len().div_ceil(8).max(16)) {
+                jobs.start(Job::Warm(keys.to_vec()), Task::Batch(number));
+                jobs_left += 1;
+            }
+        }
+
+        let blobs = Vec::from_iter(queued.iter().filter_map(|queued| queued.unplaced.as_ref()));
+        let (places, mut runs) = space.allocate(&blobs, Target::Holes);
+        let mut places = places.into_iter();
+        let riders = riders.into_iter().map(|(range, index)| Note::Applied { range, index });
+        let notes = riders.chain(queued.into_iter().map(|queued: Queued| queued.into_note(&mut places))).collect();
+        let batch = Batch { number, synced: self.journal.synced().batch, notes };
+        runs.push(self.journal.append(&batch));
+        jobs.start(Job::Write(runs), Task::Batch(number));
+
+        self.in_flight.push_back(InFlight {
+            end: self.journal.head(),
+            notes: batch.notes,
+            appended,
+            last,
+            value_bytes,
+            load_bytes: self.in_flight_bytes() + value_bytes,
+            started: now,
+            jobs_left,
+        });
+        self.lone_batches = if appended == 1 { self.lone_batches.saturating_add(1) } else { 0 };
+        self.started_at = now;
+        self.batches_total += 1;
+    }
+
+    /// One of a batch's jobs has ended. Returns whether more records are synced.
+    pub fn on_job(
+        &mut self,
+        now: Moment,
+        number: u64,
+        budget: &mut Budget,
+        reads: &mut Reads,
+        garbage: &mut Garbage,
+    ) -> bool {
+        self.in_flight.iter_mut().find(|batch| batch.end.batch == number).expect("it is in flight").jobs_left -= 1;
+        let before = self.synced;
+        while let Some(batch) = self.in_flight.pop_front_if(|batch| batch.jobs_left == 0) {
+            let riders = batch.notes.len() - batch.appended;
+            for note in batch.notes.into_iter().skip(riders) {
+                self.synced = self.synced.next();
+                note.value().into_iter().for_each(|value| reads.on_sync(value.version));
+                match self.void_through.get(&note.range()).is_some_and(|&void| self.synced <= void) {
+                    true => garbage.bury(note.extents()),
+                    false => garbage.bury(&self.groups.fold(note)),
+                }
+            }
+            assert_eq!(self.synced, batch.last);
+            budget.on_batch(batch.load_bytes, now - batch.started);
+            self.journal.on_sync(batch.end);
+        }
+        self.void_through.retain(|_, void| *void > self.synced);
+        self.synced > before
+    }
+}
+
+/// For [`Job::Warm`].
+pub(crate) fn index_keys<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Vec<Bytes> {
+    keys.into_iter().map(|key| Table::Items.key(key.raw())).collect()
 }

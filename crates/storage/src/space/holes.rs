@@ -1,65 +1,77 @@
 //! The free blocks of one segment.
 
+use crate::model::{BLOCK, padded};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Runs of blocks, as first block and length. Neighbours are always joined.
+/// Runs of whole blocks, as offset and length in bytes. Neighbours are always joined.
 #[derive(Default)]
 pub struct Holes {
-    by_start: BTreeMap<u32, u32>,
+    by_offset: BTreeMap<u32, u32>,
     by_length: BTreeSet<(u32, u32)>,
+    total_bytes: u32,
 }
 
 impl Holes {
-    /// What `taken`, in any order, leaves of a segment.
-    pub fn around(mut taken: Vec<(u32, u32)>, segment_blocks: u32) -> Self {
+    /// The blocks of a segment that `taken`, in any order, doesn't touch.
+    pub fn around(mut taken: Vec<(u32, u32)>, segment_bytes: u32) -> Self {
         taken.sort_unstable();
         let (mut holes, mut next) = (Self::default(), 0);
-        for (start, blocks) in taken.into_iter().chain([(segment_blocks, 0)]) {
-            if next < start.min(segment_blocks) {
-                holes.add(next, start.min(segment_blocks) - next);
+        for (offset, len) in taken.into_iter().chain([(segment_bytes, 0)]) {
+            let end = offset.min(segment_bytes) / BLOCK * BLOCK;
+            if next < end {
+                holes.insert(next, end - next);
             }
-            next = next.max(start + blocks);
+            next = next.max(padded(offset + len));
         }
         holes
     }
 
-    pub fn add(&mut self, mut start: u32, mut blocks: u32) {
-        if let Some((&before, &length)) = self.by_start.range(..start + blocks).next_back() {
-            assert!(before + length <= start, "blocks {start}+{blocks} overlap the hole {before}+{length}");
-            if before + length == start {
-                (start, blocks) = (before, blocks + self.remove(before));
+    pub fn add(&mut self, mut offset: u32, mut len: u32) {
+        if let Some((&before, &length)) = self.by_offset.range(..offset + len).next_back() {
+            assert!(before + length <= offset, "bytes {offset}+{len} overlap the hole {before}+{length}");
+            if before + length == offset {
+                (offset, len) = (before, len + self.remove(before));
             }
         }
-        if self.by_start.contains_key(&(start + blocks)) {
-            blocks += self.remove(start + blocks);
+        if self.by_offset.contains_key(&(offset + len)) {
+            len += self.remove(offset + len);
         }
-        self.by_start.insert(start, blocks);
-        self.by_length.insert((blocks, start));
+        self.insert(offset, len);
     }
 
-    fn remove(&mut self, start: u32) -> u32 {
-        let blocks = self.by_start.remove(&start).expect("the hole was just looked up");
-        self.by_length.remove(&(blocks, start));
-        blocks
+    fn insert(&mut self, offset: u32, len: u32) {
+        self.by_offset.insert(offset, len);
+        self.by_length.insert((len, offset));
+        self.total_bytes += len;
     }
 
-    pub fn largest(&self) -> u32 {
-        self.by_length.last().map_or(0, |&(blocks, _)| blocks)
+    fn remove(&mut self, offset: u32) -> u32 {
+        let len = self.by_offset.remove(&offset).expect("the hole was just looked up");
+        self.by_length.remove(&(len, offset));
+        self.total_bytes -= len;
+        len
     }
 
-    /// The front of the smallest hole that fits, or else all of the largest.
+    pub fn longest(&self) -> u32 {
+        self.by_length.last().map_or(0, |&(len, _)| len)
+    }
+
+    pub fn total_bytes(&self) -> u32 {
+        self.total_bytes
+    }
+
+    /// The front of the shortest hole that fits, or else all of the longest.
     pub fn take(&mut self, wanted: u32) -> Option<(u32, u32)> {
-        let &(blocks, start) = self.by_length.range((wanted, 0)..).next().or(self.by_length.last())?;
-        self.remove(start);
-        if blocks > wanted {
-            self.add(start + wanted, blocks - wanted);
+        let &(len, offset) = self.by_length.range((wanted, 0)..).next().or(self.by_length.last())?;
+        self.remove(offset);
+        if len > wanted {
+            self.insert(offset + wanted, len - wanted);
         }
-        Some((start, blocks.min(wanted)))
+        Some((offset, len.min(wanted)))
     }
 
-    #[cfg(test)]
-    fn iter(&self) -> impl Iterator<Item = (u32, u32)> + '_ {
-        self.by_start.iter().map(|(&start, &blocks)| (start, blocks))
+    pub fn iter(&self) -> impl Iterator<Item = (u32, u32)> + '_ {
+        self.by_offset.iter().map(|(&offset, &len)| (offset, len))
     }
 }
 
@@ -67,26 +79,36 @@ impl Holes {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_freed_run_joins_both_its_neighbours() {
-        let mut holes = Holes::around(vec![(8, 2), (2, 3)], 12);
-        assert_eq!(holes.iter().collect::<Vec<_>>(), [(0, 2), (5, 3), (10, 2)]);
-        holes.add(2, 3);
-        assert_eq!(holes.iter().collect::<Vec<_>>(), [(0, 8), (10, 2)]);
+    fn around(taken: &[(u32, u32)], blocks: u32) -> Holes {
+        Holes::around(taken.iter().map(|(first, count)| (first * BLOCK, count * BLOCK)).collect(), blocks * BLOCK)
+    }
+
+    fn in_blocks(holes: impl IntoIterator<Item = (u32, u32)>) -> Vec<(u32, u32)> {
+        holes.into_iter().map(|(offset, len)| (offset / BLOCK, len / BLOCK)).collect()
     }
 
     #[test]
-    fn a_value_takes_the_tightest_hole_or_else_the_largest() {
-        let mut holes = Holes::around(vec![(6, 1), (10, 1)], 13);
-        assert_eq!(holes.take(3), Some((7, 3)));
-        assert_eq!(holes.take(9), Some((0, 6)));
-        assert_eq!(holes.take(1), Some((11, 1)));
-        assert_eq!(holes.take(4), Some((12, 1)));
-        assert_eq!(holes.take(1), None);
+    fn a_freed_run_joins_both_its_neighbours() {
+        let mut holes = around(&[(8, 2), (2, 3)], 12);
+        assert_eq!(in_blocks(holes.iter()), [(0, 2), (5, 3), (10, 2)]);
+        holes.add(2 * BLOCK, 3 * BLOCK);
+        assert_eq!((in_blocks(holes.iter()), holes.total_bytes()), (vec![(0, 8), (10, 2)], 10 * BLOCK));
+    }
+
+    #[test]
+    fn a_value_takes_the_tightest_hole_or_else_the_longest() {
+        let mut holes = around(&[(6, 1), (10, 1)], 13);
+        let taken = [3, 9, 1, 4, 1].map(|blocks| holes.take(blocks * BLOCK));
+        assert_eq!(in_blocks(taken.into_iter().flatten()), [(7, 3), (0, 6), (11, 1), (12, 1)]);
     }
 
     #[test]
     fn extents_past_the_end_of_a_truncated_file_free_nothing() {
-        assert_eq!(Holes::around(vec![(3, 4), (9, 2)], 5).iter().collect::<Vec<_>>(), [(0, 3)]);
+        assert_eq!(in_blocks(around(&[(3, 4), (9, 2)], 5).iter()), [(0, 3)]);
+    }
+
+    #[test]
+    fn a_block_with_one_live_byte_is_no_hole() {
+        assert_eq!(in_blocks(Holes::around(vec![(2 * BLOCK - 1, 2)], 4 * BLOCK).iter()), [(0, 1), (3, 1)]);
     }
 }

@@ -1,219 +1,236 @@
-//! Accounts for every block of every segment, in memory that grows with segments and not with values.
+//! Accounts for every byte of every segment.
 //!
-//! A block is *live* while the index points at it, and *busy* while something else holds it: a write, an unapplied
-//! entry, a scan, or the last checkpoint. Otherwise it is *free*, or spent if its segment is retired. Live extents
-//! are listed in the index, so a segment's holes are worked out only when it is opened for writing.
+//! An extent is *live* while the index points at it, and *busy* while something else holds it: a write, an unapplied
+//! entry, a snapshot, or the last checkpoint. Otherwise it is dead, and a block that is all dead is *free*. Live
+//! extents are listed in the index, so a segment's holes are worked out only just before it is written to.
 
 mod allocate;
-mod extent;
+mod files;
 mod holes;
-mod resize;
-mod segment;
+mod open;
+mod segments;
+mod survey;
 
 use crate::{
     Result, Settings,
-    disk::{SegmentId, Usage},
+    disk::{FileInfo, JobId, Run, SegmentId, SegmentKind, Usage},
     index::{Index, View},
-    schema::{self, Table},
+    jobs::Jobs,
+    model::{Extent, Place, Site},
 };
-pub use allocate::runs;
-pub use extent::{Extent, blocks, bytes, live_extents, total_bytes};
+use bytes::Bytes;
+use files::Files;
 use holes::Holes;
-use oncekv_types::Key;
-pub use resize::Resize;
-pub use segment::{ROOMY_PERCENT, Segment, Totals};
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+pub use open::Demand;
+use open::OpenSegments;
+pub use segments::{Segment, Segments, State, Totals};
+
+/// Where blobs should go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// Any free blocks. [`Space::ready_bytes`] must cover them.
+    Holes,
+    /// The sorted file being filled, in order. [`Space::sorted_room_bytes`] must cover them.
+    Sorted,
+}
 
 pub struct Space {
     settings: Settings,
-    segments: BTreeMap<SegmentId, Segment>,
-    totals: Totals,
-    /// So that no step has to look at every segment.
-    by_emptiness: BTreeSet<(u8, Reverse<SegmentId>)>,
-    retired: BTreeSet<SegmentId>,
-    /// Segments whose live count has changed since the last checkpoint.
-    changed: BTreeSet<SegmentId>,
-    busy: BTreeSet<Extent>,
-    /// The segments that the log writes to, oldest first.
-    open: Vec<(SegmentId, Holes)>,
-    /// The sorted file being filled, from front to back.
-    sorted: Option<SegmentId>,
-    /// Spent blocks that the file system hasn't been given back yet.
-    unpunched: BTreeMap<SegmentId, Holes>,
-    /// Retired segments from before this start, which may hold spent blocks.
-    unsurveyed: Vec<SegmentId>,
-    emptied: BTreeSet<SegmentId>,
-    next_number: u32,
-    pub usage: Usage,
+    segments: Segments,
+    open: OpenSegments,
+    files: Files,
+    /// The unwritten end of the sorted file being filled.
+    sorted: Option<Extent>,
 }
 
 impl Space {
-    /// `files` gives each segment's size and backed blocks, and `held` the extents of unapplied entries.
-    pub fn open(settings: Settings, view: &View, files: &[(SegmentId, u32, u32)], held: &[Extent]) -> Result<Self> {
-        let mut segments = BTreeMap::<SegmentId, Segment>::new();
-        let mut recorded_sizes = BTreeMap::new();
-        for row in view.range::<(SegmentId, u32, u32)>(Table::Segments, &[], None) {
-            let (_, (id, size, live)) = row?;
-            segments.entry(id).or_default().live = live;
-            recorded_sizes.insert(id, size);
-        }
-        for &(id, size, backed) in files {
-            let segment = segments.entry(id).or_default();
-            (segment.size, segment.backed) = (size, backed.min(size));
-        }
-        for extent in held {
-            segments.entry(extent.segment).or_default().busy += extent.blocks;
-            let size = recorded_sizes.entry(extent.segment).or_default();
-            *size = (extent.start + extent.blocks).max(*size);
-        }
-        let (mut totals, mut unsurveyed, mut emptied) =
-            (Totals { roomy_percent: ROOMY_PERCENT, ..Totals::default() }, Vec::new(), BTreeSet::new());
-        for (&id, segment) in &mut segments {
-            let truncated = recorded_sizes.get(&id).is_some_and(|&size| segment.size < size);
-            let whole = !truncated && segment.size > 0 && segment.backed == segment.size;
-            segment.retired = !whole;
-            let taken = segment.live + segment.busy;
-            if !segment.retired {
-                segment.free = segment.size - taken;
-            } else if taken == 0 {
-                emptied.insert(id);
-            } else if segment.backed > taken {
-                unsurveyed.push(id);
-            }
-            // A truncated file must look truncated at the next start too.
-            segment.size = segment.size.max(recorded_sizes.get(&id).copied().unwrap_or(0));
-            totals.add(segment, 1);
-        }
-        Ok(Self {
-            settings,
-            by_emptiness: segments
-                .iter()
-                .filter_map(|(&id, segment)| Some((segment.emptiness()?, Reverse(id))))
-                .collect(),
-            retired: segments.iter().filter(|(_, segment)| segment.retired).map(|(&id, _)| id).collect(),
-            next_number: segments.keys().next_back().map_or(1, |id| id.number + 1),
-            segments,
-            totals,
-            changed: BTreeSet::new(),
-            busy: held.iter().copied().collect(),
-            open: Vec::new(),
-            sorted: None,
-            unpunched: BTreeMap::new(),
-            unsurveyed,
-            emptied,
-            usage: Usage::default(),
-        })
+    /// `held` are the extents of unapplied entries.
+    pub fn load(settings: Settings, view: &View, files: &[FileInfo], held: &[Extent]) -> Result<Self> {
+        let segments = Segments::load(view, files, held)?;
+        let files = Files::new(settings.clone(), &segments);
+        Ok(Self { settings, segments, open: OpenSegments::default(), files, sorted: None })
     }
 
-    pub fn totals(&self) -> Totals {
-        self.totals
+    pub fn save(&mut self, index: &mut Index) {
+        self.segments.save(index);
     }
 
-    pub fn segments(&self) -> &BTreeMap<SegmentId, Segment> {
+    pub fn segments(&self) -> &Segments {
         &self.segments
     }
 
-    pub fn set_roomy_percent(&mut self, roomy_percent: u8) {
-        if roomy_percent != self.totals.roomy_percent {
-            self.totals = Totals { roomy_percent, ..Totals::default() };
-            self.segments.values().for_each(|segment| self.totals.add(segment, 1));
+    pub fn totals(&self) -> Totals {
+        self.segments.totals()
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.files.usage()
+    }
+
+    pub fn tick(&mut self, usage: Usage, roomy_percent: u8) {
+        self.files.set_usage(usage);
+        self.segments.set_roomy_percent(roomy_percent);
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.files.used_bytes(&self.segments)
+    }
+
+    /// What new files may still take. Negative if the index's reserve has been eaten into.
+    pub fn growable_bytes(&self) -> i64 {
+        self.files.growable_bytes(&self.segments)
+    }
+
+    pub fn usual_segment_bytes(&self) -> u64 {
+        self.files.usual_segment_bytes(&self.segments)
+    }
+
+    /// What is neither live nor out of reach: free, about to be, or still with the file system.
+    pub fn available_bytes(&self) -> u64 {
+        let totals = self.totals();
+        (totals.backed - totals.live - totals.stranded + self.growable_bytes()).max(0) as u64
+    }
+
+    /// What can be allocated right now.
+    pub fn ready_bytes(&self) -> u64 {
+        self.open.free_bytes()
+    }
+
+    /// The holes that are known in a segment, as offset and length.
+    pub fn known_holes(&self, id: SegmentId) -> impl Iterator<Item = (u32, u32)> {
+        self.open.holes(id).into_iter().flat_map(Holes::iter)
+    }
+
+    /// Places for the blobs, which become busy, and the writes that put them there.
+    pub fn allocate(&mut self, blobs: &[&Bytes], target: Target) -> (Vec<Place>, Vec<Run>) {
+        let sizes = Vec::from_iter(blobs.iter().map(|blob| blob.len() as u32));
+        let places = match target {
+            Target::Holes => allocate::in_holes(&mut self.open, &sizes),
+            Target::Sorted => {
+                let room = self.sorted.as_mut().expect("room was checked");
+                let places = allocate::in_order(*room, &sizes);
+                let filled_bytes = places.last().map_or(room.offset_bytes, |last| last[0].end_bytes());
+                *room = Extent::between(room.segment, filled_bytes, room.end_bytes());
+                places
+            }
+        };
+        places.iter().flatten().for_each(|&extent| self.segments.hold(extent));
+        let runs = allocate::runs(blobs.iter().copied().zip(&places));
+        (places.into_iter().map(|extents| Place(Site::Extents(extents))).collect(), runs)
+    }
+
+    /// A busy extent becomes live.
+    pub fn attach(&mut self, extent: Extent) {
+        self.segments.attach(extent);
+    }
+
+    /// A live extent becomes busy.
+    pub fn detach(&mut self, extent: Extent) {
+        self.segments.detach(extent);
+    }
+
+    /// Busy extents that lie side by side, in order, become dead.
+    pub fn release(&mut self, run: &[Extent]) {
+        run.iter().for_each(|&extent| self.segments.release(extent));
+        let whole = Extent::between(run[0].segment, run[0].offset_bytes, run[run.len() - 1].end_bytes());
+        match (whole.own_blocks(), self.segments[whole.segment].state) {
+            (Some(blocks), State::InUse) => self.open.on_release(blocks),
+            (Some(blocks), State::Retired) => self.files.on_release(blocks),
+            (None, _) | (_, State::Reserved) => {}
         }
     }
 
-    pub fn retired(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
-        self.retired.iter().map(|&id| (id, &self.segments[&id]))
-    }
-
-    /// The segments with blocks free for the log, emptiest first, each with that percentage.
-    fn emptiest(&self) -> impl Iterator<Item = (u8, SegmentId)> {
-        self.by_emptiness.iter().rev().map(|&(emptiness, Reverse(id))| (emptiness, id))
-    }
-
-    pub fn busy(&self) -> &BTreeSet<Extent> {
-        &self.busy
-    }
-
-    fn update(&mut self, id: SegmentId, change: impl FnOnce(&mut Segment)) {
-        let segment = self.segments.get_mut(&id).unwrap_or_else(|| panic!("{id:?} is gone, yet still in use"));
-        let before = *segment;
-        change(segment);
-        self.totals.add(&before, -1);
-        self.totals.add(segment, 1);
-        if before.emptiness() != segment.emptiness() {
-            before.emptiness().map(|emptiness| self.by_emptiness.remove(&(emptiness, Reverse(id))));
-            self.by_emptiness.extend(segment.emptiness().map(|emptiness| (emptiness, Reverse(id))));
+    /// Makes files and surveys segments, so that the log has enough ready. Returns whether it is short, with no new
+    /// file on the way.
+    pub fn supply(&mut self, demand: Demand, view: &View, jobs: &mut Jobs) -> bool {
+        let short_bytes = demand.total_bytes() - self.totals().roomy;
+        let mut short = short_bytes > 0 && !self.is_growing(SegmentKind::Log);
+        if short {
+            let least_bytes = (short_bytes as u64).min(self.settings.max_segment_bytes);
+            short = !(self.files.revive(least_bytes, &mut self.segments, jobs)
+                || self.files.grow(SegmentKind::Log, least_bytes, &self.segments, jobs));
         }
-        if before.retired != segment.retired {
-            _ = if segment.retired { self.retired.insert(id) } else { self.retired.remove(&id) };
+        if short && demand.awaited_bytes > 0 {
+            self.close_sorted();
         }
-        if segment.retired && segment.live + segment.busy + segment.free == 0 {
-            self.emptied.insert(id);
-        }
+        self.open.look_ahead(demand, &self.segments, view, jobs);
+        short
     }
 
-    /// Busy blocks become live.
-    pub fn attach(&mut self, index: &mut Index, extent: Extent, key: &Key) {
-        assert!(self.busy.remove(&extent), "{extent:?} was not held");
-        self.update(extent.segment, |segment| {
-            segment.busy -= extent.blocks;
-            segment.live += extent.blocks;
-        });
-        self.changed.insert(extent.segment);
-        index.insert(Table::Extents, &schema::extent_key(extent.segment.number, extent.start), &(extent.blocks, key));
+    pub fn is_growing(&self, kind: SegmentKind) -> bool {
+        self.files.is_growing(kind)
     }
 
-    /// Live blocks become busy.
-    pub fn detach(&mut self, index: &mut Index, extent: Extent) {
-        self.busy.insert(extent);
-        self.update(extent.segment, |segment| {
-            segment.live -= extent.blocks;
-            segment.busy += extent.blocks;
-        });
-        self.changed.insert(extent.segment);
-        index.remove(Table::Extents, &schema::extent_key(extent.segment.number, extent.start));
+    pub fn on_survey(&mut self, job: JobId) -> Result<()> {
+        self.open.on_survey(job, &mut self.segments)?;
+        self.files.on_survey(job, &mut self.segments)
     }
 
-    /// Busy blocks become free, or spent.
-    pub fn release(&mut self, extent: Extent) {
-        assert!(self.busy.remove(&extent), "{extent:?} was not held");
-        let retired = self.segments[&extent.segment].retired;
-        self.update(extent.segment, |segment| {
-            segment.busy -= extent.blocks;
-            segment.free += if retired { 0 } else { extent.blocks };
-        });
-        if retired {
-            self.spend(extent);
-        } else if let Some((_, holes)) = self.open.iter_mut().find(|(id, _)| *id == extent.segment) {
-            holes.add(extent.start, extent.blocks);
-        }
-    }
-
-    fn spend(&mut self, extent: Extent) {
-        // The sorted file's dead blocks serve the log once it is closed.
-        if self.sorted != Some(extent.segment) {
-            self.unpunched.entry(extent.segment).or_default().add(extent.start, extent.blocks);
-        }
-    }
-
-    /// Puts the live counts into the index, for a checkpoint.
-    pub fn save(&mut self, index: &mut Index) {
-        for id in std::mem::take(&mut self.changed) {
-            let key = id.number.to_be_bytes();
-            match self.segments.get(&id).filter(|segment| segment.live > 0) {
-                Some(segment) => index.insert(Table::Segments, &key, &(id, segment.size, segment.live)),
-                None => index.remove(Table::Segments, &key),
+    pub fn on_resize(&mut self, job: JobId, result: Result<()>) -> Result<()> {
+        let Some(id) = self.files.on_resize(job, result, &mut self.segments)? else { return Ok(()) };
+        let size = self.segments[id].size;
+        match id.kind {
+            SegmentKind::Log => self.open.add(id, Holes::around(Vec::new(), size)),
+            SegmentKind::Sorted => {
+                self.close_sorted();
+                self.sorted = Some(Extent::between(id, 0, size));
             }
         }
+        Ok(())
     }
 
-    fn holes(&self, view: &View, id: SegmentId) -> Result<Holes> {
-        let live = live_extents(view, id).map(|row| row.map(|(extent, _)| extent));
-        let held = self.busy.range(Extent { segment: id, start: 0, blocks: 0 }..);
-        let held = held.take_while(|extent| extent.segment == id).map(|&extent| Ok(extent));
-        let taken = live.chain(held).map(|extent| extent.map(|extent| (extent.start, extent.blocks)));
-        Ok(Holes::around(taken.collect::<Result<_>>()?, self.segments[&id].size))
+    pub fn sorted_room_bytes(&self) -> u64 {
+        self.sorted.map_or(0, |room| room.len_bytes.into())
+    }
+
+    /// Whether the sorted file has room for `bytes`. If not, a new one is begun, provided the disk can spare it.
+    pub fn make_sorted_room(&mut self, bytes: u64, jobs: &mut Jobs) -> bool {
+        let has_room = self.sorted_room_bytes() >= bytes.max(1);
+        if !has_room && !self.is_growing(SegmentKind::Sorted) {
+            self.files.grow(SegmentKind::Sorted, bytes, &self.segments, jobs);
+        }
+        has_room
+    }
+
+    /// Ends the sorted file being filled. Its free blocks then serve the log, like any others.
+    pub fn close_sorted(&mut self) {
+        if let Some(room) = self.sorted.take() {
+            self.segments.set_state(room.segment, State::InUse);
+        }
+    }
+
+    /// The emptiest segment that is at least `least_percent` free, and whose loss would leave the log `keep_bytes`:
+    /// in roomy segments, if it is one.
+    pub fn emptiest_spare(&self, least_percent: u8, keep_bytes: i64, promised_bytes: u64) -> Option<SegmentId> {
+        let totals = self.totals();
+        let is_spare = |&(id, segment): &(SegmentId, &Segment)| {
+            let like_it = if segment.emptiness() >= totals.roomy_percent { totals.roomy } else { totals.free };
+            let ready_in_it = self.open.holes(id).map_or(0, Holes::total_bytes);
+            like_it - i64::from(segment.free()) >= keep_bytes
+                && self.ready_bytes() - u64::from(ready_in_it) >= promised_bytes
+        };
+        let mut candidates = self.segments.emptiest().take_while(|(_, segment)| segment.emptiness() >= least_percent);
+        candidates.find(is_spare).map(|(id, _)| id)
+    }
+
+    /// For one that [`Space::emptiest_spare`] gave. Its free blocks come back only once it is removed, or after
+    /// [`Space::punch`].
+    pub fn retire(&mut self, id: SegmentId) {
+        self.open.close(id);
+        self.segments.set_state(id, State::Retired);
+    }
+
+    /// Has a retired segment's holes punched out.
+    pub fn punch(&mut self, id: SegmentId) {
+        self.files.punch(id);
+    }
+
+    pub fn has_more_to_give_back(&self) -> bool {
+        self.files.has_more_to_give_back(&self.segments)
+    }
+
+    /// Begins to remove an empty file, or to punch some holes. Returns whether it did.
+    pub fn give_back(&mut self, view: &View, jobs: &mut Jobs) -> bool {
+        self.files.give_back(&self.segments, view, jobs)
     }
 }

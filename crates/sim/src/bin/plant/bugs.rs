@@ -21,15 +21,22 @@ pub const BUGS: [Bug; 10] = [
     },
     Bug {
         name: "move-pointer-blindly",
-        edit: ("crates/storage/src/rewrite.rs", "if old.item.version == from.version && old.place == from.place", ""),
+        edit: (
+            "crates/storage/src/items.rs",
+            "match self.unchanged(from)? {",
+            "let newer = self.index.view().item(&from.key)?;
+            let from = &newer.as_ref().map_or(from.clone(), |newer| newer.locate(&from.key));
+            match newer {",
+        ),
     },
     Bug {
         name: "free-before-checkpoint",
         edit: (
-            "crates/storage/src/checkpoint.rs",
-            "fn release_unread(&mut self) {",
-            "fn release_unread(&mut self) {
-                self.checkpoints.unread.push_back((self.last_job, std::mem::take(&mut self.checkpoints.dead)));",
+            "crates/storage/src/garbage/mod.rs",
+            "space: &mut Space) {",
+            "space: &mut Space) {
+                self.buried_bytes = 0;
+                self.unread.push_back((JobId(0), std::mem::take(&mut self.buried)));",
         ),
     },
     Bug {

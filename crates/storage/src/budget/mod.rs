@@ -1,0 +1,273 @@
+//! The one account of the disk's bytes and operations.
+//!
+//! It knows what clients use, and [`limits`] knows what the disk can do. From those two:
+//!
+//! | Who | May use |
+//! |---|---|
+//! | Clients | All of it. What they may have waiting is the [`window`] |
+//! | Copies from peers | What clients leave of half the disk, and at least an eighth of what clients write |
+//! | Sorting | What clients leave of half the disk, and at least a third of their traffic. Nothing beside copies, or while the disk stalls |
+//! | The scrub | Its set rate |
+//!
+//! While the disk is short of operations, the account's [`Thrift`] rises, and each user then spends fewer.
+
+mod limits;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use crate::{Settings, jobs::Written};
+use limits::{Limits, Shortage};
+use oncekv_types::Moment;
+use std::time::Duration;
+use window::Window;
+
+const PART_OF_THE_DISK: f64 = 0.5;
+/// No client waits for a node that leads nothing, as long as the other replicas are well.
+const FOLLOWER_HASTE: f64 = 3.0;
+/// Now and then copies run flat out for this long, to show what the disk can do.
+const TRIAL: Duration = Duration::from_millis(500);
+/// A trial delays clients, so the next comes only once copies have been held back for this long.
+const BETWEEN_TRIALS: Duration = Duration::from_secs(120);
+/// Clients' writes queue behind a chunk, so during a trial it is no more than they write in this time.
+const CHUNK_OF_TRAFFIC: Duration = Duration::from_millis(40);
+const TICK_S: f64 = 0.1;
+
+/// Those who wait their turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum User {
+    Copies,
+    Sorting,
+    Scrub,
+}
+
+/// What the node is doing for clients.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Duty {
+    /// It leads a range that is being written to.
+    pub leads: bool,
+    /// Clients are held up elsewhere until the copies are done.
+    pub hurry: bool,
+}
+
+/// How hard to save operations, from 0 to 100. It costs time and space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Thrift(u8);
+
+impl Thrift {
+    const MOST: u8 = 100;
+
+    /// How far it is on the way from one level to another, from 0 to 1.
+    fn between(self, from: u8, to: u8) -> f64 {
+        f64::from(self.0.clamp(from, to) - from) / f64::from(to - from)
+    }
+
+    /// The least time from one batch to the next. Each costs a header and two syncs.
+    pub fn spacing(self) -> Duration {
+        Duration::from_millis(4).mul_f64(self.between(0, 24))
+    }
+
+    /// How much of a segment must be free for the log to count on it. The emptier a segment is before it is written
+    /// again, the longer its holes are. At the least, a node takes about an eighth more space than its live data.
+    pub fn roomy_percent(self) -> u8 {
+        20 + (60.0 * self.between(24, 100)) as u8
+    }
+}
+
+/// Smoothed over about a second.
+#[derive(Default)]
+struct Rate {
+    since_tick: u64,
+    per_s: u64,
+}
+
+impl Rate {
+    fn tick(&mut self, elapsed: Duration) {
+        let latest = std::mem::take(&mut self.since_tick) as f64 / elapsed.as_secs_f64();
+        let weight = (elapsed.as_secs_f64() * 2.0).min(1.0);
+        self.per_s = (self.per_s as f64 * (1.0 - weight) + latest * weight) as u64;
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Share {
+    /// `None` is no limit.
+    bytes_per_s: Option<f64>,
+    /// A step may begin while this is above zero, and then take it below.
+    credit_bytes: f64,
+}
+
+impl Share {
+    fn renew(&mut self, bytes_per_s: Option<f64>) {
+        let tick_bytes = bytes_per_s.unwrap_or(0.0) * TICK_S;
+        let credit_bytes = if bytes_per_s.is_some() { (self.credit_bytes + tick_bytes).min(tick_bytes) } else { 0.0 };
+        *self = Self { bytes_per_s, credit_bytes };
+    }
+
+    fn allows(&self) -> bool {
+        self.bytes_per_s.is_none() || self.credit_bytes > 0.0
+    }
+}
+
+pub struct Budget {
+    settings: Settings,
+    ticked_at: Moment,
+    /// What clients save; and that with their reads, and with copies.
+    saves: Rate,
+    traffic: Rate,
+    busy_at: Moment,
+    limits: Limits,
+    window: Window,
+    thrift: Thrift,
+    duty: Duty,
+    shares: [Share; 3],
+    copies_under_way: u32,
+    /// Until when sorting stands back.
+    crowded_until: Moment,
+    /// How long copies have run flat out, and how long they have yet to be held back before they do again.
+    on_trial: Duration,
+    next_trial_in: Duration,
+}
+
+impl Budget {
+    pub fn new(settings: Settings, now: Moment) -> Self {
+        Self {
+            settings,
+            ticked_at: now,
+            saves: Rate::default(),
+            traffic: Rate::default(),
+            busy_at: now,
+            limits: Limits::default(),
+            window: Window::default(),
+            thrift: Thrift::default(),
+            duty: Duty::default(),
+            shares: Default::default(),
+            copies_under_way: 0,
+            crowded_until: now,
+            on_trial: Duration::ZERO,
+            next_trial_in: Duration::ZERO,
+        }
+    }
+
+    pub fn on_save(&mut self, bytes: u64) {
+        self.saves.since_tick += bytes;
+        self.on_traffic(bytes);
+    }
+
+    /// A read for a client or a peer, or a repair.
+    pub fn on_traffic(&mut self, bytes: u64) {
+        self.traffic.since_tick += bytes;
+    }
+
+    /// `load_bytes` were on their way to the disk when the batch began, its own included.
+    pub fn on_batch(&mut self, load_bytes: u64, took: Duration) {
+        self.window.on_batch(load_bytes, took, self.settings.backlog_bytes);
+        self.limits.on_batch(took);
+    }
+
+    pub fn set_duty(&mut self, duty: Duty) {
+        self.duty = duty;
+    }
+
+    pub fn tick(&mut self, now: Moment, written: Written) {
+        let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).max(Duration::from_millis(1));
+        self.saves.tick(elapsed);
+        self.traffic.tick(elapsed);
+        self.limits.tick(elapsed, written);
+        if self.traffic.per_s > self.settings.idle_bytes_per_s {
+            self.busy_at = now;
+        }
+        // A cap stalls the disk in every tick, and a mere hiccup far less often.
+        self.thrift.0 = match self.limits.shortage() {
+            Shortage::Operations => (self.thrift.0 + 2).min(Thrift::MOST),
+            Shortage::Bytes | Shortage::None => self.thrift.0.saturating_sub(1),
+        };
+        if self.limits.shortage() != Shortage::None || self.copies_under_way > 0 {
+            self.crowded_until = now + Duration::from_millis(300);
+        }
+        self.time_trial(elapsed);
+        for user in [User::Copies, User::Sorting, User::Scrub] {
+            let bytes_per_s = self.share_of(user);
+            self.shares[user as usize].renew(bytes_per_s);
+        }
+    }
+
+    fn time_trial(&mut self, elapsed: Duration) {
+        let copies = self.shares[User::Copies as usize];
+        if copies.bytes_per_s.is_none() && self.copies_under_way > 0 {
+            self.on_trial += elapsed;
+        } else if !copies.allows() {
+            self.next_trial_in = self.next_trial_in.saturating_sub(elapsed);
+        }
+        if self.on_trial >= TRIAL {
+            (self.on_trial, self.next_trial_in) = (Duration::ZERO, BETWEEN_TRIALS);
+            self.limits.end_trial();
+        }
+    }
+
+    fn share_of(&self, user: User) -> Option<f64> {
+        let beside = |clients: &Rate, least_part: f64| {
+            let (used, least) = (clients.per_s as f64, self.settings.least_copy_bytes_per_s as f64);
+            let spare = self.limits.bytes_per_s() * PART_OF_THE_DISK - used;
+            (used > 0.0).then(|| spare.max(used * least_part).max(least))
+        };
+        match user {
+            User::Copies if self.duty.hurry || self.next_trial_in.is_zero() => None,
+            User::Copies => {
+                beside(&self.saves, 1.0 / 8.0).map(|share| share * if self.duty.leads { 1.0 } else { FOLLOWER_HASTE })
+            }
+            User::Sorting if self.ticked_at < self.crowded_until && !self.is_idle() => Some(0.0),
+            User::Sorting => beside(&self.traffic, 1.0 / 3.0),
+            User::Scrub => Some(self.settings.scrub_bytes_per_s as f64),
+        }
+    }
+
+    /// Whether a step may begin.
+    pub fn allows(&self, user: User) -> bool {
+        self.shares[user as usize].allows()
+    }
+
+    pub fn spend(&mut self, user: User, bytes: u64) {
+        self.shares[user as usize].credit_bytes -= bytes as f64;
+    }
+
+    /// How large a step should be, so that clients don't queue behind it for long.
+    pub fn step_bytes(&self, user: User, most_bytes: u64) -> u64 {
+        let bytes = match (self.shares[user as usize].bytes_per_s, self.saves.per_s as f64) {
+            (Some(bytes_per_s), _) => bytes_per_s * TICK_S / 2.0,
+            (None, 0.0) => f64::INFINITY,
+            (None, saves) => (saves * CHUNK_OF_TRAFFIC.as_secs_f64()).max(most_bytes as f64 / 16.0),
+        };
+        (bytes as u64).clamp(1, most_bytes)
+    }
+
+    pub fn begin_copy(&mut self, bytes: u64) -> bool {
+        let allowed = self.allows(User::Copies);
+        if allowed {
+            self.spend(User::Copies, bytes);
+            self.copies_under_way += 1;
+        }
+        allowed
+    }
+
+    pub fn end_copy(&mut self) {
+        self.copies_under_way -= 1;
+    }
+
+    pub fn window_bytes(&self) -> u64 {
+        self.window.bytes(self.settings.backlog_bytes)
+    }
+
+    pub fn thrift(&self) -> Thrift {
+        self.thrift
+    }
+
+    pub fn traffic_bytes_per_s(&self) -> u64 {
+        self.traffic.per_s
+    }
+
+    /// As of the last tick.
+    pub fn is_idle(&self) -> bool {
+        self.ticked_at - self.busy_at >= self.settings.idle_after
+    }
+}

@@ -1,0 +1,97 @@
+use super::*;
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// A budget, and the totals of a disk that it watches.
+struct Watched {
+    budget: Budget,
+    now: Moment,
+    written: Written,
+}
+
+impl Watched {
+    fn new() -> Self {
+        let mut budget = Budget::new(Settings::new(4 << 30), Moment::default());
+        budget.on_batch(0, Duration::from_millis(1));
+        Self { budget, now: Moment::default(), written: Written::default() }
+    }
+
+    fn tick(&mut self, saved_bytes: u64, written: Written, stalled: bool) {
+        self.budget.on_save(saved_bytes);
+        self.budget.on_batch(0, Duration::from_millis(if stalled { 40 } else { 1 }));
+        self.written.bytes += written.bytes;
+        self.written.operations += written.operations;
+        self.now = self.now + TICK;
+        self.budget.tick(self.now, self.written);
+    }
+}
+
+/// The MB/s that copies get over a minute, from a disk of 100 MB/s, after their first second.
+fn copied(saves_mb: u64, leads: bool) -> f64 {
+    const CHUNK_BYTES: u64 = 100_000;
+    let (mut disk, mut chunks) = (Watched::new(), 0);
+    disk.budget.set_duty(Duty { leads, hurry: false });
+    let saves = Written { bytes: saves_mb * 100_000, operations: 10 };
+    (0..50).for_each(|_| disk.tick(saves.bytes, saves, false));
+    let mut under_way = disk.budget.begin_copy(CHUNK_BYTES);
+    for tick in 0..610 {
+        for _ in 0..100 - saves_mb {
+            if under_way {
+                disk.budget.end_copy();
+                disk.written.bytes += CHUNK_BYTES;
+                chunks += u64::from(tick >= 10);
+            }
+            under_way = disk.budget.begin_copy(CHUNK_BYTES);
+        }
+        disk.tick(saves.bytes, saves, false);
+    }
+    (chunks * CHUNK_BYTES) as f64 / 60e6
+}
+
+#[test]
+fn copies_take_what_clients_can_spare() {
+    for (saves_mb, leads, least, most) in
+        [(0, false, 99.0, 100.0), (10, true, 25.0, 41.0), (70, true, 8.5, 9.0), (70, false, 25.0, 27.0)]
+    {
+        let got = copied(saves_mb, leads);
+        assert!((least..=most).contains(&got), "{got} MB/s beside {saves_mb}");
+    }
+}
+
+/// Where thrift settles on a disk of 100 MB/s that is worked flat out. Each level makes writes a little longer.
+fn thrift_at(operations_per_s: u64, write_bytes: u64) -> u8 {
+    let mut disk = Watched::new();
+    for _ in 0..600 {
+        let write_bytes = write_bytes * (100 + 2 * u64::from(disk.budget.thrift().0)) / 100;
+        let operations = (operations_per_s / 10).min(10_000_000 / write_bytes);
+        let bytes = operations * write_bytes;
+        disk.tick(bytes, Written { bytes, operations }, true);
+    }
+    disk.budget.thrift().0
+}
+
+#[test]
+fn thrift_rises_only_while_it_is_operations_that_run_out() {
+    assert_eq!(thrift_at(3000, 8000), Thrift::MOST);
+    // Bytes run out too once writes are a third longer.
+    assert!((15..30).contains(&thrift_at(3000, 25_000)), "{}", thrift_at(3000, 25_000));
+    assert!(thrift_at(1_000_000, 8000) < 10);
+    assert_eq!(thrift_at(3000, 150_000), 0);
+}
+
+#[test]
+fn sorting_gets_a_share_beside_clients_until_the_disk_stalls() {
+    let mut disk = Watched::new();
+    let mut sorted_mb_per_s = |stalled| {
+        let mut bytes = 0;
+        for _ in 0..300 {
+            disk.tick(4_000_000, Written { bytes: 4_000_000, operations: 50 }, stalled);
+            while disk.budget.allows(User::Sorting) {
+                disk.budget.spend(User::Sorting, 500_000);
+                bytes += 500_000;
+            }
+        }
+        bytes / 30_000_000
+    };
+    assert_eq!([sorted_mb_per_s(false), sorted_mb_per_s(true)], [13, 0]);
+}

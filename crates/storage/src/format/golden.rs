@@ -1,0 +1,122 @@
+//! Pins the bytes of every record, and checks that garbled ones are refused without harm.
+
+use super::rows::{self, CheckpointRow, ExtentRow, GroupRow, RecordRow, SegmentRow};
+use crate::{
+    Result,
+    disk::{DiskError, SegmentId, SegmentKind},
+    model::{Batch, Checkpoint, Entry, Extent, GroupLog, JournalPoint, Note, Place, Placed, Record, Site, Slot},
+};
+use bytes::Bytes;
+use itertools::Itertools;
+use oncekv_types::{
+    Base, Blob, BootId, Epoch, Fingerprint, Form, Item, Key, Position, RangeId, Version, format::encode,
+};
+use std::fmt::Debug;
+
+const LOG: SegmentId = SegmentId { number: 7, kind: SegmentKind::Log };
+const SORTED: SegmentId = SegmentId { number: 300, kind: SegmentKind::Sorted };
+
+fn blob(serial: u64) -> Blob {
+    let fingerprint = Fingerprint { size_bytes: 5000 + serial as u32, checksum: 0xc0 + serial };
+    Blob { version: Version { boot: BootId(0xb007), serial }, fingerprint }
+}
+
+fn scattered() -> Place {
+    Place(Site::Extents(vec![Extent::between(LOG, 6000, 8192), Extent::between(SORTED, 0, 4096)].into()))
+}
+
+fn records() -> [Record; 3] {
+    let Blob { version, fingerprint } = blob(1);
+    let item = |form| Item { version, fingerprint, modified_unix_ms: 9, attributes: Default::default(), form };
+    let base = Base { blob: blob(2), expanded_bytes: None };
+    let delta = Form::Delta { stored: blob(3).fingerprint, base, spent_bytes: 4 };
+    [
+        Record { item: item(Form::Plain), own: Slot::new(Place::blocks([(LOG, 2, 3)]), 5), base: None },
+        Record { item: item(Form::Plain), own: Slot::default(), base: None },
+        Record {
+            item: item(delta),
+            own: Slot::new(Place::inline(Bytes::from_static(b"tiny")), 6),
+            base: Some(Slot { damaged: true, ..Slot::new(scattered(), 8) }),
+        },
+    ]
+}
+
+fn entries() -> Vec<Entry> {
+    let Blob { version, fingerprint } = blob(4);
+    let entry =
+        |index, value| Entry { position: Position { term: 2, index }, command: Bytes::from_static(b"do"), value };
+    vec![entry(10, None), entry(11, Some(Placed { version, fingerprint, place: scattered() }))]
+}
+
+fn checkpoint() -> Checkpoint {
+    Checkpoint {
+        number: 1,
+        epoch: Epoch(3),
+        salt: 4,
+        journal_bytes: 5,
+        replay_from: JournalPoint { batch: 6, offset_bytes: 7 },
+        missing_values: 8,
+        scrub_from: Key::from_raw(b"from"),
+    }
+}
+
+fn line(name: &str, bytes: &[u8]) -> String {
+    format!("{name} {:02x}", bytes.iter().format(""))
+}
+
+/// Checks that the row comes back whole, and that a change of any byte gives a value or a refusal that is not damage.
+fn row<T: PartialEq + Debug>(name: &str, value: &T, bytes: Bytes, decode: fn(&[u8]) -> Result<T>) -> String {
+    assert_eq!(decode(&bytes).as_ref(), Ok(value));
+    for (at, byte) in (0..bytes.len()).cartesian_product(0..=u8::MAX) {
+        let garbled = [&bytes[..at], &[byte], &bytes[at + 1..]].concat();
+        assert!(matches!(decode(&garbled), Ok(_) | Err(DiskError::Malformed(_))));
+        assert!(byte > 0 || decode(&bytes[..at]).is_err(), "{name} is read from its first {at} bytes");
+    }
+    line(name, &bytes)
+}
+
+#[test]
+fn records_keep_their_bytes() {
+    let group = GroupLog { ballot: Bytes::from_static(b"vote"), commit: 9, entries: entries().into() };
+    let notes = vec![
+        Note::Applied { range: RangeId(1), index: 2 },
+        Note::Ballot { range: RangeId(3), ballot: Bytes::from_static(b"vote") },
+        Note::Entry { range: RangeId(4), commit: 5, entry: entries().remove(1) },
+    ];
+    let batch = Batch { number: 7, synced: 6, notes };
+    let header = batch.encode(0x5a17);
+    assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
+
+    let mut lines = Vec::from_iter(records().map(|it| row("record", &it, encode(&RecordRow::from(&it)), rows::record)));
+    lines.extend([
+        row("group", &group, encode(&GroupRow::from(&group)), rows::group),
+        row("spares", &entries(), encode(&rows::spare_rows(&entries())), rows::spares),
+        row("checkpoint", &checkpoint(), encode(&CheckpointRow::from(&checkpoint())), rows::checkpoint),
+        line("extent key", &super::extent_key(SORTED, 6000)),
+        line("extent", &encode(&ExtentRow { len_bytes: 2192, key: b"key"[..].into() })),
+        line("segment", &encode(&SegmentRow::new(SORTED, 1 << 20, 9000, 100))),
+        line("header", &header),
+    ]);
+    insta::assert_snapshot!(lines.join("\n"));
+}
+
+#[test]
+fn a_later_format_is_refused_by_name() {
+    let error = rows::checkpoint(&encode(&(3u16, "whatever it holds"))).unwrap_err();
+    assert!(error.to_string().starts_with("the data is in format 3"), "{error}");
+}
+
+#[test]
+fn a_note_takes_no_more_than_is_allowed_for_it() {
+    let Blob { version, .. } = blob(u64::from(u32::MAX - 5000));
+    let version = Version { boot: BootId(u64::MAX), serial: version.serial << 8 };
+    let extent = Extent::between(SegmentId { number: u32::MAX, ..SORTED }, 1 << 29, 1 << 30);
+    let fingerprint = Fingerprint { size_bytes: u32::MAX, checksum: u64::MAX };
+    let value = Some(Placed { version, fingerprint, place: Place(Site::Extents(vec![extent; 100].into())) });
+    let entry =
+        Entry { position: Position { term: u64::MAX, index: u64::MAX }, command: vec![0; 70_000].into(), value };
+    let note = Note::Entry { range: RangeId(u64::MAX), commit: u64::MAX, entry };
+    let len_bytes = |notes| Batch { number: 0, synced: 0, notes }.encode(0).len() as u64;
+    let allowed_bytes = super::header::most_bytes(&note) + 100 * super::header::EXTENT_BYTES;
+    assert!(len_bytes(vec![note]) - len_bytes(Vec::new()) <= allowed_bytes);
+}

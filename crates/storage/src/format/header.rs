@@ -1,0 +1,106 @@
+//! A batch's header, as the journal holds it. It starts on a fresh block.
+//!
+//! | Bytes | Little-endian |
+//! |---|---|
+//! | 8 | salt: drawn at each start, and recorded in that start's checkpoints |
+//! | 8 | CRC-64/NVME of all that follows |
+//! | 4 | length of the body |
+//! | n | body, in CBOR |
+
+use super::{decode, rows::EntryRow};
+use crate::{
+    Result,
+    model::{Batch, Note, Site},
+};
+use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
+use oncekv_types::{RangeId, checksum, format::encode_onto};
+
+const PREFIX_BYTES: usize = 20;
+/// The most that an extent takes in a note, and that all else in it takes but its command and inline blob.
+pub const EXTENT_BYTES: u64 = 19;
+pub const NOTE_BYTES: u64 = 96;
+
+#[derive(Encode, Decode, CborLen)]
+struct Body<'a> {
+    #[n(0)]
+    number: u64,
+    #[n(1)]
+    synced: u64,
+    #[b(2)]
+    notes: Vec<NoteRow<'a>>,
+}
+
+#[derive(Encode, Decode, CborLen)]
+#[cbor(flat)]
+enum NoteRow<'a> {
+    #[n(0)]
+    Entry(#[n(0)] RangeId, #[n(1)] u64, #[b(2)] EntryRow<'a>),
+    #[n(1)]
+    Ballot(#[n(0)] RangeId, #[b(1)] &'a ByteSlice),
+    #[n(2)]
+    Applied(#[n(0)] RangeId, #[n(1)] u64),
+}
+
+impl<'a> From<&'a Note> for NoteRow<'a> {
+    fn from(note: &'a Note) -> Self {
+        match note {
+            Note::Entry { range, commit, entry } => Self::Entry(*range, *commit, entry.into()),
+            Note::Ballot { range, ballot } => Self::Ballot(*range, ballot[..].into()),
+            Note::Applied { range, index } => Self::Applied(*range, *index),
+        }
+    }
+}
+
+impl From<NoteRow<'_>> for Note {
+    fn from(row: NoteRow) -> Self {
+        match row {
+            NoteRow::Entry(range, commit, entry) => Self::Entry { range, commit, entry: entry.into() },
+            NoteRow::Ballot(range, ballot) => Self::Ballot { range, ballot: Bytes::copy_from_slice(ballot) },
+            NoteRow::Applied(range, index) => Self::Applied { range, index },
+        }
+    }
+}
+
+/// The most that the note takes in a header, but for its extents.
+pub fn most_bytes(note: &Note) -> u64 {
+    let own_bytes = match note {
+        Note::Entry { entry, .. } => match entry.value.as_ref().map(|value| &value.place.0) {
+            Some(Site::Inline(bytes)) => entry.command.len() + bytes.len(),
+            _ => entry.command.len(),
+        },
+        Note::Ballot { ballot, .. } => ballot.len(),
+        Note::Applied { .. } => 0,
+    };
+    NOTE_BYTES + own_bytes as u64
+}
+
+impl Batch {
+    pub fn encode(&self, salt: u64) -> Bytes {
+        let mut bytes = Vec::with_capacity(64 + self.notes.iter().map(most_bytes).sum::<u64>() as usize);
+        bytes.resize(PREFIX_BYTES, 0);
+        let notes = self.notes.iter().map(NoteRow::from).collect();
+        encode_onto(&Body { number: self.number, synced: self.synced, notes }, &mut bytes);
+        let body_bytes = (bytes.len() - PREFIX_BYTES) as u32;
+        bytes[..8].copy_from_slice(&salt.to_le_bytes());
+        bytes[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
+        let sum = checksum(&bytes[16..]);
+        bytes[8..16].copy_from_slice(&sum.to_le_bytes());
+        bytes.into()
+    }
+
+    /// The batch that `bytes` begin with, and its length, if one with this salt is there whole. One that is whole
+    /// and can't be decoded is an error.
+    pub fn decode(bytes: &[u8], salt: u64) -> Result<Option<(Self, u64)>> {
+        let Some(body) = intact_body(bytes, salt) else { return Ok(None) };
+        let Body { number, synced, notes } = decode(body)?;
+        let batch = Self { number, synced, notes: notes.into_iter().map(Note::from).collect() };
+        Ok(Some((batch, (PREFIX_BYTES + body.len()) as u64)))
+    }
+}
+
+fn intact_body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
+    let (sum, checked) = bytes.strip_prefix(&salt.to_le_bytes())?.split_first_chunk::<8>()?;
+    let checked = checked.get(..4 + u32::from_le_bytes(*checked.first_chunk()?) as usize)?;
+    (checksum(checked) == u64::from_le_bytes(*sum)).then(|| &checked[4..])
+}

@@ -1,0 +1,82 @@
+//! Every byte that storage writes, other than blobs: the journal's [`header`]s and the index's [`rows`].
+//!
+//! An index key is a table's tag, then its own bytes, with numbers in big-endian order. Values are CBOR.
+//!
+//! | Tag | Key | Value |
+//! |---|---|---|
+//! | 0 | | kept free for the host's notes on damage |
+//! | `c` | | the last checkpoint |
+//! | `g` | range | its durable vote and unapplied entries |
+//! | `k` | key | its item, and where its blobs are |
+//! | `m` | key | nothing: one of its blobs waits for repair |
+//! | `n` | any | the node's own state |
+//! | `r` | any | the node's receipts for idempotent writes |
+//! | `s` | segment | its size, and how much of it is live |
+//! | `v` | | spares: dropped entries whose blobs may still be wanted |
+//! | `x` | segment, offset | a live extent's length, and its key |
+//!
+//! Tables `m`, `s` and `x` can be worked out from `k`.
+
+#[cfg(test)]
+mod golden;
+pub mod header;
+mod place;
+pub mod rows;
+
+use crate::{
+    Result,
+    disk::{DiskError, SegmentId},
+};
+use minicbor::Decode;
+
+/// The version of the journal's and the index's contents.
+pub const FORMAT: u16 = 2;
+
+#[derive(Clone, Copy)]
+pub enum Table {
+    Checkpoint = b'c' as isize,
+    Logs = b'g' as isize,
+    Items = b'k' as isize,
+    Damaged = b'm' as isize,
+    Node = b'n' as isize,
+    Receipts = b'r' as isize,
+    Segments = b's' as isize,
+    Spares = b'v' as isize,
+    Extents = b'x' as isize,
+}
+
+/// The tables that storage keeps for the node, without looking inside. Their keys never begin with `0xff`.
+#[derive(Clone, Copy, Debug)]
+pub enum Shelf {
+    Node,
+    Receipts,
+}
+
+impl From<Shelf> for Table {
+    fn from(shelf: Shelf) -> Self {
+        match shelf {
+            Shelf::Node => Self::Node,
+            Shelf::Receipts => Self::Receipts,
+        }
+    }
+}
+
+impl Table {
+    pub fn key(self, rest: &[u8]) -> bytes::Bytes {
+        [&[self as u8], rest].concat().into()
+    }
+}
+
+pub fn extent_key(segment: SegmentId, offset_bytes: u32) -> [u8; 8] {
+    (u64::from(segment.number) << 32 | u64::from(offset_bytes)).to_be_bytes()
+}
+
+/// The number that a key of up to eight bytes spells.
+pub fn number(key: &[u8]) -> u64 {
+    key.iter().fold(0, |number, &byte| number << 8 | u64::from(byte))
+}
+
+/// The bytes have passed a checksum, so a failure here is no damage.
+pub fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Result<T> {
+    oncekv_types::format::decode(bytes).map_err(|error| DiskError::Malformed(error.to_string()))
+}

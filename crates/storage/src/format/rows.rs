@@ -1,0 +1,219 @@
+//! The index's values. Each row borrows from the value in memory that it is made from.
+
+use super::{FORMAT, decode, place};
+use crate::{
+    Result,
+    disk::{DiskError, SegmentId},
+    model::{Checkpoint, Entry, GroupLog, JournalPoint, Place, Placed, Record, Slot},
+};
+use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
+use oncekv_types::{Epoch, Fingerprint, Item, Key, Position, Version};
+use std::borrow::Cow;
+
+#[derive(Debug, PartialEq, Encode, Decode, CborLen)]
+pub struct RecordRow<'a> {
+    #[n(0)]
+    item: Cow<'a, Item>,
+    #[n(1)]
+    own: SlotRow<'a>,
+    #[n(2)]
+    base: Option<SlotRow<'a>>,
+}
+
+#[derive(Debug, PartialEq, Encode, Decode, CborLen)]
+struct SlotRow<'a> {
+    #[cbor(n(0), with = "place")]
+    place: Cow<'a, Place>,
+    #[n(1)]
+    since_batch: u64,
+    #[n(2)]
+    damaged: Option<bool>,
+}
+
+impl<'a> From<&'a Record> for RecordRow<'a> {
+    fn from(record: &'a Record) -> Self {
+        let row = |slot: &'a Slot| SlotRow {
+            place: Cow::Borrowed(&slot.place),
+            since_batch: slot.since_batch,
+            damaged: slot.damaged.then_some(true),
+        };
+        Self { item: Cow::Borrowed(&record.item), own: row(&record.own), base: record.base.as_ref().map(row) }
+    }
+}
+
+pub fn record(bytes: &[u8]) -> Result<Record> {
+    let RecordRow { item, own, base } = decode(bytes)?;
+    let slot = |SlotRow { place, since_batch, damaged }| Slot {
+        place: Cow::into_owned(place),
+        since_batch,
+        damaged: damaged == Some(true),
+    };
+    let record = Record { item: item.into_owned(), own: slot(own), base: base.map(slot) };
+    match record.item.blobs().count() == record.slots().count() {
+        true => Ok(record),
+        false => Err(DiskError::Malformed(format!("the places of {} don't match its form", record.item.version))),
+    }
+}
+
+#[derive(Debug, PartialEq, Encode, Decode, CborLen)]
+pub struct ExtentRow<'a> {
+    #[n(0)]
+    pub len_bytes: u32,
+    #[b(1)]
+    pub key: &'a ByteSlice,
+}
+
+#[derive(Debug, PartialEq, Encode, Decode, CborLen)]
+pub struct SegmentRow {
+    #[n(0)]
+    code: u64,
+    #[n(1)]
+    pub size_bytes: u32,
+    #[n(2)]
+    pub live_bytes: u32,
+    /// Dead, in blocks that are partly live.
+    #[n(3)]
+    pub stranded_bytes: u32,
+}
+
+impl SegmentRow {
+    pub fn new(id: SegmentId, size_bytes: u32, live_bytes: u32, stranded_bytes: u32) -> Self {
+        Self { code: place::segment_code(id), size_bytes, live_bytes, stranded_bytes }
+    }
+
+    pub fn id(&self) -> Result<SegmentId> {
+        place::segment_of(self.code).ok_or_else(|| DiskError::Malformed(format!("{} names no segment", self.code)))
+    }
+}
+
+#[derive(Debug, PartialEq, Encode, Decode, CborLen)]
+pub struct EntryRow<'a> {
+    #[n(0)]
+    position: Position,
+    #[b(1)]
+    command: &'a ByteSlice,
+    #[n(2)]
+    value: Option<PlacedRow<'a>>,
+}
+
+#[derive(Debug, PartialEq, Encode, Decode, CborLen)]
+struct PlacedRow<'a> {
+    #[n(0)]
+    version: Version,
+    #[n(1)]
+    fingerprint: Fingerprint,
+    #[cbor(n(2), with = "place")]
+    place: Cow<'a, Place>,
+}
+
+impl<'a> From<&'a Entry> for EntryRow<'a> {
+    fn from(entry: &'a Entry) -> Self {
+        let row = |&Placed { version, fingerprint, ref place }: &'a Placed| PlacedRow {
+            version,
+            fingerprint,
+            place: Cow::Borrowed(place),
+        };
+        Self { position: entry.position, command: entry.command[..].into(), value: entry.value.as_ref().map(row) }
+    }
+}
+
+impl From<EntryRow<'_>> for Entry {
+    fn from(EntryRow { position, command, value }: EntryRow) -> Self {
+        let placed =
+            |PlacedRow { version, fingerprint, place }| Placed { version, fingerprint, place: Cow::into_owned(place) };
+        Self { position, command: Bytes::copy_from_slice(command), value: value.map(placed) }
+    }
+}
+
+pub fn spare_rows(spares: &[Entry]) -> Vec<EntryRow<'_>> {
+    spares.iter().map(EntryRow::from).collect()
+}
+
+pub fn spares(bytes: &[u8]) -> Result<Vec<Entry>> {
+    Ok(decode::<Vec<EntryRow>>(bytes)?.into_iter().map(Entry::from).collect())
+}
+
+#[derive(Debug, PartialEq, Encode, Decode, CborLen)]
+pub struct GroupRow<'a> {
+    #[b(0)]
+    ballot: &'a ByteSlice,
+    #[n(1)]
+    commit: u64,
+    #[b(2)]
+    entries: Vec<EntryRow<'a>>,
+}
+
+impl<'a> From<&'a GroupLog> for GroupRow<'a> {
+    fn from(GroupLog { ballot, commit, entries }: &'a GroupLog) -> Self {
+        Self { ballot: ballot[..].into(), commit: *commit, entries: entries.iter().map(EntryRow::from).collect() }
+    }
+}
+
+pub fn group(bytes: &[u8]) -> Result<GroupLog> {
+    let GroupRow { ballot, commit, entries } = decode(bytes)?;
+    let entries = entries.into_iter().map(Entry::from).collect();
+    Ok(GroupLog { ballot: Bytes::copy_from_slice(ballot), commit, entries })
+}
+
+/// What every format's checkpoint begins with.
+#[derive(Decode)]
+struct Versioned {
+    #[n(0)]
+    format: u16,
+}
+
+#[derive(Debug, PartialEq, Encode, Decode, CborLen)]
+pub struct CheckpointRow {
+    #[n(0)]
+    format: u16,
+    #[n(1)]
+    number: u64,
+    #[n(2)]
+    epoch: Epoch,
+    #[n(3)]
+    salt: u64,
+    #[n(4)]
+    journal_bytes: u64,
+    #[n(5)]
+    replay_after_batch: u64,
+    #[n(6)]
+    replay_offset_bytes: u64,
+    #[n(7)]
+    missing_values: u64,
+    #[n(8)]
+    scrub_from: Key,
+}
+
+impl From<&Checkpoint> for CheckpointRow {
+    fn from(checkpoint: &Checkpoint) -> Self {
+        Self {
+            format: FORMAT,
+            number: checkpoint.number,
+            epoch: checkpoint.epoch,
+            salt: checkpoint.salt,
+            journal_bytes: checkpoint.journal_bytes,
+            replay_after_batch: checkpoint.replay_from.batch,
+            replay_offset_bytes: checkpoint.replay_from.offset_bytes,
+            missing_values: checkpoint.missing_values,
+            scrub_from: checkpoint.scrub_from.clone(),
+        }
+    }
+}
+
+pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
+    let Versioned { format } = decode(bytes)?;
+    if format != FORMAT {
+        return Err(DiskError::Malformed(format!("the data is in format {format}, and this release reads {FORMAT}")));
+    }
+    let row: CheckpointRow = decode(bytes)?;
+    Ok(Checkpoint {
+        number: row.number,
+        epoch: row.epoch,
+        salt: row.salt,
+        journal_bytes: row.journal_bytes,
+        replay_from: JournalPoint { batch: row.replay_after_batch, offset_bytes: row.replay_offset_bytes },
+        missing_values: row.missing_values,
+        scrub_from: row.scrub_from,
+    })
+}

@@ -1,0 +1,143 @@
+//! Holds dead extents until they can be written again.
+//!
+//! Each waits in turn for the snapshots that refer to it ([`pins`]), for a checkpoint that no longer points at it,
+//! and for the reads that began before that checkpoint ended.
+
+mod pins;
+
+use crate::{
+    Settings,
+    disk::JobId,
+    index::Footprint,
+    jobs::Jobs,
+    model::{Extent, total_bytes},
+    space::Space,
+};
+use oncekv_types::{Key, Moment, Span};
+pub use pins::PinId;
+use pins::Pins;
+use std::{collections::VecDeque, time::Duration};
+
+const SIFT_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default)]
+pub struct Freed {
+    pub bytes: u64,
+    /// Runs of extents that came free side by side.
+    pub pieces: u64,
+}
+
+#[derive(Default)]
+pub struct Garbage {
+    pins: Pins,
+    sifted_at: Moment,
+    /// For the next checkpoint.
+    buried: Vec<Extent>,
+    buried_bytes: u64,
+    in_checkpoint: Vec<Extent>,
+    /// Each waits for the reads up to a job.
+    unread: VecDeque<(JobId, Vec<Extent>)>,
+    /// In all three.
+    dying_bytes: u64,
+    freed: Freed,
+}
+
+impl Garbage {
+    /// For extents that the index never pointed at.
+    pub fn bury(&mut self, extents: &[Extent]) {
+        self.buried.extend(extents);
+        self.buried_bytes += total_bytes(extents);
+        self.dying_bytes += total_bytes(extents);
+    }
+
+    /// For an extent that the index has pointed at since `since_batch`.
+    pub fn bury_live(&mut self, key: &Key, extent: Extent, since_batch: u64) {
+        if !self.pins.take(key, extent, since_batch) {
+            self.bury(&[extent]);
+        }
+    }
+
+    /// What the next checkpoint would free.
+    pub fn buried_bytes(&self) -> u64 {
+        self.buried_bytes
+    }
+
+    /// What will come free without any pin being broken, or may.
+    pub fn dying_bytes(&self) -> u64 {
+        self.dying_bytes + self.pins.unsifted_bytes()
+    }
+
+    pub fn pinned_bytes(&self) -> u64 {
+        self.pins.held_bytes()
+    }
+
+    pub fn freed(&self) -> Freed {
+        self.freed
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        let unread = self.unread.iter().flat_map(|(_, extents)| extents);
+        self.buried.iter().chain(&self.in_checkpoint).chain(unread).copied().chain(self.pins.extents())
+    }
+
+    pub fn pin(&mut self, span: Span, batch: u64, footprint: Footprint) -> PinId {
+        self.pins.pin(span, batch, footprint)
+    }
+
+    pub fn is_pinned(&self, id: PinId) -> bool {
+        self.pins.is_pinned(id)
+    }
+
+    pub fn unpin(&mut self, id: PinId) {
+        self.pins.unpin(id);
+    }
+
+    /// Breaks pins until they hold no more than `most_bytes` of the disk, and no more memory than is allowed.
+    pub fn limit_pins(&mut self, most_bytes: u64, settings: &Settings) {
+        while self.pins.held_bytes() > most_bytes {
+            let extents = self.pins.break_costly();
+            self.bury(&extents);
+        }
+        while self.pins.memory_bytes() > settings.snapshot_bytes {
+            self.pins.break_oldest();
+        }
+    }
+
+    /// Sifts what pins may need, if enough has died, or if someone waits for the space.
+    pub fn sift(&mut self, now: Moment, awaited: bool, settings: &Settings, jobs: &mut Jobs) {
+        let plenty = self.pins.unsifted_bytes() >= settings.checkpoint_dead_bytes / 4;
+        if awaited || plenty || now - self.sifted_at >= SIFT_EVERY {
+            self.sifted_at = now;
+            self.pins.start_sift(jobs);
+        }
+    }
+
+    pub fn on_sift(&mut self) {
+        let extents = self.pins.finish_sift();
+        self.bury(&extents);
+    }
+
+    pub fn on_checkpoint_start(&mut self) {
+        self.in_checkpoint.append(&mut self.buried);
+        self.buried_bytes = 0;
+    }
+
+    /// Reads up to `last_job` may have been given these extents. After a checkpoint that fails, they wait for the next.
+    pub fn on_checkpoint_end(&mut self, last_job: JobId) {
+        self.unread.push_back((last_job, std::mem::take(&mut self.in_checkpoint)));
+    }
+
+    /// `oldest_read` gives the oldest read that is under way.
+    pub fn release(&mut self, oldest_read: impl Fn() -> Option<JobId>, space: &mut Space) {
+        while let Some((_, mut dead)) = self.unread.pop_front_if(|(last, _)| oldest_read().is_none_or(|it| it > *last))
+        {
+            dead.sort_unstable();
+            self.dying_bytes -= total_bytes(&dead);
+            self.freed.bytes += total_bytes(&dead);
+            for run in dead.chunk_by(Extent::adjoins) {
+                self.freed.pieces += 1;
+                space.release(run);
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Makes the rows of a new index for blobs that are on the disk already, as when an older format is migrated.
+//!
+//! It does no I/O. The caller commits the changes, in order, to an empty index. The journal's old contents are void.
+
+use crate::{
+    disk::{BLOCK_BYTES, Changes, SegmentId, Witness},
+    format::{Shelf, Table, rows},
+    index::{Empty, Index},
+    items::list_extent,
+    model::{Checkpoint, Entry, GroupLog, JournalPoint, Place, Record, Slot},
+};
+use bytes::Bytes;
+use oncekv_types::{Epoch, Item, Key, RangeId};
+use std::{collections::BTreeMap, sync::Arc};
+
+pub struct Import {
+    index: Index,
+    checkpoint: Checkpoint,
+    /// Each one's size and live bytes.
+    segments: BTreeMap<SegmentId, (u32, u32)>,
+    spares: Vec<Entry>,
+}
+
+impl Import {
+    /// The store goes on from this checkpoint and this batch.
+    pub fn new(epoch: Epoch, checkpoint: u64, batch: u64) -> Self {
+        let replay_from = JournalPoint { batch, offset_bytes: 0 };
+        let checkpoint = Checkpoint { number: checkpoint, epoch, replay_from, ..Checkpoint::default() };
+        Self { index: Index::new(Arc::new(Empty)), checkpoint, segments: BTreeMap::new(), spares: Vec::new() }
+    }
+
+    /// Once for each key, in any order. The item must not be a delta.
+    pub fn item(&mut self, key: &Key, item: Item, place: Place, damaged: bool) {
+        assert_eq!(item.blobs().count(), 1, "{key:?} has a base");
+        for &extent in place.extents() {
+            list_extent(&mut self.index, extent, key);
+            let (size_bytes, live_bytes) = self.segments.entry(extent.segment).or_default();
+            (*size_bytes, *live_bytes) = (extent.blocks().end_bytes().max(*size_bytes), *live_bytes + extent.len_bytes);
+        }
+        let record =
+            Record { item, own: Slot { damaged: damaged && !place.is_nowhere(), place, since_batch: 0 }, base: None };
+        if record.needs_repair() {
+            self.index.flip(Table::Damaged, key.raw(), true);
+            self.checkpoint.missing_values += 1;
+        }
+        self.index.insert(Table::Items, key.raw(), &rows::RecordRow::from(&record));
+    }
+
+    /// Says how long a file should be, so that the store notices if it has been cut short. It is optional.
+    pub fn segment(&mut self, id: SegmentId, blocks: u32) {
+        let (size_bytes, _) = self.segments.entry(id).or_default();
+        *size_bytes = (blocks * BLOCK_BYTES as u32).max(*size_bytes);
+    }
+
+    /// `row` is encoded already.
+    pub fn shelve(&mut self, shelf: Shelf, key: &[u8], row: Bytes) {
+        self.index.insert_bytes(shelf.into(), key, row);
+    }
+
+    pub fn group(&mut self, range: RangeId, log: &GroupLog) {
+        self.index.insert(Table::Logs, &range.0.to_be_bytes(), &rows::GroupRow::from(log));
+    }
+
+    pub fn spare(&mut self, entry: Entry) {
+        self.spares.push(entry);
+    }
+
+    /// The memory that the changes take.
+    pub fn pending_bytes(&self) -> u64 {
+        self.index.fresh_bytes()
+    }
+
+    pub fn take_changes(&mut self) -> Changes {
+        std::mem::replace(&mut self.index, Index::new(Arc::new(Empty))).freeze()
+    }
+
+    /// The last changes, and the witness that goes with them if the old data had a valid one.
+    pub fn finish(mut self) -> (Changes, Witness) {
+        for (&id, &(size_bytes, live_bytes)) in self.segments.iter().filter(|(_, (_, live_bytes))| *live_bytes > 0) {
+            let row = rows::SegmentRow::new(id, size_bytes, live_bytes, 0);
+            self.index.insert(Table::Segments, &id.number.to_be_bytes(), &row);
+        }
+        self.index.insert(Table::Spares, &[], &rows::spare_rows(&self.spares));
+        self.index.insert(Table::Checkpoint, &[], &rows::CheckpointRow::from(&self.checkpoint));
+        let Checkpoint { epoch, number, replay_from, .. } = self.checkpoint;
+        (self.take_changes(), Witness { epoch, batch: replay_from.batch, checkpoint: number })
+    }
+}

@@ -1,0 +1,93 @@
+//! The jobs that the disk has been given, and who is waiting for each.
+
+use crate::disk::{Job, JobId, Output, Work};
+use itertools::Itertools;
+use std::collections::BTreeMap;
+
+/// Why a job was started. Its owner keeps whatever else it needs to know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    Batch(u64),
+    Checkpoint,
+    /// The caller's own read, or work.
+    Read,
+    Work,
+    /// Finds a segment's holes.
+    Survey,
+    Resize,
+    /// Finds which dead blobs a snapshot still needs.
+    Sift,
+    /// Frees memory.
+    Drop,
+    Repair,
+    /// The stages of a step of cleanup.
+    Search(Chore),
+    ReadFor(Chore),
+    WriteFor(Chore),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Chore {
+    Scrub,
+    Sort,
+}
+
+/// Since the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Written {
+    pub bytes: u64,
+    /// Writes and syncs.
+    pub operations: u64,
+}
+
+#[derive(Default)]
+pub struct Jobs {
+    running: BTreeMap<JobId, Task>,
+    unsent: Vec<(JobId, Job)>,
+    started: u64,
+    written: Written,
+}
+
+impl Jobs {
+    pub fn start(&mut self, job: Job, task: Task) -> JobId {
+        if let Job::Write(runs) = &job {
+            self.written.bytes += runs.iter().map(|run| run.region.len_bytes).sum::<u64>();
+            self.written.operations += (runs.len() + runs.iter().map(|run| run.region.file).dedup().count()) as u64;
+        }
+        self.started += 1;
+        let id = JobId(self.started);
+        self.running.insert(id, task);
+        self.unsent.push((id, job));
+        id
+    }
+
+    /// Runs the closure off the loop.
+    pub fn work<T: Send + 'static>(
+        &mut self,
+        task: Task,
+        closure: impl FnOnce() -> T + Send + 'static,
+    ) -> (JobId, Output<T>) {
+        let (work, output) = Work::new(closure);
+        (self.start(Job::Work(work), task), output)
+    }
+
+    pub fn take_unsent(&mut self) -> Vec<(JobId, Job)> {
+        std::mem::take(&mut self.unsent)
+    }
+
+    pub fn finish(&mut self, job: JobId) -> Task {
+        self.running.remove(&job).unwrap_or_else(|| panic!("{job:?} ended twice"))
+    }
+
+    pub fn last(&self) -> JobId {
+        JobId(self.started)
+    }
+
+    pub fn any(&self, wanted: impl Fn(Task) -> bool) -> bool {
+        self.running.values().any(|&task| wanted(task))
+    }
+
+    pub fn written(&self) -> Written {
+        self.written
+    }
+}

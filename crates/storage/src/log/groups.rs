@@ -1,0 +1,118 @@
+//! What is durable of each Raft group. A synced batch and a replayed one change it through the same code.
+
+use crate::{
+    Result,
+    format::{self, Table, rows},
+    index::{Index, View},
+    model::{Entry, Extent, GroupLog, Note, Place, total_bytes},
+};
+use oncekv_types::RangeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Groups {
+    logs: BTreeMap<RangeId, GroupLog>,
+    /// Since the last checkpoint.
+    changed: BTreeSet<RangeId>,
+    /// Entries that were dropped, and still hold their blobs.
+    spares: Vec<Entry>,
+    spares_changed: bool,
+    held_bytes: u64,
+}
+
+fn extents<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Extent> {
+    entries.into_iter().flat_map(Entry::extents).copied().collect()
+}
+
+impl Groups {
+    pub fn load(view: &View) -> Result<Self> {
+        let logs = view.range(Table::Logs, &[], None);
+        let logs = logs.map(|row| row.and_then(|(key, row)| Ok((RangeId(format::number(&key)), rows::group(&row)?))));
+        let spares = view.get(Table::Spares, &[], rows::spares)?.unwrap_or_default();
+        let groups = Self { logs: logs.collect::<Result<_>>()?, spares, ..Self::default() };
+        Ok(Self { held_bytes: total_bytes(&groups.held_extents()), ..groups })
+    }
+
+    pub fn save(&mut self, index: &mut Index) {
+        if std::mem::take(&mut self.spares_changed) {
+            index.insert(Table::Spares, &[], &rows::spare_rows(&self.spares));
+        }
+        for range in std::mem::take(&mut self.changed) {
+            match self.logs.get(&range) {
+                Some(log) => index.insert(Table::Logs, &range.0.to_be_bytes(), &rows::GroupRow::from(log)),
+                None => index.remove(Table::Logs, &range.0.to_be_bytes()),
+            }
+        }
+    }
+
+    pub fn all(&self) -> &BTreeMap<RangeId, GroupLog> {
+        &self.logs
+    }
+
+    pub fn spares(&self) -> &[Entry] {
+        &self.spares
+    }
+
+    /// What the blobs of all the entries take on disk.
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    pub fn held_extents(&self) -> Vec<Extent> {
+        extents(self.logs.values().flat_map(|log| &log.entries).chain(&self.spares))
+    }
+
+    fn change(&mut self, range: RangeId) -> &mut GroupLog {
+        self.changed.insert(range);
+        self.logs.entry(range).or_default()
+    }
+
+    /// Returns the extents of the entries that the note overwrote.
+    pub fn fold(&mut self, note: Note) -> Vec<Extent> {
+        self.held_bytes += total_bytes(note.extents());
+        let log = self.change(note.range());
+        let mut overwritten = Vec::new();
+        match note {
+            Note::Ballot { ballot, .. } => log.ballot = ballot,
+            Note::Applied { index, .. } => log.commit = log.commit.max(index),
+            Note::Entry { commit, entry, .. } => {
+                while let Some(old) = log.entries.pop_back_if(|old| old.position.index >= entry.position.index) {
+                    overwritten.extend(old.extents());
+                }
+                log.entries.push_back(entry);
+                log.commit = log.commit.max(commit);
+            }
+        }
+        self.held_bytes -= total_bytes(&overwritten);
+        overwritten
+    }
+
+    pub fn take(&mut self, range: RangeId, index: u64) -> Place {
+        let entry = self.change(range).entries.pop_front_if(|entry| entry.position.index == index);
+        self.hand_over(entry.unwrap_or_else(|| panic!("entry {index} is not the first synced one of range {range}")))
+    }
+
+    pub fn drop_entries(&mut self, range: RangeId, index: u64) {
+        let log = self.change(range);
+        let dropped = log.entries.partition_point(|entry| entry.position.index <= index);
+        let spares: Vec<_> = log.entries.drain(..dropped).filter(|entry| entry.value.is_some()).collect();
+        self.spares_changed |= !spares.is_empty();
+        self.spares.extend(spares);
+    }
+
+    pub fn take_spare(&mut self, at: usize) -> Place {
+        self.spares_changed = true;
+        let entry = self.spares.swap_remove(at);
+        self.hand_over(entry)
+    }
+
+    fn hand_over(&mut self, entry: Entry) -> Place {
+        self.held_bytes -= total_bytes(entry.extents());
+        entry.value.map(|value| value.place).unwrap_or_default()
+    }
+
+    pub fn remove(&mut self, range: RangeId) {
+        self.changed.insert(range);
+        self.logs.remove(&range);
+    }
+}

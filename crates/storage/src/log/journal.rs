@@ -1,0 +1,75 @@
+//! The ring of batch headers: where the next goes, and how much of it replay would need.
+
+use crate::{
+    disk::{BLOCK_BYTES, FileId, Region, Run},
+    model::{Batch, JournalPoint},
+};
+
+pub struct Journal {
+    len_bytes: u64,
+    salt: u64,
+    /// After the last batch that was begun, and after the last that is synced.
+    head: JournalPoint,
+    synced: JournalPoint,
+    /// Where replay would start.
+    tail_bytes: u64,
+}
+
+impl Journal {
+    /// An empty one, whose first batch follows `batch`.
+    pub fn new(len_bytes: u64, salt: u64, batch: u64) -> Self {
+        let start = JournalPoint { batch, offset_bytes: 0 };
+        Self { len_bytes, salt, head: start, synced: start, tail_bytes: 0 }
+    }
+
+    pub fn salt(&self) -> u64 {
+        self.salt
+    }
+
+    pub fn head(&self) -> JournalPoint {
+        self.head
+    }
+
+    pub fn synced(&self) -> JournalPoint {
+        self.synced
+    }
+
+    /// A header ends with the note that brings it to this size.
+    pub fn header_bytes(&self) -> u64 {
+        self.len_bytes / 16
+    }
+
+    /// The largest header, wrapped, fits in the quarter that is left.
+    pub fn is_full(&self) -> bool {
+        self.head.offset_bytes - self.tail_bytes > self.len_bytes / 4 * 3
+    }
+
+    pub fn wants_checkpoint(&self) -> bool {
+        self.synced.offset_bytes - self.tail_bytes > self.len_bytes / 2
+    }
+
+    /// Puts the header at the head, or at the front if it would not fit before the end.
+    pub fn append(&mut self, batch: &Batch) -> Run {
+        let header = batch.encode(self.salt);
+        let len_bytes = (header.len() as u64).next_multiple_of(BLOCK_BYTES);
+        let mut at = self.head.offset_bytes;
+        if at % self.len_bytes + len_bytes > self.len_bytes {
+            at = at.next_multiple_of(self.len_bytes);
+        }
+        self.head = JournalPoint { batch: batch.number, offset_bytes: at + len_bytes };
+        assert!(
+            at + len_bytes - self.tail_bytes <= self.len_bytes,
+            "a header of {len_bytes} bytes overran the journal"
+        );
+        let region = Region { file: FileId::Journal, offset_bytes: at % self.len_bytes, len_bytes };
+        Run { region, parts: vec![header] }
+    }
+
+    pub fn on_sync(&mut self, through: JournalPoint) {
+        self.synced = through;
+    }
+
+    pub fn on_checkpoint(&mut self, replay_from: JournalPoint) {
+        self.tail_bytes = replay_from.offset_bytes;
+    }
+}

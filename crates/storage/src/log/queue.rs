@@ -1,0 +1,136 @@
+//! Records that have been appended, and are in no batch yet.
+
+use crate::{
+    Settings,
+    disk::BLOCK_BYTES,
+    format::header,
+    model::{Entry, Note, Place, Placed},
+};
+use bytes::Bytes;
+use oncekv_types::{Key, Position, RangeId, Value, Version};
+use std::collections::VecDeque;
+
+/// Counts the records appended since this start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lsn(u64);
+
+impl Lsn {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub(super) fn since(self, earlier: Self) -> u64 {
+        self.0 - earlier.0
+    }
+}
+
+/// A Raft entry. It replaces the group's entries from its index on.
+pub struct NewEntry {
+    pub position: Position,
+    /// The group's commit index, at most this entry's.
+    pub commit: u64,
+    pub command: Bytes,
+    /// The key that applying it will look up.
+    pub key: Option<Key>,
+    /// Its blob. The room for it must have been checked with [`crate::Store::room`].
+    pub value: Option<(Version, Value)>,
+}
+
+pub struct Queued {
+    note: Note,
+    pub key: Option<Key>,
+    /// A blob that still needs its blocks.
+    pub unplaced: Option<Bytes>,
+}
+
+impl Queued {
+    fn disk_bytes(&self) -> u64 {
+        self.unplaced.as_ref().map_or(0, |blob| (blob.len() as u64).next_multiple_of(BLOCK_BYTES))
+    }
+
+    /// Takes the next of `places`, if it needs one.
+    pub fn into_note(mut self, places: &mut impl Iterator<Item = Place>) -> Note {
+        if let (Note::Entry { entry: Entry { value: Some(value), .. }, .. }, Some(_)) = (&mut self.note, self.unplaced)
+        {
+            value.place = places.next().expect("each blob was given one");
+        }
+        self.note
+    }
+}
+
+pub struct Queue {
+    settings: Settings,
+    records: VecDeque<Queued>,
+    appended: Lsn,
+    disk_bytes: u64,
+    saved_bytes_total: u64,
+}
+
+impl Queue {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, records: VecDeque::new(), appended: Lsn(0), disk_bytes: 0, saved_bytes_total: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    pub fn appended(&self) -> Lsn {
+        self.appended
+    }
+
+    /// The most that its blobs will take.
+    pub fn disk_bytes(&self) -> u64 {
+        self.disk_bytes
+    }
+
+    pub fn saved_bytes_total(&self) -> u64 {
+        self.saved_bytes_total
+    }
+
+    pub fn push_ballot(&mut self, range: RangeId, ballot: Bytes) -> Lsn {
+        self.push(Queued { note: Note::Ballot { range, ballot }, key: None, unplaced: None })
+    }
+
+    pub fn push_entry(&mut self, range: RangeId, NewEntry { position, commit, command, key, value }: NewEntry) -> Lsn {
+        let mut unplaced = None;
+        let value = value.map(|(version, value)| {
+            self.saved_bytes_total += value.size_bytes();
+            let place = match self.settings.bytes_on_disk(value.fingerprint()) {
+                0 => Place::inline(value.bytes().clone()),
+                _ => {
+                    unplaced = Some(value.bytes().clone());
+                    Place::default()
+                }
+            };
+            Placed { version, fingerprint: value.fingerprint(), place }
+        });
+        self.push(Queued {
+            note: Note::Entry { range, commit, entry: Entry { position, command, value } },
+            key,
+            unplaced,
+        })
+    }
+
+    fn push(&mut self, queued: Queued) -> Lsn {
+        self.disk_bytes += queued.disk_bytes();
+        self.records.push_back(queued);
+        self.appended = self.appended.next();
+        self.appended
+    }
+
+    /// At least one record, and as many as fit in a batch. Also returns the last one's number.
+    pub fn take_batch(&mut self, most_header_bytes: u64) -> (Vec<Queued>, Lsn) {
+        let (mut header_bytes, mut value_bytes) = (0, 0);
+        let fitting = self.records.iter().take_while(|queued| {
+            let fits = value_bytes < self.settings.batch_bytes;
+            value_bytes += queued.disk_bytes();
+            // At worst, each block is an extent of its own.
+            header_bytes += header::most_bytes(&queued.note) + queued.disk_bytes() / BLOCK_BYTES * header::EXTENT_BYTES;
+            fits && header_bytes < most_header_bytes
+        });
+        let batch = Vec::from_iter(self.records.drain(..fitting.count().max(1)));
+        self.disk_bytes -= batch.iter().map(Queued::disk_bytes).sum::<u64>();
+        (batch, Lsn(self.appended.0 - self.records.len() as u64))
+    }
+}

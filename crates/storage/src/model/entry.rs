@@ -1,0 +1,114 @@
+//! The log's contents, and the checkpoint that says where replay begins.
+
+use super::{Extent, Located, Place, Slot};
+use bytes::Bytes;
+use oncekv_types::{Epoch, Fingerprint, Key, Position, RangeId, Version};
+use std::collections::VecDeque;
+
+/// An entry's blob.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placed {
+    pub version: Version,
+    pub fingerprint: Fingerprint,
+    pub place: Place,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub position: Position,
+    pub command: Bytes,
+    pub value: Option<Placed>,
+}
+
+impl Entry {
+    pub(crate) fn extents(&self) -> &[Extent] {
+        self.value.as_ref().map_or(&[], |value| value.place.extents())
+    }
+
+    pub(crate) fn locate(&self, key: &Key, version: Version) -> Option<Located> {
+        let Placed { fingerprint, place, .. } = self.value.as_ref().filter(|value| value.version == version)?.clone();
+        Some(Located { key: key.clone(), version, fingerprint, slot: Slot::new(place, u64::MAX) })
+    }
+}
+
+/// What is durable of one Raft group.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupLog {
+    /// Empty until one is appended.
+    pub ballot: Bytes,
+    pub commit: u64,
+    /// Those not yet applied, with no gaps.
+    pub entries: VecDeque<Entry>,
+}
+
+impl GroupLog {
+    pub(crate) fn entry(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.entries.front()?.position.index)? as usize)
+    }
+}
+
+/// One record of the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Note {
+    Entry {
+        range: RangeId,
+        commit: u64,
+        entry: Entry,
+    },
+    Ballot {
+        range: RangeId,
+        ballot: Bytes,
+    },
+    /// Replay applies at least this far, so a range that was split off exists again before its records are used.
+    Applied {
+        range: RangeId,
+        index: u64,
+    },
+}
+
+impl Note {
+    pub fn range(&self) -> RangeId {
+        let (Self::Entry { range, .. } | Self::Ballot { range, .. } | Self::Applied { range, .. }) = self;
+        *range
+    }
+
+    pub fn value(&self) -> Option<&Placed> {
+        match self {
+            Self::Entry { entry, .. } => entry.value.as_ref(),
+            Self::Ballot { .. } | Self::Applied { .. } => None,
+        }
+    }
+
+    pub(crate) fn extents(&self) -> &[Extent] {
+        self.value().map_or(&[], |value| value.place.extents())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    pub number: u64,
+    /// The last batch known to be synced when this one was made. A fault at or before it is damage, not a torn end.
+    pub synced: u64,
+    pub notes: Vec<Note>,
+}
+
+/// A point between two batches. Offsets count on past the journal's end, and wrap only when they are used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct JournalPoint {
+    /// The batch before it.
+    pub batch: u64,
+    pub offset_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Checkpoint {
+    pub number: u64,
+    pub epoch: Epoch,
+    /// Tells the batches that follow it from any older bytes in the journal.
+    pub salt: u64,
+    pub journal_bytes: u64,
+    pub replay_from: JournalPoint,
+    /// Keys with a blob that waits for repair.
+    pub missing_values: u64,
+    pub scrub_from: Key,
+}

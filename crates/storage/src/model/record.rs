@@ -1,0 +1,107 @@
+//! What the index holds for a key: its item, and a place for each of the item's blobs.
+
+use super::Place;
+use oncekv_types::{Blob, Fingerprint, Item, Key, Version};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub item: Item,
+    pub(crate) own: Slot,
+    /// Only a delta has one.
+    pub(crate) base: Option<Slot>,
+}
+
+/// This node's copy of one blob.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Slot {
+    pub place: Place,
+    /// The last batch that was synced when the index began to point here. Older snapshots can't refer to the place.
+    pub since_batch: u64,
+    /// It failed its checksum. It keeps its place until it is replaced, as the fault may pass.
+    pub damaged: bool,
+}
+
+/// A blob, and where this node keeps it.
+#[derive(Clone, Debug)]
+pub struct Located {
+    pub key: Key,
+    pub version: Version,
+    pub fingerprint: Fingerprint,
+    pub(crate) slot: Slot,
+}
+
+impl Slot {
+    pub fn new(place: Place, since_batch: u64) -> Self {
+        Self { place, since_batch, damaged: false }
+    }
+
+    pub fn needs_repair(&self) -> bool {
+        self.damaged || self.place.is_nowhere()
+    }
+
+    pub fn is_at(&self, other: &Self) -> bool {
+        self.since_batch == other.since_batch && self.place == other.place
+    }
+}
+
+impl Located {
+    fn new(key: &Key, (Blob { version, fingerprint }, slot): (Blob, &Slot)) -> Self {
+        Self { key: key.clone(), version, fingerprint, slot: slot.clone() }
+    }
+
+    pub(crate) fn place(&self) -> &Place {
+        &self.slot.place
+    }
+}
+
+impl Record {
+    /// Whether any of its blobs is absent or damaged here.
+    pub fn needs_repair(&self) -> bool {
+        self.slots().any(Slot::needs_repair)
+    }
+
+    /// The blob that the item's own write stored.
+    pub fn locate(&self, key: &Key) -> Located {
+        Located::new(key, (self.item.blob(), &self.own))
+    }
+
+    /// In the order of [`Item::blobs`].
+    pub fn locate_all(&self, key: &Key) -> impl Iterator<Item = Located> + use<> {
+        self.locate_where(key, |_| true)
+    }
+
+    /// Those that wait for repair.
+    pub fn locate_missing(&self, key: &Key) -> impl Iterator<Item = Located> + use<> {
+        self.locate_where(key, Slot::needs_repair)
+    }
+
+    pub fn locate_version(&self, key: &Key, version: Version) -> Option<Located> {
+        self.blobs().find(|(blob, _)| blob.version == version).map(|found| Located::new(key, found))
+    }
+
+    fn locate_where(&self, key: &Key, wanted: fn(&Slot) -> bool) -> impl Iterator<Item = Located> + use<> {
+        let mut found = self.blobs().filter(|(_, slot)| wanted(slot)).map(|found| Located::new(key, found));
+        [found.next(), found.next()].into_iter().flatten()
+    }
+
+    pub(crate) fn slots(&self) -> impl Iterator<Item = &Slot> {
+        [&self.own].into_iter().chain(&self.base)
+    }
+
+    pub(crate) fn blobs(&self) -> impl Iterator<Item = (Blob, &Slot)> {
+        self.item.blobs().zip(self.slots())
+    }
+
+    pub(crate) fn slot(&self, version: Version) -> Option<&Slot> {
+        self.blobs().find(|(blob, _)| blob.version == version).map(|(_, slot)| slot)
+    }
+
+    /// With another slot for the blob of this version.
+    pub(crate) fn with_slot(&self, version: Version, slot: Slot) -> Self {
+        assert!(self.slot(version).is_some(), "{:?} has no blob {version}", self.item);
+        match version == self.item.version {
+            true => Self { item: self.item.clone(), own: slot, base: self.base.clone() },
+            false => Self { item: self.item.clone(), own: self.own.clone(), base: Some(slot) },
+        }
+    }
+}

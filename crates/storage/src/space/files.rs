@@ -1,0 +1,234 @@
+//! Takes space from the file system before it is needed, and gives back what is not.
+//!
+//! Blocks are handed out only from files whose space is reserved, so a full file system can refuse a new file, but
+//! never half a batch.
+
+use super::{
+    holes::Holes,
+    segments::{Segment, Segments, State},
+    survey::Survey,
+};
+use crate::{
+    Result, Settings,
+    disk::{BLOCK_BYTES, DiskError, FileId, Job, JobId, SegmentId, SegmentKind, Usage},
+    index::View,
+    jobs::{Jobs, Task},
+    model::Extent,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Punching locks the file and fills the file system's journal, so it is done a little at a time.
+const HOLES_PER_JOB: usize = 64;
+
+#[derive(Clone, Copy, Debug)]
+enum Resize {
+    Grow {
+        id: SegmentId,
+        bytes: u32,
+    },
+    /// A retired segment has its holes filled in again.
+    Revive(SegmentId),
+    Punch {
+        id: SegmentId,
+        bytes: u32,
+    },
+    Remove(SegmentId),
+}
+
+pub struct Files {
+    settings: Settings,
+    usage: Usage,
+    next_number: u32,
+    /// At most one makes a log file, one a sorted file, and one gives space back.
+    resizing: Vec<(JobId, Resize)>,
+    /// Dead blocks of retired segments that the file system hasn't been given back yet.
+    unpunched: BTreeMap<SegmentId, Holes>,
+    /// Retired segments that may hold more of those.
+    unsurveyed: BTreeSet<SegmentId>,
+    survey: Option<Survey>,
+}
+
+impl Files {
+    pub fn new(settings: Settings, segments: &Segments) -> Self {
+        let has_dead = |(_, segment): &(_, &Segment)| segment.backed > segment.live + segment.busy + segment.stranded;
+        Self {
+            settings,
+            usage: Usage::default(),
+            next_number: segments.iter().next_back().map_or(1, |(id, _)| id.number + 1),
+            resizing: Vec::new(),
+            unpunched: BTreeMap::new(),
+            unsurveyed: segments.retired().filter(has_dead).map(|(id, _)| id).collect(),
+            survey: None,
+        }
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
+    pub fn set_usage(&mut self, usage: Usage) {
+        self.usage = usage;
+    }
+
+    pub fn used_bytes(&self, segments: &Segments) -> u64 {
+        segments.totals().backed as u64 + self.settings.journal_bytes + self.usage.index_bytes
+    }
+
+    /// What new files may still take. Negative if the index's reserve has been eaten into.
+    pub fn growable_bytes(&self, segments: &Segments) -> i64 {
+        let allowed = self.settings.capacity_bytes as i64 - self.used_bytes(segments) as i64;
+        let reserve = self.settings.index_reserve_bytes + self.usage.index_bytes / 4;
+        allowed.min(self.usage.free_bytes as i64) - reserve as i64
+    }
+
+    pub fn usual_segment_bytes(&self, segments: &Segments) -> u64 {
+        (segments.totals().backed as u64 / 32).clamp(self.settings.min_segment_bytes, self.settings.max_segment_bytes)
+    }
+
+    pub fn is_growing(&self, kind: SegmentKind) -> bool {
+        self.resizing.iter().any(|(_, resize)| match resize {
+            Resize::Grow { id, .. } => id.kind == kind,
+            Resize::Revive(_) => kind == SegmentKind::Log,
+            Resize::Punch { .. } | Resize::Remove(_) => false,
+        })
+    }
+
+    fn is_giving_back(&self) -> bool {
+        let gives_back = |(_, resize): &(_, Resize)| matches!(resize, Resize::Punch { .. } | Resize::Remove(_));
+        self.survey.is_some() || self.resizing.iter().any(gives_back)
+    }
+
+    pub fn has_more_to_give_back(&self, segments: &Segments) -> bool {
+        self.survey.is_some()
+            || !(segments.emptied().is_none() && self.unsurveyed.is_empty() && self.unpunched.is_empty())
+    }
+
+    fn start(&mut self, resize: Resize, job: Job, jobs: &mut Jobs) {
+        self.resizing.push((jobs.start(job, Task::Resize), resize));
+    }
+
+    /// Begins a new file, of `least_bytes` or more, if the disk allows.
+    pub fn grow(&mut self, kind: SegmentKind, least_bytes: u64, segments: &Segments, jobs: &mut Jobs) -> bool {
+        let wanted = self.usual_segment_bytes(segments).max(least_bytes.next_multiple_of(BLOCK_BYTES));
+        let len_bytes = wanted.min(self.growable_bytes(segments).max(0) as u64) / BLOCK_BYTES * BLOCK_BYTES;
+        let enough = if kind == SegmentKind::Sorted { least_bytes } else { self.settings.min_segment_bytes / 4 };
+        if len_bytes < enough.max(BLOCK_BYTES) {
+            return false;
+        }
+        let id = SegmentId { number: self.next_number, kind };
+        self.next_number += 1;
+        let job = Job::Create { file: FileId::Segment(id), len_bytes };
+        self.start(Resize::Grow { id, bytes: len_bytes as u32 }, job, jobs);
+        true
+    }
+
+    /// Takes back the retired segment with the most holes, if it would be roomy. That is what keeps the number of
+    /// files in proportion to the data, however often space has been given back.
+    pub fn revive(&mut self, wanted_bytes: u64, segments: &mut Segments, jobs: &mut Jobs) -> bool {
+        if self.is_giving_back() || self.has_more_to_give_back(segments) {
+            return false;
+        }
+        let punched = |segment: &Segment| segment.size.saturating_sub(segment.backed);
+        let most_bytes = 2 * self.usual_segment_bytes(segments).max(wanted_bytes) as i64;
+        let most_bytes = most_bytes.min(self.growable_bytes(segments));
+        let fits = |(_, it): &(_, &Segment)| punched(it) > it.size / 4 && i64::from(punched(it)) <= most_bytes;
+        let best = segments.retired().filter(fits).max_by_key(|(_, segment)| punched(segment));
+        let Some((id, &Segment { size, .. })) = best else { return false };
+        // From now on its dead blocks are not punched, but neither are they used yet.
+        segments.set_state(id, State::Reserved);
+        self.start(Resize::Revive(id), Job::Create { file: FileId::Segment(id), len_bytes: size.into() }, jobs);
+        true
+    }
+
+    /// Has a retired segment's holes punched out.
+    pub fn punch(&mut self, id: SegmentId) {
+        self.unsurveyed.insert(id);
+    }
+
+    /// For blocks of a retired segment.
+    pub fn on_release(&mut self, blocks: Extent) {
+        self.survey.iter_mut().for_each(|survey| survey.on_release(blocks));
+        self.unpunched.entry(blocks.segment).or_default().add(blocks.offset_bytes, blocks.len_bytes);
+    }
+
+    /// Begins to remove an empty file, or to punch some holes. Returns whether it did.
+    pub fn give_back(&mut self, segments: &Segments, view: &View, jobs: &mut Jobs) -> bool {
+        if self.is_giving_back() {
+            return false;
+        }
+        if let Some(id) = segments.emptied() {
+            self.unpunched.remove(&id);
+            self.unsurveyed.remove(&id);
+            self.start(Resize::Remove(id), Job::Remove(FileId::Segment(id)), jobs);
+            return true;
+        }
+        while let Some(id) = self.unsurveyed.pop_first() {
+            if segments.get(id).is_some_and(|segment| segment.state == State::Retired) {
+                self.survey = Some(Survey::start(id, segments, view, jobs));
+                return false;
+            }
+        }
+        let Some(mut first) = self.unpunched.first_entry() else { return false };
+        let id = *first.key();
+        let holes = std::iter::from_fn(|| first.get_mut().take(u32::MAX)).take(HOLES_PER_JOB);
+        let extents = Vec::from_iter(holes.map(|(offset, len)| Extent::between(id, offset, offset + len)));
+        if first.get().total_bytes() == 0 {
+            first.remove();
+        }
+        let bytes = extents.iter().map(|extent| extent.len_bytes).sum();
+        self.start(Resize::Punch { id, bytes }, Job::Punch(extents.iter().map(Extent::region).collect()), jobs);
+        true
+    }
+
+    pub fn on_survey(&mut self, job: JobId, segments: &mut Segments) -> Result<()> {
+        let Some(survey) = self.survey.take_if(|survey| survey.job() == job) else { return Ok(()) };
+        let (id, holes) = (survey.id(), survey.finish(segments)?);
+        // Some of the holes may have been punched before, and it isn't known which.
+        segments.set_backed(id, segments[id].size);
+        if holes.total_bytes() > 0 {
+            self.unpunched.insert(id, holes);
+        }
+        Ok(())
+    }
+
+    /// Returns the segment, if the job has made a new one.
+    pub fn on_resize(&mut self, job: JobId, result: Result<()>, segments: &mut Segments) -> Result<Option<SegmentId>> {
+        let (_, resize) = self.resizing.extract_if(.., |(id, _)| *id == job).next().expect("it was under way");
+        match (resize, result) {
+            (Resize::Grow { id, bytes }, Ok(())) => {
+                segments.insert(id, bytes, if id.kind == SegmentKind::Sorted { State::Reserved } else { State::InUse });
+                self.usage.free_bytes = self.usage.free_bytes.saturating_sub(bytes.into());
+                return Ok(Some(id));
+            }
+            (Resize::Revive(id), Ok(())) => {
+                let Segment { size, backed, .. } = segments[id];
+                segments.set_backed(id, size);
+                segments.set_state(id, State::InUse);
+                self.usage.free_bytes = self.usage.free_bytes.saturating_sub(size.saturating_sub(backed).into());
+            }
+            (Resize::Grow { .. }, Err(DiskError::Full)) => self.usage.free_bytes = 0,
+            (Resize::Revive(id), Err(DiskError::Full)) => {
+                segments.set_state(id, State::Retired);
+                self.punch(id);
+                self.usage.free_bytes = 0;
+            }
+            (Resize::Grow { .. } | Resize::Revive(_), Err(error)) => return Err(error),
+            (Resize::Punch { id, bytes }, result) => {
+                warn_of(resize, result);
+                segments.set_backed(id, segments[id].backed.saturating_sub(bytes));
+            }
+            (Resize::Remove(id), result) => {
+                warn_of(resize, result);
+                segments.remove(id);
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The blocks are dead either way, and the next start finds any that are still there.
+fn warn_of(resize: Resize, result: Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(?resize, %error, "space could not be given back");
+    }
+}

@@ -1,0 +1,159 @@
+//! The segments whose holes are known, and which of them the log writes to next.
+//!
+//! The log stays with one segment until its holes get short, so that a batch syncs few files. The emptiest of the
+//! rest are surveyed ahead of it.
+
+use super::{holes::Holes, segments::Segments, survey::Survey};
+use crate::{
+    Result,
+    disk::{JobId, SegmentId},
+    index::View,
+    jobs::Jobs,
+    model::{BLOCK, Extent},
+};
+use std::collections::VecDeque;
+
+/// A hole shorter than this is worth a write only to a value that fits in it whole.
+const USEFUL_HOLE_BYTES: u32 = 16 * BLOCK;
+const MAX_SURVEYS: usize = 4;
+
+/// What the log needs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    /// For values that have been appended. This much must stay ready at all times.
+    pub promised_bytes: u64,
+    /// For a value that was told to wait.
+    pub awaited_bytes: u64,
+    /// For those that will come in the time that a new file takes to make.
+    pub headroom_bytes: u64,
+}
+
+impl Demand {
+    pub fn total_bytes(&self) -> i64 {
+        (self.promised_bytes + self.awaited_bytes + self.headroom_bytes) as i64
+    }
+}
+
+struct Open {
+    id: SegmentId,
+    holes: Holes,
+    /// What it had when it was opened.
+    opened_bytes: u32,
+}
+
+#[derive(Default)]
+pub struct OpenSegments {
+    /// The log is writing to the first.
+    ahead: VecDeque<Open>,
+    /// Their holes are short. They stay open only while those ahead have too little.
+    behind: Vec<Open>,
+    surveys: Vec<Survey>,
+    free_bytes: u64,
+}
+
+fn free_bytes<'a>(open: impl IntoIterator<Item = &'a Open>) -> u64 {
+    open.into_iter().map(|open| u64::from(open.holes.total_bytes())).sum()
+}
+
+impl OpenSegments {
+    /// What can be taken right now.
+    pub fn free_bytes(&self) -> u64 {
+        self.free_bytes
+    }
+
+    pub fn holes(&self, id: SegmentId) -> Option<&Holes> {
+        self.ahead.iter().chain(&self.behind).find(|open| open.id == id).map(|open| &open.holes)
+    }
+
+    pub fn add(&mut self, id: SegmentId, holes: Holes) {
+        self.close(id);
+        if holes.total_bytes() > 0 {
+            self.free_bytes += u64::from(holes.total_bytes());
+            self.ahead.push_back(Open { id, opened_bytes: holes.total_bytes(), holes });
+        }
+    }
+
+    pub fn close(&mut self, id: SegmentId) {
+        self.free_bytes -= self.holes(id).map_or(0, |holes| u64::from(holes.total_bytes()));
+        self.ahead.retain(|open| open.id != id);
+        self.behind.retain(|open| open.id != id);
+        self.surveys.retain(|survey| survey.id() != id);
+    }
+
+    pub fn on_release(&mut self, blocks: Extent) {
+        self.surveys.iter_mut().for_each(|survey| survey.on_release(blocks));
+        if let Some(open) = self.ahead.iter_mut().chain(&mut self.behind).find(|open| open.id == blocks.segment) {
+            open.holes.add(blocks.offset_bytes, blocks.len_bytes);
+            self.free_bytes += u64::from(blocks.len_bytes);
+        }
+    }
+
+    /// Opens segments until those ahead meet the demand, and half of the headroom.
+    pub fn look_ahead(&mut self, demand: Demand, at: &Segments, view: &View, jobs: &mut Jobs) {
+        let (promised_bytes, needed_bytes) = (demand.promised_bytes, demand.promised_bytes + demand.awaited_bytes);
+        let wanted_bytes = needed_bytes + demand.headroom_bytes / 2;
+        let ahead_bytes = free_bytes(&self.ahead);
+        if ahead_bytes >= wanted_bytes {
+            self.behind.clear();
+            self.free_bytes = ahead_bytes;
+            return;
+        }
+        // Blocks that several blobs shared come free unseen, so such a segment needs a second survey.
+        let is_stale = |open: &Open| open.holes.total_bytes() < at[open.id].free() / 2;
+        let starved = self.free_bytes < needed_bytes;
+        let is_inexact = |open: &&Open| is_stale(open) || (starved && open.holes.total_bytes() < at[open.id].free());
+        if let Some(open) = self.ahead.iter().chain(&self.behind).find(is_inexact)
+            && self.free_bytes - u64::from(open.holes.total_bytes()) >= promised_bytes
+        {
+            self.close(open.id);
+        }
+
+        let ahead_bytes = free_bytes(&self.ahead);
+        let mut coming_bytes = self.surveys.iter().map(|survey| u64::from(at[survey.id()].free())).sum::<u64>();
+        for (id, segment) in at.emptiest() {
+            if ahead_bytes + coming_bytes >= wanted_bytes || self.surveys.len() == MAX_SURVEYS {
+                break;
+            }
+            if self.ahead.iter().any(|open| open.id == id) || self.surveys.iter().any(|survey| survey.id() == id) {
+                continue;
+            }
+            coming_bytes += u64::from(segment.free());
+            match self.behind.extract_if(.., |open| open.id == id).next() {
+                Some(open) => self.ahead.push_back(Open { opened_bytes: open.holes.total_bytes(), ..open }),
+                None => self.surveys.push(Survey::start(id, at, view, jobs)),
+            }
+        }
+    }
+
+    pub fn on_survey(&mut self, job: JobId, segments: &mut Segments) -> Result<()> {
+        let Some(survey) = self.surveys.extract_if(.., |survey| survey.job() == job).next() else { return Ok(()) };
+        self.add(survey.id(), survey.finish(segments)?);
+        Ok(())
+    }
+
+    /// Turns to the segment that a value of this length should go to, and returns its longest hole.
+    pub fn choose(&mut self, wanted_bytes: u32) -> u32 {
+        // At least half of its holes are used first, or a disk with only short ones would be surveyed without end.
+        let is_spent = |open: &mut Open| {
+            open.holes.longest() < wanted_bytes.min(USEFUL_HOLE_BYTES)
+                && open.holes.total_bytes() <= open.opened_bytes / 2
+        };
+        while let Some(open) = self.ahead.pop_front_if(is_spent) {
+            self.behind.extend((open.holes.total_bytes() > 0).then_some(open));
+        }
+        if self.ahead.is_empty() {
+            let best = (0..self.behind.len()).max_by_key(|&at| self.behind[at].holes.total_bytes());
+            let open = self.behind.swap_remove(best.expect("room was checked before the value was taken"));
+            self.ahead.push_back(Open { opened_bytes: open.holes.total_bytes(), ..open });
+        }
+        self.ahead[0].holes.longest()
+    }
+
+    /// From the segment just chosen: the front of the shortest hole that fits, or else all of the longest.
+    pub fn take(&mut self, wanted_bytes: u32) -> Extent {
+        let Open { id, holes, .. } = &mut self.ahead[0];
+        let (offset_bytes, len_bytes) = holes.take(wanted_bytes).unwrap_or_else(|| panic!("{id:?} has no hole"));
+        self.free_bytes -= u64::from(len_bytes);
+        Extent { segment: *id, offset_bytes, len_bytes }
+    }
+}

@@ -1,0 +1,282 @@
+//! What memory holds of each segment, and the sums over them all. It grows with segments, and not with values.
+
+use crate::{
+    Result,
+    budget::Thrift,
+    disk::{FileId, FileInfo, SegmentId},
+    format::{self, Table, rows::SegmentRow},
+    index::{Index, View},
+    model::{BLOCK, Extent, padded},
+};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum State {
+    /// The log may write to its free blocks.
+    #[default]
+    InUse,
+    /// It is being filled in key order, or having its holes filled in again. Then it is in use.
+    Reserved,
+    /// Its dead blocks are not written again, and it is removed once it is empty.
+    Retired,
+}
+
+/// All counts are bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Segment {
+    pub state: State,
+    pub size: u32,
+    pub live: u32,
+    pub busy: u32,
+    /// Dead, but in blocks that are not. It is known only as of the last survey.
+    pub stranded: u32,
+    /// Held on the file system.
+    pub backed: u32,
+}
+
+impl Segment {
+    /// For the log. It is exact unless blobs that shared a block have died since the last survey.
+    pub fn free(&self) -> u32 {
+        let unused = self.size.saturating_sub(self.live + self.busy + self.stranded) / BLOCK * BLOCK;
+        if self.state == State::InUse { unused } else { 0 }
+    }
+
+    /// How much of it is free, in percent, rounded up.
+    pub fn emptiness(&self) -> u8 {
+        (u64::from(self.free()) * 100).div_ceil(self.size.max(1).into()) as u8
+    }
+}
+
+/// Sums over all segments, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub live: i64,
+    pub stranded: i64,
+    pub backed: i64,
+    pub free: i64,
+    /// The part of `free` that is in roomy segments, where it lies in runs long enough to write to.
+    pub roomy: i64,
+    /// How much of a segment must be free for it to be roomy.
+    pub roomy_percent: u8,
+}
+
+impl Totals {
+    fn add(&mut self, segment: &Segment, sign: i64) {
+        let free = sign * i64::from(segment.free());
+        self.live += sign * i64::from(segment.live);
+        self.stranded += sign * i64::from(segment.stranded);
+        self.backed += sign * i64::from(segment.backed);
+        self.free += free;
+        self.roomy += if segment.emptiness() >= self.roomy_percent { free } else { 0 };
+    }
+}
+
+#[derive(Default)]
+struct Account {
+    segment: Segment,
+    /// By offset, with their lengths.
+    busy: foldhash::HashMap<u32, u32>,
+    /// Its row in the index is out of date.
+    changed: bool,
+}
+
+#[derive(Default)]
+pub struct Segments {
+    accounts: BTreeMap<SegmentId, Account>,
+    totals: Totals,
+    /// So that no step has to look at every segment.
+    by_emptiness: BTreeSet<(u8, Reverse<SegmentId>)>,
+    retired: BTreeSet<SegmentId>,
+    /// Retired, and holding nothing.
+    emptied: BTreeSet<SegmentId>,
+    changed: Vec<SegmentId>,
+}
+
+impl Segments {
+    /// `held` are the extents of unapplied entries.
+    pub fn load(view: &View, files: &[FileInfo], held: &[Extent]) -> Result<Self> {
+        let mut found = BTreeMap::<SegmentId, Segment>::new();
+        for row in view.range(Table::Segments, &[], None) {
+            let row: SegmentRow = format::decode(&row?.1)?;
+            let (size, live, stranded) = (row.size_bytes, row.live_bytes, row.stranded_bytes);
+            found.insert(row.id()?, Segment { size, live, stranded, ..Segment::default() });
+        }
+        for extent in held {
+            let segment = found.entry(extent.segment).or_default();
+            segment.size = segment.size.max(padded(extent.end_bytes()));
+        }
+        for info in files {
+            let FileId::Segment(id) = info.file else { continue };
+            let (segment, size) = (found.entry(id).or_default(), info.len_bytes as u32 / BLOCK * BLOCK);
+            // A truncated file must look truncated at the next start too.
+            (segment.size, segment.backed) = (segment.size.max(size), padded(info.backed_bytes as u32).min(size));
+        }
+        let mut segments = Self::default();
+        segments.set_roomy_percent(Thrift::default().roomy_percent());
+        found.keys().for_each(|&id| _ = segments.accounts.insert(id, Account::default()));
+        held.iter().for_each(|&extent| segments.hold(extent));
+        for (id, loaded) in found {
+            let state = if loaded.size > 0 && loaded.backed == loaded.size { State::InUse } else { State::Retired };
+            segments.update(id, |segment| *segment = Segment { state, busy: segment.busy, ..loaded });
+        }
+        Ok(segments)
+    }
+
+    /// Puts the rows that have changed into the index, for a checkpoint.
+    pub fn save(&mut self, index: &mut Index) {
+        for id in self.changed.drain(..) {
+            let key = id.number.to_be_bytes();
+            let account = self.accounts.get_mut(&id);
+            match account.map(|account| (account.changed = false, account.segment).1).filter(|it| it.live > 0) {
+                Some(it) => index.insert(Table::Segments, &key, &SegmentRow::new(id, it.size, it.live, it.stranded)),
+                None => index.remove(Table::Segments, &key),
+            }
+        }
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    pub fn get(&self, id: SegmentId) -> Option<&Segment> {
+        self.accounts.get(&id).map(|account| &account.segment)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (SegmentId, &Segment)> + DoubleEndedIterator {
+        self.accounts.iter().map(|(&id, account)| (id, &account.segment))
+    }
+
+    pub fn retired(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
+        self.retired.iter().map(|&id| (id, &self[id]))
+    }
+
+    pub fn emptied(&self) -> Option<SegmentId> {
+        self.emptied.first().copied()
+    }
+
+    /// Those with blocks free for the log, emptiest first.
+    pub fn emptiest(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
+        self.by_emptiness.iter().rev().map(|&(_, Reverse(id))| (id, &self[id]))
+    }
+
+    /// In no order.
+    pub fn busy(&self, segment: SegmentId) -> impl Iterator<Item = Extent> {
+        let busy = &self.accounts[&segment].busy;
+        busy.iter().map(move |(&offset_bytes, &len_bytes)| Extent { segment, offset_bytes, len_bytes })
+    }
+
+    pub fn set_roomy_percent(&mut self, roomy_percent: u8) {
+        if roomy_percent != self.totals.roomy_percent {
+            self.totals = Totals { roomy_percent, ..Totals::default() };
+            self.accounts.values().for_each(|account| self.totals.add(&account.segment, 1));
+        }
+    }
+
+    pub fn insert(&mut self, id: SegmentId, size: u32, state: State) {
+        self.accounts.insert(id, Account::default());
+        self.update(id, |segment| *segment = Segment { state, size, backed: size, ..*segment });
+    }
+
+    pub fn remove(&mut self, id: SegmentId) {
+        self.totals.add(&self.accounts.remove(&id).expect("only one job removes a file").segment, -1);
+        self.emptied.remove(&id);
+        self.retired.remove(&id);
+    }
+
+    pub fn set_state(&mut self, id: SegmentId, state: State) {
+        self.update(id, |segment| segment.state = state);
+    }
+
+    pub fn set_backed(&mut self, id: SegmentId, backed: u32) {
+        self.update(id, |segment| segment.backed = backed);
+    }
+
+    pub fn set_stranded(&mut self, id: SegmentId, stranded: u32) {
+        self.update(id, |segment| segment.stranded = stranded);
+    }
+
+    /// Free bytes become busy.
+    pub fn hold(&mut self, extent: Extent) {
+        self.change(extent.segment, |account| account.hold(extent));
+    }
+
+    /// Busy bytes become live.
+    pub fn attach(&mut self, extent: Extent) {
+        self.change(extent.segment, |account| {
+            account.let_go(extent);
+            (account.segment.live, account.changed) = (account.segment.live + extent.len_bytes, true);
+        });
+    }
+
+    /// Live bytes become busy.
+    pub fn detach(&mut self, extent: Extent) {
+        self.change(extent.segment, |account| {
+            account.hold(extent);
+            (account.segment.live, account.changed) = (account.segment.live - extent.len_bytes, true);
+        });
+    }
+
+    /// Busy bytes become dead.
+    pub fn release(&mut self, extent: Extent) {
+        self.change(extent.segment, |account| {
+            account.let_go(extent);
+            if account.segment.live + account.segment.busy == 0 {
+                account.segment.stranded = 0;
+            }
+        });
+    }
+
+    fn update(&mut self, id: SegmentId, change: impl FnOnce(&mut Segment)) {
+        self.change(id, |account| change(&mut account.segment));
+    }
+
+    fn change(&mut self, id: SegmentId, change: impl FnOnce(&mut Account)) {
+        let account = self.accounts.get_mut(&id).unwrap_or_else(|| panic!("{id:?} is gone, yet still in use"));
+        let (before, was_changed) = (account.segment, account.changed);
+        change(account);
+        let after = account.segment;
+        if account.changed && !was_changed {
+            self.changed.push(id);
+        }
+        self.totals.add(&before, -1);
+        self.totals.add(&after, 1);
+        if before.emptiness() != after.emptiness() {
+            self.by_emptiness.remove(&(before.emptiness(), Reverse(id)));
+            self.by_emptiness.extend((after.emptiness() > 0).then_some((after.emptiness(), Reverse(id))));
+        }
+        if after.state == State::Retired {
+            self.retired.insert(id);
+            self.emptied.extend((after.live + after.busy == 0).then_some(id));
+        } else if before.state == State::Retired {
+            self.retired.remove(&id);
+            self.emptied.remove(&id);
+        }
+    }
+}
+
+impl std::ops::Index<SegmentId> for Segments {
+    type Output = Segment;
+
+    fn index(&self, id: SegmentId) -> &Segment {
+        &self.accounts[&id].segment
+    }
+}
+
+impl Account {
+    fn hold(&mut self, extent: Extent) {
+        assert!(self.busy.insert(extent.offset_bytes, extent.len_bytes).is_none(), "{extent:?} is held twice");
+        self.segment.busy += extent.len_bytes;
+    }
+
+    fn let_go(&mut self, extent: Extent) {
+        assert_eq!(self.busy.remove(&extent.offset_bytes), Some(extent.len_bytes), "{extent:?} was not held");
+        self.segment.busy -= extent.len_bytes;
+        // Each segment has its turn at being written, and none should keep the memory that that took.
+        if self.busy.capacity() > 64 + 8 * self.busy.len() {
+            self.busy.shrink_to(2 * self.busy.len());
+        }
+    }
+}

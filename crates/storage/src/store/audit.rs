@@ -1,0 +1,85 @@
+//! Checks the space accounts against the index, in full. For tests and stopped nodes: it reads every record.
+
+use super::Store;
+use crate::{
+    model::{Extent, total_bytes},
+    space::State,
+};
+use itertools::Itertools;
+use oncekv_types::{Key, Span};
+use std::collections::{BTreeMap, BTreeSet};
+
+impl Store {
+    /// Fails if a byte is leaked, counted wrongly, or held twice.
+    pub fn audit(&self) -> Result<(), String> {
+        let live = self.audit_items()?;
+        let segments = self.space.segments();
+        let held = Vec::from_iter(self.log.extents().chain(self.rewrites.extents()).chain(self.garbage.extents()));
+        let busy = BTreeSet::from_iter(segments.iter().flat_map(|(id, _)| segments.busy(id)));
+        if let Some(extent) = BTreeSet::from_iter(held.iter().copied()).symmetric_difference(&busy).next() {
+            return Err(format!("{extent:?} is busy with no holder, or held but not busy"));
+        }
+
+        let holes = segments.iter().flat_map(|(id, _)| {
+            self.space.known_holes(id).map(move |(offset, len)| Extent::between(id, offset, offset + len))
+        });
+        let holes = Vec::from_iter(holes);
+        let all = live.keys().chain(&held).chain(&holes).sorted_unstable();
+        if let Some((a, b)) =
+            all.tuple_windows().find(|(a, b)| a.segment == b.segment && a.end_bytes() > b.offset_bytes)
+        {
+            return Err(format!("{a:?} overlaps {b:?}"));
+        }
+        if total_bytes(&holes) != self.space.ready_bytes() || self.log.queued_bytes() > self.space.ready_bytes() {
+            return Err(format!("{} bytes count as ready, but the holes are {holes:?}", self.space.ready_bytes()));
+        }
+        self.audit_segments(live)
+    }
+
+    /// Returns the extents that they point at.
+    fn audit_items(&self) -> Result<BTreeMap<Extent, Key>, String> {
+        let (mut live, mut missing) = (BTreeMap::new(), Vec::new());
+        for row in self.view().items(&Span::all()) {
+            let (key, record) = row.map_err(|error| error.to_string())?;
+            for &extent in record.slots().flat_map(|slot| slot.place.extents()) {
+                if let Some(other) = live.insert(extent, key.clone()) {
+                    return Err(format!("{key:?} and {other:?} both point at {extent:?}"));
+                }
+            }
+            missing.extend(record.needs_repair().then_some(key));
+        }
+        let listed = self.view().needing_repair(&Span::all(), usize::MAX).map_err(|error| error.to_string())?;
+        match missing == listed && missing.len() as u64 == self.health.missing_keys() {
+            true => Ok(live),
+            false => Err(format!("{missing:?} need repair, not {} keys: {listed:?}", self.health.missing_keys())),
+        }
+    }
+
+    fn audit_segments(&self, mut live: BTreeMap<Extent, Key>) -> Result<(), String> {
+        for (id, segment) in self.space.segments().iter() {
+            let mut live_bytes = 0;
+            for row in self.view().live_extents(id) {
+                let (extent, key) = row.map_err(|error| error.to_string())?;
+                if live.remove(&extent).as_ref() != Some(&key) {
+                    return Err(format!("{extent:?} is listed as {key:?}'s, which doesn't point at it"));
+                }
+                live_bytes += extent.len_bytes;
+            }
+            let has_holes = self.space.known_holes(id).next().is_some();
+            if live_bytes != segment.live || (has_holes && segment.state != State::InUse) {
+                return Err(format!("{id:?} has {live_bytes} live bytes, but its account is {segment:?}"));
+            }
+        }
+        live.pop_first()
+            .map_or(Ok(()), |(extent, key)| Err(format!("{key:?} points at {extent:?}, which is not listed")))
+    }
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let (space, failed) = (&self.space, self.checkpoints.has_failed());
+        let (ready, growable) = (space.ready_bytes(), space.growable_bytes());
+        write!(f, "{:?}, {ready} bytes ready, {growable} growable, checkpoint failed {failed}", space.totals())?;
+        space.segments().iter().try_for_each(|(id, segment)| write!(f, "\n  {}: {segment:?}", id.number))
+    }
+}

@@ -1,0 +1,278 @@
+//! What the node asks of the store.
+
+use super::Store;
+use crate::{
+    Result,
+    budget::{Duty, User},
+    disk::{Job, JobId, Work},
+    format::Shelf,
+    garbage::PinId,
+    index::View,
+    jobs::Task,
+    log::{Lsn, NewEntry},
+    model::{Entry, GroupLog, Located, Place, Record},
+    read::{Reading, Source},
+    room::Room,
+    space::Target,
+};
+use bytes::Bytes;
+use oncekv_types::{Epoch, Fingerprint, Item, Key, RangeId, Span, Value, Version};
+use std::collections::BTreeMap;
+
+/// The log.
+impl Store {
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Appends the group's term, vote and whatever else must be durable with them.
+    pub fn append_ballot(&mut self, range: RangeId, ballot: Bytes) -> Lsn {
+        self.log.append_ballot(range, ballot)
+    }
+
+    pub fn append_entry(&mut self, range: RangeId, entry: NewEntry) -> Lsn {
+        if let Some((version, value)) = &entry.value {
+            self.budget.on_save(value.size_bytes());
+            self.reads.on_append(*version, value.clone());
+        }
+        self.log.append_entry(range, entry)
+    }
+
+    /// Every record up to this one is durable.
+    pub fn synced(&self) -> Lsn {
+        self.log.synced()
+    }
+
+    /// Whether too much waits for the disk, with `more_bytes` that are about to. Callers then stop appending.
+    pub fn is_backlogged(&self, more_bytes: u64) -> bool {
+        self.log.is_backlogged(more_bytes, self.budget.window_bytes())
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        let mut waits = self.log.waiting_since().into_iter().chain(self.cleanup.blocked_since());
+        waits.any(|since| self.now - since > self.settings.stall_after)
+    }
+
+    /// What is durable of each group, less the entries that have been taken.
+    pub fn groups(&self) -> &BTreeMap<RangeId, GroupLog> {
+        self.log.groups().all()
+    }
+
+    /// Hands over a synced entry's blob, for the caller to [`Store::put`] or [`Store::discard`] at once.
+    pub fn take_entry(&mut self, range: RangeId, index: u64) -> Place {
+        self.log.take_entry(range, index)
+    }
+
+    /// The entries that were dropped with a blob. Each keeps it, across restarts, until it is taken.
+    pub fn spares(&self) -> &[Entry] {
+        self.log.groups().spares()
+    }
+
+    /// Like [`Store::take_entry`]. The last spare moves to `at`.
+    pub fn take_spare(&mut self, at: usize) -> Place {
+        self.log.take_spare(at)
+    }
+
+    /// Where the blob of a synced entry that has not been taken is.
+    pub fn locate_entry(&self, range: RangeId, index: u64, key: &Key, version: Version) -> Option<Located> {
+        self.groups().get(&range)?.entry(index)?.locate(key, version)
+    }
+
+    pub fn locate_spare(&self, key: &Key, version: Version) -> Option<Located> {
+        self.spares().iter().find_map(|entry| entry.locate(key, version))
+    }
+
+    /// Makes spares of the group's entries up to `index`. None of its records may be unsynced.
+    pub fn drop_entries(&mut self, range: RangeId, index: u64) {
+        self.log.drop_entries(range, index);
+    }
+
+    /// Forgets the group, as of the next checkpoint.
+    pub fn drop_group(&mut self, range: RangeId) {
+        self.log.drop_group(range);
+    }
+}
+
+/// The index. Each change is durable with the next checkpoint, together with every change made before it.
+impl Store {
+    /// The index as it is now.
+    pub fn view(&self) -> &View {
+        self.index.view()
+    }
+
+    /// Whether the index's changes are piling up faster than checkpoints take them.
+    pub fn is_behind(&self) -> bool {
+        self.index.fresh_bytes() > 2 * self.settings.memtable_bytes
+    }
+
+    /// Points `key`, whose record is `old`, at `item`. `place` is that of the item's own blob, from
+    /// [`Store::take_entry`]. A blob that `old` has already keeps its place, and one with none waits for repair.
+    pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, place: Place) {
+        self.items().put(key, old, item, place);
+    }
+
+    /// Gives a place to the blob of `old` that has this version, if it waits for repair. Otherwise discards it.
+    pub fn supply(&mut self, key: &Key, old: &Record, version: Version, place: Place) {
+        self.items().supply(key, old, version, place);
+    }
+
+    pub fn delete(&mut self, key: &Key, old: &Record) {
+        self.items().replace(key, Some(old), None);
+    }
+
+    /// Gives up a placed blob that no key will point at.
+    pub fn discard(&mut self, place: Place) {
+        self.garbage.bury(place.extents());
+    }
+
+    pub fn shelve(&mut self, shelf: Shelf, key: &[u8], row: &impl minicbor::Encode<()>) {
+        self.index.insert(shelf.into(), key, row);
+    }
+
+    pub fn unshelve(&mut self, shelf: Shelf, key: &[u8]) {
+        self.index.remove(shelf.into(), key);
+    }
+
+    /// Asks for a checkpoint. Every change made so far is durable once [`Store::checkpointed`] reaches the result.
+    pub fn request_checkpoint(&mut self) -> u64 {
+        self.checkpoints.request()
+    }
+
+    pub fn checkpointed(&self) -> u64 {
+        self.checkpoints.last().number
+    }
+
+    /// A snapshot, whose blobs within `span` stay readable while [`Store::is_pinned`].
+    pub fn pin(&mut self, span: Span) -> (PinId, View) {
+        (self.garbage.pin(span, self.log.journal().synced().batch, self.index.footprint()), self.view().clone())
+    }
+
+    pub fn is_pinned(&self, id: PinId) -> bool {
+        self.garbage.is_pinned(id)
+    }
+
+    pub fn unpin(&mut self, id: PinId) {
+        self.garbage.unpin(id);
+    }
+
+    /// For work that reads a snapshot of the index. It ends as [`crate::Finished::Worked`].
+    pub fn start_work(&mut self, work: Work) -> JobId {
+        self.jobs.start(Job::Work(work), Task::Work)
+    }
+}
+
+/// Reads and repairs.
+impl Store {
+    /// A blob that was located just now, or in a pinned snapshot, is there. One that has died since it was located
+    /// may come as `None`, and is not taken for damaged.
+    pub fn read(&mut self, wanted: Vec<Located>) -> Reading {
+        self.read_from(wanted, Source::Cache)
+    }
+
+    /// Like [`Store::read`], but always from the disk.
+    pub fn read_uncached(&mut self, wanted: Vec<Located>) -> Reading {
+        self.read_from(wanted, Source::Disk)
+    }
+
+    fn read_from(&mut self, wanted: Vec<Located>, source: Source) -> Reading {
+        let (reading, bytes) = self.reads.start(wanted, source, Task::Read, &mut self.jobs);
+        self.budget.on_traffic(bytes);
+        reading
+    }
+
+    /// The blob, if it is in memory.
+    pub fn recent(&self, version: Version) -> Option<&Value> {
+        self.reads.recent(version)
+    }
+
+    /// Whether any blob on this node waits for repair.
+    pub fn is_missing_any(&self) -> bool {
+        self.health.missing_keys() > 0
+    }
+
+    /// Like [`View::needing_repair`], but it reads nothing while no blob is missing.
+    pub fn needing_repair(&self, span: &Span, limit: usize) -> Result<Vec<Key>> {
+        if self.is_missing_any() { self.view().needing_repair(span, limit) } else { Ok(Vec::new()) }
+    }
+
+    /// Stores blobs, in key order, that wait for repair. Others are ignored. The job ends as
+    /// [`crate::Finished::Repaired`]; there is none if nothing had to be written, or if there was no room.
+    pub fn repair(&mut self, blobs: Vec<(Key, Version, Value)>) -> Result<Option<JobId>> {
+        let mut large = Vec::new();
+        for (key, version, value) in blobs {
+            let Some(old) = self.view().item(&key)? else { continue };
+            let is_it = |blob: &Located| blob.version == version && blob.fingerprint == value.fingerprint();
+            match old.locate_missing(&key).find(is_it) {
+                Some(blob) if self.bytes_on_disk(blob.fingerprint) > 0 => large.push((blob, value)),
+                Some(_) => self.supply(&key, &old, version, Place::inline(value.bytes().clone())),
+                None => {}
+            }
+        }
+        let bytes = self.bytes_for(&large);
+        self.budget.on_traffic(bytes);
+        let target = match () {
+            () if large.is_empty() => return Ok(None),
+            () if bytes >= self.settings.step_bytes / 8 && self.space.make_sorted_room(bytes, &mut self.jobs) => {
+                Target::Sorted
+            }
+            () if self.room(bytes) == Room::Now => Target::Holes,
+            () => return Ok(None),
+        };
+        Ok(Some(self.rewrites.start(large, target, Task::Repair, &mut self.space, &mut self.jobs)))
+    }
+
+    /// Call each tick. It sets the share of the disk that copies from peers get.
+    pub fn set_duty(&mut self, duty: Duty) {
+        self.budget.set_duty(duty);
+    }
+
+    /// A chunk of a copy should end with the blob that brings it to this size.
+    pub fn copy_chunk_bytes(&self, most_bytes: u64) -> u64 {
+        self.budget.step_bytes(User::Copies, most_bytes)
+    }
+
+    /// Whether a chunk may be copied now. If so, [`Store::end_copy`] must follow; if not, ask again after a tick.
+    pub fn begin_copy(&mut self, bytes: u64) -> bool {
+        self.budget.begin_copy(bytes)
+    }
+
+    pub fn end_copy(&mut self) {
+        self.budget.end_copy();
+    }
+}
+
+/// Room.
+impl Store {
+    /// The most room that a blob needs.
+    pub fn bytes_on_disk(&self, blob: Fingerprint) -> u64 {
+        self.settings.bytes_on_disk(blob)
+    }
+
+    /// Whether blobs that take `bytes` on disk can be appended. What is appended can always be written.
+    pub fn room(&mut self, bytes: u64) -> Room {
+        let queued_bytes = self.log.queued_bytes();
+        if queued_bytes + bytes <= self.space.ready_bytes() {
+            return Room::Now;
+        }
+        self.waiters.ask(self.now, (queued_bytes, bytes), self.prospects(), self.is_making_room(), &self.settings)
+    }
+
+    /// How much new puts may take.
+    pub fn spare_bytes(&self) -> u64 {
+        // Entries that wait for a majority count too, or a range that can't commit would fill the disk with them.
+        let taken_bytes = self.log.queued_bytes() + self.log.groups().held_bytes();
+        let spare = self.space.available_bytes().saturating_sub(taken_bytes + self.settings.log_reserve_bytes);
+        if self.checkpoints.has_failed() {
+            0
+        } else if self.waiters.has_waited_long(self.now, &self.settings) && !self.is_making_room() {
+            spare.min((self.space.totals().free as u64).saturating_sub(self.log.queued_bytes()))
+        } else {
+            spare
+        }
+    }
+
+    /// Whether the disk has room beyond what writes under way may need.
+    pub fn has_room_for_repairs(&self) -> bool {
+        self.space.available_bytes() > self.settings.log_reserve_bytes / 2
+    }
+}

@@ -1,0 +1,312 @@
+//! The store: its parts, and the dispatch of ticks and finished jobs among them.
+//!
+//! [`calls`] has what the node asks of it, and [`open`] how it starts.
+
+mod audit;
+mod calls;
+mod open;
+
+use crate::{
+    Result, Settings,
+    budget::Budget,
+    checkpoint::{Checkpoints, Pressure},
+    cleanup::{Cleanup, Tools},
+    disk::{Changes, Disk, DiskError, Done, Job, JobId, SegmentKind, Witness},
+    format::{Table, rows::CheckpointRow},
+    garbage::Garbage,
+    index::Index,
+    items::{Health, Items},
+    jobs::{Chore, Jobs, Task, Written},
+    log::Log,
+    model::{Checkpoint, Located},
+    read::{Found, Reading, Reads, Source},
+    rewrite::Rewrites,
+    room::{Prospects, Waiters},
+    space::{Demand, Space},
+};
+use oncekv_types::{DiskMetrics, Epoch, Moment, Value};
+use std::sync::Arc;
+
+/// The end of a job that the caller started.
+pub enum Finished {
+    /// `None` for each blob that is absent or damaged here.
+    Read(Vec<Option<Value>>),
+    Repaired,
+    Worked,
+}
+
+pub struct Store {
+    settings: Settings,
+    disk: Arc<dyn Disk>,
+    epoch: Epoch,
+    now: Moment,
+    jobs: Jobs,
+    budget: Budget,
+    index: Index,
+    checkpoints: Checkpoints,
+    waiters: Waiters,
+    space: Space,
+    garbage: Garbage,
+    reads: Reads,
+    rewrites: Rewrites,
+    health: Health,
+    log: Log,
+    cleanup: Cleanup,
+}
+
+impl Store {
+    /// Call about ten times a second. Until `tidy`, the store gives no space back, in case it has lost its index
+    /// and nothing else has the values.
+    pub fn tick(&mut self, now: Moment, tidy: bool) -> Result<()> {
+        self.now = now;
+        self.index.refresh(self.disk.tables());
+        self.budget.tick(now, self.written());
+        self.space.tick(self.disk.usage(), self.budget.thrift().roomy_percent());
+        if tidy {
+            self.clean(Cleanup::tick);
+        }
+        Ok(())
+    }
+
+    /// Starts whatever can be started, and returns the new jobs.
+    pub fn flush(&mut self, now: Moment) -> Result<Vec<(JobId, Job)>> {
+        self.now = now;
+        self.log.start_batches(now, self.is_behind(), &self.budget, &mut self.space, &mut self.jobs);
+        self.clean(Cleanup::flush);
+        self.limit_pins();
+        self.waiters.on_flush(self.prospects());
+        Ok(self.jobs.take_unsent())
+    }
+
+    /// When to flush again, even if nothing has happened by then.
+    pub fn wake_at(&self) -> Option<Moment> {
+        self.log.next_batch_at(self.budget.thrift().spacing()).filter(|&at| at > self.now)
+    }
+
+    /// An error is fatal. In particular, a failed sync is never tried again as if it might have worked.
+    pub fn on_done(&mut self, now: Moment, job: JobId, done: Done) -> Result<Option<Finished>> {
+        self.now = now;
+        let (ready_before, finished) = (self.space.ready_bytes(), self.finish(job, done));
+        if finished.as_ref().is_err_and(|error| !matches!(error, DiskError::Malformed(_))) {
+            self.disk.set_witness(None)?;
+        }
+        self.garbage.release(|| self.reads.oldest(), &mut self.space);
+        if self.space.ready_bytes() > ready_before {
+            self.waiters.on_more_ready();
+        }
+        finished
+    }
+
+    fn finish(&mut self, job: JobId, done: Done) -> Result<Option<Finished>> {
+        let task = self.jobs.finish(job);
+        match task {
+            Task::Read => return Ok(Some(Finished::Read(self.finish_read(job, done)?.values))),
+            Task::ReadFor(chore) => self.finish_read(job, done).map(|found| self.write_for(chore, found))?,
+            Task::Checkpoint => self.finish_checkpoint(done.into_result())?,
+            Task::Resize => self.space.on_resize(job, done.into_result())?,
+            Task::Work => return done.into_result().map(|()| Some(Finished::Worked)),
+            Task::Drop => done.into_result()?,
+            Task::Survey => done.into_result().and_then(|()| self.space.on_survey(job))?,
+            Task::Sift => done.into_result().map(|()| self.garbage.on_sift())?,
+            Task::Batch(number) => done.into_result().and_then(|()| self.finish_batch(number))?,
+            Task::Search(chore) => done.into_result().and_then(|()| self.read_for(chore))?,
+            Task::Repair => return self.finish_rewrite(job, done).map(|()| Some(Finished::Repaired)),
+            Task::WriteFor(chore) => {
+                self.finish_rewrite(job, done)?;
+                self.clean(|cleanup, tools| cleanup.on_step_end(chore, tools));
+            }
+        }
+        Ok(None)
+    }
+
+    fn finish_batch(&mut self, number: u64) -> Result<()> {
+        let more_synced = self.log.on_job(self.now, number, &mut self.budget, &mut self.reads, &mut self.garbage);
+        if more_synced { self.update_witness() } else { Ok(()) }
+    }
+
+    fn finish_read(&mut self, job: JobId, done: Done) -> Result<Found> {
+        let found = self.reads.finish(job, &done.into_regions()?);
+        found.faults.iter().try_for_each(|(at, cause)| self.items().mark_damaged(&found.wanted[*at], cause))?;
+        Ok(found)
+    }
+
+    fn finish_rewrite(&mut self, job: JobId, done: Done) -> Result<()> {
+        done.into_result()?;
+        self.rewrites.finish(job).into_iter().try_for_each(|(from, to)| self.items().repoint(&from, to))
+    }
+
+    fn read_for(&mut self, chore: Chore) -> Result<()> {
+        let wanted = self.clean(|cleanup, tools| cleanup.on_search(chore, tools))?;
+        if !wanted.is_empty() {
+            let (reading, _) = self.reads.start(wanted, Source::Disk, Task::ReadFor(chore), &mut self.jobs);
+            assert!(matches!(reading, Reading::Started(_)), "cleanup asked for blobs that are not on disk");
+        }
+        Ok(())
+    }
+
+    /// Damaged blobs stay where they are, for repair.
+    fn write_for(&mut self, chore: Chore, Found { wanted, values, .. }: Found) {
+        let intact = Vec::from_iter(wanted.into_iter().zip(values).filter_map(|(from, value)| Some((from, value?))));
+        let bytes = self.bytes_for(&intact);
+        match self.clean(|cleanup, tools| (bytes > 0).then(|| cleanup.target(chore, bytes, tools)).flatten()) {
+            Some(to) => _ = self.rewrites.start(intact, to, Task::WriteFor(chore), &mut self.space, &mut self.jobs),
+            None => self.clean(|cleanup, tools| cleanup.on_step_end(chore, tools)),
+        }
+    }
+
+    fn bytes_for(&self, blobs: &[(Located, Value)]) -> u64 {
+        blobs.iter().map(|(_, value)| value.size_bytes().next_multiple_of(crate::disk::BLOCK_BYTES)).sum()
+    }
+
+    /// If so, the node shelves what it has applied, and calls [`Store::start_checkpoint`].
+    pub fn wants_checkpoint(&self) -> bool {
+        let pressure = Pressure {
+            journal_is_half_full: self.log.journal().wants_checkpoint(),
+            index_memory_bytes: self.index.fresh_bytes(),
+            dead_bytes: self.garbage.buried_bytes(),
+            free_bytes: self.free_bytes(),
+            file_system_free_bytes: self.space.usage().free_bytes,
+            room_is_awaited: self.waiters.awaited_bytes() > 0 && self.needed_bytes() > self.space.totals().free as u64,
+        };
+        self.checkpoints.is_due(self.now, pressure, &self.settings)
+    }
+
+    pub fn start_checkpoint(&mut self) {
+        let changes = self.freeze();
+        self.jobs.start(Job::Commit(changes), Task::Checkpoint);
+    }
+
+    fn freeze(&mut self) -> Changes {
+        let checkpoint = Checkpoint {
+            number: self.checkpoints.last().number + 1,
+            epoch: self.epoch,
+            salt: self.log.journal().salt(),
+            journal_bytes: self.settings.journal_bytes,
+            replay_from: self.log.journal().synced(),
+            missing_values: self.health.missing_keys(),
+            scrub_from: self.cleanup.scrub().next_key().clone(),
+        };
+        self.space.save(&mut self.index);
+        self.log.save(&mut self.index);
+        self.index.insert(Table::Checkpoint, &[], &CheckpointRow::from(&checkpoint));
+        self.garbage.on_checkpoint_start();
+        self.checkpoints.start(checkpoint);
+        self.index.freeze()
+    }
+
+    fn finish_checkpoint(&mut self, result: Result<()>) -> Result<()> {
+        /// Fewer changes are freed sooner than a job can be started.
+        const MANY_CHANGES: usize = 2048;
+        self.checkpoints.finish(self.now, result.is_ok());
+        if result == Err(DiskError::Full) {
+            tracing::warn!("the file system has no room for a checkpoint; trying again");
+            return Ok(());
+        }
+        result?;
+        let committed = self.index.committed(self.disk.tables());
+        if committed.len() > MANY_CHANGES {
+            self.jobs.work(Task::Drop, move || drop(committed));
+        }
+        self.log.on_checkpoint(self.checkpoints.last().replay_from);
+        self.garbage.on_checkpoint_end(self.jobs.last());
+        self.update_witness()
+    }
+
+    /// Records how far the disk has got, before anyone is told so.
+    fn update_witness(&self) -> Result<()> {
+        let (batch, checkpoint) = (self.log.journal().synced().batch, self.checkpoints.last().number);
+        self.disk.set_witness(Some(Witness { epoch: self.epoch, batch, checkpoint }))
+    }
+
+    /// Pins give way before they can cost a put its space.
+    fn limit_pins(&mut self) {
+        let others_bytes = self.needed_bytes() + self.log.groups().held_bytes() + self.settings.log_reserve_bytes;
+        let most_bytes = match self.waiters.awaited_bytes() {
+            1.. if self.needed_bytes() > self.free_bytes() + self.garbage.dying_bytes() => {
+                self.garbage.pinned_bytes().saturating_sub(self.needed_bytes())
+            }
+            _ => u64::MAX,
+        };
+        let most_bytes = most_bytes.min(self.space.available_bytes().saturating_sub(others_bytes) / 4 * 3);
+        self.garbage.limit_pins(most_bytes, &self.settings);
+        self.garbage.sift(self.now, self.waiters.awaited_bytes() > 0, &self.settings, &mut self.jobs);
+    }
+
+    /// For blobs that have been appended, or told to wait.
+    fn needed_bytes(&self) -> u64 {
+        self.log.queued_bytes() + self.waiters.awaited_bytes()
+    }
+
+    /// In the segments, or still with the file system.
+    fn free_bytes(&self) -> u64 {
+        (self.space.totals().free + self.space.growable_bytes().max(0)) as u64
+    }
+
+    fn prospects(&self) -> Prospects {
+        Prospects {
+            prospect_bytes: self.free_bytes() + self.garbage.dying_bytes() + self.garbage.pinned_bytes(),
+            available_bytes: self.space.available_bytes(),
+        }
+    }
+
+    fn is_making_room(&self) -> bool {
+        let makes_room =
+            |task| matches!(task, Task::Resize | Task::Survey | Task::Sift | Task::Checkpoint | Task::WriteFor(_));
+        self.garbage.pinned_bytes() > 0 || self.jobs.any(makes_room)
+    }
+
+    /// With the index's.
+    fn written(&self) -> Written {
+        let written = self.jobs.written();
+        Written { bytes: written.bytes + self.space.usage().index_written_bytes, ..written }
+    }
+
+    fn items(&mut self) -> Items<'_> {
+        let Self { index, space, garbage, health, log, .. } = self;
+        Items { index, space, garbage, health, batch: log.journal().synced().batch }
+    }
+
+    fn clean<T>(&mut self, call: impl FnOnce(&mut Cleanup, &mut Tools) -> T) -> T {
+        let Self { now, settings, index, space, budget, jobs, log, cleanup, .. } = self;
+        let demand = Demand {
+            promised_bytes: log.queued_bytes(),
+            awaited_bytes: self.waiters.awaited_bytes(),
+            headroom_bytes: (budget.traffic_bytes_per_s() / 3)
+                .clamp(settings.min_segment_bytes / 2, 2 * settings.max_segment_bytes),
+        };
+        let (dying_bytes, saved_bytes_total) = (self.garbage.dying_bytes(), log.saved_bytes_total());
+        let view = index.view();
+        let result = call(
+            cleanup,
+            &mut Tools { now: *now, settings, view, space, budget, jobs, demand, dying_bytes, saved_bytes_total },
+        );
+        if cleanup.take_checkpoint_wish() {
+            self.checkpoints.request();
+        }
+        result
+    }
+
+    pub fn metrics(&self) -> DiskMetrics {
+        let (segments, used_bytes, usage) = (self.space.segments(), self.space.used_bytes(), self.space.usage());
+        DiskMetrics {
+            capacity_bytes: self.settings.capacity_bytes.min(used_bytes + usage.free_bytes),
+            used_bytes,
+            available_bytes: self.spare_bytes(),
+            full: self.spare_bytes() < self.settings.min_segment_bytes / 2,
+            stalled: self.is_stalled(),
+            files: segments.iter().len() as u64,
+            sorted_files: segments.iter().filter(|(id, _)| id.kind == SegmentKind::Sorted).count() as u64,
+            index_bytes: usage.index_bytes,
+            missing_values: self.health.missing_keys(),
+            damaged_values_total: self.health.damaged_total(),
+            saved_bytes_total: self.log.saved_bytes_total(),
+            written_bytes_total: self.written().bytes,
+            rewritten_bytes_total: self.cleanup.rewritten_bytes_total(),
+            scrubbed_bytes_total: self.cleanup.scrub().bytes_total(),
+            freed_bytes_total: self.garbage.freed().bytes,
+            freed_pieces_total: self.garbage.freed().pieces,
+            batches_total: self.log.batches_total(),
+            checkpoints_total: self.checkpoints.total(),
+        }
+    }
+}

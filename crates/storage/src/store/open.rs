@@ -1,0 +1,85 @@
+//! Opens a store: loads the last checkpoint, replays the journal from there, and decides whether the disk is current.
+//!
+//! A damaged journal, like an old or empty disk, starts a new [`Epoch`], and the node's replicas then ask their peers
+//! what they may have forgotten. Nothing is changed until every record that opening needs has been decoded.
+
+use super::Store;
+use crate::{
+    Result, Settings,
+    budget::Budget,
+    checkpoint::Checkpoints,
+    cleanup::Cleanup,
+    disk::{Disk, FileId, Job},
+    index::Index,
+    items::Health,
+    log::{self, Groups, Journal, Log, replay::replay},
+    read::Reads,
+    space::Space,
+};
+use oncekv_types::{Epoch, Key, Moment};
+use std::sync::Arc;
+
+impl Store {
+    /// Blocks. `fresh_epoch` and `salt` are random, and the epoch is used only if the disk can't be proved current.
+    pub fn open(settings: Settings, disk: Arc<dyn Disk>, fresh_epoch: Epoch, salt: u64, now: Moment) -> Result<Self> {
+        let index = Index::new(disk.tables());
+        let last = index.view().checkpoint()?;
+        let witness = disk.witness().filter(|witness| witness.epoch == last.epoch && witness.checkpoint <= last.number);
+        let files = disk.files()?;
+
+        let journal_bytes = files.iter().find(|info| info.file == FileId::Journal).map_or(0, |info| info.len_bytes);
+        let witnessed = witness.filter(|witness| witness.checkpoint == last.number).map_or(0, |witness| witness.batch);
+        let mut groups = Groups::load(index.view())?;
+        let replayed = replay(&*disk, &last, journal_bytes, witnessed, &mut groups)?;
+        let space = Space::load(settings.clone(), index.view(), &files, &groups.held_extents())?;
+        if replayed.damaged {
+            let batch = replayed.batch + 1;
+            tracing::error!(batch, "the journal is damaged; what it lost will be fetched from peers");
+        }
+        let current = !replayed.damaged && witness.is_some_and(|witness| witness.batch <= replayed.batch);
+        if !current {
+            disk.set_witness(None)?;
+        }
+
+        let mut store = Self {
+            epoch: if current { last.epoch } else { fresh_epoch },
+            now,
+            jobs: Default::default(),
+            budget: Budget::new(settings.clone(), now),
+            index,
+            waiters: Default::default(),
+            space,
+            garbage: Default::default(),
+            reads: Reads::new(settings.cache_bytes),
+            rewrites: Default::default(),
+            health: Health::new(last.missing_values),
+            log: Log::new(settings.clone(), groups, Journal::new(settings.journal_bytes, salt, replayed.batch)),
+            cleanup: Cleanup::new(last.scrub_from.clone()),
+            checkpoints: Checkpoints::new(last),
+            settings,
+            disk,
+        };
+        // The new salt voids the whole journal, so what was replayed goes into a checkpoint before any batch.
+        store.checkpoint_now()?;
+        store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
+        store.space.tick(store.disk.usage(), store.budget.thrift().roomy_percent());
+        Ok(store)
+    }
+
+    /// Blocks, so it is only for a node that is opening.
+    pub fn checkpoint_now(&mut self) -> Result<()> {
+        let changes = self.freeze();
+        self.disk.run(Job::Commit(changes)).into_result()?;
+        self.finish_checkpoint(Ok(()))
+    }
+
+    /// Looks these keys up side by side, so that a replay doesn't wait for the disk once for each. Blocks.
+    pub fn warm_now(&self, keys: impl Iterator<Item = Key>) -> Result<()> {
+        if self.space.usage().index_bytes <= log::WARM_ABOVE_BYTES {
+            return Ok(());
+        }
+        let mut keys = log::index_keys(&Vec::from_iter(keys));
+        keys.sort_unstable();
+        self.disk.run(Job::Warm(keys)).into_result()
+    }
+}

@@ -1,0 +1,6 @@
+//! The store by itself. The simulator's stories add crashes, faults and peers.
+
+mod blobs;
+mod opening;
+mod rig;
+mod space;

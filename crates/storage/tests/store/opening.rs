@@ -1,0 +1,68 @@
+//! What opening keeps, refuses and imports.
+
+use crate::rig::{MIB, RANGE, Rig, key};
+use bytes::Bytes;
+use oncekv_storage::{
+    Place, Settings,
+    disk::{Disk, DiskError, FileId, Job, SegmentId, SegmentKind},
+    import::Import,
+};
+use oncekv_types::{Epoch, Form, Item, Version, checksum};
+
+fn assert_refused_untouched(rig: &mut Rig) {
+    let before = rig.disk.image().clone();
+    assert!(matches!(rig.reopen(), Err(DiskError::Malformed(_))));
+    assert!(*rig.disk.image() == before, "the disk was changed");
+}
+
+#[test]
+fn a_header_that_passes_its_checksum_and_cannot_be_decoded_stops_the_store() {
+    let mut rig = Rig::new(Settings::new(64 * MIB));
+    rig.store.append_ballot(RANGE, Bytes::from_static(b"vote"));
+    rig.settle();
+    // A batch with one note, of a kind that a later release might add.
+    let body = [0x83, 1, 0, 0x81, 0x82, 9, 5];
+    let checked = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
+    let header = [&checksum(&checked).to_le_bytes()[..], &checked].concat();
+    rig.disk.image().files.get_mut(&FileId::Journal).unwrap()[8..][..header.len()].copy_from_slice(&header);
+    assert_refused_untouched(&mut rig);
+}
+
+#[test]
+fn so_does_any_row_that_opening_needs() {
+    for tag in *b"cgs" {
+        let mut rig = Rig::new(Settings::new(64 * MIB));
+        rig.put([0], 9000);
+        rig.checkpoint();
+        let key = rig.disk.image().rows.0.keys().find(|key| key[0] == tag).unwrap().clone();
+        rig.disk.image().rows.0.insert(key, Bytes::from_static(b"\x61?"));
+        assert_refused_untouched(&mut rig);
+    }
+}
+
+#[test]
+fn imported_values_are_read_where_they_lie_and_the_epoch_goes_on() {
+    let mut rig = Rig::new(Settings::new(64 * MIB));
+    let (value, id) = (rig.value(5000), SegmentId { number: 3, kind: SegmentKind::Log });
+    let mut file = vec![0; 5 * 4096];
+    file[3 * 4096..4 * 4096].copy_from_slice(&value.bytes()[..4096]);
+    file[4096..][..904].copy_from_slice(&value.bytes()[4096..]);
+    rig.disk.image().files.insert(FileId::Segment(id), file);
+    rig.disk.image().rows = Default::default();
+
+    let (version, fingerprint) = (Version::default(), value.fingerprint());
+    let item = Item { version, fingerprint, modified_unix_ms: 0, attributes: Default::default(), form: Form::Plain };
+    let mut import = Import::new(Epoch(77), 10, 20);
+    import.item(&key(0), item.clone(), Place::blocks([(id, 3, 1), (id, 1, 1)]), false);
+    rig.disk.run(Job::Commit(import.take_changes()));
+    import.item(&key(1), item, Place::default(), true);
+    let (changes, witness) = import.finish();
+    rig.disk.run(Job::Commit(changes));
+    rig.disk.set_witness(Some(witness)).unwrap();
+
+    rig.reopen().unwrap();
+    (2..9).for_each(|number| _ = rig.put([number], 4096));
+    rig.checkpoint();
+    assert_eq!((rig.store.epoch(), rig.store.metrics().missing_values), (Epoch(77), 1));
+    assert_eq!(rig.read([rig.record(&key(0)).locate(&key(0))]), [Some(value)]);
+}

@@ -1,0 +1,251 @@
+//! A store on a disk in memory, with one group, driven by hand.
+
+use bytes::Bytes;
+use oncekv_storage::{
+    Finished, Located, Reading, Record, Result, Room, Settings, Store,
+    disk::{BLOCK_BYTES, Disk, DiskError, Done, FileId, FileInfo, Job, Pair, Tables, Usage, Witness},
+    log::NewEntry,
+};
+use oncekv_types::{BootId, Epoch, Form, Item, Key, Moment, Position, RangeId, Value, Version};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+pub const RANGE: RangeId = RangeId(5);
+pub const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Rows(pub imbl::OrdMap<Bytes, Bytes>);
+
+impl Tables for Rows {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn range(&self, start: &[u8], end: &[u8]) -> Box<dyn Iterator<Item = Result<Pair>> + '_> {
+        let rows = self.0.range(Bytes::copy_from_slice(start)..Bytes::copy_from_slice(end));
+        Box::new(rows.map(|(key, row)| Ok((key.clone(), row.clone()))))
+    }
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Image {
+    pub files: BTreeMap<FileId, Vec<u8>>,
+    pub rows: Rows,
+    pub witness: Option<Witness>,
+}
+
+#[derive(Default)]
+pub struct Memory(Mutex<Image>);
+
+impl Memory {
+    pub fn image(&self) -> MutexGuard<'_, Image> {
+        self.0.lock().unwrap()
+    }
+}
+
+impl Disk for Memory {
+    fn run(&self, job: Job) -> Done {
+        let Image { files, rows, .. } = &mut *self.image();
+        match job {
+            Job::Write(runs) => {
+                for run in runs {
+                    let file = &mut files.get_mut(&run.region.file).unwrap()[run.region.offset_bytes as usize..];
+                    let region = &mut file[..run.region.len_bytes as usize];
+                    region.fill(0);
+                    let mut at = 0;
+                    for part in run.parts {
+                        region[at..][..part.len()].copy_from_slice(&part);
+                        at += part.len().next_multiple_of(BLOCK_BYTES as usize);
+                    }
+                }
+            }
+            Job::Read(regions) => {
+                let read = regions.iter().map(|region| {
+                    let file = files.get(&region.file).ok_or(DiskError::Unreadable("it is gone".into()))?;
+                    Ok(Bytes::copy_from_slice(&file[region.offset_bytes as usize..][..region.len_bytes as usize]))
+                });
+                return Done::Read(read.collect());
+            }
+            Job::Create { file, len_bytes } => files.entry(file).or_default().resize(len_bytes as usize, 0),
+            Job::Punch(regions) => regions.iter().for_each(|region| {
+                files.get_mut(&region.file).unwrap()[region.offset_bytes as usize..][..region.len_bytes as usize]
+                    .fill(0)
+            }),
+            Job::Remove(file) => _ = files.remove(&file),
+            Job::Commit(changes) => changes.into_iter().for_each(|(key, row)| match row {
+                Some(row) => _ = rows.0.insert(key, row),
+                None => _ = rows.0.remove(&key),
+            }),
+            Job::Work(work) => work.run(),
+            Job::Warm(_) => {}
+        }
+        Done::Ok
+    }
+
+    fn files(&self) -> Result<Vec<FileInfo>> {
+        let info = |(&file, bytes): (_, &Vec<u8>)| FileInfo {
+            file,
+            len_bytes: bytes.len() as u64,
+            backed_bytes: bytes.len() as u64,
+        };
+        Ok(self.image().files.iter().map(info).collect())
+    }
+
+    fn tables(&self) -> Arc<dyn Tables> {
+        Arc::new(self.image().rows.clone())
+    }
+
+    fn usage(&self) -> Usage {
+        Usage { free_bytes: 1 << 40, ..Usage::default() }
+    }
+
+    fn witness(&self) -> Option<Witness> {
+        self.image().witness
+    }
+
+    fn set_witness(&self, witness: Option<Witness>) -> Result<()> {
+        self.image().witness = witness;
+        Ok(())
+    }
+}
+
+pub struct Rig {
+    pub store: Store,
+    pub disk: Arc<Memory>,
+    pub settings: Settings,
+    pub now: Moment,
+    pub rng: SmallRng,
+    /// The runs written to segments.
+    pub writes: u64,
+    serial: u64,
+}
+
+pub fn key(number: usize) -> Key {
+    Key::user(&format!("k{number:06}")).unwrap()
+}
+
+impl Rig {
+    pub fn new(settings: Settings) -> Self {
+        let (disk, now) = (Arc::new(Memory::default()), Moment::default());
+        let store = Store::open(settings.clone(), disk.clone(), Epoch(1), 1, now).unwrap();
+        Self { store, disk, settings, now, rng: SmallRng::seed_from_u64(1), writes: 0, serial: 0 }
+    }
+
+    /// As after a kill.
+    pub fn reopen(&mut self) -> Result<()> {
+        let (epoch, salt) = (Epoch(self.rng.next_u64()), self.rng.next_u64());
+        Store::open(self.settings.clone(), self.disk.clone(), epoch, salt, self.now).map(|store| self.store = store)
+    }
+
+    /// Runs jobs until there are none. Returns what the last read found.
+    pub fn settle(&mut self) -> Vec<Option<Value>> {
+        let mut found = Vec::new();
+        loop {
+            if self.store.wants_checkpoint() {
+                self.store.start_checkpoint();
+            }
+            let jobs = self.store.flush(self.now).unwrap();
+            match (jobs.is_empty(), self.store.wake_at()) {
+                (true, None) => return found,
+                (true, Some(at)) => self.now = at,
+                (false, _) => {}
+            }
+            for (id, job) in jobs {
+                if let Job::Write(runs) = &job {
+                    self.writes += runs.iter().filter(|run| run.region.file != FileId::Journal).count() as u64;
+                }
+                if let Some(Finished::Read(values)) = self.store.on_done(self.now, id, self.disk.run(job)).unwrap() {
+                    found = values;
+                }
+            }
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.now = self.now + Duration::from_millis(100);
+        self.store.tick(self.now, true).unwrap();
+        self.settle();
+    }
+
+    pub fn checkpoint(&mut self) {
+        self.store.request_checkpoint();
+        self.settle();
+        self.store.audit().unwrap();
+    }
+
+    pub fn value(&mut self, size_bytes: usize) -> Value {
+        let mut bytes = vec![0; size_bytes];
+        self.rng.fill_bytes(&mut bytes);
+        Value::new(bytes.into())
+    }
+
+    pub fn record(&self, key: &Key) -> Record {
+        self.store.view().item(key).unwrap().unwrap()
+    }
+
+    /// Waits for room, as a leader does.
+    pub fn has_room(&mut self, bytes: u64) -> bool {
+        for attempt in 0..100 {
+            match self.store.room(bytes) {
+                Room::Now => return true,
+                Room::Never => return false,
+                Room::Soon if attempt < 20 => _ = self.settle(),
+                Room::Soon => self.tick(),
+            }
+        }
+        panic!("room never came, and was never refused: {:?}", self.store)
+    }
+
+    /// Writes the blobs in one batch, and applies them. Returns whether there was room.
+    pub fn put_all(&mut self, puts: Vec<(Key, Value, Form)>) -> bool {
+        let bytes = puts.iter().map(|(_, value, _)| self.store.bytes_on_disk(value.fingerprint())).sum();
+        if !self.has_room(bytes) {
+            return false;
+        }
+        let mut appended = Vec::new();
+        for (key, value, form) in puts {
+            self.serial += 1;
+            let (index, fingerprint) = (self.serial, value.fingerprint());
+            let (position, version) = (Position { term: 1, index }, Version { boot: BootId(1), serial: index });
+            let entry =
+                NewEntry { position, commit: 0, command: Bytes::new(), key: None, value: Some((version, value)) };
+            self.store.append_entry(RANGE, entry);
+            let modified_unix_ms = (self.now - Moment::default()).as_millis() as u64;
+            appended.push((key, Item { version, fingerprint, modified_unix_ms, attributes: Default::default(), form }));
+        }
+        self.settle();
+        for (key, item) in appended {
+            let (place, old) =
+                (self.store.take_entry(RANGE, item.version.serial), self.store.view().item(&key).unwrap());
+            self.store.put(&key, old.as_ref(), item, place);
+        }
+        true
+    }
+
+    /// Puts new values of one size under these keys, in one batch.
+    pub fn put(&mut self, numbers: impl IntoIterator<Item = usize>, size_bytes: usize) -> bool {
+        let puts = numbers.into_iter().map(|number| (key(number), self.value(size_bytes), Form::Plain)).collect();
+        self.put_all(puts)
+    }
+
+    /// From the disk. A blob comes only if it passes its checksum.
+    pub fn read(&mut self, wanted: impl IntoIterator<Item = Located>) -> Vec<Option<Value>> {
+        match self.store.read_uncached(wanted.into_iter().collect()) {
+            Reading::Ready(values) => values,
+            Reading::Started(_) => self.settle(),
+        }
+    }
+
+    /// Flips a bit of the blob, wherever the segments have it.
+    pub fn damage(&self, blob: &Value) {
+        for (_, file) in self.disk.image().files.iter_mut().filter(|(id, _)| **id != FileId::Journal) {
+            if let Some(at) = file.windows(32).position(|bytes| *bytes == blob.bytes()[..32]) {
+                file[at] ^= 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Filling the disk, and sharing it with snapshots.
+
+use crate::rig::{MIB, Rig, key};
+use oncekv_storage::Settings;
+use oncekv_types::{Form, Span};
+use rand::RngExt;
+
+fn assert_all_readable(rig: &mut Rig) {
+    let view = rig.store.view().clone();
+    let blobs = view.items(&Span::all()).flatten().flat_map(|(key, record)| record.locate_all(&key));
+    assert!(rig.read(blobs).iter().all(Option::is_some));
+}
+
+#[test]
+fn values_of_all_sizes_keep_turning_over_on_a_disk_that_is_three_quarters_full() {
+    let mut rig = Rig::new(Settings::new(48 * MIB));
+    for round in 0..600 {
+        let puts = (0..8).map(|_| {
+            let size_bytes = rig.rng.random_range(1..1 << 17) >> rig.rng.random_range(0..6);
+            (key(rig.rng.random_range(0..1400)), rig.value(size_bytes), Form::Plain)
+        });
+        let puts = puts.collect();
+        assert!(rig.put_all(puts), "{:?}", rig.store);
+        match round % 200 {
+            199 => {
+                rig.checkpoint();
+                rig.reopen().unwrap();
+            }
+            // Long enough for sorting to begin.
+            100 => (0..60).for_each(|_| rig.tick()),
+            _ => rig.tick(),
+        }
+    }
+    assert_all_readable(&mut rig);
+}
+
+#[test]
+fn snapshots_give_way_before_a_put_is_refused_and_those_that_stay_are_whole() {
+    let mut rig = Rig::new(Settings::new(32 * MIB));
+    let mut pins = Vec::new();
+    for round in 0..60 {
+        assert!(rig.put((0..8).map(|at| (round * 8 + at) % 32), 200_000), "{:?}", rig.store);
+        pins.push(rig.store.pin(Span::all()));
+    }
+    rig.checkpoint();
+    pins.retain(|&(id, _)| rig.store.is_pinned(id));
+    assert!((4..30).contains(&pins.len()), "{} are left", pins.len());
+    for (_, view) in pins {
+        let blobs = view.items(&Span::all()).flatten().map(|(key, record)| record.locate(&key));
+        assert!(rig.read(blobs).iter().all(Option::is_some));
+    }
+}
+
+#[test]
+fn one_snapshot_outlasts_any_number_of_overwrites_as_it_holds_only_the_first() {
+    let mut rig = Rig::new(Settings::new(32 * MIB));
+    rig.put(0..20, 200_000);
+    let (pin, view) = rig.store.pin(Span::all());
+    (0..40).for_each(|_| assert!(rig.put(0..20, 200_000)));
+    assert!(rig.store.is_pinned(pin));
+    let blobs = view.items(&Span::all()).flatten().map(|(key, record)| record.locate(&key));
+    assert!(rig.read(blobs).iter().all(Option::is_some));
+}
