@@ -28,24 +28,6 @@ impl Charter {
     }
 }
 
-/// `index/manifest.a` and `index/manifest.b` hold a list of these, newest first.
-#[derive(Deserialize)]
-pub struct Run {
-    /// Keys below this don't count.
-    pub floor: Vec<u8>,
-    /// In key order.
-    pub tables: Vec<Table>,
-}
-
-/// `index/NNNNNNNN.table`, as `lsm-tree` 3 writes it.
-#[derive(Clone, Copy, Deserialize)]
-pub struct Table {
-    pub number: u64,
-    pub len_bytes: u64,
-    /// Of its last 1,024 bytes.
-    pub tail_checksum: u64,
-}
-
 /// `/dev/shm/oncekv-DISK` holds an `Option` of this.
 #[derive(Clone, Copy, Deserialize)]
 pub struct Witness {

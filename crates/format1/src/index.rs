@@ -29,11 +29,8 @@ pub enum Row {
 }
 
 impl Row {
-    /// From the first key up to the second are the [`Row::Peer`]s.
-    pub const PEERS: (&[u8], &[u8]) = (b"np", b"nq");
-
     /// `None` for a row that follows from the items: a damaged key's mark, a segment's account, or an extent.
-    pub fn parse(key: &[u8], value: &[u8]) -> Result<Option<Self>, Error> {
+    pub(crate) fn parse(key: &[u8], value: &[u8]) -> Result<Option<Self>, Error> {
         let number = |bytes: &[u8]| bytes.try_into().map(u64::from_be_bytes).map_err(|_| Error::DeserializeBadEncoding);
         Ok(Some(match key {
             [b'c'] => Self::Checkpoint(decode(value)?),
@@ -62,7 +59,7 @@ pub struct Checkpoint {
     pub number: u64,
     pub(crate) epoch: u64,
     pub(crate) salt: u64,
-    pub journal_bytes: u64,
+    _journal_bytes: u64,
     /// The last batch that it covers.
     pub(crate) batch: u64,
 }

@@ -9,7 +9,7 @@ use crate::{
 use bytes::Bytes;
 use oncekv_types::{self as today, Epoch, RangeId, checksum};
 use serde::{Deserialize, Deserializer, de::Error as _};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
 const BLOCK_BYTES: usize = 4096;
 
@@ -90,15 +90,15 @@ impl Checkpoint {
     ///
     /// `secure` is asked about each value of a batch whose sync may not have ended. It says whether the value is
     /// whole, and if so syncs it.
-    pub fn replay<E: From<crate::Error>>(
+    pub fn replay(
         &self,
         journal: &[u8],
         witness: Option<Witness>,
         logs: &mut Logs,
-        mut secure: impl FnMut(&Placed) -> Result<bool, E>,
-    ) -> Result<Replayed, E> {
+        mut secure: impl FnMut(&Placed) -> io::Result<bool>,
+    ) -> io::Result<Replayed> {
         let witness = witness.filter(|witness| witness.epoch == self.epoch && witness.checkpoint <= self.number);
-        let found = self.find_batches(journal)?;
+        let found = self.find_batches(journal).map_err(crate::invalid)?;
         let witnessed = witness.filter(|witness| witness.checkpoint == self.number).map_or(0, |witness| witness.batch);
         let synced = found.values().map(|batch| batch.synced).fold(witnessed, u64::max);
         let mut replayed = self.batch;

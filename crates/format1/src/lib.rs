@@ -7,14 +7,20 @@ mod commands;
 mod folder;
 mod index;
 mod journal;
+mod tables;
 mod vocabulary;
 
-pub use folder::{Charter, Identity, PROBE, Run, Table, Witness, cluster_in_reply};
+pub use folder::{Charter, Identity, PROBE, Witness, cluster_in_reply};
 pub use index::{Checkpoint, Count, Extent, Holding, Place, Replica, Row};
 pub use journal::{Entry, Log, Logs, Placed, Replayed};
+pub use tables::{Run, rows};
 
 /// The bytes have passed a checksum, and yet are no record of format 1.
 pub type Error = postcard::Error;
+
+fn invalid(error: Error) -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidData, error)
+}
 
 /// Ignores whatever follows the record.
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {

@@ -3,6 +3,7 @@
 use crate::{
     Config,
     disk::{self, DiskId},
+    migration,
     twin::{Twin, sync_folder},
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -59,13 +60,21 @@ pub struct Identity {
 }
 
 impl Identity {
+    pub fn ensure_fits(&self, config: &Config) -> Result<()> {
+        let shown = config.dir.display();
+        for (what, stored, wanted) in [("cluster", &self.cluster, &config.cluster), ("node", &self.name, &config.name)] {
+            ensure!(stored == wanted, "{shown} belongs to {what} {stored:?}, not {wanted:?}; use an empty folder");
+        }
+        Ok(())
+    }
+
     /// What a release must have to open the folder.
     fn format(&self) -> Format {
         self.formats.required.max(Format::OLDEST)
     }
 
     /// The format's number comes first, and by itself, so that any release can read it.
-    fn to_bytes(&self) -> Vec<u8> {
+    pub fn to_bytes(&self) -> Vec<u8> {
         [format::encode(&self.format()), format::encode(self)].concat()
     }
 }
@@ -98,11 +107,7 @@ impl Folder {
             offered_bytes: 0,
             formats: Formats::default(),
         });
-        for (what, stored, wanted) in
-            [("cluster", &identity.cluster, &config.cluster), ("node", &identity.name, &config.name)]
-        {
-            ensure!(stored == wanted, "{shown} belongs to {what} {stored:?}, not {wanted:?}; use an empty folder");
-        }
+        identity.ensure_fits(config)?;
         let offer = disk::offered_bytes(path, identity.offered_bytes);
         identity.offered_bytes = offer.with_context(|| format!("cannot read {shown}"))?;
         let (file, has_run) = (identity_file(path), identity.charter.is_some());
@@ -143,6 +148,7 @@ impl Folder {
     pub fn visit(path: &Path) -> Result<Self> {
         let _lock = lock(path)?;
         let identity = read_identity(path)?.with_context(|| format!("{} is not a node's folder", path.display()))?;
+        ensure!(!migration::is_unfinished(path), "{} is being converted; `oncekv serve` finishes that", path.display());
         Ok(Self { path: path.into(), latest: identity.clone().into(), identity, _lock })
     }
 
@@ -173,11 +179,11 @@ impl Folder {
     }
 }
 
-fn identity_file(path: &Path) -> Twin {
+pub fn identity_file(path: &Path) -> Twin {
     Twin::new(path, "identity")
 }
 
-fn lock(path: &Path) -> Result<File> {
+pub fn lock(path: &Path) -> Result<File> {
     let folder = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let began = Instant::now();
     loop {

@@ -13,6 +13,7 @@ mod folder;
 mod founding;
 mod index;
 mod inspect;
+mod migration;
 mod peers;
 mod pool;
 mod seal;
@@ -55,6 +56,7 @@ pub fn init(config: &Config) -> Result<()> {
 pub async fn start(config: &Config) -> Result<Host> {
     config.validate()?;
     let tls = Certificates::open(config)?;
+    migration::run(config, tls.as_deref()).await?;
     let claimed = config.clone();
     let folder = spawn_blocking(move || Folder::claim(&claimed)).await??;
     let mut config = config.clone();

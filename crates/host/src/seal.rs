@@ -25,11 +25,6 @@ pub fn seal(value: &impl Encoded) -> Vec<u8> {
 }
 
 /// `None` if the record is torn or damaged.
-pub fn unseal<T: Encoded>(bytes: &[u8]) -> Option<T> {
-    format::decode(body(bytes)?).ok()
-}
-
-/// `None` if the record is torn or damaged.
 pub fn body(bytes: &[u8]) -> Option<&[u8]> {
     let (given, rest) = bytes.split_first_chunk()?;
     rest.get(..body_len(given)).filter(|body| prefix(body) == *given)

@@ -101,7 +101,8 @@ fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<(Route,
     let leader = route.leader?;
     env.peers.watch(leader);
     let deposed = leader == env.id && !replicas.get(route.range.id).is_some_and(|own| own.group().is_leader());
-    (env.peers.is_up(leader) && !deposed).then(|| (route.clone(), leader))
+    let stays = env.peers.vitals(leader).is_some_and(|vitals| !vitals.leaving || leader == env.id);
+    (stays && !deposed).then(|| (route.clone(), leader))
 }
 
 /// Whom to ask for the key's route: usually a member, and now and then any node, in case all the members have changed.

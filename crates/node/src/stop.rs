@@ -28,7 +28,7 @@ impl Stop {
     /// Call each tick.
     pub fn is_finished(&mut self, replicas: &mut Replicas, env: &mut Env, has_requests: bool) -> bool {
         let leading = replicas.iter().any(|it| it.group().is_leader() && steer::successor(it, env).is_some());
-        let is_idle = !leading && !has_requests;
+        let is_idle = !leading && env.peers.leave() && !has_requests;
         if !self.has_parked && (is_idle || env.now.moment + PARK_WITHIN >= self.deadline) {
             self.has_parked = true;
             steer::park(replicas, env);

@@ -52,6 +52,9 @@ pub struct Vitals {
     pub backlogged: bool,
     #[n(5)]
     pub stopping: bool,
+    /// It has handed over all that it can, and is about to end.
+    #[n(6)]
+    pub leaving: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -13,6 +13,7 @@ mod witness;
 pub(crate) use requirements::check as check_requirements;
 pub(crate) use stopped::StoppedDisk;
 pub use witness::DiskId;
+pub(crate) use {ballast::Ballast, witness::WitnessFile};
 
 use crate::{
     errors::{if_present, io_error, retry_while},
@@ -20,7 +21,7 @@ use crate::{
     pool::Pool,
     twin::sync_folder,
 };
-use ballast::{BALLAST_BYTES, Ballast};
+use ballast::BALLAST_BYTES;
 use bytes::Bytes;
 use files::Files;
 use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, Run, Tables, Usage, Witness};
@@ -30,9 +31,8 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use witness::WitnessFile;
 
-const INDEX: &str = "index";
+pub(crate) const INDEX: &str = "index";
 const WARM_KEYS_PER_THREAD: usize = 32;
 
 pub struct RealDisk {

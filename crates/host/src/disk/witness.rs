@@ -5,10 +5,11 @@
 
 use crate::{
     errors::io_error,
-    seal::{seal, unseal},
+    seal::{body, seal},
 };
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{DiskError, Witness};
+use oncekv_types::format;
 use parking_lot::Mutex;
 use rustix::{fs::OFlags, process::geteuid};
 use std::{
@@ -51,10 +52,15 @@ impl WitnessFile {
     }
 
     pub fn get(&self) -> Option<Witness> {
+        format::decode(&self.body()?).ok()?
+    }
+
+    /// The record, not yet decoded.
+    pub fn body(&self) -> Option<Vec<u8>> {
         let (file, mut bytes) = (self.file.lock(), Vec::new());
         let mut file = file.as_ref()?;
         io::Seek::rewind(&mut file).and_then(|()| file.read_to_end(&mut bytes)).ok()?;
-        unseal(&bytes)?
+        body(&bytes).map(<[u8]>::to_vec)
     }
 
     /// Fails only if an older witness can be neither replaced nor emptied.

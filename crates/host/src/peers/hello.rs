@@ -1,13 +1,15 @@
 //! How a connection begins. Each side sends `"oncekv" | version: u16 | sealed record`: first the caller's
 //! [`Hello`], then the [`Reply`].
 
-use super::frame::read_sealed;
+use super::{HELLO_TIMEOUT, frame::read_sealed, socket::{self, Stream}};
 use crate::{
     config::Address,
     folder::{Charter, ClusterId},
-    seal::seal,
+    seal::{self, seal},
+    tls::Certificates,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
     BootId, Formats, NodeId, NodeInfo, Release, Unsupported,
@@ -15,7 +17,7 @@ use oncekv_types::{
 };
 use oncekv_wire::Lane;
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::{io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt}, time::timeout};
 
 const MAGIC: &[u8; 6] = b"oncekv";
 /// Of the greeting alone. What may follow it is settled by the two [`Card`]s.
@@ -169,7 +171,40 @@ pub async fn send(stream: &mut (impl AsyncWrite + Unpin), record: &impl Encoded)
     Ok(stream.flush().await?)
 }
 
-pub async fn receive<T: Encoded>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {
+/// The caller's side.
+pub async fn exchange(stream: &mut Stream, hello: &Hello) -> Result<Reply> {
+    send(stream, hello).await?;
+    let (version, body) = receive(stream).await.context("it gave no greeting (release 0.1.0 gives none to later ones)")?;
+    ensure!(version == VERSION, "it speaks version {version} of the peer protocol, and this release speaks {VERSION}");
+    Ok(format::decode(&body)?)
+}
+
+/// The callee's side, up to its reply. `None` if the caller only wanted to know the version.
+pub async fn accept(stream: &mut Stream) -> Result<Option<Hello>> {
+    let (version, body) = receive(stream).await?;
+    if version == VERSION {
+        return Ok(Some(format::decode(&body)?));
+    }
+    // From the version in this, the caller can tell its own operator what is wrong.
+    send(stream, &()).await?;
+    ensure!(version == 1, "it speaks version {version} of the peer protocol, and this release speaks {VERSION}");
+    ensure!(body == oncekv_format1::PROBE, "it runs release 0.1.0, which can't join a cluster in format 2; upgrade it");
+    Ok(None)
+}
+
+/// Whether a node of this cluster answers there in format 1.
+pub async fn runs_format_1(address: &str, cluster: &str, tls: Option<&Certificates>) -> bool {
+    let probe = async {
+        let (mut stream, body) = (socket::connect(&address.parse()?, Lane::Control, tls).await?, oncekv_format1::PROBE);
+        stream.write_all(&[&MAGIC[..], &1u16.to_le_bytes(), &seal::prefix(body), body].concat()).await?;
+        stream.flush().await?;
+        receive(&mut stream).await
+    };
+    let Ok(Ok((1, reply))) = timeout(HELLO_TIMEOUT, probe).await else { return false };
+    oncekv_format1::cluster_in_reply(&reply).is_some_and(|name| name == cluster)
+}
+
+async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> Result<(u16, Bytes)> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     ensure!(
@@ -177,6 +212,5 @@ pub async fn receive<T: Encoded>(stream: &mut (impl AsyncRead + Unpin)) -> Resul
         "it doesn't speak the peer protocol; is this a peer port, and tls.peers the same on both?"
     );
     let version = stream.read_u16_le().await?;
-    ensure!(version == VERSION, "it speaks version {version} of the peer protocol, and this release speaks {VERSION}");
-    Ok(format::decode(&read_sealed(stream, MAX_RECORD_BYTES).await?)?)
+    Ok((version, read_sealed(stream, MAX_RECORD_BYTES).await?))
 }

@@ -55,9 +55,10 @@ impl Peers {
     async fn serve(self: Arc<Self>, tcp: TcpStream) -> Result<()> {
         let greeting = async {
             let mut stream = socket::accept(tcp, self.tls.as_deref()).await?;
-            anyhow::Ok((hello::receive::<Hello>(&mut stream).await?, stream))
+            anyhow::Ok((hello::accept(&mut stream).await?, stream))
         };
         let (hello, mut stream) = timeout(HELLO_TIMEOUT, greeting).await.context("it did not greet us in time")??;
+        let Some(hello) = hello else { return Ok(()) };
         let accepts =
             !matches!(hello.purpose, Purpose::Probe) && self.state.lock().members.contains_key(&hello.from.info.id());
         let verdict = self.judge(&hello).await.and_then(|()| match hello.purpose {

@@ -8,7 +8,7 @@ mod inbound;
 mod outbound;
 mod socket;
 
-pub use hello::{Card, Refusal, Standing};
+pub use hello::{Card, Refusal, Standing, runs_format_1};
 pub use outbound::Link;
 
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     tls::Certificates,
 };
 use anyhow::{Context, Result};
-use hello::{Hello, Purpose, Reply, Welcome};
+use hello::{Hello, Purpose, Welcome};
 use oncekv_node::Event;
 use oncekv_types::{BootId, Formats, NodeId, NodeInfo, Release};
 use oncekv_wire::Lane;
@@ -170,8 +170,7 @@ impl Peers {
             let mut stream = socket::connect(address, lane, self.tls.as_deref()).await?;
             let cluster_id = self.state.lock().cluster_id();
             let greeting = Hello { cluster: self.cluster.clone(), cluster_id, from: self.card(), purpose };
-            hello::send(&mut stream, &greeting).await?;
-            let reply: Reply = hello::receive(&mut stream).await.context("it gave no greeting")?;
+            let reply = hello::exchange(&mut stream, &greeting).await?;
             if let Err(refusal) = &reply
                 && refusal.ousts(&self.info.name)
             {

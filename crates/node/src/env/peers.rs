@@ -42,6 +42,8 @@ pub struct Peers {
     me: NodeId,
     own: Vitals,
     tick: u64,
+    /// The tick by which its peers will know that it is leaving.
+    left_by: Option<u64>,
     /// Rises while entries wait for the disk.
     pressure: u8,
     all: BTreeMap<NodeId, Peer>,
@@ -79,7 +81,7 @@ impl Peers {
             (info.id(), Peer { info, vitals: Vitals { epoch, ..Vitals::default() }, ..Peer::default() })
         };
         let all = known.into_iter().map(peer).collect();
-        Self { me, own, tick: 1, pressure: 0, all, unsaved: BTreeSet::new(), news: Vec::new(), effects }
+        Self { me, own, tick: 1, left_by: None, pressure: 0, all, unsaved: BTreeSet::new(), news: Vec::new(), effects }
     }
 
     /// What this node says of itself.
@@ -89,6 +91,13 @@ impl Peers {
 
     pub fn begin_stop(&mut self) {
         self.own.stopping = true;
+    }
+
+    /// Tells peers to send no more writes, since one that was on its way as the node ended would be left in doubt.
+    /// Returns whether they have had time to hear that, and their earlier writes to arrive.
+    pub fn leave(&mut self) -> bool {
+        self.own.leaving = true;
+        self.tick >= *self.left_by.get_or_insert(self.tick + PING_TICKS + 2)
     }
 
     /// `None` unless it is up.

@@ -1,0 +1,157 @@
+//! Converts a folder of format 1 to format 2. Only the index and the identity are written; values stay where they are.
+//!
+//! Invariant: whenever this is cut short, the folder is whole in one format or the other.
+//!
+//! 1. A new index is built beside the old one. Format 1 ignores it, and a second attempt begins it anew.
+//! 2. The identity is rewritten. That one write commits the change.
+//! 3. The new index takes the old one's place. A second attempt goes on from where the first got to.
+
+mod convert;
+
+use crate::{
+    Config,
+    disk::{Ballast, DiskId, INDEX, WitnessFile},
+    errors::if_present,
+    folder::{self, Charter, ClusterId, Identity},
+    peers::runs_format_1,
+    tls::Certificates,
+    twin::sync_folder,
+};
+use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
+use convert::Converted;
+use futures_util::future::join_all;
+use itertools::Itertools;
+use oncekv_format1 as old;
+use oncekv_node::Genesis;
+use oncekv_storage::disk::DiskError;
+use oncekv_types::{Format, Formats};
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use tokio::task::spawn_blocking;
+
+const NEW_INDEX: &str = "index-2";
+
+/// Does nothing unless the folder is in format 1, or an earlier attempt was cut short.
+pub async fn run(config: &Config, tls: Option<&Certificates>) -> Result<()> {
+    let given = config.clone();
+    let Some(migration) = spawn_blocking(move || Migration::begin(&given)).await?? else { return Ok(()) };
+    let migration = Arc::new(migration);
+    let work = async {
+        let configured = config.founders.iter().chain(&config.join).map(ToString::to_string);
+        ensure_stopped(config, tls, configured.collect()).await?;
+        let builder = migration.clone();
+        let converted = spawn_blocking(move || builder.build_index()).await??;
+        // Only the index knows of every member, and one may have been started meanwhile.
+        ensure_stopped(config, tls, converted.peers.iter().map(|peer| peer.peer_address.clone()).collect()).await?;
+        anyhow::Ok(converted)
+    };
+    let converted = work.await;
+    spawn_blocking(move || match converted {
+        Ok(converted) => migration.commit(&converted).and_then(|()| replace_index(&migration.path)),
+        Err(error) => {
+            remove_new_index(&migration.path)?;
+            Err(error.context(format!("{} is left in format 1, for release 0.1.0", migration.path.display())))
+        }
+    })
+    .await?
+}
+
+/// Whether the folder is in format 2, but its index is still the old one.
+pub fn is_unfinished(path: &Path) -> bool {
+    path.join(NEW_INDEX).exists()
+}
+
+/// The two formats can't talk, so a node that went ahead alone would be of no use, and could not go back.
+async fn ensure_stopped(config: &Config, tls: Option<&Certificates>, addresses: BTreeSet<String>) -> Result<()> {
+    let running = join_all(addresses.iter().map(|address| runs_format_1(address, &config.cluster, tls))).await;
+    let running = addresses.iter().zip(running).filter_map(|(address, runs)| runs.then_some(address)).join(", ");
+    if !running.is_empty() {
+        bail!("release 0.1.0 still runs at {running}. Stop every node before you start any in this release");
+    }
+    Ok(())
+}
+
+struct Migration {
+    path: PathBuf,
+    /// In format 2.
+    identity: Identity,
+    _lock: File,
+}
+
+impl Migration {
+    fn begin(config: &Config) -> Result<Option<Self>> {
+        let (path, file) = (&config.dir, folder::identity_file(&config.dir));
+        if !path.exists() {
+            return Ok(None);
+        }
+        let _lock = folder::lock(path)?;
+        let failed = || format!("cannot read the identity in {}", path.display());
+        let Some(bytes) = file.read().with_context(failed)? else { return Ok(None) };
+        if bytes[0] != 1 {
+            if is_unfinished(path) {
+                // Its other copy may still be in format 1, and neither may be synced.
+                file.write(&bytes).with_context(|| format!("cannot write to {}", path.display()))?;
+                replace_index(path)?;
+            }
+            return Ok(None);
+        }
+        let old::Identity { cluster, name, disk, charter, offered_bytes, .. } = old::decode(&bytes).with_context(failed)?;
+        let charter = charter
+            .map(|charter| Charter { id: ClusterId(charter.id), genesis: Genesis { founders: charter.into_founders() } });
+        let identity = Identity { cluster, name, disk: DiskId(disk), charter, offered_bytes, formats: Formats::at(Format(2)) };
+        if identity.charter.is_none() {
+            // It has never run, so it has nothing to convert.
+            return file.write(&identity.to_bytes()).map(|()| None).with_context(failed);
+        }
+        identity.ensure_fits(config)?;
+        Ok(Some(Self { path: path.clone(), identity, _lock }))
+    }
+
+    fn build_index(&self) -> Result<Converted> {
+        tracing::info!(folder = %self.path.display(), "converting the index from format 1");
+        let witness = WitnessFile::open(self.identity.disk).body().and_then(|body| old::decode(&body).ok()).flatten();
+        let attempt = || {
+            remove_new_index(&self.path).map_err(|error| DiskError::Io(format!("{error:#}")))?;
+            convert::index(&self.path, &self.path.join(NEW_INDEX), witness)
+        };
+        match Ballast::open(&self.path)?.make_room_for(attempt) {
+            Err(DiskError::Full) => {
+                let sizes = fs::read_dir(self.path.join(INDEX))?.map(|file| Ok(file?.metadata()?.len()));
+                let needed = ByteSize(3 * sizes.sum::<std::io::Result<u64>>()? + (1 << 20));
+                bail!("there is no room for a second index. Have {needed} free on its file system, and start again")
+            }
+            Err(damage @ (DiskError::IndexDamaged(_) | DiskError::Unreadable(_))) => {
+                bail!("{damage}. If the other nodes are whole, start this one with an empty folder")
+            }
+            other => Ok(other?),
+        }
+    }
+
+    fn commit(&self, converted: &Converted) -> Result<()> {
+        let written = folder::identity_file(&self.path).write(&self.identity.to_bytes());
+        written.with_context(|| format!("cannot write to {}", self.path.display()))?;
+        // Format 1's witness counts as none, so a crash just here is like a reboot.
+        WitnessFile::open(self.identity.disk).set(converted.witness)?;
+        tracing::info!(keys = converted.keys, "the folder is in format 2");
+        Ok(())
+    }
+}
+
+fn remove_new_index(path: &Path) -> Result<()> {
+    let removed = if_present(fs::remove_dir_all(path.join(NEW_INDEX))).and_then(|_| sync_folder(path));
+    removed.with_context(|| format!("cannot remove {}", path.join(NEW_INDEX).display()))
+}
+
+fn replace_index(path: &Path) -> Result<()> {
+    let replace = || {
+        if_present(fs::remove_dir_all(path.join(INDEX)))?;
+        fs::rename(path.join(NEW_INDEX), path.join(INDEX))?;
+        sync_folder(path)
+    };
+    replace().with_context(|| format!("cannot replace the index in {}", path.display()))
+}
