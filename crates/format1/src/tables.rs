@@ -38,7 +38,8 @@ type Entry = (Bytes, Option<Bytes>);
 
 /// The live rows, in key order. An error ends them.
 pub fn rows(folder: &Path, runs: &[Run]) -> impl Iterator<Item = io::Result<Row>> + use<> {
-    pairs(folder, runs).filter_map(|pair| pair.and_then(|(key, value)| Row::parse(&key, &value).map_err(crate::invalid)).transpose())
+    pairs(folder, runs)
+        .filter_map(|pair| pair.and_then(|(key, value)| Row::parse(&key, &value).map_err(crate::invalid)).transpose())
 }
 
 fn pairs(folder: &Path, runs: &[Run]) -> impl Iterator<Item = io::Result<(Bytes, Bytes)>> + use<> {

@@ -62,7 +62,8 @@ pub struct Identity {
 impl Identity {
     pub fn ensure_fits(&self, config: &Config) -> Result<()> {
         let shown = config.dir.display();
-        for (what, stored, wanted) in [("cluster", &self.cluster, &config.cluster), ("node", &self.name, &config.name)] {
+        for (what, stored, wanted) in [("cluster", &self.cluster, &config.cluster), ("node", &self.name, &config.name)]
+        {
             ensure!(stored == wanted, "{shown} belongs to {what} {stored:?}, not {wanted:?}; use an empty folder");
         }
         Ok(())

@@ -3,12 +3,12 @@
 //! The checksum catches damage, not forgery. So nothing in a cursor is trusted: see `scan::confine`.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use oncekv_types::{Cursor, checksum};
+use oncekv_types::{Cursor, checksum, format};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 pub fn encode(cursor: &Cursor) -> String {
-    seal(postcard::to_extend(cursor, vec![FORMAT]).expect("a vector grows"))
+    seal([&[FORMAT], &format::encode(cursor)[..]].concat())
 }
 
 fn seal(mut bytes: Vec<u8>) -> String {
@@ -16,12 +16,19 @@ fn seal(mut bytes: Vec<u8>) -> String {
     URL_SAFE_NO_PAD.encode(bytes)
 }
 
-pub fn decode(text: &str) -> Option<Cursor> {
+fn unseal(text: &str) -> Option<Vec<u8>> {
     let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
     let (sealed, sum) = bytes.split_last_chunk()?;
-    let fields = sealed.strip_prefix(&[FORMAT]).filter(|_| checksum(sealed) == u64::from_le_bytes(*sum))?;
-    let (cursor, rest) = postcard::take_from_bytes(fields).ok()?;
-    rest.is_empty().then_some(cursor)
+    (checksum(sealed) == u64::from_le_bytes(*sum)).then(|| sealed.to_vec())
+}
+
+pub fn decode(text: &str) -> Option<Cursor> {
+    format::decode(unseal(text)?.strip_prefix(&[FORMAT])?).ok()
+}
+
+/// Whether a release with an earlier format gave it out. Its scan ended when that release stopped.
+pub fn is_outdated(text: &str) -> bool {
+    unseal(text).is_some_and(|sealed| sealed.first().is_some_and(|format| (1..FORMAT).contains(format)))
 }
 
 #[cfg(test)]

@@ -47,6 +47,9 @@ impl Api {
 
 fn start(query: &mut Query, grant: &Grant) -> Result<Start, Failure> {
     if let Some(text) = query.text("cursor") {
+        if cursor::is_outdated(&text) {
+            return Err(oncekv_types::Error::ScanGone.into());
+        }
         let mut cursor =
             cursor::decode(&text).ok_or(Failure::bad("bad_cursor", "this is no cursor that a scan gave out"))?;
         cursor.next = cursor.next.max(Key::new(Space::User, &query.bound("start")?));

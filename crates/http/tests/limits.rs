@@ -156,8 +156,11 @@ async fn a_forged_cursor_reaches_neither_another_prefix_nor_the_system() {
         page: PageSize { entries: 1, values: false, room_bytes: u32::MAX },
     };
     let Ok(Response::Page(page)) = server.store.call(scan).await else { panic!("the scan failed") };
-    for (next, expected) in [(Key::default(), "403"), (user("zoe/"), "403"), (user("ada/"), "410")] {
-        let mut bytes = postcard::to_extend(&Cursor { next, ..page.cursor.clone().unwrap() }, vec![1]).unwrap();
+    let forgeries =
+        [(2, Key::default(), "403"), (2, user("zoe/"), "403"), (2, user("ada/"), "410"), (1, user("zoe/"), "410")];
+    for (format, next, expected) in forgeries {
+        let mut bytes = vec![format];
+        oncekv_types::format::encode_onto(&Cursor { next, ..page.cursor.clone().unwrap() }, &mut bytes);
         bytes.extend(checksum(&bytes).to_le_bytes());
         let text = server.ask(&format!("GET /v1/scan?cursor={}", URL_SAFE_NO_PAD.encode(bytes)), b"").await;
         assert!(status(&text) == expected && !text.contains("zoe") && !text.contains("secret"), "{text}");

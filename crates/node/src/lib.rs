@@ -44,4 +44,5 @@ mod writes;
 
 pub use io::*;
 pub use node::Node;
+pub use records::{Imported, SavedReplica};
 pub use settings::Settings;

@@ -2,8 +2,13 @@
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_replication::Ballot;
-use oncekv_storage::{Result, Shelf, Store, View, log::Lsn};
+use oncekv_replication::{Ballot, Proposal};
+use oncekv_storage::{
+    Result, Shelf, Store, View,
+    disk::DiskError,
+    import::Import,
+    log::{GroupLog, Lsn},
+};
 use oncekv_types::{Epoch, NodeId, NodeInfo, RangeId, ReplicaId, format};
 use oncekv_wire::{RangeState, Receipt};
 
@@ -89,6 +94,15 @@ pub fn least_replica(store: &Store, range: RangeId) -> Result<ReplicaId> {
     Ok(tombstone.max(ballot(store, range).map(|ballot| ballot.replica)).unwrap_or_default())
 }
 
+/// Call it before [`ballot`], and before the log's entries are decoded.
+pub fn check_logs(store: &Store) -> Result<()> {
+    let check = |log: &GroupLog| {
+        log.entries.iter().try_for_each(|entry| Proposal::check(&entry.command).map(drop))?;
+        if log.ballot.is_empty() { Ok(()) } else { format::decode::<Ballot>(&log.ballot).map(drop) }
+    };
+    store.groups().values().try_for_each(check).map_err(|error| DiskError::Malformed(error.to_string()))
+}
+
 /// `None` if the group has never written one.
 pub fn ballot(store: &Store, range: RangeId) -> Option<Ballot> {
     let stored = &store.groups().get(&range)?.ballot;
@@ -118,6 +132,26 @@ pub fn save_receipt(store: &mut Store, key: &[u8], receipt: &Receipt) {
 
 pub fn remove_receipt(store: &mut Store, key: &[u8]) {
     store.unshelve(Shelf::Receipts, key);
+}
+
+/// A record from a folder in an earlier format.
+pub enum Imported {
+    Peer(NodeInfo, Epoch),
+    Replica(SavedReplica),
+    Tombstone(RangeId, ReplicaId),
+    Receipt(Bytes, Receipt),
+}
+
+impl Imported {
+    pub fn add_to(self, import: &mut Import) {
+        let (key, row) = match self {
+            Self::Peer(info, epoch) => (Tag::Peer.key(info.id().0), format::encode(&SavedPeer { info, epoch })),
+            Self::Replica(replica) => (Tag::Replica.key(replica.state.range.id.0), format::encode(&replica)),
+            Self::Tombstone(range, least_next) => (Tag::Tombstone.key(range.0), format::encode(&least_next)),
+            Self::Receipt(key, receipt) => return import.shelve(Shelf::Receipts, &key, format::encode(&receipt)),
+        };
+        import.shelve(Shelf::Node, &key, row);
+    }
 }
 
 /// Some rows, and the key of the one after them.

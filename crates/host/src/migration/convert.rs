@@ -7,7 +7,7 @@ use crate::{
     twin::Twin,
 };
 use oncekv_format1::{self as old, Row};
-use oncekv_node::records::{self, SavedReplica};
+use oncekv_node::{Imported, SavedReplica};
 use oncekv_storage::{
     Place, Result,
     disk::{BLOCK_BYTES, DiskError, FileId, SegmentId, SegmentKind, Witness},
@@ -97,20 +97,21 @@ fn take(row: Row, import: &mut Import, converted: &mut Converted) {
         }
         Row::Peer(info, epoch) => {
             converted.peers.push(info.clone());
-            records::import_peer(import, info, epoch);
+            Imported::Peer(info, epoch).add_to(import);
         }
         Row::Replica(old::Replica { replica, state, holding, count: old::Count { keys, bytes, estimated } }) => {
             let (id, complete) = (ReplicaId(replica), matches!(holding, old::Holding::Whole));
-            records::import_replica(import, &SavedReplica { id, state, complete, keys, bytes, estimated });
+            Imported::Replica(SavedReplica { id, state, complete, keys, bytes, estimated }).add_to(import);
         }
-        Row::Tombstone(range, least_next) => records::import_tombstone(import, range, least_next),
-        Row::Receipt(key, receipt) => records::import_receipt(import, &key, &receipt),
+        Row::Tombstone(range, least_next) => Imported::Tombstone(range, least_next).add_to(import),
+        Row::Receipt(key, receipt) => Imported::Receipt(key, receipt).add_to(import),
         Row::Spares(spares) => spares.into_iter().for_each(|spare| import.spare(entry(spare))),
     }
 }
 
 fn entry(old::Entry { position, command, value }: old::Entry) -> Entry {
-    let placed = |old::Placed { version, fingerprint, place: stored }| Placed { version, fingerprint, place: place(stored) };
+    let placed =
+        |old::Placed { version, fingerprint, place: stored }| Placed { version, fingerprint, place: place(stored) };
     Entry { position, command, value: value.map(placed) }
 }
 

@@ -100,10 +100,14 @@ impl Migration {
             }
             return Ok(None);
         }
-        let old::Identity { cluster, name, disk, charter, offered_bytes, .. } = old::decode(&bytes).with_context(failed)?;
-        let charter = charter
-            .map(|charter| Charter { id: ClusterId(charter.id), genesis: Genesis { founders: charter.into_founders() } });
-        let identity = Identity { cluster, name, disk: DiskId(disk), charter, offered_bytes, formats: Formats::at(Format(2)) };
+        let old::Identity { cluster, name, disk, charter, offered_bytes, .. } =
+            old::decode(&bytes).with_context(failed)?;
+        let charter = charter.map(|charter| Charter {
+            id: ClusterId(charter.id),
+            genesis: Genesis { founders: charter.into_founders() },
+        });
+        let identity =
+            Identity { cluster, name, disk: DiskId(disk), charter, offered_bytes, formats: Formats::at(Format(2)) };
         if identity.charter.is_none() {
             // It has never run, so it has nothing to convert.
             return file.write(&identity.to_bytes()).map(|()| None).with_context(failed);

@@ -1,7 +1,11 @@
 //! How a connection begins. Each side sends `"oncekv" | version: u16 | sealed record`: first the caller's
 //! [`Hello`], then the [`Reply`].
 
-use super::{HELLO_TIMEOUT, frame::read_sealed, socket::{self, Stream}};
+use super::{
+    HELLO_TIMEOUT,
+    frame::read_sealed,
+    socket::{self, Stream},
+};
 use crate::{
     config::Address,
     folder::{Charter, ClusterId},
@@ -17,7 +21,10 @@ use oncekv_types::{
 };
 use oncekv_wire::Lane;
 use std::time::Duration;
-use tokio::{io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt}, time::timeout};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    time::timeout,
+};
 
 const MAGIC: &[u8; 6] = b"oncekv";
 /// Of the greeting alone. What may follow it is settled by the two [`Card`]s.
@@ -174,7 +181,8 @@ pub async fn send(stream: &mut (impl AsyncWrite + Unpin), record: &impl Encoded)
 /// The caller's side.
 pub async fn exchange(stream: &mut Stream, hello: &Hello) -> Result<Reply> {
     send(stream, hello).await?;
-    let (version, body) = receive(stream).await.context("it gave no greeting (release 0.1.0 gives none to later ones)")?;
+    let (version, body) =
+        receive(stream).await.context("it gave no greeting (release 0.1.0 gives none to later ones)")?;
     ensure!(version == VERSION, "it speaks version {version} of the peer protocol, and this release speaks {VERSION}");
     Ok(format::decode(&body)?)
 }

@@ -7,7 +7,7 @@ use crate::{
     records::{self, SavedReplica},
 };
 use oncekv_replication::{Ballot, Command, Proposal};
-use oncekv_storage::{Result, disk::DiskError};
+use oncekv_storage::Result;
 use oncekv_types::{
     Descriptor, Epoch, Key, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role, Route, Span,
 };
@@ -16,10 +16,8 @@ use std::collections::BTreeSet;
 
 /// Rebuilds the replicas of the last checkpoint, and applies what the log holds after it. Blocks.
 pub fn load(env: &mut Env) -> Result<Replicas> {
+    records::check_logs(&env.store)?;
     let entries = env.store.groups().values().flat_map(|log| &log.entries);
-    if let Some(error) = entries.clone().find_map(|entry| Proposal::check(&entry.command).err()) {
-        return Err(DiskError::Io(format!("the log is from a later release: {error}")));
-    }
     env.store.warm_now(entries.filter_map(|entry| match Proposal::decode(&entry.command)?.command {
         Command::Write(write) => Some(write.key),
         _ => None,
