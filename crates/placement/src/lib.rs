@@ -14,10 +14,11 @@ mod node;
 mod plan;
 mod range;
 mod reporter;
+pub mod rescue;
 mod settings;
 mod shares;
 mod status;
-pub mod survivors;
+mod survivors;
 
 pub use coordinator::Coordinator;
 pub use formats::FormatKeeper;

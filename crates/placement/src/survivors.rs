@@ -11,7 +11,7 @@ pub struct Survivor {
 
 /// The latest known bounds and members of every range, in key order.
 ///
-/// With `fill_gaps`, keys of which no range is known get a new one. Ask for that only if every live range is in `routes`.
+/// With `fill_gaps`, keys of which no range is known get a new one. Ask for that only if every node that may hold one was asked.
 pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<Descriptor> {
     let mut table = RouteTable::default();
     let held = survivors.iter().map(|it| Route { range: it.state.range.clone(), term: 0, leader: None });

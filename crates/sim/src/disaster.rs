@@ -5,17 +5,12 @@
 //! some of the disks that were given up start again.
 
 use crate::{Cluster, Cut, Load, faults::MAX_NODES, losses::Loss, ms, secs};
-use oncekv_placement::survivors::{self, Survivor};
-use oncekv_types::{Descriptor, Error, Health, Request, Response, Span};
+use futures_util::FutureExt;
+use oncekv_placement::rescue::{self, Rescue};
+use oncekv_types::{NodeId, Request, Response};
 use std::time::Duration;
 
-/// What a preview says of one range.
-pub struct Rescue {
-    pub range: Descriptor,
-    pub node: usize,
-    /// Whether that node has a whole copy.
-    pub kept: bool,
-}
+const REBOOT: &str = "operator: a reboot during recovery";
 
 impl Cluster {
     pub(crate) fn suffer_disaster(&mut self) {
@@ -56,6 +51,9 @@ impl Cluster {
             cluster.recover(agreed, &mut losses)?;
             cluster.healthy_status()
         });
+        // A survivor that reboots beside a dead voter can stop ranges that were still serving at the preview.
+        let late: Vec<_> = losses[first..].iter().map(|loss| &loss.span).collect();
+        assert!(late.is_empty() || self.coverage.runs(REBOOT) > 0, "second recovery: the first missed {late:?}");
         self.coverage.add("operator: a range forced by a later recovery", (losses.len() - first) as u64);
         self.accept(&losses);
         self.work_for_a_while();
@@ -87,72 +85,42 @@ impl Cluster {
 
     /// Previews once, and goes ahead. Some nodes crash while they are being forced.
     fn recover(&mut self, agreed: Duration, losses: &mut Vec<Loss>) -> Result<(), String> {
-        for Rescue { range, node, kept } in &self.preview_recovery()? {
-            self.coverage.hit(if *kept { "operator: a copy forced" } else { "operator: an empty range forced" });
-            losses.push(Loss { span: range.span.clone(), back_to: kept.then_some(agreed) });
-            let force = self.submit(*node, Request::ForceRange { node: self.id(*node), range: range.clone() });
+        for rescue in self.preview_recovery()? {
+            let (node, kept) = (self.number(NodeId::of(&rescue.node)), rescue.kept.is_some());
+            tracing::info!("force {rescue:?}");
+            self.coverage.hit(if kept { "operator: a copy forced" } else { "operator: an empty range forced" });
+            losses.push(Loss { span: rescue.range.span.clone(), back_to: kept.then_some(agreed) });
+            let force = self.submit(node, rescue.request());
             if self.dice.chance(10) {
-                let (delay, how) = (self.dice.spread(ms(1)..ms(300)), self.dice.pick(&[Self::kill, Self::cut_power]));
+                let delay = self.dice.spread(ms(1)..ms(300));
                 self.sleep(delay);
-                how(self, *node);
-                self.start(*node);
+                if self.dice.chance(50) {
+                    self.kill(node);
+                } else {
+                    self.coverage.hit(REBOOT);
+                    self.cut_power(node);
+                }
+                self.start(node);
                 // A person takes longer than this to go on.
                 self.sleep(secs(2));
             }
-            self.wait(force).map_err(|error| format!("forcing {range:?} got {error:?}"))?;
+            self.wait(force).map_err(|error| format!("forcing {rescue:?} got {error:?}"))?;
         }
         Ok(())
     }
 
-    /// Asks what `oncekv recover` asks, and makes the same choices.
+    /// What `oncekv recover` would show, asked at any node.
     pub fn preview_recovery(&mut self) -> Result<Vec<Rescue>, String> {
         let via = self.any_node();
         let Ok(Response::Status(status)) = self.call(via, Request::Status) else { return Err("no status".into()) };
-        if status.complete && status.health != Health::Unavailable {
+        if !rescue::is_needed(&status) {
             return Ok(Vec::new());
         }
-        let listed = |node: &usize| status.nodes.iter().any(|it| it.up && it.name == format!("n{node}"));
-        let up: Vec<_> = self.nodes().filter(listed).collect();
-        let first_up = *up.first().ok_or("no node is up")?;
-        let ranges = survivors::ranges(&self.routes(via), &self.survivors(via, &up)?, status.complete);
-        let stuck = self.stuck(via, ranges)?;
-        let found = self.survivors(via, &up)?;
-        let rescue = |range: Descriptor| {
-            let best = survivors::best(&range, &found).map(|it| self.number(it.node));
-            let home = up.iter().copied().find(|&node| range.member(self.id(node)).is_some()).unwrap_or(first_up);
-            Rescue { node: best.unwrap_or(home), kept: best.is_some(), range }
+        let ask = async |requests: Vec<Request>| {
+            let calls: Vec<_> = requests.into_iter().map(|request| self.submit(via, request)).collect();
+            Ok::<_, String>(calls.into_iter().map(|call| self.wait(call)).collect())
         };
-        Ok(stuck.into_iter().map(rescue).collect())
-    }
-
-    fn survivors(&mut self, via: usize, up: &[usize]) -> Result<Vec<Survivor>, String> {
-        let mut found = Vec::new();
-        for node in up.iter().map(|&node| self.id(node)).collect::<Vec<_>>() {
-            match self.call(via, Request::Replicas { node }) {
-                Ok(Response::Replicas(states)) => {
-                    found.extend(states.into_iter().map(|state| Survivor { node, state }))
-                }
-                other => return Err(format!("a list of replicas got {other:?}")),
-            }
-        }
-        Ok(found)
-    }
-
-    fn stuck(&mut self, via: usize, ranges: Vec<Descriptor>) -> Result<Vec<Descriptor>, String> {
-        let first_key =
-            |range: &Descriptor| Span { start: range.span.start.clone(), end: range.span.start.successor() };
-        let probes: Vec<_> =
-            ranges.iter().map(|range| self.submit(via, Request::StartCheck(first_key(range)))).collect();
-        let answers: Vec<_> = probes.into_iter().map(|probe| self.wait(probe)).collect();
-        let mut stuck = Vec::new();
-        for (range, answer) in ranges.into_iter().zip(answers) {
-            match answer {
-                Ok(_) => {}
-                Err(Error::Unavailable) => stuck.push(range),
-                Err(error) => return Err(format!("a probe of {range:?} got {error:?}")),
-            }
-        }
-        Ok(stuck)
+        Ok(rescue::plan(ask).now_or_never().expect("the cluster runs while it is asked")?.rescues)
     }
 
     /// Checks what is left against the losses that were announced, and has the record go on from there.

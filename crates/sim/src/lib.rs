@@ -31,7 +31,6 @@ pub use clients::Load;
 pub use cluster::Cluster;
 pub use coverage::Coverage;
 pub use dice::{Dice, ms, secs, us};
-pub use disaster::Rescue;
 pub use disk::{Damage, Media};
 pub use machine::Machine;
 pub use network::{Conditions, Cut};

@@ -3,20 +3,20 @@
 //! It touches only ranges that were just seen to refuse service, and only if it is given the code of a preview that
 //! still holds.
 
-use super::{Map, describe};
+use super::describe;
 use crate::{
     connect::Cluster,
     output::{bytes, counted, say, warn},
 };
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_client::Error;
-use oncekv_placement::survivors::{self, Survivor};
-use oncekv_types::{ClusterStatus, Descriptor, Health, NodeId, RangeId, Request, Response, Span, Tally, checksum};
+use oncekv_placement::rescue::{self, Rescue};
+use oncekv_types::{Answer, RangeId, Request, Tally, checksum};
 use serde::Serialize;
 use serde_json::json;
 
-const PROBES_AT_ONCE: usize = 512;
+const REQUESTS_AT_ONCE: usize = 512;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -28,7 +28,7 @@ pub struct Options {
 #[derive(Serialize)]
 struct Step {
     #[serde(skip)]
-    range: Descriptor,
+    request: Request,
     keys: String,
     node: String,
     /// `None` if no copy is left.
@@ -48,11 +48,11 @@ impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         let status = cluster.client.status().await?;
         let nothing = || cluster.report(json!({ "steps": [] }), "Nothing to recover: every known range has a majority");
-        if status.complete && status.health != Health::Unavailable {
+        if !rescue::is_needed(&status) {
             return nothing();
         }
-        warn("Asking each range whether it serves. One that does not takes a while to say so.");
-        let plan = Plan::make(cluster, &status).await?;
+        warn("Asking each node and range whether it serves. One that does not takes a while to say so.");
+        let plan = Plan::make(cluster).await?;
         if plan.steps.is_empty() {
             return nothing();
         }
@@ -61,7 +61,7 @@ impl Options {
         };
         ensure!(code == plan.code(), "that is not the code of what would happen now; preview `oncekv recover` again");
         for step in &plan.steps {
-            let force = Request::ForceRange { node: NodeId::of(&step.node), range: step.range.clone() };
+            let force = step.request.clone();
             cluster.maintain(force).await.with_context(|| format!("{}; preview again for what is left", step.keys))?;
         }
         let recovered = counted(plan.steps.len() as u64, "range");
@@ -78,33 +78,17 @@ impl Options {
 }
 
 impl Plan {
-    async fn make(cluster: &Cluster, status: &ClusterStatus) -> Result<Self> {
-        let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.up);
-        let map = Map::fetch(cluster, Span::all()).await?;
-        let survey = async || {
-            let each = try_join_all(up.iter().map(|node| survivors(cluster, &node.name))).await?;
-            anyhow::Ok(each.into_iter().flatten().collect::<Vec<_>>())
-        };
-        let ranges = survivors::ranges(&map.routes, &survey().await?, status.complete);
-        let probes = stream::iter(ranges).map(async |range| Ok(is_stuck(cluster, &range).await?.then_some(range)));
-        let stuck: Result<Vec<_>> = probes.buffered(PROBES_AT_ONCE).try_collect().await;
-        // By now every replica of a stuck range has given up on its leader.
-        let survivors = survey().await?;
-
-        let mut steps = Vec::new();
-        for range in stuck?.into_iter().flatten() {
-            let best = survivors::best(&range, &survivors);
-            let member = up.iter().find(|node| range.member(NodeId::of(&node.name)).is_some());
-            let empty_home = member.or(up.first()).context("no node is up")?;
-            let node = best.map_or(empty_home.name.clone(), |it| map.name(it.node));
-            let keys = if range.id == RangeId::SYSTEM {
-                "the lists of nodes, access keys and buckets".into()
-            } else {
-                describe(&range.span)
+    async fn make(cluster: &Cluster) -> Result<Self> {
+        let plan = rescue::plan(async |requests| ask(cluster, requests).await).await.map_err(anyhow::Error::msg)?;
+        let step = |rescue: Rescue| {
+            let keys = match rescue.range.id {
+                RangeId::SYSTEM => "the lists of nodes, access keys and buckets".into(),
+                _ => describe(&rescue.range.span),
             };
-            steps.push(Step { keys, node, kept: best.map(|it| it.state.tally), range });
-        }
-        Ok(Self { unreachable: down.iter().map(|node| node.name.clone()).collect(), steps, partial: !status.complete })
+            Step { request: rescue.request(), keys, node: rescue.node, kept: rescue.kept }
+        };
+        let steps = plan.rescues.into_iter().map(step).collect();
+        Ok(Self { unreachable: plan.unreachable, steps, partial: plan.partial })
     }
 
     fn code(&self) -> String {
@@ -126,7 +110,7 @@ impl Plan {
             "Acknowledged writes that a kept copy lacks will be lost for good, and deleted keys may return.".into(),
         );
         if self.partial {
-            lines.push("Placement is down too, so more lost ranges may show once it is back.".into());
+            lines.push("The asked node does not know all members, so more lost ranges may show afterwards.".into());
         }
         if !self.unreachable.is_empty() {
             let names = self.unreachable.join(", ");
@@ -136,31 +120,22 @@ impl Plan {
             if self.unreachable.len() == 1 {
                 lines.push(format!("So does starting {names} with an empty folder, if no other disk was lost."));
             }
-            lines.push("Otherwise make sure that they are stopped, and never start them on those disks again.".into());
+            lines.push(
+                "Otherwise make sure that they are stopped: while they are cut off, they may still be serving.".into(),
+            );
         }
         lines.push(format!("To go ahead: oncekv recover --accept-data-loss {}", self.code()));
         lines.join("\n")
     }
 }
 
-async fn survivors(cluster: &Cluster, name: &str) -> Result<Vec<Survivor>> {
-    let node = NodeId::of(name);
-    match cluster.maintain(Request::Replicas { node }).await.with_context(|| format!("can't ask {name}"))? {
-        Response::Replicas(states) => Ok(states.into_iter().map(|state| Survivor { node, state }).collect()),
-        other => bail!("expected the replicas of {name}, and got {other:?}"),
-    }
-}
-
-/// A check of one key goes through the range's log, so it begins only if the range has a majority.
-async fn is_stuck(cluster: &Cluster, range: &Descriptor) -> Result<bool> {
-    let span = Span { start: range.span.start.clone(), end: range.span.start.successor() };
-    let mut answer = cluster.maintain(Request::StartCheck(span.clone())).await;
-    if let Err(Error::OutcomeUnknown(_)) = answer {
-        answer = cluster.maintain(Request::StartCheck(span)).await;
-    }
-    match answer {
-        Ok(_) => Ok(false),
-        Err(Error::Unavailable(_)) => Ok(true),
-        Err(error) => Err(error).with_context(|| format!("can't tell whether {} are served", describe(&range.span))),
-    }
+/// Only the two errors that say something of a range or a node are answers. Any other ends the command.
+async fn ask(cluster: &Cluster, requests: Vec<Request>) -> Result<Vec<Answer>, String> {
+    let answers = stream::iter(requests).map(async |request| match cluster.maintain(request).await {
+        Ok(response) => Ok(Ok(response)),
+        Err(Error::Unavailable(_)) => Ok(Err(oncekv_types::Error::Unavailable)),
+        Err(Error::OutcomeUnknown(_)) => Ok(Err(oncekv_types::Error::OutcomeUnknown)),
+        Err(error) => Err(error.to_string()),
+    });
+    answers.buffered(REQUESTS_AT_ONCE).try_collect().await
 }

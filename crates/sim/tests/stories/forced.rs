@@ -1,8 +1,9 @@
 //! Losses beyond the promises, and the recovery that an operator forces.
 
 use crate::{fill, tell};
-use oncekv_sim::{Cluster, Load, Rescue, Shape, ms, secs};
-use oncekv_types::{Error, Request, Response};
+use oncekv_placement::rescue::Rescue;
+use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_types::{Error, Key, RangeId, Request, Response};
 
 /// Leaves node 0 with two empty companions, and returns the preview.
 fn lose_two_of_three(cluster: &mut Cluster) -> Vec<Rescue> {
@@ -19,16 +20,16 @@ fn lose_two_of_three(cluster: &mut Cluster) -> Vec<Rescue> {
     })
 }
 
-fn force(cluster: &Cluster, rescue: &Rescue) -> Request {
-    assert!(rescue.kept && rescue.node == 0, "the copy of {:?} is not kept", rescue.range);
-    Request::ForceRange { node: cluster.id(0), range: rescue.range.clone() }
+fn force(rescue: &Rescue) -> Request {
+    assert!(rescue.kept.is_some() && rescue.node == "n0", "the copy of {:?} is not kept", rescue.range);
+    rescue.request()
 }
 
 #[test]
 fn one_recovery_is_enough_though_the_power_is_cut_just_after_each_range() {
     tell(Shape::tiny(), |cluster| {
         for rescue in lose_two_of_three(cluster) {
-            assert_eq!(cluster.call(0, force(cluster, &rescue)), Ok(Response::Done));
+            assert_eq!(cluster.call(0, force(&rescue)), Ok(Response::Done));
             cluster.cut_power(0);
             cluster.start(0);
         }
@@ -41,7 +42,7 @@ fn a_crash_in_the_middle_leaves_each_range_recovered_or_as_it_was() {
     for delay_ms in [5, 20, 40, 80, 120, 200] {
         tell(Shape { disk_time: ms(10)..ms(30), ..Shape::tiny() }, |cluster| {
             for rescue in lose_two_of_three(cluster) {
-                cluster.submit(0, force(cluster, &rescue));
+                cluster.submit(0, force(&rescue));
             }
             cluster.sleep(ms(delay_ms));
             cluster.kill(0);
@@ -49,11 +50,32 @@ fn a_crash_in_the_middle_leaves_each_range_recovered_or_as_it_was() {
             cluster.sleep(secs(5));
             cluster.eventually("not recovered", |cluster| {
                 for rescue in cluster.preview_recovery()? {
-                    assert_eq!(cluster.call(0, force(cluster, &rescue)), Ok(Response::Done));
+                    assert_eq!(cluster.call(0, force(&rescue)), Ok(Response::Done));
                 }
                 cluster.scan_all(0)
             });
             assert_eq!(cluster.wait_until_healthy().keys, 24);
         });
     }
+}
+
+#[test]
+fn one_recovery_is_enough_though_placement_and_the_routes_of_lost_ranges_are_gone() {
+    tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
+        cluster.set_load(Some(Load { write_percent: 100, ..Load::default() }));
+        cluster.sleep(secs(15));
+        cluster.set_load(None);
+        cluster.wait_until_healthy();
+        (0..4).for_each(|node| cluster.destroy(node));
+        // A node keeps routes only in memory.
+        cluster.kill(4);
+        cluster.start(4);
+        cluster.sleep(secs(5));
+        let rescues = cluster.preview_recovery().unwrap();
+        let spans: Vec<_> = rescues.iter().map(|rescue| &rescue.range.span).collect();
+        assert!(rescues.iter().any(|rescue| rescue.range.id != RangeId::SYSTEM && rescue.range.members.is_empty()));
+        assert!(spans.windows(2).all(|pair| pair[0].end == pair[1].start), "keys are left out: {spans:?}");
+        assert_eq!(spans.last().unwrap().end, Key::END);
+        (0..4).for_each(|node| cluster.resurrect(node));
+    });
 }

@@ -1,0 +1,109 @@
+//! The steps by which `oncekv recover` finds the ranges that can't serve, and the copy to keep of each.
+//!
+//! It changes nothing. The caller carries its requests to any one node, so the command and the simulator share it.
+
+use crate::survivors::{self, Survivor};
+use oncekv_types::{Answer, ClusterStatus, Descriptor, Error, Health, NodeId, Request, Response, Span, Tally};
+use std::collections::BTreeSet;
+
+/// What would become of one range.
+#[derive(Clone, Debug)]
+pub struct Rescue {
+    pub range: Descriptor,
+    /// The name of the node that would hold it.
+    pub node: String,
+    /// That node's copy. `None` if no complete copy is left.
+    pub kept: Option<Tally>,
+}
+
+impl Rescue {
+    /// Carries it out.
+    pub fn request(&self) -> Request {
+        Request::ForceRange { node: NodeId::of(&self.node), range: self.range.clone() }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Plan {
+    pub rescues: Vec<Rescue>,
+    /// The names of the nodes whose copies are given up.
+    pub unreachable: Vec<String>,
+    /// The asked node has no address for some members, so keys of which no range is known have been left out.
+    pub partial: bool,
+}
+
+/// Whether this status leaves anything to look for.
+pub fn is_needed(status: &ClusterStatus) -> bool {
+    !status.complete || status.health == Health::Unavailable
+}
+
+/// `ask` sends requests at the same time, and gives their answers in order.
+pub async fn plan<E: From<String>>(
+    mut ask: impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
+) -> Result<Plan, E> {
+    let (routes, nodes) = match ask(vec![Request::Routes(Span::all())]).await?.pop() {
+        Some(Ok(Response::Routes { routes, nodes })) => (routes, nodes),
+        other => return Err(format!("asked for routes, and got {other:?}").into()),
+    };
+    // A status can't say who is there: without placement it knows only the nodes that the asked one works with.
+    let names = Vec::from_iter(nodes.into_iter().map(|info| info.name).collect::<BTreeSet<_>>());
+    let (found, unreachable) = survey(&mut ask, &names).await?;
+    let known: BTreeSet<_> = names.iter().map(|name| NodeId::of(name)).collect();
+    let latest = survivors::ranges(&routes, &found, false);
+    let partial = latest.iter().flat_map(Descriptor::nodes).any(|node| !known.contains(&node));
+    let stuck = find_stuck(&mut ask, survivors::ranges(&routes, &found, !partial)).await?;
+
+    // By now every replica of a stuck range has given up on its leader, so its log is final.
+    let up: Vec<_> = names.into_iter().filter(|name| !unreachable.contains(name)).collect();
+    let (found, lost) = survey(&mut ask, &up).await?;
+    let first_up = up.first().filter(|_| lost.is_empty()).ok_or_else(|| format!("{lost:?} stopped answering"))?;
+    let rescue = |range: Descriptor| {
+        let best = survivors::best(&range, &found);
+        let fits = |node| best.map_or(range.member(node).is_some(), |best| best.node == node);
+        let node = up.iter().find(|name| fits(NodeId::of(name))).unwrap_or(first_up).clone();
+        Rescue { node, kept: best.map(|it| it.state.tally), range }
+    };
+    Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial })
+}
+
+/// The replicas on these nodes, and the nodes that don't answer.
+async fn survey<E: From<String>>(
+    ask: &mut impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
+    names: &[String],
+) -> Result<(Vec<Survivor>, Vec<String>), E> {
+    let answers = ask(names.iter().map(|name| Request::Replicas { node: NodeId::of(name) }).collect()).await?;
+    let (mut found, mut unreachable) = (Vec::new(), Vec::new());
+    for (name, answer) in names.iter().zip(answers) {
+        match answer {
+            Ok(Response::Replicas(states)) => {
+                found.extend(states.into_iter().map(|state| Survivor { node: NodeId::of(name), state }));
+            }
+            Err(Error::Unavailable) => unreachable.push(name.clone()),
+            other => return Err(format!("asked for the replicas of {name}, and got {other:?}").into()),
+        }
+    }
+    Ok((found, unreachable))
+}
+
+/// A check of one key goes through the range's log, so it begins only if the range has a majority.
+async fn find_stuck<E: From<String>>(
+    ask: &mut impl AsyncFnMut(Vec<Request>) -> Result<Vec<Answer>, E>,
+    ranges: Vec<Descriptor>,
+) -> Result<Vec<Descriptor>, E> {
+    let probe = |range: &Descriptor| {
+        Request::StartCheck(Span { start: range.span.start.clone(), end: range.span.start.successor() })
+    };
+    let (answers, mut stuck) = (ask(ranges.iter().map(probe).collect()).await?, Vec::new());
+    for (range, mut answer) in ranges.into_iter().zip(answers) {
+        // Its leader was lost just then.
+        if matches!(answer, Err(Error::OutcomeUnknown)) {
+            answer = ask(vec![probe(&range)]).await?.pop().unwrap_or(answer);
+        }
+        match answer {
+            Ok(_) => {}
+            Err(Error::Unavailable) => stuck.push(range),
+            Err(error) => return Err(format!("can't tell whether range {} serves: {error:?}", range.id).into()),
+        }
+    }
+    Ok(stuck)
+}
