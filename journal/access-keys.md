@@ -14,10 +14,35 @@ These were reasoned, not measured. Each table is instead one JSON value. A chang
 the limit on its size exact. Each node asks for its version once a second, and reads it only if that changed. A miss
 is confirmed with the store, and misses share one read, so new keys work at once and a flood of bad ones costs little.
 
-The costs: a change rewrites the table, so keys are limited to 1,000 and buckets to 10,000; and a node that can't read the
-system range honours a revoked key until it can.
+The cost: a change rewrites the table, so keys are limited to 1,000 and buckets to 10,000.
 
-At first a revocation returned at once, and took hold within a second. It now waits out that second, so that an operator who
-sees the command end can rely on it. `DeleteBucket` uses the same wait to notice puts that raced with it.
+## Revocation
+
+In the first release a revocation waited 1.25 s and hoped. A node that had been paused meanwhile still wrote with the key,
+and so did an upload that had begun before. Three things are wanted at once: a revocation that is final, no read for each
+request, and service while the system range is down. These were reasoned, not measured:
+
+| Option | Why not, or why |
+|---|---|
+| A lease that only the system range renews | Its outage becomes everyone's |
+| Keep the last copy when the system range does not answer | A node can't tell that outage from its own isolation, which is just when it misses a revocation |
+| Acknowledge only once every node has confirmed | Exact, but one dead node of 120 would keep a leaked key from being revoked |
+| An entry in every range's log | Exact with no clock, but it takes 200,000 commits, any unavailable range blocks it, and a stream that is being sent consults no log |
+| **A lease that the system range, or else half of the nodes, renews** | Chosen. A revocation needs more than half of the nodes, so the two sets meet |
+
+A revocation returns at once when every node has confirmed. Otherwise it waits 3.3 s after more than half have, until the
+leases from before have run out.
+
+A lease alone leaves a gap: a node can be paused between its check and its act. Reads close it by checking again once the
+store has answered, and before each write to the socket. A write carries a permit, which its leader checks against its own
+copy; a node confirms a revocation only when the writes that it had let in have ended. A leader that is paused with such a
+write is replaced within 2.3 s, inside the revocation's wait.
+
+Copies live in memory. A node that restarts has none, so it vouches for nothing and leads no permitted write until it has
+one. It waits out one round of questions before it asks its peers, or it could confirm a revocation, restart, and take an
+older copy while that round still counted it.
+
+Each node counts halves by the nodes that it knows. A node that missed the cluster's growth could be vouched for by a half of
+the old nodes, but only if none of those can read the system range either.
 
 Secrets are stored as they are, not hashed, because checking an S3 signature takes the secret itself.

@@ -1,8 +1,8 @@
 //! The cluster's access keys: checking, creating, listing and revoking them.
 
-use crate::{Credentials, Grant, Registry, Role, Secret, browser};
+use crate::{Credentials, Grant, Registry, Role, Secret, browser, holder::Holder};
 use http::{HeaderMap, header};
-use oncekv_types::{MAX_KEY_BYTES, Service};
+use oncekv_types::{MAX_KEY_BYTES, NameHash, Service};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::SystemTime};
 
@@ -64,7 +64,7 @@ pub struct KeyInfo {
 
 /// The secret itself is kept, because checking an S3 signature takes it.
 #[derive(Clone, Serialize, Deserialize)]
-struct Record {
+pub(crate) struct Record {
     info: KeyInfo,
     secret: Secret,
 }
@@ -121,7 +121,8 @@ impl Access {
             return Ok((self.first.secret.clone(), Grant::EVERYTHING));
         }
         let Record { info, secret } = self.keys.get(id).await?.ok_or(AccessError::BadCredentials)?;
-        Ok((secret, Grant { role: info.role, prefix: info.prefix }))
+        let holder = Some(Holder { key: NameHash::of(id), keys: self.keys.clone() });
+        Ok((secret, Grant { role: info.role, prefix: info.prefix, holder }))
     }
 
     /// The only time that the secret is given out.
@@ -135,6 +136,7 @@ impl Access {
             KeyInfo { id: credentials.id.clone(), name, role, prefix, created_unix_ms: Some(now.as_millis() as u64) };
         let record = Record { info: info.clone(), secret: credentials.secret.clone() };
         let insert = |keys: &mut crate::Records<Record>| {
+            caller.confirm_in(keys)?;
             if keys.len() >= MAX_ACCESS_KEYS {
                 return Err(AccessError::Invalid("a cluster holds at most 1,000 access keys; revoke one first"));
             }
@@ -159,15 +161,21 @@ impl Access {
         Ok([first].into_iter().chain(self.keys.all().await?.into_values().map(|record| record.info)).collect())
     }
 
-    /// Returns once every node that can read the system range has had time to drop the key.
+    /// Returns once the key does nothing on any node. So does `NoSuchKey`, since an earlier attempt may have removed it.
     pub async fn revoke_key(&self, caller: &Grant, id: &str) -> Result<(), AccessError> {
         caller.require(Role::Admin)?;
         if id == self.first.id {
             return Err(AccessError::Invalid("this key comes from a file; replace that on each node, and restart it"));
         }
-        if !self.keys.remove(id).await? {
-            return Err(AccessError::NoSuchKey);
+        let remove = |keys: &mut crate::Records<Record>| {
+            caller.confirm_in(keys)?;
+            keys.remove(id).map(drop).ok_or(AccessError::NoSuchKey)
+        };
+        let removed = self.keys.change(remove).await;
+        if matches!(removed, Ok(()) | Err(AccessError::NoSuchKey)) {
+            self.keys.settle().await?;
         }
+        removed?;
         tracing::info!(id, "access key revoked");
         Ok(())
     }

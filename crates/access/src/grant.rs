@@ -1,9 +1,12 @@
 //! What the holder of a key may do.
 
-use crate::AccessError;
-use oncekv_types::{Key, Space, Span};
+use crate::{
+    AccessError, Records,
+    holder::{Guarded, Holder},
+};
+use oncekv_types::{Error, Key, NameHash, Service, Space, Span};
 use serde::{Deserialize, Serialize};
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::Arc};
 
 /// Each role may do all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,15 +37,41 @@ impl FromStr for Role {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Grant {
     pub role: Role,
     /// The role applies to the keys that begin with this. Empty for all keys.
     pub prefix: String,
+    /// `None` if it can't be revoked.
+    pub(crate) holder: Option<Holder>,
 }
 
 impl Grant {
-    pub(crate) const EVERYTHING: Self = Self { role: Role::Admin, prefix: String::new() };
+    pub(crate) const EVERYTHING: Self = Self { role: Role::Admin, prefix: String::new(), holder: None };
+
+    /// What a request must make its calls through. They fail with [`Error::Revoked`] once the key is.
+    pub fn guard(&self, service: &Arc<dyn Service>) -> Arc<dyn Service> {
+        match self.holder.clone() {
+            Some(holder) => Arc::new(Guarded { service: service.clone(), holder }),
+            None => service.clone(),
+        }
+    }
+
+    pub fn is_revocable(&self) -> bool {
+        self.holder.is_some()
+    }
+
+    /// Fails if the key has been revoked, or if this node can't tell.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        let Some(holder) = &self.holder else { return Ok(()) };
+        holder.permit().await.map(drop)
+    }
+
+    /// The same, by a table that is about to be changed on the condition that it is still current.
+    pub(crate) fn confirm_in<T>(&self, keys: &Records<T>) -> Result<(), Error> {
+        let is_there = |holder: &Holder| keys.keys().any(|id| NameHash::of(id) == holder.key);
+        self.holder.as_ref().is_none_or(is_there).then_some(()).ok_or(Error::Revoked)
+    }
 
     /// For a request that names no key.
     pub fn require(&self, role: Role) -> Result<(), AccessError> {

@@ -1,13 +1,16 @@
 //! Decides who a client is and what it may do, the same way for both APIs.
 //!
 //! [`Access`] turns a bearer token or an S3 key id into a [`Grant`]. It answers from memory, so requests go on while
-//! the system range has no majority. A revoked key stops working on a node at that node's next refresh: see
-//! [`Registry`].
+//! the system range has no majority. A grant ends when its key is revoked, also in the middle of a request: see
+//! [`Grant::guard`].
 
 mod access;
 mod browser;
+mod copy;
 mod credentials;
 mod grant;
+mod holder;
+mod peers;
 mod registry;
 
 pub use access::{Access, AccessError, KeyInfo, KeySpec, MAX_ACCESS_KEYS};

@@ -1,15 +1,22 @@
 //! A small table of named records, of which every node keeps a copy in memory.
 //!
 //! The whole table is one value in the system range, so a change is one conditional write, and a refresh that finds
-//! nothing new reads no value. A record that the copy holds is served with no read at all. While the system range
-//! can't be reached, the last copy stays in use.
+//! nothing new reads no value. A record is served from the copy with no read at all, under a lease that each refresh
+//! renews. While the system range can't be reached, half of the nodes can renew it.
 
-use oncekv_types::{Change, Condition, Error, Key, Outcome, Request, Response, Service, Space, Value, Version, Write};
+use crate::{
+    copy::{LEASE, LocalCopy, Source, Table},
+    peers::{self, ROUND, Round},
+};
+use oncekv_types::{
+    Change, Condition, Error, Key, NameHash, Outcome, Permit, Request, Response, Service, Space, TableCopy, Value,
+    Write,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, RwLock, Weak,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -24,23 +31,21 @@ pub const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a change keeps trying while others get in before it.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The attribute that counts a table's changes. Format 1 has none, which reads as 0.
+const SERIAL: &str = "serial";
 
 pub type Records<T> = BTreeMap<String, T>;
 
 pub struct Registry<T> {
     service: Arc<dyn Service>,
     key: Key,
-    table: RwLock<Arc<Table<T>>>,
+    id: NameHash,
+    copy: LocalCopy<T>,
     reads_begun: AtomicU64,
-    /// Held while reading, so that an older table never replaces a newer one.
+    /// Held while reading.
     last_read: Mutex<Read>,
     /// Spares the store the conflicts between this node's own changes.
     changing: Mutex<()>,
-}
-
-struct Table<T> {
-    version: Option<Version>,
-    records: Records<T>,
 }
 
 struct Read {
@@ -54,32 +59,42 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         let registry = Arc::new(Self {
             service,
             key: Key::new(Space::System, name),
-            table: RwLock::new(Arc::new(Table { version: None, records: Records::new() })),
+            id: NameHash::of(name),
+            copy: LocalCopy::new(),
             reads_begun: AtomicU64::new(0),
             last_read: Mutex::new(Read { serial: 0, result: Ok(()) }),
             changing: Mutex::new(()),
         });
         tokio::spawn(Self::keep_fresh(Arc::downgrade(&registry)));
+        tokio::spawn(Self::keep_leased(Arc::downgrade(&registry)));
+        tokio::spawn(registry.keep_shared());
         registry
     }
 
-    /// From the copy if it is there. A miss is confirmed with the store, so a new record works on every node at once.
+    /// Never from before a change that has [settled](Self::settle). A miss is confirmed with the store, so a new record
+    /// works on every node at once.
     pub async fn get(&self, name: &str) -> Result<Option<T>, Error> {
-        if let Some(record) = self.cached(name) {
-            return Ok(Some(record));
+        if let Some(record) = self.copy.current().await?.records.get(name) {
+            return Ok(Some(record.clone()));
         }
         self.refresh().await?;
         Ok(self.cached(name))
     }
 
+    /// From the copy, however old that is.
     pub fn cached(&self, name: &str) -> Option<T> {
-        self.table().records.get(name).cloned()
+        self.copy.latest()?.records.get(name).cloned()
+    }
+
+    /// For a write that the record allows. It fails with [`Error::Revoked`] if the record is gone.
+    pub(crate) async fn permit(&self, record: NameHash) -> Result<Permit, Error> {
+        let TableCopy { table, serial, ref records, .. } = self.copy.current().await?.raw;
+        if records.contains(&record) { Ok(Permit { table, serial, record }) } else { Err(Error::Revoked) }
     }
 
     /// Every record, as of now.
     pub async fn all(&self) -> Result<Records<T>, Error> {
-        self.refresh().await?;
-        Ok(self.table().records.clone())
+        Ok(self.fresh().await?.records.clone())
     }
 
     /// Applies `edit` atomically. It may run more than once, and nothing is written if it fails.
@@ -87,11 +102,10 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         let deadline = Instant::now() + PATIENCE;
         let _turn = timeout_at(deadline, self.changing.lock()).await.map_err(|_| Error::Overloaded)?;
         loop {
-            self.refresh().await?;
-            let table = self.table();
+            let table = self.fresh().await?;
             let mut records = table.records.clone();
             edit(&mut records)?;
-            if self.replace(table.version, &records).await? {
+            if self.replace(&table.raw, &records).await? {
                 // The change stands even if this read fails. The background refresh then picks it up.
                 let _ = self.refresh().await;
                 return Ok(());
@@ -102,18 +116,11 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         }
     }
 
-    /// False if there was no such record. Otherwise it waits out the other nodes' next refresh before it returns.
-    pub async fn remove(&self, name: &str) -> Result<bool, Error> {
-        if !self.all().await?.contains_key(name) {
-            return Ok(false);
-        }
-        let remove = |records: &mut Records<T>| {
-            records.remove(name);
-            Ok::<_, Error>(())
-        };
-        self.change(remove).await?;
-        sleep(REFRESH_INTERVAL + REFRESH_INTERVAL / 4).await;
-        Ok(true)
+    /// Returns once the changes so far hold on every node, even one that is paused or cut off. That takes about a
+    /// second, or five if a node is silent. If half of them are, it fails with [`Error::OutcomeUnknown`].
+    pub async fn settle(&self) -> Result<(), Error> {
+        let table = self.fresh().await.map_err(|_| Error::OutcomeUnknown)?;
+        peers::settle(&*self.service, self.id, table.raw.serial).await
     }
 
     /// Brings the copy up to the moment of the call. Callers share reads, so a flood of misses has only one in flight.
@@ -131,57 +138,101 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         if last.serial > begun_before || (waited && last.serial == begun_before && last.result.is_err()) {
             return last.result;
         }
-        let serial = self.reads_begun.fetch_add(1, Ordering::SeqCst) + 1;
-        *last = Read { serial, result: self.read().await };
-        last.result
+        let (serial, asked) = (self.reads_begun.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());
+        let result = self.read().await.map(|table| self.copy.renew(table, asked, Source::SystemRange));
+        *last = Read { serial, result };
+        result
+    }
+
+    async fn fresh(&self) -> Result<Arc<Table<T>>, Error> {
+        self.refresh().await?;
+        Ok(self.copy.latest().expect("a refresh leaves a copy"))
     }
 
     async fn keep_fresh(registry: Weak<Self>) {
         while let Some(registry) = registry.upgrade() {
-            if let Err(error) = registry.refresh().await {
+            let refreshed = registry.refresh().await;
+            if let Err(error) = refreshed {
                 tracing::debug!(table = %registry.key.name(), %error, "keeping the last copy");
             }
             drop(registry);
-            sleep(REFRESH_INTERVAL).await;
+            sleep(if refreshed.is_ok() { REFRESH_INTERVAL } else { REFRESH_INTERVAL / 4 }).await;
         }
     }
 
-    fn table(&self) -> Arc<Table<T>> {
-        self.table.read().expect("no holder panics").clone()
+    /// Turns to the other nodes whenever half of the lease has gone with no refresh.
+    async fn keep_leased(registry: Weak<Self>) {
+        // This node's last process may have been counted among those that have a change. That round must end first.
+        sleep(ROUND).await;
+        while let Some(registry) = registry.upgrade() {
+            let is_needed = registry.copy.latest().is_none_or(|table| !table.records.is_empty());
+            if is_needed && registry.copy.lease_left() <= LEASE / 2 {
+                registry.ask_peers().await;
+            }
+            let pause = registry.copy.lease_left().saturating_sub(LEASE / 2).max(REFRESH_INTERVAL / 4);
+            drop(registry);
+            sleep(pause).await;
+        }
     }
 
-    async fn read(&self) -> Result<(), Error> {
+    async fn ask_peers(&self) -> Option<()> {
+        let (asked, own) = (Instant::now(), self.copy.latest());
+        let round = Round::ask(&*self.service, self.id, own.as_ref().map(|table| table.raw.serial)).await;
+        let copies = round.ok().filter(Round::has_half)?.reports.into_iter().filter_map(|report| report.copy);
+        let table = match copies.max_by_key(|copy| copy.serial) {
+            Some(copy) => Arc::new(Table::parse(self.id, copy.serial, copy.version, copy.bytes).ok()?),
+            None => own?,
+        };
+        self.copy.renew(table, asked, Source::Peers);
+        Some(())
+    }
+
+    /// Gives the copy to this node, which checks permits against it and shows it to the others.
+    fn keep_shared(&self) -> impl Future<Output = ()> + use<T> {
+        let (mut changes, service) = (self.copy.subscribe(), self.service.clone());
+        changes.mark_changed();
+        async move {
+            while changes.changed().await.is_ok() {
+                let copy = changes.borrow_and_update().as_ref().map(|leased| Box::new(leased.table.raw.clone()));
+                if let Some(copy) = copy {
+                    let _repeated_at_each_renewal = service.call(Request::ShareTable(copy)).await;
+                }
+            }
+        }
+    }
+
+    async fn read(&self) -> Result<Arc<Table<T>>, Error> {
         let get = |value| self.service.call(Request::Get { key: self.key.clone(), value });
         let current = match get(false).await? {
             Response::Found { item, .. } => Some(item.version),
             _ => None,
         };
-        if current == self.table().version {
-            return Ok(());
+        if let Some(table) = self.copy.latest().filter(|table| table.raw.version == current) {
+            return Ok(table);
         }
         let table = match get(true).await? {
             Response::Found { item, value: Some(value) } => {
-                // The parser's message can quote the text, which holds secrets.
-                let records = serde_json::from_slice(value.bytes()).map_err(|error| {
-                    tracing::error!(table = %self.key.name(), column = error.column(), "the table can't be parsed");
-                    Error::Unreadable
-                })?;
-                Table { version: Some(item.version), records }
+                let serial = item.attributes.get(SERIAL).map_or(Ok(0), |text| text.parse());
+                Table::parse(self.id, serial.map_err(|_| Error::Unreadable)?, Some(item.version), value.bytes().clone())
             }
-            _ => Table { version: None, records: Records::new() },
+            _ => Table::parse(self.id, 0, None, "{}".into()),
         };
-        *self.table.write().expect("no holder panics") = Arc::new(table);
-        Ok(())
+        table.map(Arc::new)
     }
 
-    /// False if the table is no longer at `version`.
-    async fn replace(&self, version: Option<Version>, records: &Records<T>) -> Result<bool, Error> {
+    /// False if the table is no longer `old`.
+    async fn replace(&self, old: &TableCopy, records: &Records<T>) -> Result<bool, Error> {
         let value = Value::new(serde_json::to_vec(records).expect("records have text keys").into());
         let write = Write {
             key: self.key.clone(),
-            change: Change::Put { value, attributes: Default::default(), modified_unix_ms: None },
-            condition: version.map_or_else(Condition::absent, Condition::version),
+            change: Change::Put {
+                value,
+                attributes: [(SERIAL.into(), (old.serial + 1).to_string())].into(),
+                modified_unix_ms: None,
+            },
+            condition: old.version.map_or_else(Condition::absent, Condition::version),
             idempotency_key: None,
+            permit: None,
         };
         Ok(matches!(self.service.call(Request::Write(write)).await?, Response::Written(Outcome::Stored { .. })))
     }

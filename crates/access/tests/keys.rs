@@ -1,26 +1,29 @@
-//! Two nodes share one store. Time is paused, so waiting for a refresh costs nothing.
+//! Three nodes share one store. Time is paused, so waiting for a refresh costs nothing.
 
 use http::{HeaderMap, HeaderName};
 use oncekv_access::{Access, AccessError, Credentials, Grant, KeySpec, REFRESH_INTERVAL, Role};
 use oncekv_memstore::MemStore;
-use oncekv_types::{Error, Key, Space, Span};
+use oncekv_types::{Change, Condition, Error, Key, Request, Service, Space, Span, Value, Write};
 use std::sync::Arc;
 use tokio::{task::JoinSet, time::sleep};
 
 struct Cluster {
     store: Arc<MemStore>,
+    nodes: [Arc<MemStore>; 3],
     first: Credentials,
     admin: Grant,
     a: Access,
     b: Access,
+    c: Access,
 }
 
 impl Cluster {
     async fn start() -> Self {
         let (store, first) = (MemStore::new(), Credentials::generate());
-        let [a, b] = [(); 2].map(|()| Access::required(store.clone(), first.clone()));
+        let nodes = [store.clone(), store.add_node(), store.add_node()];
+        let [a, b, c] = nodes.clone().map(|node| Access::required(node, first.clone()));
         let admin = a.authenticate(&bearer(&first)).await.unwrap();
-        Self { store, first, admin, a, b }
+        Self { store, nodes, first, admin, a, b, c }
     }
 
     async fn key(&self, role: Role, prefix: &str) -> Credentials {
@@ -69,14 +72,84 @@ async fn known_keys_cost_no_read_and_outlast_an_outage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_missed_a_revocation_never_honours_the_key() {
+    let cluster = Cluster::start().await;
+    let (revoked, kept) = (cluster.key(Role::Admin, "").await, cluster.key(Role::ReadWrite, "").await);
+    let grant = cluster.c.authenticate(&bearer(&revoked)).await.unwrap();
+    cluster.nodes[2].set_cut_off(true);
+    cluster.a.revoke_key(&cluster.admin, &revoked.id).await.unwrap();
+    assert_eq!(cluster.c.authenticate(&bearer(&revoked)).await, Err(AccessError::Store(Error::Unavailable)));
+
+    // It comes back while the system range is down, and the node that made the change is gone.
+    cluster.store.fail_span(Span::prefix(Key::new(Space::System, "")), Error::Unavailable);
+    cluster.nodes[0].set_cut_off(true);
+    cluster.nodes[2].set_cut_off(false);
+    assert!(cluster.c.authenticate(&bearer(&kept)).await.is_ok());
+    assert!(cluster.c.authenticate(&bearer(&revoked)).await.is_err());
+    let guarded = grant.guard(&(cluster.nodes[2].clone() as Arc<dyn Service>));
+    assert_eq!(guarded.call(Request::Get { key: Key::user("a").unwrap(), value: true }).await, Err(Error::Revoked));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_is_not_acknowledged_until_most_nodes_have_it() {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::ReadWrite, "").await;
+    cluster.nodes[1..].iter().for_each(|node| node.set_cut_off(true));
+    for _ in 0..2 {
+        assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(Error::OutcomeUnknown.into()));
+    }
+    cluster.nodes[1].set_cut_off(false);
+    assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(AccessError::NoSuchKey));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_admin_makes_and_revokes_no_keys() {
+    let cluster = Cluster::start().await;
+    let (key, other) = (cluster.key(Role::Admin, "").await, cluster.key(Role::ReadOnly, "").await);
+    let grant = cluster.b.authenticate(&bearer(&key)).await.unwrap();
+    cluster.a.revoke_key(&cluster.admin, &key.id).await.unwrap();
+    assert_eq!(cluster.b.create_key(&grant, spec(Role::Admin, "")).await, Err(Error::Revoked.into()));
+    assert_eq!(cluster.b.revoke_key(&grant, &other.id).await, Err(Error::Revoked.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_starts_in_an_outage_gets_the_keys_from_its_peers() {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::ReadOnly, "").await;
+    cluster.store.fail(Some(Error::Unavailable));
+    let late = Access::required(cluster.store.add_node(), cluster.first.clone());
+    assert!(late.authenticate(&bearer(&key)).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_table_of_format_1_is_read_and_its_keys_can_be_revoked() {
+    let (cluster, secret) = (Cluster::start().await, "s".repeat(40));
+    let info = r#"{"id":"OLD","name":"","role":"read-only","prefix":"","created_unix_ms":1}"#;
+    let value = Value::new(format!(r#"{{"OLD":{{"info":{info},"secret":"{secret}"}}}}"#).into());
+    let (key, change) = (
+        Key::new(Space::System, "access-keys"),
+        Change::Put { value, attributes: Default::default(), modified_unix_ms: None },
+    );
+    let write = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
+    cluster.store.call(Request::Write(write)).await.unwrap();
+
+    let old = bearer(&format!("OLD.{secret}").parse().unwrap());
+    assert_eq!(cluster.b.authenticate(&old).await.unwrap().role, Role::ReadOnly);
+    cluster.a.revoke_key(&cluster.admin, "OLD").await.unwrap();
+    assert_eq!(cluster.b.authenticate(&old).await, Err(AccessError::BadCredentials));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_flood_of_unknown_keys_shares_its_reads() {
     let cluster = Cluster::start().await;
+    sleep(REFRESH_INTERVAL / 2).await;
+    let calls = cluster.store.calls();
     let flood: JoinSet<_> = (0..50)
         .map(|_| cluster.b.clone())
         .map(|node| async move { node.authenticate(&bearer(&Credentials::generate())).await })
         .collect();
     assert!(flood.join_all().await.iter().all(|answer| *answer == Err(AccessError::BadCredentials)));
-    assert!(cluster.store.calls() <= 4, "{} reads", cluster.store.calls());
+    assert!(cluster.store.calls() - calls <= 2, "{} reads", cluster.store.calls() - calls);
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,6 +15,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
+use oncekv_access::Grant;
 use std::{
     convert::Infallible,
     error::Error,
@@ -36,6 +37,15 @@ const FEW_CONNECTIONS: usize = 256;
 pub struct Caller {
     pub(crate) link: Arc<Link>,
     pub(crate) clock: Clock,
+}
+
+impl Caller {
+    /// If the request is a read, its answer is broken off when the grant's key is revoked.
+    pub fn answer_under(&self, grant: &Grant) {
+        if grant.is_revocable() {
+            self.link.set_grant(Some(Arc::new(grant.clone())));
+        }
+    }
 }
 
 impl Gate {
@@ -100,11 +110,15 @@ impl Gate {
         link.begin_request();
         let ((mut head, body), clock) = (request.into_parts(), Clock::default());
         let (upload, read_whole) = Upload::new(body, self.limits.idle, clock.clone());
-        let is_old = head.version == Version::HTTP_10;
+        let (is_old, reads) = (head.version == Version::HTTP_10, head.method.is_safe());
         head.extensions.insert(Caller { link: link.clone(), clock });
         let answer = Box::pin(handler(Request::from_parts(head, upload)));
         async move {
+            // hyper comes here only once it has sent the body of the answer before.
+            link.set_grant(None);
+            link.set_shows_data(false);
             let mut response = answer.await;
+            link.set_shows_data(reads && response.status().is_success());
             // An HTTP/1.0 request is refused if it does not say where its body ends.
             let body_is_left = !read_whole.load(Ordering::Relaxed) || (is_old && response.status().is_client_error());
             if self.is_draining() || body_is_left {

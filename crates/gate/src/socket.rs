@@ -1,12 +1,20 @@
 //! A connection's bytes. This counts them, and sees from hyper's reads and writes when it is between requests.
+//!
+//! An answer that shows data goes out only while its access key holds.
 
 use bytes::{Buf, Bytes};
+use futures_util::future::BoxFuture;
+use oncekv_access::Grant;
+use oncekv_types::Error;
 use std::{
     future::poll_fn,
     io::{self, IoSlice},
     mem::MaybeUninit,
     pin::Pin,
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -23,6 +31,9 @@ pub(crate) struct Link {
     answered: AtomicBool,
     reads_again: AtomicBool,
     unflushed: AtomicBool,
+    /// The grant of the request that is being answered, if it can be revoked.
+    grant: Mutex<Option<Arc<Grant>>>,
+    shows_data: AtomicBool,
 }
 
 impl Link {
@@ -45,6 +56,18 @@ impl Link {
         self.answered.store(true, Relaxed);
     }
 
+    pub fn set_grant(&self, grant: Option<Arc<Grant>>) {
+        *self.grant() = grant;
+    }
+
+    pub fn set_shows_data(&self, shows_data: bool) {
+        self.shows_data.store(shows_data, Relaxed);
+    }
+
+    fn grant(&self) -> MutexGuard<'_, Option<Arc<Grant>>> {
+        self.grant.lock().expect("nothing panics under this lock")
+    }
+
     /// Whether all of the last answer has been sent, and hyper wants the next request. Set to allow half-closed
     /// connections, it does not read in between.
     pub fn is_between_requests(&self) -> bool {
@@ -57,11 +80,12 @@ pub(crate) struct Socket<'a, S> {
     link: &'a Link,
     /// Taken from the stream, but not yet by hyper.
     unread: Bytes,
+    confirming: Option<BoxFuture<'static, Result<(), Error>>>,
 }
 
 impl<'a, S: AsyncRead + Unpin> Socket<'a, S> {
     pub fn new(stream: S, link: &'a Link) -> Self {
-        Self { stream, link, unread: Bytes::new() }
+        Self { stream, link, unread: Bytes::new(), confirming: None }
     }
 
     /// Makes `bytes` the next to be read.
@@ -99,6 +123,21 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<'_, S> {
     }
 }
 
+impl<S> Socket<'_, S> {
+    fn poll_allowed(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.confirming.is_none()
+            && self.link.shows_data.load(Relaxed)
+            && let Some(grant) = self.link.grant().clone()
+        {
+            self.confirming = Some(Box::pin(async move { grant.confirm().await }));
+        }
+        let Some(confirming) = &mut self.confirming else { return Poll::Ready(Ok(())) };
+        let confirmed = ready!(confirming.as_mut().poll(cx));
+        self.confirming = None;
+        Poll::Ready(confirmed.map_err(io::Error::other))
+    }
+}
+
 impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<'_, S> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
@@ -110,6 +149,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<'_, S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         self.link.unflushed.store(true, Relaxed);
+        ready!(self.poll_allowed(cx))?;
         let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices))?;
         self.link.count(written);
         Poll::Ready(Ok(written))

@@ -59,8 +59,11 @@ async fn write(node: Arc<dyn Service>, counts: Arc<Counts>, keys: u64, loading: 
         let value = Value::new(rand::random::<[u8; 8]>().to_vec().into());
         let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None };
         let began = Instant::now();
-        call(&*node, Request::Write(Write { key, change, condition: Condition::default(), idempotency_key: None }))
-            .await;
+        call(
+            &*node,
+            Request::Write(Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None }),
+        )
+        .await;
         counts.slowest_ms.fetch_max(began.elapsed().as_millis() as u64, Relaxed);
         counts.done.fetch_add(1, Relaxed);
     }

@@ -45,7 +45,7 @@ impl Api {
             attributes: Default::default(),
             modified_unix_ms: None,
         };
-        self.change(drain_key(&node.name), if draining { mark } else { Change::Delete }).await
+        self.change(call, drain_key(&node.name), if draining { mark } else { Change::Delete }).await
     }
 
     pub(crate) async fn forget_node(&self, call: &Call, name: &str) -> Result<Reply, Failure> {
@@ -54,8 +54,8 @@ impl Api {
             let message = "only a node that is stopped and has no replicas can be forgotten; drain it, then stop it";
             return Err(Failure::new(StatusCode::CONFLICT, "node_in_use", message));
         }
-        self.change(drain_key(&node.name), Change::Delete).await?;
-        self.change(node_key(&node.name), Change::Delete).await
+        self.change(call, drain_key(&node.name), Change::Delete).await?;
+        self.change(call, node_key(&node.name), Change::Delete).await
     }
 
     /// The caller names the format, so that it never gets a later one than it has checked.
@@ -67,7 +67,7 @@ impl Api {
         if common < format {
             return Err(not_upgraded(format!("the nodes' newest format is {common}")));
         }
-        self.service.call(Request::RequireFormat(format)).await?;
+        call.service.call(Request::RequireFormat(format)).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 
@@ -84,7 +84,7 @@ impl Api {
             }
             _ => return Err(Failure::bad("bad_body", "this is no request for maintenance")),
         }
-        Ok(body::json(&self.service.call(request).await?))
+        Ok(body::json(&call.service.call(request).await?))
     }
 
     async fn member(&self, call: &Call, name: &str) -> Result<NodeStatus, Failure> {
@@ -98,8 +98,9 @@ impl Api {
         node.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "not_found", format!("no node is called {name:?}")))
     }
 
-    async fn change(&self, key: Key, change: Change) -> Result<Reply, Failure> {
-        self.write(Write { key, change, condition: Default::default(), idempotency_key: None }).await?;
+    async fn change(&self, call: &Call, key: Key, change: Change) -> Result<Reply, Failure> {
+        self.write(call, Write { key, change, condition: Default::default(), idempotency_key: None, permit: None })
+            .await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 }

@@ -39,10 +39,11 @@ impl Api {
                 change: Change::Delete,
                 condition: Condition { if_match, if_none_match: None },
                 idempotency_key: idempotency_key.clone(),
+                permit: None,
             }))
         };
         let deletes: Vec<_> = keys.iter().enumerate().map(delete).collect::<Result<_, Failure>>()?;
-        let answers = join_all(deletes.into_iter().map(|request| self.service.call(request))).await;
+        let answers = join_all(deletes.into_iter().map(|request| call.service.call(request))).await;
         match answers.iter().find_map(|answer| answer.as_ref().err()) {
             None => report(keys, &answers),
             Some(&error) if answers.iter().all(|answer| *answer == Err(error)) => Err(error.into()),

@@ -58,6 +58,7 @@ impl From<Error> for Failure {
             Error::Unreadable => (StatusCode::SERVICE_UNAVAILABLE, "unreadable"),
             Error::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
             Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "no_space"),
+            Error::Revoked => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Error::ScanGone => (StatusCode::GONE, "scan_gone"),
         };
         Self::new(status, code, error)

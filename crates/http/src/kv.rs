@@ -20,16 +20,19 @@ impl Api {
         let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
         let modified_unix_ms = given_time(&call.head.headers)?;
         let (bytes, _lease) = self.receive(call, upload).await?;
-        self.write(Write { change: Change::Put { value: Value::new(bytes), attributes, modified_unix_ms }, ..write })
-            .await
+        self.write(
+            call,
+            Write { change: Change::Put { value: Value::new(bytes), attributes, modified_unix_ms }, ..write },
+        )
+        .await
     }
 
     pub(crate) async fn delete(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
-        self.write(deletion(call, path)?).await
+        self.write(call, deletion(call, path)?).await
     }
 
-    pub(crate) async fn write(&self, write: Write) -> Result<Reply, Failure> {
-        match self.service.call(Request::Write(write)).await? {
+    pub(crate) async fn write(&self, call: &Call, write: Write) -> Result<Reply, Failure> {
+        match call.service.call(Request::Write(write)).await? {
             Response::Written(Outcome::Stored { version, .. }) => {
                 let mut reply = body::empty(StatusCode::OK);
                 reply.headers_mut().insert(header::ETAG, conditions::etag(version));
@@ -48,7 +51,7 @@ impl Api {
         // A client that has the value already should not cost a disk read.
         if head_only || condition.revalidates() {
             let Response::Found { item, .. } =
-                self.service.call(Request::Get { key: key.clone(), value: false }).await?
+                call.service.call(Request::Get { key: key.clone(), value: false }).await?
             else {
                 return Err(condition.absent());
             };
@@ -57,7 +60,7 @@ impl Api {
                 return Ok(describe(status, &item, Bytes::new(), item.size_bytes()));
             }
         }
-        let found = self.gate.get(&*self.service, &key, call.caller()).await?;
+        let found = self.gate.get(&*call.service, &key, call.caller()).await?;
         let Download { item, bytes } = found.ok_or_else(|| condition.absent())?;
         let (status, size) = (condition.judge(&item)?, item.size_bytes());
         if status != StatusCode::OK {
@@ -89,7 +92,7 @@ fn key(call: &Call, path: &str, role: Role) -> Result<Key, Failure> {
 fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     let (key, headers) = (key(call, path, Role::ReadWrite)?, &call.head.headers);
     let idempotency_key = idempotency_key(headers)?;
-    Ok(Write { key, change: Change::Delete, condition: conditions::condition(headers)?, idempotency_key })
+    Ok(Write { key, change: Change::Delete, condition: conditions::condition(headers)?, idempotency_key, permit: None })
 }
 
 fn given_time(headers: &HeaderMap) -> Result<Option<u64>, Failure> {

@@ -39,6 +39,8 @@ struct Call {
     head: Parts,
     query: Query,
     grant: Grant,
+    /// The store, for as long as the grant holds.
+    service: Arc<dyn Service>,
 }
 
 impl Call {
@@ -89,7 +91,8 @@ impl Api {
         }
         let grant = self.access.authenticate(&head.headers).await?;
         receive::check_headers(&head)?;
-        let call = Call { query: Query::parse(uri.query())?, head, grant };
+        let call = Call { query: Query::parse(uri.query())?, head, service: grant.guard(&self.service), grant };
+        call.caller().answer_under(&call.grant);
         if !matches!(path, "/v1/scan" | "/v1/routes") {
             call.query.finish()?;
         }

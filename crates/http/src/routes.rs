@@ -17,7 +17,7 @@ impl Api {
         if span.is_empty() {
             return Ok(body::json(&RouteHints { routes: Vec::new() }));
         }
-        let (routes, nodes) = match self.service.call(Request::Routes(span)).await? {
+        let (routes, nodes) = match call.service.call(Request::Routes(span)).await? {
             Response::Routes { routes, nodes } => (routes, nodes),
             other => panic!("a request for routes was answered with {other:?}"),
         };

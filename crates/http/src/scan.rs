@@ -30,7 +30,7 @@ impl Api {
         if matches!(&start, Start::New(scan) if scan.span.is_empty()) {
             return Ok(body::text(content_type, end_line(0, None)));
         }
-        let pages = self.gate.scan(&self.service, call.caller(), start, values, limit).await?;
+        let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
         let writer = Writer { pages, allowed: call.grant.span(), attributes, count: 0 };
         // The first step can still fail with a status of its own.
         let (first, writer) = writer.step().await?;

@@ -39,7 +39,7 @@ impl Server {
             attributes: Default::default(),
             modified_unix_ms: None,
         };
-        let write = Write { key, change, condition: Default::default(), idempotency_key: None };
+        let write = Write { key, change, condition: Default::default(), idempotency_key: None, permit: None };
         self.store.call(Request::Write(write)).await.unwrap();
     }
 

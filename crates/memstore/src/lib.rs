@@ -4,11 +4,11 @@
 //! callers interleave, and pages are short, so that callers must follow cursors.
 
 use oncekv_types::{
-    Answer, BootId, Change, Cursor, Error, Fingerprint, Item, Key, NodeId, Outcome, Page, PageSize, Request, Response,
-    Scan, ScanEntry, Service, Span, Unique, Value, Write,
+    Answer, BootId, Change, Cursor, Error, Fingerprint, Item, Key, NameHash, NodeId, NodeInfo, Outcome, Page, PageSize,
+    Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport, Unique, Value, Write,
 };
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     pin::Pin,
     sync::{Arc, Mutex, MutexGuard},
     time::SystemTime,
@@ -16,8 +16,11 @@ use std::{
 
 const PAGE_ENTRIES: u32 = 7;
 
-#[derive(Default)]
-pub struct MemStore(Arc<Mutex<State>>);
+/// One node's view of the store.
+pub struct MemStore {
+    state: Arc<Mutex<State>>,
+    node: NodeId,
+}
 
 #[derive(Default)]
 struct State {
@@ -27,11 +30,34 @@ struct State {
     calls: u64,
     failure: Option<(Span, Error)>,
     delay: Option<std::time::Duration>,
+    nodes: Vec<NodeInfo>,
+    cut_off: BTreeSet<NodeId>,
+    tables: BTreeMap<(NodeId, NameHash), Box<TableCopy>>,
 }
 
 impl MemStore {
     pub fn new() -> Arc<Self> {
-        Arc::default()
+        Self::join(Arc::default())
+    }
+
+    /// One more node of the same cluster. The first leads every key.
+    pub fn add_node(&self) -> Arc<Self> {
+        Self::join(self.state.clone())
+    }
+
+    fn join(state: Arc<Mutex<State>>) -> Arc<Self> {
+        let mut locked = state.lock().unwrap();
+        let info = NodeInfo { name: format!("n{}", locked.nodes.len() + 1), ..Default::default() };
+        let node = info.id();
+        locked.nodes.push(info);
+        drop(locked);
+        Arc::new(Self { state, node })
+    }
+
+    /// While it is cut off, this node reaches no key and no other node.
+    pub fn set_cut_off(&self, cut_off: bool) {
+        let nodes = &mut self.state().cut_off;
+        _ = if cut_off { nodes.insert(self.node) } else { nodes.remove(&self.node) };
     }
 
     /// From now on, every call gets this error.
@@ -62,25 +88,49 @@ impl MemStore {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap()
+        self.state.lock().unwrap()
     }
 }
 
 impl Service for MemStore {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        let (state, delay) = (self.0.clone(), self.state().delay);
+        let (state, node, delay) = (self.state.clone(), self.node, self.state().delay);
         Box::pin(async move {
             match delay {
                 Some(delay) => tokio::time::sleep(delay).await,
                 None => tokio::task::yield_now().await,
             }
-            state.lock().unwrap().answer(request)
+            state.lock().unwrap().answer(node, request)
         })
     }
 }
 
 impl State {
-    fn answer(&mut self, request: Request) -> Answer {
+    fn answer(&mut self, from: NodeId, request: Request) -> Answer {
+        let reaches = |node| node == from || !(self.cut_off.contains(&from) || self.cut_off.contains(&node));
+        match request {
+            Request::Routes(_) => Ok(Response::Routes { routes: Vec::new(), nodes: self.nodes.clone() }),
+            Request::ShareTable(copy) => {
+                self.tables.insert((from, copy.table), copy);
+                Ok(Response::Done)
+            }
+            Request::Table { node, table, own } if reaches(node) => {
+                Ok(self.tables.get(&(node, table)).map_or(Response::Absent, |copy| {
+                    let newer = (Some(copy.serial) > own).then(|| copy.clone());
+                    Response::Table(TableReport { serial: copy.serial, finishing: false, copy: newer })
+                }))
+            }
+            _ if self.cut_off.contains(&from) => Err(Error::Unavailable),
+            Request::Write(Write { permit: Some(permit), .. })
+                if self.tables.get(&(self.nodes[0].id(), permit.table)).is_some_and(|copy| copy.voids(&permit)) =>
+            {
+                Err(Error::Revoked)
+            }
+            _ => self.answer_on_keys(request),
+        }
+    }
+
+    fn answer_on_keys(&mut self, request: Request) -> Answer {
         self.calls += 1;
         let key = match &request {
             Request::Write(Write { key, .. }) | Request::Get { key, .. } | Request::GetWithin { key, .. } => key,

@@ -1,17 +1,29 @@
 //! Hands each operation that the library has parsed to the method of [`Call`] that has its name.
 
-use crate::{call::Call, store::Store};
+use crate::{call::Call, error::failed, store::Store};
+use oncekv_access::Grant;
 use s3s::{S3Request, S3Response, S3Result, dto::*};
 use std::sync::Arc;
 
 pub struct Api(pub Arc<Store>);
+
+impl Api {
+    /// The store, for as long as the signer's key holds. The library may have waited for a body since admission.
+    async fn store_for<T>(&self, request: &S3Request<T>) -> S3Result<Store> {
+        let grant: &Grant = request.extensions.get().expect("admission leaves a grant");
+        grant.confirm().await.map_err(failed)?;
+        Ok(Store { service: grant.guard(&self.0.service), ..Store::clone(&self.0) })
+    }
+}
 
 macro_rules! operations {
     ($($name:ident: $input:ty => $output:ty,)*) => {
         #[async_trait::async_trait]
         impl s3s::S3 for Api {
             $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
-                let (call, input) = Call::split(&self.0, request);
+                let store = self.store_for(&request).await?;
+                let (call, input) = Call::split(&store, request);
+                call.caller.answer_under(&call.grant);
                 call.verify_xml().await?;
                 call.$name(input).await
             })*

@@ -6,7 +6,7 @@
 //! sees the object, or the put sees the deletion. A mark that a crash left behind does no harm.
 
 use crate::{attributes::now_unix_ms, cors::Rule, error::failed};
-use oncekv_access::{REFRESH_INTERVAL, Records, Registry};
+use oncekv_access::{Records, Registry};
 use oncekv_types::{MAX_VALUE_BYTES, Service};
 use s3s::{S3Error, S3Result, s3_error};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,7 @@ fn not_empty() -> S3Error {
     s3_error!(BucketNotEmpty, "the bucket still holds objects")
 }
 
+#[derive(Clone)]
 pub struct Catalog(Arc<Registry<BucketRecord>>);
 
 impl Catalog {
@@ -107,7 +108,7 @@ impl Catalog {
         self.change(|buckets| Ok(_ = buckets.get_mut(name).ok_or_else(no_such_bucket)?.mark.get_or_insert(own)))
             .await?;
         let mark = self.cached(name).ok_or_else(no_such_bucket)?.mark.ok_or_else(not_empty)?;
-        self.wait_for_other_nodes().await;
+        self.0.settle().await.map_err(failed)?;
         if !is_empty().await? {
             self.keep(name).await?;
             return Err(not_empty());
@@ -130,15 +131,10 @@ impl Catalog {
             Ok(())
         })
         .await?;
-        self.wait_for_other_nodes().await;
-        Ok(())
+        self.0.settle().await.map_err(failed)
     }
 
     async fn change(&self, edit: impl Fn(&mut Records<BucketRecord>) -> S3Result) -> S3Result {
         self.0.change(|buckets| edit(buckets).map_err(Refusal)).await.map_err(|Refusal(error)| error)
-    }
-
-    async fn wait_for_other_nodes(&self) {
-        tokio::time::sleep(REFRESH_INTERVAL + REFRESH_INTERVAL / 4).await;
     }
 }

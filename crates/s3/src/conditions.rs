@@ -139,7 +139,7 @@ impl Call<'_> {
     pub async fn write_if(&self, key: Key, change: Change, conditions: &Conditions) -> S3Result<u64> {
         let idempotency_key = self.idempotency_key()?;
         if let Some(condition) = conditions.exact() {
-            let outcome = self.write_object(Write { key, change, condition, idempotency_key }).await?;
+            let outcome = self.write_object(Write { key, change, condition, idempotency_key, permit: None }).await?;
             return applied(outcome)?.ok_or_else(precondition_failed);
         }
         for attempt in 0..ATTEMPTS {
@@ -151,7 +151,7 @@ impl Call<'_> {
             };
             let of_attempt = |text: &String| md5_hex(format!("{attempt} {text}").as_bytes());
             let idempotency_key = idempotency_key.as_ref().map(of_attempt);
-            let write = Write { key: key.clone(), change: change.clone(), condition, idempotency_key };
+            let write = Write { key: key.clone(), change: change.clone(), condition, idempotency_key, permit: None };
             let outcome = self.write_object(write).await?;
             if let Some(modified_unix_ms) = applied(outcome)? {
                 return Ok(modified_unix_ms);
@@ -174,7 +174,10 @@ impl Call<'_> {
         conditions: &Conditions,
     ) -> S3Result<Option<u64>> {
         let condition = conditions.pin(Some(current))?;
-        applied(self.write_object(Write { key: key.clone(), change, condition, idempotency_key: None }).await?)
+        applied(
+            self.write_object(Write { key: key.clone(), change, condition, idempotency_key: None, permit: None })
+                .await?,
+        )
     }
 
     /// A put and the deletion of its bucket never both succeed.

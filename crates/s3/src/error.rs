@@ -19,6 +19,7 @@ pub fn failed(error: Error) -> S3Error {
         Error::Unavailable | Error::ScanGone => (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable"),
         Error::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),
         Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
+        Error::Revoked => (StatusCode::FORBIDDEN, "InvalidAccessKeyId"),
         Error::Unreadable => (StatusCode::INTERNAL_SERVER_ERROR, "InternalError"),
     };
     custom(status, code, error)

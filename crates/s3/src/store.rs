@@ -10,6 +10,7 @@ use oncekv_types::{
 use s3s::S3Result;
 use std::sync::Arc;
 
+#[derive(Clone)]
 pub struct Store {
     pub service: Arc<dyn Service>,
     pub gate: Arc<Gate>,
@@ -66,7 +67,7 @@ impl Store {
     }
 
     pub async fn change(&self, key: Key, change: Change) -> S3Result<Outcome> {
-        self.write(Write { key, change, condition: Condition::default(), idempotency_key: None }).await
+        self.write(Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None }).await
     }
 
     /// Every item of a span, from as many listings as it takes.

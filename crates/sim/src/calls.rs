@@ -119,7 +119,13 @@ impl Cluster {
             let attributes = Attributes::from([("sum".into(), value.fingerprint().checksum.to_string())]);
             Change::Put { value, attributes, modified_unix_ms: None }
         });
-        Write { key: Key::new(Space::User, key), change, condition: Condition::default(), idempotency_key: None }
+        Write {
+            key: Key::new(Space::User, key),
+            change,
+            condition: Condition::default(),
+            idempotency_key: None,
+            permit: None,
+        }
     }
 
     pub fn put(&mut self, node: usize, key: &str, size_bytes: usize) -> Answer {

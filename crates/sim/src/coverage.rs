@@ -74,6 +74,7 @@ impl Coverage {
             (_, Err(Error::NoSpace)) => "answer: no space",
             (_, Err(Error::ScanGone)) => "answer: scan gone",
             (_, Err(Error::Unreadable)) => "answer: unreadable",
+            (_, Err(Error::Revoked)) => "answer: revoked",
         });
     }
 }

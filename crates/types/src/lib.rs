@@ -15,6 +15,7 @@ mod report;
 mod request;
 mod routes;
 mod scan;
+mod tables;
 mod time;
 
 pub use buffer::*;
@@ -28,4 +29,5 @@ pub use report::*;
 pub use request::*;
 pub use routes::*;
 pub use scan::*;
+pub use tables::*;
 pub use time::*;

@@ -2,8 +2,8 @@
 
 use crate::format;
 use crate::{
-    Attributes, ClusterStatus, Cursor, Descriptor, Format, Item, Key, NodeId, NodeInfo, NodeMetrics, Page, PageSize,
-    Position, Route, Scan, Span, Tally, Unique, Value, Version,
+    Attributes, ClusterStatus, Cursor, Descriptor, Format, Item, Key, NameHash, NodeId, NodeInfo, NodeMetrics, Page,
+    PageSize, Permit, Position, Route, Scan, Span, TableCopy, TableReport, Tally, Unique, Value, Version,
 };
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -81,6 +81,9 @@ pub struct Write {
     /// For five minutes or more, another write to this key with the same text gets this one's outcome.
     #[n(3)]
     pub idempotency_key: Option<String>,
+    /// The leader refuses the write if its own copy of the table voids this, or if it has no copy.
+    #[n(4)]
+    pub permit: Option<Permit>,
 }
 
 /// How a committed write ended.
@@ -186,6 +189,19 @@ pub enum Request {
     /// `Done`. **Can't be undone.** Has the cluster move to this format, which every node's release must have.
     #[n(20)]
     RequireFormat(#[n(0)] Format),
+    /// `Done`. Replaces this node's copy of the table, which it keeps in memory only.
+    #[n(30)]
+    ShareTable(#[n(0)] Box<TableCopy>),
+    /// `Table`, or `Absent` if that node has no copy. `own` is the serial of the asker's.
+    #[n(31)]
+    Table {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        table: NameHash,
+        #[n(2)]
+        own: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -228,6 +244,8 @@ pub enum Response {
     Check(#[n(0)] CheckProgress),
     #[n(10)]
     Replicas(#[n(0)] Vec<ReplicaState>),
+    #[n(30)]
+    Table(#[n(0)] TableReport),
 }
 
 /// One replica's reading of a span at one log index. Replicas agree if they finish with equal digests.
@@ -283,6 +301,10 @@ pub enum Error {
     #[error("no replica that can be reached has an intact copy of the value")]
     #[n(5)]
     Unreadable,
+    /// Not applied.
+    #[error("the access key has been revoked")]
+    #[n(30)]
+    Revoked,
 }
 
 pub type Answer = Result<Response, Error>;

@@ -1,9 +1,6 @@
 //! Credentials, TLS, and web pages.
 
-use crate::{
-    harness::{Cluster, until},
-    http::kv,
-};
+use crate::{harness::Cluster, http::kv};
 
 #[test]
 fn access_keys_limit_what_a_client_may_do() {
@@ -44,7 +41,7 @@ fn access_keys_limit_what_a_client_may_do() {
     let listed = cluster.run(&format!("key list --token-file {admin}"));
     assert!(listed.text().contains(id) && !listed.text().contains(secret));
     cluster.run(&format!("key revoke {id} --token-file {admin}")).text();
-    until("the key is refused", || status(&writer, "GET", &kv("ada/1")) == 401);
+    assert_eq!(status(&writer, "GET", &kv("ada/1")), 401);
     assert!((1..=3).all(|node| !cluster.read(&format!("data/n{node}.log")).contains(secret)));
 }
 

@@ -10,4 +10,5 @@ mod format;
 mod harness;
 mod headers;
 mod http;
+mod revocation;
 mod scans;

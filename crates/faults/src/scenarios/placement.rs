@@ -70,14 +70,15 @@ pub fn no_majority(bench: &Bench) -> Result<()> {
         clients.iter().try_for_each(|client| client.must_scan(&format!("{grown}/")).map(drop))?;
         trial.say("a range split, and every node found its parts");
 
-        // A node that starts now knows only the first admin key.
-        let admin = Client::new(&trial.cluster.endpoints(), &trial.cluster.access, trial.client.record.clone());
+        // A node that starts now gets the access keys and the buckets from its peers.
         for &node in &live {
             trial.cluster.kill([node])?;
             trial.cluster.start(node)?;
-            keys.iter().try_for_each(|key| admin.at(node).must_get(key).map(drop))?;
+            keys.iter().try_for_each(|key| {
+                trial.client.at(node).must_get(key).and(trial.client.at(node).must_s3_get(key)).map(drop)
+            })?;
         }
-        ensure!(!admin.at(live[0]).status()?.complete, "placement had a majority after all");
+        ensure!(!trial.client.at(live[0]).status()?.complete, "placement had a majority after all");
         Ok(())
     })
 }

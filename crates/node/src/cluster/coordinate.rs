@@ -96,7 +96,13 @@ impl Coordination {
     async fn register(self: Arc<Self>, info: NodeInfo) -> Served<()> {
         let value = Value::new(format::encode(&info));
         let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None };
-        let write = Write { key: node_key(&info.name), change, condition: Condition::default(), idempotency_key: None };
+        let write = Write {
+            key: node_key(&info.name),
+            change,
+            condition: Condition::default(),
+            idempotency_key: None,
+            permit: None,
+        };
         let written = self.writes.write(write).await;
         if written.is_err() {
             self.with_running(|running| running.roster.remove(&info.id())).ok();

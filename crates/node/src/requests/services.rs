@@ -78,10 +78,13 @@ impl Services {
             Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {
                 return self.at_node(cursor.node, request, Error::ScanGone).await;
             }
-            Request::PollCheck { node, .. } | Request::Replicas { node } | Request::ForceRange { node, .. } => {
+            Request::PollCheck { node, .. }
+            | Request::Table { node, .. }
+            | Request::Replicas { node }
+            | Request::ForceRange { node, .. } => {
                 return self.at_node(node, request, Error::Unavailable).await;
             }
-            Request::Routes(_) | Request::Metrics | Request::RequireFormat(_) => {
+            Request::Routes(_) | Request::ShareTable(_) | Request::Metrics | Request::RequireFormat(_) => {
                 return Box::pin(self.serve_client(request)).await;
             }
         };
@@ -163,6 +166,11 @@ impl Services {
                 self.cx.env(|env| env.learn_formats(Formats { required, ..Formats::default() }));
                 Ok(Response::Done)
             }
+            Request::ShareTable(copy) => {
+                self.leader.permits.with(|permits| permits.share(copy));
+                Ok(Response::Done)
+            }
+            Request::Table { table, own, .. } => Ok(self.leader.permits.with(|permits| permits.report(table, own))),
             Request::ForceRange { range, .. } => recovery::force(&self.cx, range).await,
         }
     }

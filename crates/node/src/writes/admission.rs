@@ -50,7 +50,7 @@ impl Waiting {
     }
 
     fn admit(self, unix_ms: u64) -> Admitted {
-        let Write { key, change, condition, idempotency_key } = self.attempt.write;
+        let Write { key, change, condition, idempotency_key, .. } = self.attempt.write;
         let (put, value) = match change {
             Change::Put { value, attributes, modified_unix_ms } => {
                 let unix_ms = modified_unix_ms.unwrap_or(unix_ms);

@@ -1,6 +1,9 @@
 //! The leader's part in a write.
 
-use super::admission::{Admission, Attempt};
+use super::{
+    admission::{Admission, Attempt},
+    permits::Permits,
+};
 use crate::{
     cx::Cx,
     env::Env,
@@ -13,18 +16,23 @@ use oncekv_types::{Error, Moment, Outcome};
 pub struct Leader {
     cx: Cx,
     admission: Shared<Admission>,
+    pub permits: Shared<Permits>,
 }
 
 impl Leader {
     pub fn new(cx: Cx) -> Self {
-        Self { cx, admission: Shared::default() }
+        Self { cx, admission: Shared::default(), permits: Shared::default() }
     }
 
     /// It refuses with `Elsewhere` only a write that will never apply.
     pub async fn lead(&self, attempt: Attempt) -> Served<Outcome> {
         let (key, version) = (attempt.write.key.clone(), attempt.version);
+        if let Some(permit) = attempt.write.permit {
+            self.permits.with(|permits| permits.begin(version, permit))?;
+        }
         let fate = self.cx.env(|env| self.admission.with(|admission| admission.queue(env, attempt))).await;
         self.admission.with(|admission| admission.on_answered(version));
+        self.permits.with(|permits| permits.end(version));
         match fate {
             Ok(Fate::Written(outcome)) => Ok(outcome),
             Ok(Fate::Void) => Err(self.cx.elsewhere(&key)),

@@ -7,6 +7,7 @@ mod admission;
 mod flight;
 mod forward;
 mod lead;
+mod permits;
 mod repeats;
 
 pub use admission::Attempt;

@@ -89,7 +89,8 @@ impl Store {
             attributes: record.attributes,
             modified_unix_ms: None,
         };
-        let write = Write { key, change, condition: Condition::version(record.version), idempotency_key: None };
+        let write =
+            Write { key, change, condition: Condition::version(record.version), idempotency_key: None, permit: None };
         if let Err(error) = self.write(write).await {
             tracing::debug!(%error, "an upload's count of sweeps is kept only in memory");
         }

@@ -68,7 +68,8 @@ async fn parts_that_a_crash_left_without_their_record_are_swept() {
     let server = Server::start(None, Some(Duration::from_secs(24))).await;
     begin(&server).await;
     let key = server.store.keys(&Span::prefix(Key::new(Space::Internal, "s3/upload/"))).remove(0);
-    let write = Write { key, change: Change::Delete, condition: Condition::default(), idempotency_key: None };
+    let write =
+        Write { key, change: Change::Delete, condition: Condition::default(), idempotency_key: None, permit: None };
     server.store.call(Request::Write(write)).await.unwrap();
     until_swept(&server).await;
 }

@@ -2,7 +2,7 @@
 
 use crate::{members, tell, time_to_write, version};
 use oncekv_sim::{Cut, Load, Shape, ms, secs, us};
-use oncekv_types::{Condition, Outcome, Request, Response, Write};
+use oncekv_types::{Condition, Error, NameHash, Outcome, Permit, Request, Response, TableCopy, Write};
 
 #[test]
 fn a_retry_under_a_new_leader_gets_the_first_answer_and_overwrites_nothing() {
@@ -76,5 +76,34 @@ fn scans_stay_one_point_in_time_while_ranges_split_move_and_merge() {
         }
         assert!(ranges[0] > 3 && ranges[1] < ranges[0], "{ranges:?}");
         assert!(cluster.coverage.times("answer: first page") > 300);
+    });
+}
+
+#[test]
+fn a_leader_refuses_a_permit_that_it_knows_to_be_void_and_owns_up_to_those_that_it_let_in() {
+    tell(Shape::default(), |cluster| {
+        let [leader, stale, _] = members(cluster, "k");
+        let [table, ada, bob] = ["keys", "ada", "bob"].map(NameHash::of);
+        let share = |serial, records: &[_]| {
+            let records = records.iter().copied().collect();
+            Request::ShareTable(Box::new(TableCopy { table, serial, version: None, records, bytes: "".into() }))
+        };
+        let write = cluster.write("k", Some(5000));
+        let put =
+            |record, serial| Request::Write(Write { permit: Some(Permit { table, serial, record }), ..write.clone() });
+        assert_eq!(cluster.call(stale, put(ada, 1)), Err(Error::Unavailable));
+        cluster.call(leader, share(1, &[ada])).unwrap();
+        version(cluster.call(stale, put(bob, 2)));
+
+        let ask = Request::Table { node: cluster.id(leader), table, own: Some(3) };
+        let let_in = cluster.submit(leader, put(ada, 1));
+        cluster.call(leader, share(3, &[bob])).unwrap();
+        assert!(matches!(cluster.call(leader, ask.clone()), Ok(Response::Table(report)) if report.finishing));
+        let last = version(cluster.wait(let_in));
+        assert!(matches!(cluster.call(stale, ask), Ok(Response::Table(report)) if !report.finishing));
+
+        assert_eq!(cluster.call(stale, put(ada, 1)), Err(Error::Revoked));
+        assert_eq!(version(cluster.get(stale, "k")), last);
+        version(cluster.call(stale, put(bob, 2)));
     });
 }

@@ -1,0 +1,97 @@
+//! One node's copy of a table, and the lease under which it may be used.
+//!
+//! A lease runs from the moment at which the node began to ask whether its copy is current. It is timed by the
+//! monotonic clock, so it runs out while the process is paused, and the time of day means nothing to it.
+
+use crate::Records;
+use oncekv_types::{Error, NameHash, TableCopy, Version};
+use serde::de::DeserializeOwned;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
+pub(crate) const LEASE: Duration = Duration::from_secs(3);
+
+pub(crate) struct Table<T> {
+    pub raw: TableCopy,
+    pub records: Records<T>,
+}
+
+impl<T: DeserializeOwned> Table<T> {
+    pub fn parse(table: NameHash, serial: u64, version: Option<Version>, bytes: bytes::Bytes) -> Result<Self, Error> {
+        // The parser's message can quote the text, which holds secrets.
+        let records: Records<T> = serde_json::from_slice(&bytes).map_err(|error| {
+            tracing::error!(column = error.column(), "a table in the system range can't be parsed");
+            Error::Unreadable
+        })?;
+        let names = records.keys().map(|name| NameHash::of(name)).collect();
+        Ok(Self { raw: TableCopy { table, serial, version, records: names, bytes }, records })
+    }
+}
+
+pub(crate) struct Leased<T> {
+    pub table: Arc<Table<T>>,
+    /// When `table` was taken.
+    since: Instant,
+    pub until: Instant,
+}
+
+/// Who vouches for a table.
+#[derive(PartialEq)]
+pub(crate) enum Source {
+    SystemRange,
+    Peers,
+}
+
+pub(crate) struct LocalCopy<T>(watch::Sender<Option<Leased<T>>>);
+
+impl<T> LocalCopy<T> {
+    pub fn new() -> Self {
+        Self(watch::Sender::new(None))
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Option<Leased<T>>> {
+        self.0.subscribe()
+    }
+
+    /// Whether or not its lease has run out.
+    pub fn latest(&self) -> Option<Arc<Table<T>>> {
+        self.0.borrow().as_ref().map(|leased| leased.table.clone())
+    }
+
+    pub fn lease_left(&self) -> Duration {
+        self.0.borrow().as_ref().map_or(Duration::ZERO, |leased| leased.until.saturating_duration_since(Instant::now()))
+    }
+
+    /// No older than the last change that has settled. If the lease has run out, it waits a while for the next.
+    pub async fn current(&self) -> Result<Arc<Table<T>>, Error> {
+        let valid = |leased: &Option<Leased<T>>| {
+            leased.as_ref().filter(|leased| Instant::now() < leased.until).map(|leased| leased.table.clone())
+        };
+        let mut table = valid(&self.0.borrow());
+        if table.is_none() {
+            let mut changes = self.subscribe();
+            let renewed = changes.wait_for(|leased| {
+                table = valid(leased);
+                table.is_some()
+            });
+            let _in_vain = timeout(LEASE, renewed).await;
+        }
+        table.ok_or(Error::Unavailable)
+    }
+
+    /// `table` is the answer to a question that was begun at `asked`.
+    pub fn renew(&self, table: Arc<Table<T>>, asked: Instant, source: Source) {
+        let (since, until) = (Instant::now(), asked + LEASE);
+        self.0.send_modify(|own| {
+            let own = own.get_or_insert_with(|| Leased { table: table.clone(), since, until });
+            // A forced recovery can take the system range back to an earlier change.
+            if table.raw.serial > own.table.raw.serial || (source == Source::SystemRange && asked >= own.since) {
+                (own.table, own.since) = (table, since);
+            }
+            own.until = own.until.max(until);
+        });
+    }
+}

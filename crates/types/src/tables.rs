@@ -1,0 +1,73 @@
+//! The small tables, such as the access keys, of which every node keeps a copy.
+
+use crate::{Version, checksum, format};
+use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, fmt};
+
+/// Stands for the name of a table, or of a record in one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct NameHash(#[n(0)] u64);
+
+impl NameHash {
+    pub fn of(name: &str) -> Self {
+        Self(checksum(name.as_bytes()))
+    }
+}
+
+/// A table as it was after some change.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct TableCopy {
+    #[n(0)]
+    pub table: NameHash,
+    /// Counts the table's changes.
+    #[n(1)]
+    pub serial: u64,
+    /// Of the value that holds the table. `None` if there is none yet.
+    #[n(2)]
+    pub version: Option<Version>,
+    #[n(3)]
+    pub records: BTreeSet<NameHash>,
+    /// That value. It may hold secrets.
+    #[cbor(n(4), with = "format::bytes")]
+    pub bytes: Bytes,
+}
+
+impl TableCopy {
+    /// Whether the record has been removed since the permit was given.
+    pub fn voids(&self, permit: &Permit) -> bool {
+        self.table == permit.table && self.serial > permit.serial && !self.records.contains(&permit.record)
+    }
+}
+
+impl fmt::Debug for TableCopy {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "<{} records after change {}>", self.records.len(), self.serial)
+    }
+}
+
+/// The record that allows a write, such as an access key, and the copy of its table that it was found in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Permit {
+    #[n(0)]
+    pub table: NameHash,
+    #[n(1)]
+    pub serial: u64,
+    #[n(2)]
+    pub record: NameHash,
+}
+
+/// What one node has of a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct TableReport {
+    #[n(0)]
+    pub serial: u64,
+    /// As a leader, it has writes under way whose permits its copy voids.
+    #[n(1)]
+    pub finishing: bool,
+    /// Only if it is newer than the asker's.
+    #[n(2)]
+    pub copy: Option<Box<TableCopy>>,
+}
