@@ -14,11 +14,27 @@ groups:
         annotations: { summary: "{{ $labels.instance }} refuses puts for lack of space" }
       - alert: OncekvRequestsFail
         expr: >
-          sum(rate(oncekv_http_requests_total{operation!="other", status=~"429|5.."}[5m]))
+          sum(rate(oncekv_http_requests_total{operation!="other", status=~"429|5..", status!="501"}[5m]))
           / sum(rate(oncekv_http_requests_total{operation!="other"}[5m])) > 0.01
         for: 5m
         labels: { severity: page }
         annotations: { summary: "Over 1% of requests fail" }
+      # One batch holds up to a thousand deletes, and among all requests its failures would go unseen.
+      - alert: OncekvBatchDeletesFail
+        expr: >
+          sum(rate(oncekv_http_requests_total{operation=~"(s3_)?delete_many", status=~"429|5..", status!="501"}[5m]))
+          / sum(rate(oncekv_http_requests_total{operation=~"(s3_)?delete_many"}[5m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Over 1% of batch deletes fail, in whole or in part" }
+      - alert: OncekvCertificateEnded
+        expr: min by (node) (oncekv_cluster_certificate_left_seconds) < 3 * 86400
+        labels: { severity: page }
+        annotations: { summary: "The certificate of {{ $labels.node }} has ended, or will within 3 days" }
+      - alert: OncekvCertificateEnding
+        expr: oncekv_certificate_left_seconds < 30 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.instance }} ends within 30 days" }
       - alert: OncekvRangesAtRisk
         expr: max(oncekv_cluster_ranges_at_risk) > 0
         for: 30m

@@ -35,6 +35,10 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 /// The most that a request's first line and headers may take. More gets 431.
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
 
+/// In a response's extensions: its status is a success, but a part of the request failed with this one.
+#[derive(Clone, Copy)]
+pub struct PartlyFailed(pub http::StatusCode);
+
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// For all request and response bodies together.

@@ -31,7 +31,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use boot::Site;
 use driver::Door;
 use folder::Folder;
-use oncekv_types::Service;
+use oncekv_node::Event;
+use oncekv_types::{FrontEndMetrics, RecentRequests, Service};
 use std::{sync::Arc, time::Instant};
 use tokio::{net::TcpListener, sync::SetOnce, task::spawn_blocking};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -87,6 +88,12 @@ impl Host {
     /// `None` if the node speaks no TLS.
     pub fn certificates(&self) -> Option<&Arc<Certificates>> {
         self.certificates.as_ref()
+    }
+
+    /// For the cluster's status, with how long the node's certificate has left. Call it every second or more often.
+    pub fn report_requests(&self, requests: RecentRequests) {
+        let certificate_seconds_left = self.certificates.as_ref().map(|certificates| certificates.seconds_left());
+        self.door.post(Event::FrontEnds(FrontEndMetrics { requests, certificate_seconds_left }));
     }
 
     /// Waits until the node can't go on, and says why. The process should then exit.

@@ -2,8 +2,14 @@
 "use strict";
 
 const REFRESH_MS = 3000;
+const CERTIFICATE_WARNING_S = 30 * 86400;
+// With more nodes than this, the table shows only so many until it is asked for all.
+const MOST_ROWS = 12;
+const MOST_NAMES = 6;
+const MOST_OUTAGES = 5;
 const byId = (id) => document.getElementById(id);
 let token = "";
+const view = { nodes: [], sortBy: "State", all: false };
 
 function element(tag, children, properties = {}) {
   const made = Object.assign(document.createElement(tag), properties);
@@ -13,7 +19,14 @@ function element(tag, children, properties = {}) {
 
 const count = (number) => number.toLocaleString("en");
 const sum = (nodes, figure) => nodes.reduce((total, node) => total + figure(node), 0);
-const time = (s) => (s < 120 ? `${s} s` : s < 7200 ? `${Math.round(s / 60)} min` : `${Math.round(s / 3600)} h`);
+
+function time(seconds) {
+  const [unit, name] = [[86400, "days"], [3600, "h"], [60, "min"]].find(([unit]) => seconds >= 2 * unit) ?? [1, "s"];
+  return `${Math.round(seconds / unit)} ${name}`;
+}
+
+const short = (number) => number.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
+const latency = (s) => (s < 1 ? `${short(s * 1000)} ms` : `${short(s)} s`);
 
 function bytes(number) {
   const power = Math.min(5, Math.floor(Math.log10(Math.max(number, 1)) / 3));
@@ -25,31 +38,92 @@ function writtenPerSaved(nodes) {
   return saved ? (sum(nodes, (node) => node.metrics.disk.written_bytes_total) / saved).toFixed(2) : "–";
 }
 
-function state({ up, draining, metrics }) {
+// The worst first.
+const STATES = ["down", "stalled", "full", "draining", "recovering", "up"];
+
+function stateOf({ up, draining, metrics }, health) {
   if (!up) return "down";
   if (metrics.disk.stalled) return "stalled";
   if (metrics.disk.full) return "full";
   if (draining) return "draining";
-  return metrics.replicas_recovering ? "recovering" : "up";
+  // In a healthy cluster, the only copies are those of planned moves.
+  return metrics.replicas_recovering && health !== "healthy" ? "recovering" : "up";
 }
 
 function verdict(status) {
   const of = (ranges) => `${count(ranges)} of ${count(status.ranges)} ranges`;
   if (status.health === "healthy") return "Healthy: every range has a leader and all its replicas";
-  if (status.health === "degraded" && !status.ranges_at_risk) {
-    return "Degraded: all ranges accept writes, but not every replica is known to be caught up";
+  if (status.health === "unavailable") return `Unavailable: ${of(status.ranges_unavailable)} refuse reads and writes`;
+  if (status.ranges_refusing_puts) return `Degraded: ${of(status.ranges_refusing_puts)} refuse puts`;
+  if (status.nodes.some((node) => node.up && node.metrics.front_ends.requests.out_of_space)) {
+    return "Degraded: large puts find no space";
   }
-  if (status.health === "degraded") return `Degraded: ${of(status.ranges_at_risk)} lack a replica; all accept writes`;
-  return `Unavailable: ${of(status.ranges_unavailable)} have no leader or no majority`;
+  if (status.nodes.some((node) => node.up && node.metrics.front_ends.certificate_seconds_left < 0)) {
+    return "Degraded: a certificate has expired";
+  }
+  if (status.ranges_at_risk) return `Degraded: ${of(status.ranges_at_risk)} lack a replica; all accept writes`;
+  return "Degraded: all ranges accept writes, but not every replica is known to be caught up";
 }
 
+function outage({ of, start, end, waits_for }) {
+  const bounds = (start ? ` from ${JSON.stringify(start)}` : "") + (end ? ` before ${JSON.stringify(end)}` : "");
+  const what = {
+    cluster_records: "the records of nodes, access keys and buckets",
+    pieces: "pieces of uploads and of large values",
+    keys: bounds ? `the keys${bounds}` : "all keys",
+  }[of];
+  return `Unavailable: ${what}${waits_for.length ? `, waiting for ${waits_for.join(", ")}` : ""}.`;
+}
+
+function certificate({ metrics: { front_ends: { certificate_seconds_left: left } } }) {
+  if (left === null || left >= CERTIFICATE_WARNING_S) return "";
+  return left < 0 ? "has a certificate that has expired" : `has a certificate that expires in ${time(left)}`;
+}
+
+const TROUBLES = [
+  (node) => !node.up && `has been unreachable for ${time(node.silent_seconds)}`,
+  (node) => node.state === "stalled" && "has a stalled disk",
+  (node) => node.state === "full" && "is full",
+  (node) => node.state === "draining" && `is draining, with ${count(node.replicas)} replicas left`,
+  (node) => node.up && node.metrics.disk.damaged_values_total && "has found damaged values",
+  certificate,
+];
+
 function* problems(status) {
-  if (!status.complete) yield "Placement can't be reached, so this is only what one node knows.";
-  for (const { name, up, silent_seconds, metrics } of status.nodes) {
-    if (!up) yield `${name} has been unreachable for ${time(silent_seconds)}.`;
-    if (metrics.disk.missing_values) yield `${name} is repairing ${count(metrics.disk.missing_values)} values.`;
+  if (!status.complete) yield "Placement can't be reached, so nothing is repaired or moved.";
+  yield* status.unavailable.slice(0, MOST_OUTAGES).map(outage);
+  const more = status.unavailable.length - MOST_OUTAGES;
+  if (more > 0) yield `Unavailable: ${count(more)} more stretches of keys, which /v1/status lists.`;
+  for (const trouble of TROUBLES) {
+    const [first, ...others] = view.nodes.filter(trouble);
+    const names = others.slice(0, MOST_NAMES).map((node) => node.name).join(", ");
+    const rest = others.length > MOST_NAMES ? ` and ${others.length - MOST_NAMES} more` : "";
+    if (first) yield `${first.name} ${trouble(first)}${names && `; likewise ${names}${rest}`}.`;
   }
+  if (status.repair_starts_in_seconds !== null) yield `Repair starts in ${time(status.repair_starts_in_seconds)}.`;
   if (status.repair_seconds_left !== null) yield `Repair needs about ${time(status.repair_seconds_left)} more.`;
+}
+
+function figure(samples, title, lines, format, least) {
+  const now = ([name, line]) => {
+    const value = samples.length ? line(samples.at(-1)) : null;
+    const label = Object.keys(lines).length > 1 ? `${name} ` : "";
+    return element("b", label + (value === null ? "–" : format(value)), { className: name });
+  };
+  const caption = element("figcaption", [element("span", title), ...Object.entries(lines).map(now)]);
+  return element("figure", [caption, plot(samples, lines, format, least)]);
+}
+
+function plots(samples = []) {
+  return [
+    figure(samples, "Requests a second", { rate: (it) => it.per_second }, short, 10),
+    figure(samples, "Errors a second", { failed: (it) => it.failed_per_second }, short, 1),
+    figure(samples, "Latency", { median: (it) => it.median_seconds, p99: (it) => it.p99_seconds }, latency, 0.001),
+  ];
+}
+
+function requestRate({ up, metrics: { front_ends: { requests } } }) {
+  return up && requests.window_ms ? (sum(requests.by_latency, Number) * 1000) / requests.window_ms : 0;
 }
 
 function disk({ used_bytes, metrics: { disk: { capacity_bytes: max } } }) {
@@ -57,19 +131,56 @@ function disk({ used_bytes, metrics: { disk: { capacity_bytes: max } } }) {
   return [`${bytes(used_bytes)} of ${bytes(max)}`, gauge];
 }
 
+// What each column shows, and the number that it sorts by, the highest first. Ties keep the order of names.
 const COLUMNS = {
-  Node: (node) => node.name,
-  State: (node) => element("span", state(node), { className: state(node) }),
-  Host: (node) => (node.zone ? `${node.host} (${node.zone})` : node.host),
-  Release: (node) => node.metrics.release.name || "–",
-  Replicas: (node) => count(node.replicas),
-  Leaders: (node) => count(node.leaders),
-  "Live data": (node) => bytes(node.live_bytes),
-  Disk: disk,
-  "Written / saved": (node) => writtenPerSaved([node]),
+  Node: [(node) => node.name, () => 0],
+  State: [(node) => element("span", node.state, { className: node.state }), (node) => -STATES.indexOf(node.state)],
+  Host: [(node) => (node.zone ? `${node.host} (${node.zone})` : node.host)],
+  Release: [(node) => node.metrics.release.name || "–"],
+  Replicas: [(node) => count(node.replicas), (node) => node.replicas],
+  Leaders: [(node) => count(node.leaders), (node) => node.leaders],
+  "Requests/s": [(node) => short(requestRate(node)), requestRate],
+  "Live data": [(node) => bytes(node.live_bytes), (node) => node.live_bytes],
+  Disk: [disk, (node) => node.used_bytes / (node.metrics.disk.capacity_bytes || 1)],
+  "Written / saved": [(node) => writtenPerSaved([node])],
 };
 
+function heading([name, [, rank]]) {
+  if (!rank) return element("th", name);
+  const onclick = () => showTable({ sortBy: name });
+  return element("th", element("button", name, { type: "button", onclick }));
+}
+
+function showTable(changes = {}) {
+  Object.assign(view, changes);
+  const wanted = byId("filter").value.trim().toLowerCase();
+  const matches = (node) => [node.name, node.host, node.zone, node.state].some((it) => it.toLowerCase().includes(wanted));
+  const rank = COLUMNS[view.sortBy][1];
+  const found = view.nodes.filter(matches).sort((a, b) => rank(b) - rank(a));
+  const listed = view.all ? found : found.slice(0, MOST_ROWS);
+  const row = (node) => element("tr", Object.values(COLUMNS).map(([cell]) => element("td", cell(node))));
+  byId("nodes").replaceChildren(...listed.map(row));
+  byId("shown").textContent = `${listed.length} of ${view.nodes.length}`;
+  byId("all").hidden = listed.length === found.length;
+  for (const th of byId("columns").children) th.ariaSort = th.textContent === view.sortBy ? "descending" : null;
+}
+
+// One mark for each node, zone by zone.
+function map() {
+  const mark = ({ name, state }) => {
+    const onclick = () => {
+      byId("filter").value = name;
+      showTable();
+    };
+    return element("button", [], { type: "button", className: state, title: `${name}: ${state}`, tabIndex: -1, onclick });
+  };
+  const zones = [...new Set(view.nodes.map((node) => node.zone))].sort();
+  const marks = (zone) => element("div", view.nodes.filter((node) => node.zone === zone).map(mark));
+  return zones.flatMap((zone) => [element("span", zone || "Nodes", { className: "note" }), marks(zone)]);
+}
+
 function show(status) {
+  view.nodes = status.nodes.map((node) => ({ ...node, state: stateOf(node, status.health) }));
   const totals = {
     "Nodes up": `${sum(status.nodes, (node) => node.up)} of ${status.nodes.length}`,
     Ranges: count(status.ranges) + (status.ranges_moving ? `, ${count(status.ranges_moving)} moving` : ""),
@@ -80,11 +191,13 @@ function show(status) {
     "Written / saved": writtenPerSaved(status.nodes),
   };
   const total = ([name, text]) => element("div", [element("dt", name), element("dd", text)]);
-  const row = (node) => element("tr", Object.values(COLUMNS).map((cell) => element("td", cell(node))));
   Object.assign(byId("verdict"), { textContent: verdict(status), className: status.health });
   byId("problems").replaceChildren(...[...problems(status)].map((text) => element("li", text)));
   byId("totals").replaceChildren(...Object.entries(totals).map(total));
-  byId("nodes").replaceChildren(...status.nodes.map(row));
+  byId("plots").replaceChildren(...plots(status.history));
+  byId("many").hidden = view.nodes.length <= MOST_ROWS;
+  byId("map").replaceChildren(...map());
+  showTable();
   byId("updated").textContent = `as of ${new Date().toLocaleTimeString()}`;
   Object.assign(byId("report"), { hidden: false, className: "" });
 }
@@ -92,7 +205,7 @@ function show(status) {
 async function refresh() {
   try {
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
-    const answer = await fetch("v1/status", { headers, signal: AbortSignal.timeout(12000) });
+    const answer = await fetch("v1/status?history=true", { headers, signal: AbortSignal.timeout(12000) });
     const body = await answer.json();
     byId("login").hidden = answer.status !== 401;
     if (!answer.ok) throw new Error(answer.status === 401 ? "this cluster needs a valid access token" : body.message);
@@ -108,7 +221,9 @@ async function keepFresh() {
   setTimeout(keepFresh, REFRESH_MS);
 }
 
-byId("columns").append(...Object.keys(COLUMNS).map((name) => element("th", name)));
+byId("columns").append(...Object.entries(COLUMNS).map(heading));
+byId("filter").addEventListener("input", () => showTable());
+byId("all").addEventListener("click", () => showTable({ all: true }));
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();
   token = byId("token").value.trim();

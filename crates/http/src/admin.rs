@@ -40,6 +40,7 @@ impl Api {
 
     pub(crate) async fn set_drain(&self, call: &Call, name: &str, draining: bool) -> Result<Reply, Failure> {
         let node = self.member(call, name).await?;
+        tracing::info!(node = node.name, draining, "an admin is changing whether a node is drained");
         let mark = Change::Put {
             value: Value::new(Default::default()),
             attributes: Default::default(),
@@ -54,6 +55,7 @@ impl Api {
             let message = "only a node that is stopped and has no replicas can be forgotten; drain it, then stop it";
             return Err(Failure::new(StatusCode::CONFLICT, "node_in_use", message));
         }
+        tracing::info!(node = node.name, "an admin is forgetting a node");
         self.change(call, drain_key(&node.name), Change::Delete).await?;
         self.change(call, node_key(&node.name), Change::Delete).await
     }

@@ -16,16 +16,17 @@ mod query;
 mod receive;
 mod routes;
 mod scan;
+mod traffic;
 
 use body::Reply;
 use failure::Failure;
 use http::{Method, StatusCode, request::Parts};
-use metrics::Traffic;
 use oncekv_access::{Access, Grant};
-use oncekv_gate::{Caller, Gate, Upload};
-use oncekv_types::{ClusterStatus, Error, NodeMetrics, Request, Response, Service};
+use oncekv_gate::{Caller, Gate, PartlyFailed, Upload};
+use oncekv_types::{ClusterStatus, Error, NodeMetrics, RecentRequests, Request, Response, Service};
 use query::Query;
-use std::{sync::Arc, time::Instant};
+use std::{convert::Infallible, sync::Arc, time::Instant};
+use traffic::Traffic;
 
 pub struct Api {
     service: Arc<dyn Service>,
@@ -56,7 +57,7 @@ impl Api {
 
     /// The handler for [`Gate::listen`].
     pub async fn answer(self: Arc<Self>, request: http::Request<Upload>) -> Reply {
-        let operation = metrics::operation(request.method(), request.uri().path());
+        let operation = traffic::operation(request.method(), request.uri().path());
         let answer = async {
             let routed = oncekv_gate::in_time(request, |request| self.route(request)).await;
             routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply)
@@ -72,8 +73,14 @@ impl Api {
     ) -> http::Response<B> {
         let began = Instant::now();
         let reply = answer.await;
-        self.traffic.record(operation, reply.status(), began.elapsed());
+        let status = reply.extensions().get().map_or(reply.status(), |&PartlyFailed(status)| status);
+        self.traffic.record(operation, status, began.elapsed());
         reply
+    }
+
+    /// Hands `publish` the recent requests of both APIs several times a second, and logs refusals.
+    pub async fn watch_traffic(&self, publish: impl FnMut(RecentRequests)) -> Infallible {
+        self.traffic.watch(publish).await
     }
 
     async fn route(&self, request: http::Request<Upload>) -> Result<Reply, Failure> {
@@ -93,7 +100,7 @@ impl Api {
         receive::check_headers(&head)?;
         let call = Call { query: Query::parse(uri.query())?, head, service: grant.guard(&self.service), grant };
         call.caller().answer_under(&call.grant);
-        if !matches!(path, "/v1/scan" | "/v1/routes") {
+        if !matches!(path, "/v1/scan" | "/v1/routes" | "/v1/status") {
             call.query.finish()?;
         }
         let segments: Vec<&str> = path.splitn(4, '/').skip(1).collect();
@@ -105,7 +112,7 @@ impl Api {
             (["v1", "delete"], "POST") => self.delete_many(&call, upload).await,
             (["v1", "scan"], "GET") => self.scan(call).await,
             (["v1", "routes"], "GET") => self.routes(call).await,
-            (["v1", "status"], "GET") => Ok(body::json(&self.status().await?)),
+            (["v1", "status"], "GET") => self.status_for(call).await,
             (["metrics"], "GET") => Ok(self.node_metrics_page().await),
             (["metrics", "cluster"], "GET") => Ok(metrics::cluster_page(&*self.status().await?)),
             (["v1", "scan" | "routes" | "status"] | ["metrics"] | ["metrics", "cluster"], _) => {
@@ -141,6 +148,15 @@ impl Api {
             Response::Metrics(metrics) => Ok(metrics),
             other => panic!("a request for metrics was answered with {other:?}"),
         }
+    }
+
+    async fn status_for(&self, mut call: Call) -> Result<Reply, Failure> {
+        let wants_history = call.query.flag("history")?;
+        call.query.finish()?;
+        let (mut status, allowed) = (self.status().await?, call.grant.span());
+        status.unavailable = status.unavailable.iter().filter_map(|outage| outage.within(&allowed)).collect();
+        status.history.retain(|_| wants_history);
+        Ok(body::json(&status))
     }
 
     async fn status(&self) -> Result<Box<ClusterStatus>, Error> {

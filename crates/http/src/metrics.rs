@@ -4,44 +4,10 @@ use crate::{
     Api,
     body::{self, Reply},
 };
-use http::{Method, StatusCode};
-use oncekv_types::{ClusterStatus, Health, NodeMetrics};
-use prometheus::{Gauge, GaugeVec, HistogramVec, IntCounter, IntCounterVec, Opts, TextEncoder, core::Collector};
-use std::time::Duration;
+use oncekv_types::{ClusterStatus, Health, NodeMetrics, NodeStatus};
+use prometheus::{Gauge, GaugeVec, IntCounter, Opts, TextEncoder, core::Collector};
 
 const VALID: &str = "our metrics have valid names";
-const BUCKETS_S: [f64; 13] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
-
-pub fn operation(method: &Method, path: &str) -> &'static str {
-    match (path.starts_with("/v1/kv/"), method.as_str()) {
-        (true, "GET" | "HEAD") => "get",
-        (true, "PUT") => "put",
-        (true, "DELETE") => "delete",
-        _ if path == "/v1/scan" => "scan",
-        _ => "other",
-    }
-}
-
-pub struct Traffic {
-    requests: IntCounterVec,
-    seconds: HistogramVec,
-}
-
-impl Traffic {
-    pub fn new() -> Self {
-        let requests = Opts::new("oncekv_http_requests_total", "HTTP requests answered");
-        let seconds = prometheus::HistogramOpts::new("oncekv_http_request_seconds", "Time until the answer began");
-        Self {
-            requests: IntCounterVec::new(requests, &["operation", "status"]).expect(VALID),
-            seconds: HistogramVec::new(seconds.buckets(BUCKETS_S.into()), &["operation"]).expect(VALID),
-        }
-    }
-
-    pub fn record(&self, operation: &str, status: StatusCode, time: Duration) {
-        self.requests.with_label_values(&[operation, status.as_str()]).inc();
-        self.seconds.with_label_values(&[operation]).observe(time.as_secs_f64());
-    }
-}
 
 #[derive(Default)]
 struct Page(prometheus::Registry);
@@ -77,6 +43,12 @@ impl Page {
         self.add(release);
         self.figure("format_newest", node.release.newest_format.0, "The newest format that the node's release has");
         self.figure("format_active", node.formats.active.0, "The format that the node writes");
+        if let Some(seconds) = node.front_ends.certificate_seconds_left {
+            let help = "Until the node's certificate, or its authority's, ends. Below zero once it has";
+            let left = Gauge::new("oncekv_certificate_left_seconds", help).expect(VALID);
+            left.set(seconds as f64);
+            self.add(left);
+        }
         self.figure("replicas", node.replicas, "Replicas on this node");
         self.figure("replicas_recovering", node.replicas_recovering, "Replicas that are copying, or may not vote yet");
         self.figure("leaders", node.leaders, "Ranges that this node leads");
@@ -87,7 +59,7 @@ impl Page {
         self.figure("disk_capacity_bytes", disk.capacity_bytes, "The most that the node may use");
         self.figure("disk_used_bytes", disk.used_bytes, "What the node's files take");
         self.figure("disk_available_bytes", disk.available_bytes, "What new values can still take");
-        self.figure("disk_full", disk.full, "1 while puts are refused for lack of space");
+        self.figure("disk_full", disk.refuses_puts(), "1 while puts are refused for lack of space");
         self.figure("disk_stalled", disk.stalled, "1 while a sync is taking too long");
         self.figure("disk_files", disk.files, "Files that hold values");
         self.figure("disk_sorted_files", disk.sorted_files, "Files that hold values in key order");
@@ -111,8 +83,9 @@ impl Api {
         page.figure("ready", node.as_ref().is_some_and(|node| node.ready), "1 if the node can serve");
         page.figure("connections", self.gate.open_connections() as u64, "Open connections of clients, HTTP and S3");
         page.figure("body_memory_bytes", self.gate.body_bytes() as u64, "Memory held for request and response bodies");
-        page.add(self.traffic.requests.clone());
-        page.add(self.traffic.seconds.clone());
+        let (requests, seconds) = self.traffic.collectors();
+        page.add(requests);
+        page.add(seconds);
         if let Some(node) = node {
             page.node(&node);
         }
@@ -127,6 +100,7 @@ pub fn cluster_page(status: &ClusterStatus) -> Reply {
     page.figure("cluster_ranges", status.ranges, "Ranges");
     page.figure("cluster_ranges_at_risk", status.ranges_at_risk, "Ranges that take writes but lack a replica");
     page.figure("cluster_ranges_unavailable", status.ranges_unavailable, "Ranges with no leader or no majority");
+    page.figure("cluster_ranges_refusing_puts", status.ranges_refusing_puts, "Ranges with full or stalled members");
     page.figure("cluster_ranges_moving", status.ranges_moving, "Ranges whose members are being changed");
     page.figure("cluster_keys", status.keys, "Live keys");
     page.figure("cluster_live_bytes", status.live_bytes, "Bytes of live values, counting one copy");
@@ -136,5 +110,13 @@ pub fn cluster_page(status: &ClusterStatus) -> Reply {
         up.with_label_values(&[&node.name]).set(u8::from(node.up).into());
     }
     page.add(up);
+    // Nobody can scrape a node whose certificate has ended.
+    let left = |node: &NodeStatus| Some(node.metrics.front_ends.certificate_seconds_left? - node.silent_seconds as i64);
+    let help = "Until the node's certificate ends, as last reported";
+    let ends = GaugeVec::new(Opts::new("oncekv_cluster_certificate_left_seconds", help), &["node"]).expect(VALID);
+    for node in &status.nodes {
+        left(node).inspect(|&seconds| ends.with_label_values(&[&node.name]).set(seconds as f64));
+    }
+    page.add(ends);
     page.reply()
 }

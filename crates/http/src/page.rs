@@ -10,6 +10,7 @@ pub fn file(path: &str) -> Option<Reply> {
     let mut reply = match path {
         "/" => body::text("text/html; charset=utf-8", include_str!("../assets/status.html")),
         "/status.js" => body::text("text/javascript; charset=utf-8", include_str!("../assets/status.js")),
+        "/plot.js" => body::text("text/javascript; charset=utf-8", include_str!("../assets/plot.js")),
         "/status.css" => body::text("text/css; charset=utf-8", include_str!("../assets/status.css")),
         "/openapi.json" => body::text("application/json", include_str!("../assets/openapi.json")),
         _ => return None,

@@ -82,6 +82,7 @@ impl Core {
                 self.spread_peer_news(replicas, env);
             }),
             Event::Met(info) => self.cx.env(|env| env.peers.meet(info, true)),
+            Event::FrontEnds(figures) => self.services.metrics.set_front_ends(figures),
             Event::Disk { id, done } => self.cx.with(|replicas, env| self.on_disk(replicas, env, id, done))?,
             Event::Computed(id) => self.cx.env(|env| env.waiters.on_computed(id)),
             Event::FormatsStored(formats) => self.cx.env(|env| env.formats.on_stored(formats)),

@@ -59,6 +59,8 @@ pub enum Event {
     LinkDown(NodeId),
     /// A peer has introduced itself.
     Met(NodeInfo),
+    /// The latest figures from around the node, which it passes on in its own.
+    FrontEnds(oncekv_types::FrontEndMetrics),
     Disk {
         id: JobId,
         done: Done,

@@ -1,20 +1,25 @@
 //! The coordinator's picture of the cluster.
 //!
 //! Invariant: every sum on a node is the sum of the ranges' footprints. All changes to a range go through
-//! [`Atlas::edit`], which keeps that true at a cost that doesn't depend on the size of the cluster.
+//! [`Atlas::edit`] or [`Nodes::resize`], which keep that true at a cost that doesn't depend on the size of the cluster.
 
 use crate::{
     feed::{Feed, Subject},
     node::{Node, Slot, Sum},
     range::{Footprint, Range, load_of},
 };
-use oncekv_types::{Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Unique};
+use oncekv_types::{Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Tally, Unique};
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Nodes {
     pub all: Vec<Node>,
-    slots: BTreeMap<NodeId, Slot>,
+    slots: FxHashMap<NodeId, Slot>,
+    /// One copy of every range.
+    pub total: Sum,
+    /// The bytes of all the replicas that ranges are short of.
+    pub lacking_bytes: u64,
 }
 
 impl Nodes {
@@ -29,21 +34,31 @@ impl Nodes {
         })
     }
 
-    fn count(&mut self, footprint: &Footprint, apply: fn(&mut Sum, Sum)) {
-        let size = footprint.size;
-        footprint.homes.iter().for_each(|&slot| apply(&mut self.all[slot].holds, size));
-        footprint.leader.inspect(|&slot| apply(&mut self.all[slot].leads, size));
-        footprint.sender.inspect(|&slot| apply(&mut self.all[slot].sending, size));
-        footprint.receiver.inspect(|&slot| apply(&mut self.all[slot].receiving, size));
-        footprint.shedder.inspect(|&slot| apply(&mut self.all[slot].shedding, size));
+    /// Replaces `old` with `new` in every sum that the footprint counts towards.
+    fn recount(&mut self, footprint: &Footprint, old: Sum, new: Sum) {
+        footprint.homes.iter().for_each(|&slot| self.all[slot].holds.replace(old, new));
+        footprint.leader.inspect(|&slot| self.all[slot].leads.replace(old, new));
+        footprint.sender.inspect(|&slot| self.all[slot].sending.replace(old, new));
+        footprint.receiver.inspect(|&slot| self.all[slot].receiving.replace(old, new));
+        footprint.shedder.inspect(|&slot| self.all[slot].shedding.replace(old, new));
+        self.total.replace(old, new);
+        self.lacking_bytes = self.lacking_bytes + new.bytes * footprint.lacks - old.bytes * footprint.lacks;
     }
 
-    fn relink(&mut self, old: &[Slot], new: &[Slot]) {
+    /// For new figures alone, which is all that most reports have to tell of most ranges.
+    fn resize(&mut self, range: &mut Range, tally: Tally, load: u64) {
+        (range.tally, range.load) = (tally, load);
+        let new = range.size();
+        let old = std::mem::replace(&mut range.footprint.size, new);
+        self.recount(&range.footprint, old, new);
+    }
+
+    fn recount_peers(&mut self, old: &[Slot], new: &[Slot]) {
         for (a, b) in pairs(new) {
             *self.all[a].peers.entry(b).or_default() += 1;
         }
         for (a, b) in pairs(old) {
-            let shared = self.all[a].peers.get_mut(&b).expect("every pair of homes was linked");
+            let shared = self.all[a].peers.get_mut(&b).expect("every pair of homes was counted");
             *shared -= 1;
             if *shared == 0 {
                 self.all[a].peers.remove(&b);
@@ -58,11 +73,10 @@ fn pairs(slots: &[Slot]) -> impl Iterator<Item = (Slot, Slot)> {
 
 pub struct Atlas {
     pub nodes: Nodes,
-    pub ranges: BTreeMap<RangeId, Box<Range>>,
+    /// Never iterated over, as its order is arbitrary.
+    pub ranges: FxHashMap<RangeId, Box<Range>>,
     pub routes: RouteTable,
     pub feed: Feed,
-    /// One copy of every range.
-    pub total: Sum,
     /// Ranges that no leader has reported yet.
     pub unmeasured: u64,
     /// When a range last split. The two halves are reported apart, so there is a gap for a moment.
@@ -74,10 +88,9 @@ impl Atlas {
     pub fn new(coordinator: Unique) -> Self {
         Self {
             nodes: Nodes::default(),
-            ranges: BTreeMap::new(),
+            ranges: FxHashMap::default(),
             routes: RouteTable::default(),
             feed: Feed::new(coordinator),
-            total: Sum::default(),
             unmeasured: 0,
             last_split: None,
             labels: BTreeMap::new(),
@@ -122,13 +135,11 @@ impl Atlas {
         let new = range.trace(|node| self.nodes.slot(now, node));
         let old = std::mem::replace(&mut range.footprint, new);
         let new = &range.footprint;
-        self.nodes.count(new, Sum::add);
-        self.nodes.count(&old, Sum::subtract);
+        self.nodes.recount(new, Sum::default(), new.size);
+        self.nodes.recount(&old, old.size, Sum::default());
         if old.homes != new.homes {
-            self.nodes.relink(&old.homes, &new.homes);
+            self.nodes.recount_peers(&old.homes, &new.homes);
         }
-        self.total.add(new.size);
-        self.total.subtract(old.size);
         self.unmeasured -= u64::from(new.measured && !old.measured);
     }
 
@@ -143,7 +154,7 @@ impl Atlas {
             let mut range = Range::new(now, route.clone());
             let relative = replaced.first().or_else(|| self.routes.before(&span.start));
             if let Some(relative) = relative.and_then(|route| self.ranges.get(&route.range.id)) {
-                range.lineage = relative.lineage;
+                range.inherit(now, relative);
             }
             self.ranges.insert(id, Box::new(range));
             self.unmeasured += 1;
@@ -161,6 +172,12 @@ impl Atlas {
     /// Takes a leader's figures, unless we know of a later leader or descriptor.
     pub fn take_report(&mut self, now: Moment, from: Slot, report: RangeReport) {
         let id = report.route.range.id;
+        if let Some(range) = self.ranges.get_mut(&id)
+            && (range.claimant, &range.route, &range.lagging) == (Some(from), &report.route, &report.lagging)
+        {
+            (range.splittable, range.merging) = (report.splittable, report.merging);
+            return self.nodes.resize(range, report.tally, load_of(&report));
+        }
         let is_current = |atlas: &Self| atlas.ranges.get(&id).is_some_and(|range| range.route == report.route);
         if !is_current(self) {
             self.learn(now, &report.route);
@@ -174,12 +191,17 @@ impl Atlas {
         }
     }
 
+    pub fn take_tally(&mut self, from: Slot, id: RangeId, tally: Tally) {
+        if let Some(range) = self.ranges.get_mut(&id).filter(|range| range.claimant == Some(from)) {
+            self.nodes.resize(range, tally, range.load);
+        }
+    }
+
     fn remove(&mut self, id: RangeId) {
         let Some(range) = self.ranges.remove(&id) else { return };
         range.claimant.map(|slot| self.nodes.all[slot].claims.remove(&id));
-        self.nodes.count(&range.footprint, Sum::subtract);
-        self.nodes.relink(&range.footprint.homes, &[]);
-        self.total.subtract(range.footprint.size);
+        self.nodes.recount(&range.footprint, range.footprint.size, Sum::default());
+        self.nodes.recount_peers(&range.footprint.homes, &[]);
         self.unmeasured -= u64::from(!range.measured);
         self.feed.withdraw(Subject::Range(id));
     }

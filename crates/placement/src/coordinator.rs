@@ -6,22 +6,24 @@
 use crate::{
     Settings,
     atlas::Atlas,
+    estimate::RepairClock,
+    events,
     feed::{self, Subject},
     formats,
-    node::{Contact, Slot},
-    plan::{Memory, Planner},
+    history::History,
+    node::{Contact, Node, Slot},
+    plan::{Agenda, Planner},
     shares::{self, Outlook},
     status,
 };
 use oncekv_types::{
-    ClusterStatus, Formats, Moment, NodeId, NodeInfo, Order, RangeId, Report, Route, RouteTable, Unique, Update,
+    ClusterStatus, Formats, Health, Moment, NodeId, NodeInfo, Order, REPLICAS, RangeId, Report, Route, RouteTable,
+    Unique, Update,
 };
 use std::{collections::BTreeSet, time::Duration};
 
 /// How many of the routes that it started with a coordinator takes in at a time.
 const SEED_PIECE: usize = 2048;
-/// How long the nodes' rate of copying is measured over.
-const COPY_RATE_WINDOW: Duration = Duration::from_secs(5);
 
 /// Runs on the leader of the system range. All its state is soft, and each term starts a new one.
 pub struct Coordinator {
@@ -32,12 +34,14 @@ pub struct Coordinator {
     seeds: Vec<Route>,
     atlas: Atlas,
     outlook: Outlook,
-    memory: Memory,
+    agenda: Agenda,
     formats: Formats,
     /// Whether it knows enough to give orders.
     informed: bool,
-    /// Bytes that nodes have received to catch up, fading with age.
-    recently_copied_bytes: f64,
+    /// Nodes that are down and being drained.
+    given_up: Vec<NodeId>,
+    repair_clock: RepairClock,
+    history: History,
 }
 
 impl Coordinator {
@@ -51,10 +55,12 @@ impl Coordinator {
             seeds: routes.iter().cloned().collect(),
             atlas: Atlas::new(id),
             outlook: Outlook::default(),
-            memory: Memory::default(),
+            agenda: Agenda::default(),
             formats: Formats::default(),
             informed: false,
-            recently_copied_bytes: 0.0,
+            given_up: Vec::new(),
+            repair_clock: RepairClock::default(),
+            history: History::default(),
         };
         coordinator.take_seeds(now);
         coordinator
@@ -102,9 +108,19 @@ impl Coordinator {
 
         let (subjects, cursor) = self.atlas.feed.read(cursor, ration);
         let (routes, nodes, forgotten) = Default::default();
-        let hurry = self.memory.is_hurried(now);
-        let mut update =
-            Update { routes, nodes, forgotten, orders, hurry, answers, accepted, cursor, formats: self.formats };
+        let mut update = Update {
+            routes,
+            nodes,
+            forgotten,
+            orders,
+            hurry: self.agenda.precedence.is_hurried(now),
+            answers,
+            accepted,
+            cursor,
+            formats: self.formats,
+            more: self.atlas.feed.has_more(cursor) && feed::rewards_haste(self.atlas.nodes.all.len()),
+            given_up: self.given_up.clone(),
+        };
         for subject in subjects {
             match subject {
                 Subject::Range(id) => update.routes.push(self.atlas.ranges[&id].route.clone()),
@@ -123,18 +139,45 @@ impl Coordinator {
     pub fn tick(&mut self, now: Moment) {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
         self.take_seeds(now);
-        self.memory.expire_orders(&mut self.atlas, now);
+        self.agenda.expire_orders(&mut self.atlas, now);
         self.outlook = shares::refresh(&mut self.atlas, now, elapsed, &self.settings);
         self.formats = formats::of_cluster(&self.atlas.nodes.all);
-        self.recently_copied_bytes *= COPY_RATE_WINDOW.div_duration_f64(COPY_RATE_WINDOW + elapsed);
-        let heard_all = || self.atlas.nodes.all.iter().all(|node| node.is_synced());
-        self.informed |= self.seeds.is_empty() && (now - self.started >= self.settings.patience || heard_all());
+        let (nodes, settings) = (&self.atlas.nodes.all, &self.settings);
+        let heard_all = || nodes.iter().all(|node| node.is_synced());
+        self.informed |= self.seeds.is_empty() && (now - self.started >= settings.patience || heard_all());
+        let given_up = nodes.iter().filter(|node| node.draining && node.is_dead(now, settings));
+        self.given_up = given_up.map(|node| node.id).collect();
+        let up = nodes.iter().filter(|node| node.is_up(now, settings));
+        self.history.tick(now, up.map(|node| &node.metrics.front_ends.requests));
+        let waiting = self.awaited(now, &[]).next().is_some();
+        self.repair_clock.tick(now, self.atlas.nodes.lacking_bytes, waiting);
+        if self.informed {
+            self.atlas.nodes.all.iter_mut().for_each(|node| events::note(node, now, &self.settings));
+        }
     }
 
     /// `unanswered` are the nodes that were just asked for a report and sent none. They count as down.
     pub fn status(&self, now: Moment, unanswered: &[NodeId]) -> ClusterStatus {
-        let copied_bytes_per_s = (self.recently_copied_bytes / COPY_RATE_WINDOW.as_secs_f64()) as u64;
-        status::of_atlas(&self.atlas, now, &self.settings, unanswered, copied_bytes_per_s)
+        let mut status = status::of_atlas(&self.atlas, now, &self.settings, unanswered);
+        let takers = status.nodes.iter().filter(|node| node.up && !node.draining);
+        let has_hosts_enough = takers.map(|node| &node.host).collect::<BTreeSet<_>>().len() >= REPLICAS;
+        match self.awaited(now, unanswered).map(|node| now - node.heard).max() {
+            Some(silent) if has_hosts_enough => {
+                status.repair_starts_in_seconds = Some(self.settings.repair_after.saturating_sub(silent).as_secs());
+            }
+            None if status.repair_bytes > 0 => status.repair_seconds_left = self.repair_clock.seconds_left(now),
+            _ => {}
+        }
+        status.history = self.history.samples(now);
+        status
+    }
+
+    /// The nodes that are down, and whose replicas are not being rebuilt yet.
+    fn awaited(&self, now: Moment, unanswered: &[NodeId]) -> impl Iterator<Item = &Node> {
+        self.atlas.nodes.all.iter().filter(move |node| {
+            let is_down = !node.is_up(now, &self.settings) || unanswered.contains(&node.id);
+            is_down && node.holds.count > 0 && !node.is_dead(now, &self.settings)
+        })
     }
 
     fn take_seeds(&mut self, now: Moment) {
@@ -148,13 +191,15 @@ impl Coordinator {
         let node = &mut self.atlas.nodes.all[slot];
         let same_boot = node.contact.is_some_and(|contact| contact.boot == report.boot);
         node.recovered &= same_boot && node.is_up(now, &self.settings);
-        if same_boot {
-            let copied = report.metrics.catch_up_bytes_total.saturating_sub(node.metrics.catch_up_bytes_total);
-            self.recently_copied_bytes += copied as f64;
+        let copied_bytes = report.metrics.catch_up_bytes_total.saturating_sub(node.metrics.catch_up_bytes_total);
+        if same_boot && copied_bytes > 0 {
+            self.repair_clock.on_copy(now, copied_bytes);
         }
         node.contact = Some(Contact { boot: report.boot, epoch: report.epoch, serial: report.serial, synced });
         (node.heard, node.metrics) = (now, report.metrics);
-        node.recovered |= node.looks_whole();
+        if !node.recovered {
+            (node.recovered, node.recovered_at) = (node.looks_whole(), now);
+        }
 
         let starts_over = report.base.is_none() || !synced;
         let dropped = if starts_over { node.claims.iter().copied().collect() } else { report.dropped };
@@ -165,11 +210,7 @@ impl Coordinator {
             self.atlas.take_report(now, slot, range);
         }
         for (id, tally) in report.tallies {
-            self.atlas.edit(now, id, |range| {
-                if range.claimant == Some(slot) {
-                    range.tally = tally;
-                }
-            });
+            self.atlas.take_tally(slot, id, tally);
         }
     }
 
@@ -177,7 +218,30 @@ impl Coordinator {
         if !self.informed || !self.atlas.nodes.all[leader].is_synced() {
             return Vec::new();
         }
-        let Self { atlas, settings, outlook, memory, .. } = self;
-        Planner { atlas, settings, outlook, memory, now, leader, orders: Vec::new() }.run(changed)
+        let Self { atlas, settings, outlook, agenda, .. } = self;
+        Planner { atlas, settings, outlook, agenda, now, leader, orders: Vec::new() }.run(changed)
     }
+}
+
+/// The status when placement can't be reached, from one node's `routes` and `nodes`, and the full reports of those
+/// that answered it. It is never `Healthy`.
+pub fn status_from_reports(
+    settings: Settings,
+    routes: &RouteTable,
+    nodes: Vec<NodeInfo>,
+    reports: Vec<Report>,
+) -> ClusterStatus {
+    let now = Moment::default();
+    let mut coordinator = Coordinator::new(now, Unique::default(), settings, routes);
+    while !coordinator.seeds.is_empty() {
+        coordinator.take_seeds(now);
+    }
+    coordinator.set_roster(now, nodes, Vec::new());
+    for report in reports {
+        let slot = coordinator.atlas.nodes.slot(now, report.info.id());
+        coordinator.take(now, slot, report, true);
+    }
+    let status = status::of_atlas(&coordinator.atlas, now, &coordinator.settings, &[]);
+    let health = if status.health == Health::Healthy { Health::Degraded } else { status.health };
+    ClusterStatus { health, complete: false, ..status }
 }

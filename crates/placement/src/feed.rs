@@ -7,7 +7,7 @@ use oncekv_types::{FeedCursor, NodeId, RangeId, Unique};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The most entries in one update. A route's bounds can take 2 KiB.
-pub const PIECE: usize = 512;
+const PIECE: usize = 512;
 /// What all readers together get. Every change goes to every node, so a large cluster could ask for far more than one
 /// thread can send. Routes then arrive late, which costs hops.
 const ENTRIES_PER_S: u128 = 200_000;
@@ -16,6 +16,11 @@ const LEAST_PIECE: usize = 16;
 /// How many entries one of `readers` gets, after a `pause` since its last piece.
 pub fn ration(pause: Duration, readers: usize) -> usize {
     ((pause.as_millis() * ENTRIES_PER_S / 1000 / readers as u128) as usize).clamp(LEAST_PIECE, PIECE)
+}
+
+/// Whether a reader gets more by asking more than once a second. With enough readers, its ration is the limit.
+pub fn rewards_haste(readers: usize) -> bool {
+    ration(Duration::from_secs(1), readers) == PIECE
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +52,10 @@ impl Feed {
         if let Some(number) = self.numbers.remove(&subject) {
             self.by_number.remove(&number);
         }
+    }
+
+    pub fn has_more(&self, cursor: FeedCursor) -> bool {
+        cursor.news < self.next || cursor.backlog > 0
     }
 
     /// The next piece for a reader, and its cursor once it has that.

@@ -8,8 +8,11 @@
 
 mod atlas;
 mod coordinator;
+mod estimate;
+mod events;
 mod feed;
 mod formats;
+mod history;
 mod node;
 mod plan;
 mod range;
@@ -20,8 +23,8 @@ mod shares;
 mod status;
 mod survivors;
 
-pub use coordinator::Coordinator;
+pub use coordinator::{Coordinator, status_from_reports};
+pub use estimate::time_left;
 pub use formats::FormatKeeper;
 pub use reporter::Reporter;
 pub use settings::Settings;
-pub use status::local_status;

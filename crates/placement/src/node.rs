@@ -1,6 +1,6 @@
 //! What placement knows of one node.
 
-use crate::Settings;
+use crate::{Settings, events::Phase};
 use oncekv_types::{BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,12 +26,10 @@ pub struct Sum {
 }
 
 impl Sum {
-    pub fn add(&mut self, other: Sum) {
-        *self = Sum { count: self.count + other.count, bytes: self.bytes + other.bytes, load: self.load + other.load };
-    }
-
-    pub fn subtract(&mut self, other: Sum) {
-        *self = Sum { count: self.count - other.count, bytes: self.bytes - other.bytes, load: self.load - other.load };
+    pub fn replace(&mut self, old: Sum, new: Sum) {
+        self.count = self.count + new.count - old.count;
+        self.bytes = self.bytes + new.bytes - old.bytes;
+        self.load = self.load + new.load - old.load;
     }
 }
 
@@ -53,6 +51,8 @@ pub struct Node {
     /// Whether it has looked whole since it last started or was down. Its counts trail every move and split, so the
     /// latest alone would often say no.
     pub recovered: bool,
+    /// When it last was not `recovered`.
+    pub recovered_at: Moment,
     /// The ranges whose latest figures came from this node, and that it still claims to lead.
     pub claims: BTreeSet<RangeId>,
 
@@ -75,6 +75,7 @@ pub struct Node {
     pub stuck_until: Moment,
     /// Whether the last look at its ranges found nothing to do.
     pub calm: bool,
+    pub phase: Phase,
 }
 
 impl Node {

@@ -1,11 +1,14 @@
 //! What placement knows of one range.
 
 use crate::node::{Slot, Sum};
-use oncekv_types::{Moment, NodeId, Order, RangeId, RangeReport, Role, Route, Tally};
+use oncekv_types::{Moment, NodeId, Order, REPLICAS, RangeId, RangeReport, Role, Route, Tally};
+use std::time::Duration;
 
 /// What a request costs beside its bytes, in bytes: a block for a write, and a guess at a small value for a read.
 const WRITE_CHARGE_BYTES: u64 = 4 << 10;
 const READ_CHARGE_BYTES: u64 = 8 << 10;
+/// How long after a planned change a new leader may take to report, and to hear from its followers.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// The one figure by which ranges' traffic is compared, in bytes a second.
 pub fn load_of(report: &RangeReport) -> u64 {
@@ -37,6 +40,13 @@ pub struct Lineage {
     pub futile_splits: u32,
 }
 
+/// A move, split or hand-over, or several in quick succession, of a range whose voters were all caught up.
+#[derive(Clone, Copy)]
+struct PlannedChange {
+    began: Moment,
+    last_step: Moment,
+}
+
 /// What a range adds to the nodes' sums, counting changes under way as done.
 #[derive(Default)]
 pub struct Footprint {
@@ -47,6 +57,8 @@ pub struct Footprint {
     pub receiver: Option<Slot>,
     pub shedder: Option<Slot>,
     pub measured: bool,
+    /// How many caught-up voters it is short of.
+    pub lacks: u64,
 }
 
 pub struct Range {
@@ -63,6 +75,7 @@ pub struct Range {
     pub splittable: bool,
     pub merging: bool,
 
+    change: Option<PlannedChange>,
     pub pending: Option<Pending>,
     pub pairing: Option<Pairing>,
     pub lineage: Lineage,
@@ -89,6 +102,7 @@ impl Range {
             lagging: Vec::new(),
             splittable: false,
             merging: false,
+            change: None,
             pending: None,
             pairing: None,
             lineage: Lineage::default(),
@@ -114,9 +128,33 @@ impl Range {
         self.pairing.filter(|pairing| now < pairing.expires)
     }
 
+    /// When it was last known to be sound, if a planned change has left the reports no time to show that it still is.
+    pub fn unconfirmed_since(&self, now: Moment) -> Option<Moment> {
+        self.change.filter(|change| now - change.last_step < SETTLING_TIME).map(|change| change.began)
+    }
+
+    fn next_change(&self, now: Moment) -> Option<PlannedChange> {
+        let is_sound = self.measured && self.route.range.voters().all(|node| !self.lagging.contains(&node));
+        let began = if is_sound { Some(now) } else { self.unconfirmed_since(now) };
+        began.map(|began| PlannedChange { began, last_step: now })
+    }
+
+    pub fn on_planned_change(&mut self, now: Moment) {
+        self.change = self.next_change(now);
+    }
+
+    /// For a range that has just split off from `relative`.
+    pub fn inherit(&mut self, now: Moment, relative: &Self) {
+        (self.lineage, self.change) = (relative.lineage, relative.next_change(now));
+    }
+
     /// Takes a later route of the same range.
     pub fn follow(&mut self, now: Moment, route: Route) {
         let new_leader = (route.term, route.leader) != (self.route.term, self.route.leader);
+        // A leader that is moving away hands over by itself.
+        if route.range.generation != self.route.range.generation || (new_leader && !route.range.is_settled()) {
+            self.on_planned_change(now);
+        }
         let answered = |pending: &mut Pending| match pending.order {
             // Removing a dead member comes first, and is not the end of the order.
             Order::Move { add: Some((node, _)), .. } => route.range.member(node).is_some(),
@@ -131,6 +169,10 @@ impl Range {
             (self.resized, self.pairing) = (now, None);
         }
         self.route = route;
+    }
+
+    pub fn size(&self) -> Sum {
+        Sum { count: 1, bytes: self.tally.bytes, load: self.load }
     }
 
     pub fn trace(&self, mut slot: impl FnMut(NodeId) -> Slot) -> Footprint {
@@ -150,8 +192,10 @@ impl Range {
             }
         }
         let homes = self.route.range.nodes().chain(added).filter(|&node| Some(node) != removed);
+        let caught_up = self.route.range.voters().filter(|node| !self.lagging.contains(node)).count();
         Footprint {
-            size: Sum { count: 1, bytes: self.tally.bytes, load: self.load },
+            size: self.size(),
+            lacks: REPLICAS.saturating_sub(caught_up) as u64,
             homes: homes.map(&mut slot).collect(),
             leader: leader.map(&mut slot),
             sender: receiver.and(self.route.leader).map(&mut slot),

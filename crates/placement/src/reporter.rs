@@ -3,7 +3,7 @@
 //! Invariant: a report lists everything that changed since the last report that its coordinator acknowledged.
 //! So any one report that arrives brings the coordinator up to date, whatever became of the others.
 
-use crate::{feed::PIECE, range::load_of};
+use crate::range::load_of;
 use oncekv_types::{
     BootId, Epoch, FeedCursor, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Tally, Unique, Update,
 };
@@ -63,7 +63,18 @@ impl Reporter {
     }
 
     pub fn report(&mut self, metrics: NodeMetrics) -> Report {
-        let known = self.base.map_or(0, |(_, serial)| serial);
+        let report = self.report_since(self.base, metrics);
+        self.next_serial += 1;
+        report
+    }
+
+    /// All that the node leads, for a status. It is no part of the exchange with placement.
+    pub fn full_report(&self, metrics: NodeMetrics) -> Report {
+        self.report_since(None, metrics)
+    }
+
+    fn report_since(&self, base: Option<(Unique, u64)>, metrics: NodeMetrics) -> Report {
+        let known = base.map_or(0, |(_, serial)| serial);
         let mut ranges = Vec::new();
         let mut tallies: Vec<(RangeId, Tally)> = Vec::new();
         for (&id, led) in &self.led {
@@ -73,14 +84,12 @@ impl Reporter {
                 tallies.push((id, led.report.tally));
             }
         }
-        let serial = self.next_serial;
-        self.next_serial += 1;
         Report {
             info: self.info.clone(),
             boot: self.boot,
             epoch: self.epoch,
-            serial,
-            base: self.base,
+            serial: self.next_serial,
+            base,
             cursor: self.cursor,
             metrics,
             ranges,
@@ -105,7 +114,7 @@ impl Reporter {
             self.base = None;
             self.awaited = self.next_serial;
         }
-        self.behind = self.base.is_none() || update.routes.len() + update.nodes.len() >= PIECE;
+        self.behind = self.base.is_none() || update.more;
     }
 
     /// Whether, going by the last update, placement lacks this node's ranges or this node lacks routes.

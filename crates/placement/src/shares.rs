@@ -31,7 +31,7 @@ impl Outlook {
 }
 
 pub fn refresh(atlas: &mut Atlas, now: Moment, elapsed: Duration, settings: &Settings) -> Outlook {
-    let (labels, total) = (atlas.label_count(), atlas.total);
+    let (labels, total) = (atlas.label_count(), atlas.nodes.total);
     let mut nodes = Vec::new();
     for node in &mut atlas.nodes.all {
         (node.fair_bytes, node.fair_load) = (0.0, 0.0);

@@ -1,189 +1,214 @@
-//! The cluster's status. It says `Healthy` only on fresh word from every leader and every member's node.
+//! The cluster's status: what placement knows, turned into a verdict.
+//!
+//! It says `Healthy` only on fresh word from every member's node. A change that was meant, such as a move, a split or a
+//! hand-over, is no fault: for a moment after it, a range that was sound needs no word from its new leader.
 
-use crate::{Settings, atlas::Atlas, node::Node};
+use crate::{Settings, atlas::Atlas, node::Node, range::Range};
 use oncekv_types::{
-    ClusterStatus, Descriptor, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, REPLICAS, RangeId, Route, RouteTable,
-    Tally,
+    ClusterStatus, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, Outage, REPLICAS, RangeId, Span, Tally,
 };
 use std::{collections::BTreeSet, time::Duration};
 
 /// How long a range may be between two leaders' reports, with its majority up, before it counts as unavailable.
 const HAND_OVER_GRACE: Duration = Duration::from_secs(2);
+const RESTART_NOTICED_WITHIN: Duration = Duration::from_secs(1);
+/// The most stretches of unavailable keys that a status lists.
+const MOST_OUTAGES: usize = 1000;
 
-/// How we know that a range has a leader.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Word {
-    /// The leader has said so.
-    Fresh,
-    /// One said so a moment ago, and the next is expected to.
-    Awaited,
-    None,
+/// One node, as the census goes through its ranges.
+struct Entry<'a> {
+    node: &'a Node,
+    status: NodeStatus,
+    /// Whether one of its ranges is being changed, which its own counts trail.
+    in_flux: bool,
 }
 
-/// Adds up a status, one range at a time.
-struct Census {
+/// One member of the range that is being counted.
+#[derive(Clone, Copy)]
+struct Replica {
+    node: NodeId,
+    entry: usize,
+    /// Its node is up, and it can vote, though it may be behind.
+    present: bool,
+    /// Its leader has said that it is caught up.
+    confirmed: bool,
+    /// That, or it was so before a planned change.
+    sound: bool,
+}
+
+/// Adds up a status, one range at a time, in key order.
+struct Census<'a> {
+    now: Moment,
     status: ClusterStatus,
-    /// In the order of `status.nodes`, which is theirs.
-    ids: Vec<NodeId>,
+    /// In the order of their ids.
+    entries: Vec<Entry<'a>>,
     voters_wanted: usize,
-    /// Whether every member of every range so far is up and caught up.
-    flawless: bool,
+    /// Whether every range so far has a leader.
+    all_led: bool,
+    /// The keys that can't be read, and the nodes that they wait for.
+    outages: Vec<(Span, Vec<String>)>,
 }
 
-impl Census {
-    fn new(complete: bool, mut nodes: Vec<(NodeId, NodeStatus)>) -> Self {
-        nodes.sort_by_key(|(id, _)| *id);
-        let (ids, nodes): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
-        let voters_wanted = nodes.iter().map(|node| &node.host).collect::<BTreeSet<_>>().len().min(REPLICAS);
-        let status = ClusterStatus {
-            health: Health::Degraded,
-            complete,
-            ranges: 0,
-            ranges_at_risk: 0,
-            ranges_unavailable: 0,
-            ranges_moving: 0,
-            keys: 0,
-            live_bytes: 0,
-            repair_bytes: 0,
-            repair_seconds_left: None,
-            nodes,
+/// `unanswered` are nodes that count as down, whenever they last reported.
+pub(crate) fn of_atlas(atlas: &Atlas, now: Moment, settings: &Settings, unanswered: &[NodeId]) -> ClusterStatus {
+    let entry = |node| Entry::new(node, now, node.is_up(now, settings) && !unanswered.contains(&node.id));
+    let mut census = Census::new(now, atlas.nodes.all.iter().filter_map(entry).collect());
+    let splitting = atlas.last_split.is_some_and(|split| now - split < settings.down_after);
+    let mut reached = &Key::default();
+    for route in atlas.routes.iter() {
+        census.count_gap(reached, &route.range.span.start, splitting);
+        census.count(&atlas.ranges[&route.range.id]);
+        reached = &route.range.span.end;
+    }
+    census.count_gap(reached, &Key::END, splitting);
+    census.finish()
+}
+
+/// Whether the node has been well since before then, so that what its leaders said of it was about this boot.
+fn was_steady(node: &Node, then: Moment) -> bool {
+    node.recovered && then - node.recovered_at >= RESTART_NOTICED_WITHIN
+}
+
+impl<'a> Entry<'a> {
+    fn new(node: &'a Node, now: Moment, up: bool) -> Option<Self> {
+        let NodeInfo { name, host, zone, http_url, .. } = node.info.clone()?;
+        let mut metrics = node.metrics.clone();
+        metrics.disk.full = metrics.disk.refuses_puts();
+        let status = NodeStatus {
+            name,
+            host,
+            zone,
+            http_url,
+            up,
+            silent_seconds: if up { 0 } else { (now - node.heard).as_secs() },
+            draining: node.draining,
+            safe_to_stop: true,
+            used_bytes: node.metrics.disk.used_bytes,
+            metrics,
+            ..NodeStatus::default()
         };
-        Self { status, ids, voters_wanted, flawless: complete }
+        Some(Self { node, status, in_flux: false })
     }
 
-    fn count(&mut self, route: &Route, word: Word, tally: Tally, lagging: &[NodeId]) {
-        let (range, status) = (&route.range, &mut self.status);
+    /// Whether its own counts bear out what the leaders say of it.
+    fn is_whole(&self, now: Moment) -> bool {
+        let (metrics, expected) = (&self.status.metrics, self.status.replicas);
+        let counts_agree =
+            metrics.replicas >= expected && metrics.replicas_recovering == 0 && metrics.disk.missing_values == 0;
+        // A node that is down has no say: its voters are known to be missing, and its learners don't matter.
+        expected == 0 || !self.status.up || counts_agree || (self.in_flux && was_steady(self.node, now))
+    }
+
+    fn takes_puts(&self) -> bool {
+        !(self.status.up && self.status.metrics.disk.full)
+    }
+}
+
+impl<'a> Census<'a> {
+    fn new(now: Moment, mut entries: Vec<Entry<'a>>) -> Self {
+        entries.sort_by_key(|entry| entry.node.id);
+        let hosts = entries.iter().map(|entry| entry.node.host).collect::<BTreeSet<_>>().len();
+        let status = ClusterStatus { complete: true, ..ClusterStatus::default() };
+        Self { now, status, entries, voters_wanted: hosts.min(REPLICAS), all_led: true, outages: Vec::new() }
+    }
+
+    fn replica(&self, range: &Range, id: NodeId) -> Option<Replica> {
+        let entry = self.entries.binary_search_by_key(&id, |entry| entry.node.id).ok()?;
+        let Entry { node, status, .. } = &self.entries[entry];
+        // A leader can't know that a silent follower has lost its disk, but the follower's own count shows it.
+        let vouched_for = !range.lagging.contains(&id) && (node.recovered || !node.lacks_replicas());
+        let present = status.up && (node.recovered || (vouched_for && range.claimant.is_some()));
+        let confirmed = present && vouched_for && !node.metrics.disk.stalled;
+        let was_sound = range.unconfirmed_since(self.now).is_some_and(|since| was_steady(node, since));
+        let excused = present && was_sound && !node.metrics.disk.stalled;
+        Some(Replica { node: id, entry, present, confirmed, sound: confirmed || excused })
+    }
+
+    fn count(&mut self, range: &Range) {
+        let (descriptor, now) = (&range.route.range, self.now);
+        let replicas: Vec<Replica> = descriptor.nodes().filter_map(|node| self.replica(range, node)).collect();
+        let of = |node| replicas.iter().find(|replica| replica.node == node);
+        let is_confirmed = |node| of(node).is_some_and(|replica| replica.confirmed);
+        let is_sound = |node| of(node).is_some_and(|replica| replica.sound);
+
+        let leader = range.route.leader.and_then(of).filter(|_| range.claimant.is_some());
+        let led = leader.is_some_and(|leader| self.entries[leader.entry].status.up);
+        let awaited = range.claimant.is_none() && range.unclaimed.is_some_and(|since| now - since < HAND_OVER_GRACE);
+        let in_flux = range.unconfirmed_since(now).is_some() || range.merging || !descriptor.is_settled();
+        let serves = (led || awaited) && descriptor.has_quorum(|node| of(node).is_some_and(|replica| replica.present));
+
+        let missing = self.voters_wanted.saturating_sub(descriptor.voters().filter(|&node| is_sound(node)).count());
+        // In a joint configuration, three sound voters may still not be enough to lose one.
+        let is_vital = |voter| !descriptor.has_quorum(|node| node != voter && is_sound(node));
+        let at_risk = missing > 0 || (self.voters_wanted == REPLICAS && descriptor.voters().any(is_vital));
+        let entry = |node| of(node).map(|replica| &self.entries[replica.entry]);
+        let can_sync = |node| entry(node).is_some_and(|entry| entry.status.up && !entry.node.metrics.disk.stalled);
+        let takes_puts =
+            descriptor.voters().filter_map(entry).all(Entry::takes_puts) && descriptor.has_quorum(can_sync);
+
         // The cluster's own records are not the users' data.
-        let tally = if range.id == RangeId::SYSTEM { Tally::default() } else { tally };
-        let (mut sound, mut leader_up) = (Vec::with_capacity(range.members.len()), false);
-        for member in &range.members {
-            let Ok(at) = self.ids.binary_search(&member.node) else { continue };
-            let (node, leads) = (&mut status.nodes[at], route.leader == Some(member.node));
-            node.replicas += 1;
-            node.live_bytes += tally.bytes;
-            node.leaders += u64::from(leads && node.up && word == Word::Fresh);
-            leader_up |= leads && node.up;
-            if node.up && !lagging.contains(&member.node) {
-                sound.push((member.node, at));
-            }
+        let tally = if range.id() == RangeId::SYSTEM { Tally::default() } else { range.tally };
+        let needs_everyone = !serves || !descriptor.has_quorum(is_confirmed);
+        for replica in &replicas {
+            let Entry { status, in_flux: node_in_flux, .. } = &mut self.entries[replica.entry];
+            *node_in_flux |= in_flux;
+            status.replicas += 1;
+            status.live_bytes += tally.bytes;
+            status.leaders += u64::from(led && range.route.leader == Some(replica.node));
+            let spared = led && descriptor.has_quorum(|node| node != replica.node && is_confirmed(node));
+            status.safe_to_stop &= !needs_everyone && (spared || !replica.confirmed);
         }
-        let is_sound = |node| sound.iter().any(|&(sound, _)| sound == node);
-        let is_up = |node| self.ids.binary_search(&node).is_ok_and(|at| status.nodes[at].up);
-        let led = word == Word::Fresh && leader_up;
-        let serves = (led || word == Word::Awaited) && (sound.len() == range.members.len() || range.has_quorum(is_up));
-        for &(stopped, at) in &sound {
-            status.nodes[at].safe_to_stop &= led && range.has_quorum(|node| node != stopped && is_sound(node));
-        }
-        let missing = self.voters_wanted.saturating_sub(range.voters().filter(|&node| is_sound(node)).count());
-        self.flawless &= led && sound.len() == range.members.len();
+        self.all_led &= led || in_flux;
+        let status = &mut self.status;
         status.ranges += 1;
-        status.ranges_unavailable += u64::from(!serves);
-        // While a third voter is joining two, the range still needs both of those.
-        let needs_all = |voter| self.voters_wanted == REPLICAS && !range.has_quorum(|node| node != voter);
-        status.ranges_at_risk += u64::from(serves && (missing > 0 || range.voters().any(needs_all)));
-        status.ranges_moving += u64::from(!range.is_settled());
+        status.ranges_at_risk += u64::from(serves && at_risk);
+        status.ranges_refusing_puts += u64::from(serves && !takes_puts);
+        status.ranges_moving += u64::from(!descriptor.is_settled());
         status.keys += tally.keys;
         status.live_bytes += tally.bytes;
         status.repair_bytes += tally.bytes * missing as u64;
-        if !serves || !range.has_quorum(is_sound) {
-            self.hold(range);
+        if !serves {
+            let absent = replicas.iter().filter(|replica| !replica.present).map(|replica| &self.entries[replica.entry]);
+            // A node that is up, but may not vote yet, is itself waiting for those that are down.
+            let down = absent.filter(|entry| !entry.status.up).map(|entry| entry.status.name.clone());
+            self.count_outage(descriptor.span.clone(), down.collect());
         }
     }
 
-    /// The range needs every member that it can get, caught up or not.
-    fn hold(&mut self, range: &Descriptor) {
-        for at in range.nodes().filter_map(|node| self.ids.binary_search(&node).ok()) {
-            self.status.nodes[at].safe_to_stop = false;
+    /// Keys without a route are either the other half of a fresh split, or a range of which nothing is heard.
+    fn count_gap(&mut self, start: &Key, end: &Key, splitting: bool) {
+        if start != end {
+            self.status.ranges += 1;
+            self.entries.iter_mut().for_each(|entry| entry.status.safe_to_stop = false);
+            if !splitting {
+                self.count_outage(Span { start: start.clone(), end: end.clone() }, Vec::new());
+            }
         }
     }
 
-    /// Spans without a route are either the other half of a fresh split, or ranges of which nothing is heard.
-    fn count_gaps(&mut self, routes: &RouteTable, splitting: bool) {
-        let (first, last) = (Key::default(), Key::END);
-        let (mut reached, mut gaps) = (&first, 0);
-        for route in routes.iter() {
-            gaps += u64::from(*reached != route.range.span.start);
-            reached = &route.range.span.end;
-        }
-        gaps += u64::from(*reached != last);
-        self.status.ranges += gaps;
-        self.status.ranges_unavailable += if splitting { 0 } else { gaps };
-        if gaps > 0 {
-            self.flawless = false;
-            self.status.nodes.iter_mut().for_each(|node| node.safe_to_stop = false);
+    fn count_outage(&mut self, span: Span, mut nodes: Vec<String>) {
+        self.status.ranges_unavailable += 1;
+        nodes.sort();
+        match self.outages.last_mut() {
+            Some((last, same)) if last.end == span.start && *same == nodes => last.end = span.end,
+            _ => self.outages.push((span, nodes)),
         }
     }
 
     fn finish(self) -> ClusterStatus {
         let mut status = self.status;
-        let is_whole = |node: &NodeStatus| {
-            let metrics = &node.metrics;
-            metrics.replicas >= node.replicas && metrics.replicas_recovering == 0 && metrics.disk.missing_values == 0
-        };
-        let all_whole = status.nodes.iter().all(|node| node.replicas == 0 || is_whole(node));
+        let all_whole = self.entries.iter().all(|entry| entry.is_whole(self.now));
+        status.nodes = self.entries.into_iter().map(|entry| entry.status).collect();
+        let puts_taken = status.ranges_refusing_puts == 0 && !status.has_just_refused_puts();
         status.health = match (status.ranges_unavailable, status.ranges_at_risk) {
-            (0, 0) if self.flawless && all_whole => Health::Healthy,
+            (0, 0) if self.all_led && puts_taken && all_whole && !status.has_expired_certificate() => Health::Healthy,
             (0, _) => Health::Degraded,
             _ => Health::Unavailable,
         };
+        let outages = self.outages.iter().flat_map(|(span, nodes)| Outage::of(span, nodes));
+        status.unavailable = outages.take(MOST_OUTAGES).collect();
         // By length first, so that n10 follows n9.
         status.nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         status
     }
-}
-
-fn describe(info: &NodeInfo, up: bool) -> NodeStatus {
-    let NodeInfo { name, host, zone, http_url, .. } = info.clone();
-    NodeStatus { name, host, zone, http_url, up, ..NodeStatus::default() }
-}
-
-pub(crate) fn of_atlas(
-    atlas: &Atlas,
-    now: Moment,
-    settings: &Settings,
-    unanswered: &[NodeId],
-    copied_bytes_per_s: u64,
-) -> ClusterStatus {
-    let entry = |node: &Node| {
-        let up = node.is_up(now, settings) && !unanswered.contains(&node.id);
-        let status = NodeStatus {
-            silent_seconds: if up { 0 } else { (now - node.heard).as_secs() },
-            draining: node.draining,
-            safe_to_stop: true,
-            used_bytes: node.metrics.disk.used_bytes,
-            metrics: node.metrics.clone(),
-            ..describe(node.info.as_ref()?, up)
-        };
-        Some((node.id, status))
-    };
-    let mut census = Census::new(true, atlas.nodes.all.iter().filter_map(entry).collect());
-    // A leader can't know that a silent follower has lost its disk, but the follower's own count shows it.
-    let short: BTreeSet<NodeId> =
-        atlas.nodes.all.iter().filter(|node| node.lacks_replicas()).map(|node| node.id).collect();
-    for range in atlas.ranges.values() {
-        let doubted = range.route.range.nodes().filter(|node| short.contains(node));
-        let lagging: Vec<NodeId> = range.lagging.iter().copied().chain(doubted).collect();
-        let word = match (range.claimant, range.unclaimed) {
-            (Some(_), _) => Word::Fresh,
-            (None, Some(since)) if now - since < HAND_OVER_GRACE => Word::Awaited,
-            (None, _) => Word::None,
-        };
-        census.count(&range.route, word, range.tally, &lagging);
-    }
-    census.count_gaps(&atlas.routes, atlas.last_split.is_some_and(|split| now - split < settings.down_after));
-    let mut status = census.finish();
-    if status.repair_bytes > 0 && copied_bytes_per_s > 0 {
-        status.repair_seconds_left = Some(status.repair_bytes.div_ceil(copied_bytes_per_s));
-    }
-    status
-}
-
-/// What one node can tell when placement can't be reached, given which nodes it finds up. It is never `Healthy`.
-pub fn local_status(routes: &RouteTable, nodes: &[(NodeInfo, bool)]) -> ClusterStatus {
-    let mut census = Census::new(false, nodes.iter().map(|(info, up)| (info.id(), describe(info, *up))).collect());
-    for route in routes.iter() {
-        census.count(route, Word::Fresh, Tally::default(), &[]);
-    }
-    census.count_gaps(routes, false);
-    census.finish()
 }

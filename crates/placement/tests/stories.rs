@@ -1,6 +1,6 @@
 //! Exact exchanges between a few reporters and a coordinator.
 
-use oncekv_placement::{Coordinator, Reporter, Settings, local_status};
+use oncekv_placement::{Coordinator, Reporter, Settings, status_from_reports};
 use oncekv_types::*;
 use std::time::Duration;
 
@@ -37,6 +37,10 @@ fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
     }
 }
 
+fn settings() -> Settings {
+    Settings::new(1 << 30, 1000, Duration::from_secs(10))
+}
+
 fn everything() -> RangeReport {
     range(1, Span::all(), 1, &[0, 1, 2])
 }
@@ -44,7 +48,7 @@ fn everything() -> RangeReport {
 impl Story {
     /// Node 0 leads one range, which is also on nodes 1 and 2. Nobody has reported yet.
     fn new(nodes: usize) -> Self {
-        let (now, settings) = (Moment::default(), Settings::new(1 << 30, 1000, Duration::from_secs(10)));
+        let (now, settings) = (Moment::default(), settings());
         let mut coordinator = Coordinator::new(now, Unique::default(), settings, &RouteTable::default());
         coordinator.set_roster(now, (0..nodes).map(info).collect(), Vec::new());
         let mut reporters: Vec<_> = (0..nodes).map(|node| Reporter::new(info(node), BootId(1), Epoch(7))).collect();
@@ -182,9 +186,127 @@ fn nodes_hear_of_a_node_that_is_forgotten() {
 }
 
 #[test]
-fn one_node_alone_never_calls_the_cluster_healthy() {
+fn without_placement_the_nodes_own_reports_give_the_verdict() {
     let mut routes = RouteTable::default();
     routes.learn(&everything().route);
-    let health = |up: usize| local_status(&routes, &[0, 1, 2].map(|node| (info(node), node < up))).health;
-    assert_eq!([health(3), health(2), health(1)], [Health::Degraded, Health::Degraded, Health::Unavailable]);
+    let status = |story: &Story, up: &[usize]| {
+        let reports = up.iter().map(|&node| story.reporters[node].full_report(story.metrics[node].clone()));
+        status_from_reports(settings(), &routes, (0..3).map(info).collect(), reports.collect())
+    };
+    let mut story = Story::new(3);
+    let verdicts = [&[0, 1, 2][..], &[0, 1], &[0]].map(|up| status(&story, up).health);
+    assert_eq!(verdicts, [Health::Degraded, Health::Degraded, Health::Unavailable]);
+
+    // Node 1 has rebooted, and waits for node 2. The last route still names a leader that is up.
+    story.reporters[0].drop_range(RangeId(101));
+    story.metrics[1].replicas_recovering = 1;
+    let status = status(&story, &[0, 1]);
+    assert_eq!((status.health, status.complete), (Health::Unavailable, false));
+    let all_keys = Outage { of: Affected::Keys, start: "".into(), end: None, waits_for: vec!["n2".into()] };
+    assert_eq!(status.unavailable.last(), Some(&all_keys));
+}
+
+#[test]
+fn a_reboot_beside_a_dead_node_is_an_outage_at_once() {
+    for leader_has_noticed in [false, true] {
+        let mut story = Story::new(3);
+        story.second(&[0, 1, 2]);
+        (story.reporters[1], story.metrics[1].replicas_recovering) = (Reporter::new(info(1), BootId(2), Epoch(8)), 1);
+        story.reporters[0].set_range(RangeReport { lagging: vec![id(1), id(2)], ..everything() });
+        if leader_has_noticed {
+            story.reporters[0].drop_range(RangeId(101));
+        }
+        story.second(&[0, 1]);
+        assert_eq!(story.coordinator.status(story.now, &[id(2)]).health, Health::Unavailable);
+    }
+}
+
+#[test]
+fn a_cluster_that_refuses_puts_is_not_healthy() {
+    let troubles: [fn(&mut NodeMetrics); 4] = [
+        |metrics| metrics.disk.full = true,
+        |metrics| metrics.disk.available_bytes = 5 << 20,
+        |metrics| metrics.front_ends.requests.out_of_space = 1,
+        |metrics| metrics.front_ends.certificate_seconds_left = Some(-1),
+    ];
+    for (trouble, refusing) in troubles.into_iter().zip([1, 1, 0, 0]) {
+        let mut story = Story::new(3);
+        trouble(&mut story.metrics[2]);
+        story.second(&[0, 1, 2]);
+        assert_eq!((story.status().health, story.status().ranges_refusing_puts), (Health::Degraded, refusing));
+    }
+}
+
+#[test]
+fn a_planned_move_is_healthy_at_every_step_unless_a_voter_fails() {
+    let mut story = Story::new(4);
+    (0..2).for_each(|_| drop(story.second(&[0, 1, 2, 3])));
+    let mut report = range(1, Span::all(), 1, &[0, 1, 2, 3]);
+    report.route.range.generation = 2;
+    report.route.range.members[3].role = Role::Learner { replaces: Some(id(0)) };
+    (report.lagging, story.metrics[3].replicas_recovering) = (vec![id(3)], 1);
+    story.reporters[0].set_range(report.clone());
+    for _ in 0..10 {
+        story.second(&[0, 1, 2, 3]);
+        assert_eq!((story.status().health, story.status().ranges_moving), (Health::Healthy, 1));
+    }
+    assert_eq!(story.coordinator.status(story.now, &[id(2)]).ranges_at_risk, 1);
+
+    // The leader hands over, and its successor has yet to hear from anyone.
+    story.reporters[0].drop_range(RangeId(101));
+    story.exchange(0);
+    assert_eq!(story.status().health, Health::Healthy);
+    (report.route.term, report.route.leader, report.lagging) = (2, Some(id(1)), vec![id(0), id(2), id(3)]);
+    story.reporters[1].set_range(report);
+    story.exchange(1);
+    assert_eq!((story.status().health, story.safe_to_stop()), (Health::Healthy, vec![false; 4]));
+    (0..3).for_each(|_| drop(story.second(&[0, 1, 2, 3])));
+    assert_eq!((story.status().health, story.status().ranges_at_risk), (Health::Degraded, 1));
+}
+
+#[test]
+fn a_split_hides_no_follower_that_was_behind() {
+    for (lagging, health) in [(vec![], Health::Healthy), (vec![id(2)], Health::Degraded)] {
+        let (mut story, middle) = (Story::new(3), Key::new(Space::User, "m"));
+        story.reporters[0].set_range(RangeReport { lagging: lagging.clone(), ..everything() });
+        (0..2).for_each(|_| drop(story.second(&[0, 1, 2])));
+        let mut lower = range(1, Span { start: Key::default(), end: middle.clone() }, 1, &[0, 1, 2]);
+        let mut upper = range(2, Span::all().from(&middle), 1, &[0, 1, 2]);
+        (lower.route.range.generation, upper.route.range.generation) = (2, 2);
+        (lower.lagging, upper.lagging) = (lagging, vec![id(1), id(2)]);
+        for half in [lower, upper] {
+            story.reporters[0].set_range(half);
+            story.exchange(0);
+            assert_eq!((story.status().health, story.status().ranges), (health, 2));
+        }
+        // Nor one that has restarted since.
+        story.reporters[1] = Reporter::new(info(1), BootId(2), Epoch(7));
+        story.exchange(1);
+        assert_eq!(story.status().health, Health::Degraded);
+    }
+}
+
+#[test]
+fn leaders_hear_of_a_dead_node_that_is_drained() {
+    let mut story = Story::new(4);
+    story.second(&[0, 1, 2, 3]);
+    story.coordinator.set_roster(story.now, (0..4).map(info).collect(), vec![id(1), id(2)]);
+    (0..3).for_each(|_| drop(story.second(&[0, 1, 3])));
+    assert_eq!(story.exchange(0).given_up, [id(2)]);
+}
+
+#[test]
+fn each_of_120_nodes_asks_again_soon_until_it_has_every_route() {
+    let mut story = Story::new(120);
+    let bound = |number: u64| if number == 0 { Key::default() } else { Key::from_raw(&number.to_be_bytes()) };
+    for number in 0..3000 {
+        story.reporters[0].set_range(range(number + 1, Span { start: bound(number), end: bound(number + 1) }, 1, &[0]));
+    }
+    story.exchange(0);
+    let (mut routes, mut ticks) = (story.exchange(1).routes.len(), 0);
+    while story.reporters[1].is_behind() {
+        (story.now, ticks) = (story.now + Duration::from_millis(100), ticks + 1);
+        routes += story.exchange(1).routes.len();
+    }
+    assert_eq!((routes, ticks), (3000, 16));
 }

@@ -25,6 +25,8 @@ impl Call<'_> {
         }
 
         let outcomes = join_all(objects.iter().map(|object| self.delete_listed(bucket, object))).await;
+        let statuses = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()?.status_code());
+        let failure = statuses.filter(|status| status.is_server_error()).max();
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for (key, outcome) in objects.into_iter().map(|object| Some(object.key)).zip(outcomes) {
             match outcome {
@@ -36,7 +38,12 @@ impl Call<'_> {
                 }
             }
         }
-        Ok(S3Response::new(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), request_charged: None }))
+        let output = DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), request_charged: None };
+        let mut response = S3Response::new(output);
+        if let Some(status) = failure {
+            response.extensions.insert(oncekv_gate::PartlyFailed(status));
+        }
+        Ok(response)
     }
 
     async fn delete_listed(&self, bucket: &str, object: &ObjectIdentifier) -> S3Result {

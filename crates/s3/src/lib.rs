@@ -91,6 +91,7 @@ impl S3 {
             (true, "PUT") => "s3_put",
             (true, "DELETE") => "s3_delete",
             (false, "GET") => "s3_list",
+            (false, "POST") => "s3_delete_many",
             _ => "s3_other",
         }
     }

@@ -1,11 +1,8 @@
 //! Nodes, and what operators are told about them.
 
-use crate::{Formats, Key, NodeId, Release, Space};
+use crate::{Formats, FrontEndMetrics, Key, MAX_VALUE_BYTES, NodeId, Outage, Release, RequestSample, Space};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
-
-/// Operators are warned once a node's certificate has less than this left.
-pub const CERTIFICATE_WARNING: std::time::Duration = std::time::Duration::from_secs(30 * 24 * 3600);
 
 /// How a node describes itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -42,13 +39,14 @@ pub fn drain_key(name: &str) -> Key {
     Key::new(Space::System, &format!("drain/{name}"))
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(index_only)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// Every range has a leader, and all its replicas are caught up and may vote.
+    /// Every range has a leader and three replicas that are caught up and may vote, and puts are taken.
     #[n(0)]
     Healthy,
+    #[default]
     #[n(1)]
     Degraded,
     /// Some range has no leader, or no majority.
@@ -57,7 +55,7 @@ pub enum Health {
 }
 
 /// Byte counts of the cluster are logical: they count one copy.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct ClusterStatus {
     #[n(0)]
     pub health: Health,
@@ -81,10 +79,24 @@ pub struct ClusterStatus {
     /// Still to be copied before no range is at risk.
     #[n(8)]
     pub repair_bytes: u64,
+    /// Absent until the repair has gone far enough to tell.
     #[n(9)]
     pub repair_seconds_left: Option<u64>,
     #[n(10)]
     pub nodes: Vec<NodeStatus>,
+    /// Ranges that serve reads, but have a full member, or a majority of stalled ones.
+    #[n(11)]
+    pub ranges_refusing_puts: u64,
+    /// Which keys the unavailable ranges hold, in key order. At most a thousand stretches are listed.
+    #[n(12)]
+    pub unavailable: Vec<Outage>,
+    /// Until the replicas of a node that is down are rebuilt elsewhere, if they can be.
+    #[n(13)]
+    pub repair_starts_in_seconds: Option<u64>,
+    /// The last ten minutes, the oldest first, as far as placement has run on one node for so long.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[n(14)]
+    pub history: Vec<RequestSample>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -154,6 +166,8 @@ pub struct NodeMetrics {
     /// As this node has stored them.
     #[n(11)]
     pub formats: Formats,
+    #[n(12)]
+    pub front_ends: FrontEndMetrics,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -202,4 +216,24 @@ pub struct DiskMetrics {
     pub batches_total: u64,
     #[n(17)]
     pub checkpoints_total: u64,
+}
+
+impl DiskMetrics {
+    /// Whether it is full, or so nearly that the larger puts don't fit.
+    pub fn refuses_puts(&self) -> bool {
+        self.full || self.available_bytes < (self.capacity_bytes / 32).min(MAX_VALUE_BYTES as u64)
+    }
+}
+
+impl ClusterStatus {
+    /// Whether a node that is up can make no new connection.
+    pub fn has_expired_certificate(&self) -> bool {
+        let has_expired = |node: &NodeStatus| node.metrics.front_ends.certificate_seconds_left.is_some_and(|it| it < 0);
+        self.nodes.iter().any(|node| node.up && has_expired(node))
+    }
+
+    /// Whether a node has answered a put with 507 in the last few seconds.
+    pub fn has_just_refused_puts(&self) -> bool {
+        self.nodes.iter().any(|node| node.up && node.metrics.front_ends.requests.out_of_space > 0)
+    }
 }

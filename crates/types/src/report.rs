@@ -155,4 +155,10 @@ pub struct Update {
     pub cursor: FeedCursor,
     #[n(8)]
     pub formats: Formats,
+    /// Whether there are more routes or nodes to read, and asking again soon would bring them sooner.
+    #[n(9)]
+    pub more: bool,
+    /// Nodes that are down and being drained. Leaders need not wait for them any longer.
+    #[n(10)]
+    pub given_up: Vec<NodeId>,
 }

@@ -126,6 +126,9 @@ pub enum Op {
     /// `Routes`: those that the callee knows for these keys, where they are later than the given generations.
     #[n(17)]
     LaterRoutes(#[n(0)] Vec<(Key, u64)>),
+    /// `Report`, of all that the callee leads. For a status while placement can't be reached.
+    #[n(18)]
+    Describe,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -167,6 +170,8 @@ pub enum Reply {
     Update(#[n(0)] Box<Update>),
     #[n(9)]
     Routes(#[n(0)] Vec<Route>),
+    #[n(10)]
+    Report(#[n(0)] Box<Report>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -1,5 +1,6 @@
 //! The commands for operators.
 
+mod findings;
 pub mod keys;
 pub mod node;
 pub mod recover;

@@ -2,7 +2,7 @@
 
 use crate::{
     connect::Cluster,
-    output::{bytes, counted, progress, warn},
+    output::{bytes, counted, progress, time, warn},
 };
 use anyhow::{Context, Result, bail, ensure};
 use oncekv_client::Method;
@@ -99,8 +99,9 @@ async fn preview(cluster: &Cluster, name: &str, dry_run: bool) -> Result<()> {
 }
 
 async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
-    let bar = progress("{bar:30} {msg}, about {eta}. The drain goes on if you press Ctrl-C");
+    let bar = progress("{bar:30} {msg}. The drain goes on if you press Ctrl-C");
     let (mut told, mut seen_draining) = (Instant::now(), false);
+    let (began, mut most_bytes) = (Instant::now(), 0);
     loop {
         // The drain outlives any passing failure, and so does our watch.
         if let Some(status) = cluster.client.status().await.ok().filter(|status| status.complete) {
@@ -113,7 +114,14 @@ async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
             let most = bar.length().unwrap_or(0).max(node.replicas);
             bar.set_length(most);
             bar.set_position(most - node.replicas);
-            bar.set_message(format!("{} ({}) left", counted(node.replicas, "replica"), bytes(node.live_bytes)));
+            most_bytes = node.live_bytes.max(most_bytes);
+            let estimate = oncekv_placement::time_left(began.elapsed(), most_bytes - node.live_bytes, node.live_bytes);
+            let estimate = estimate.map(|seconds| format!(", about {}", time(seconds))).unwrap_or_default();
+            bar.set_message(format!(
+                "{} ({}) left{estimate}",
+                counted(node.replicas, "replica"),
+                bytes(node.live_bytes)
+            ));
         }
         if bar.is_hidden() && told.elapsed() >= NEWS_EVERY {
             warn(format_args!("{name}: {}", bar.message()));

@@ -53,7 +53,8 @@ impl Options {
             let operation = s3.operation(&request);
             counter.clone().count(operation, s3.clone().handle(request))
         });
-        gate.listen(http_listener, tls, move |request| api.clone().answer(request));
+        let answering = api.clone();
+        gate.listen(http_listener, tls, move |request| answering.clone().answer(request));
         let (version, url) = (env!("CARGO_PKG_VERSION"), config.info().http_url);
         tracing::info!(name = config.name, version, url, credentials = config.wants_credentials(), "listening");
 
@@ -64,6 +65,7 @@ impl Options {
         };
         tokio::select! {
             () = reload => unreachable!("signals never end"),
+            never = api.watch_traffic(|requests| host.report_requests(requests)) => match never {},
             error = host.failed() => return Err(error),
             () = stop => tracing::info!("stopping"),
         }

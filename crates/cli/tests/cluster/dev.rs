@@ -8,10 +8,10 @@ use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use std::process::{Child, Stdio};
 
 /// A node started by hand.
-struct Served(Child);
+pub struct Served(Child);
 
 impl Served {
-    fn start(cluster: &Cluster, node: u16) -> Self {
+    pub fn start(cluster: &Cluster, node: u16) -> Self {
         Self(cluster.command(&format!("serve --config data/n{node}.toml")).stderr(Stdio::null()).spawn().unwrap())
     }
 }

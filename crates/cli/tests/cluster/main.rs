@@ -10,5 +10,6 @@ mod format;
 mod harness;
 mod headers;
 mod http;
+mod on_call;
 mod revocation;
 mod scans;

@@ -1,6 +1,7 @@
 //! The [`Service`] that front ends call. It outlives each boot of the node, and answers in time whatever that does.
 
 use super::Inbox;
+use oncekv_node::Event;
 use oncekv_types::{Answer, Error, Request, Service};
 use std::{pin::Pin, time::Duration};
 use tokio::{
@@ -19,6 +20,13 @@ pub struct Door(watch::Sender<Option<Inbox>>);
 impl Door {
     pub fn lead_to(&self, inbox: Option<Inbox>) {
         self.0.send_replace(inbox);
+    }
+
+    /// Dropped unless the node is running.
+    pub fn post(&self, event: Event) {
+        if let Some(inbox) = self.0.borrow().as_ref() {
+            inbox.post(event);
+        }
     }
 }
 

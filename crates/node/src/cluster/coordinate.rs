@@ -10,18 +10,18 @@ use crate::{
     writes::Forwarder,
 };
 use futures_util::future::join_all;
-use oncekv_placement::Coordinator;
-use oncekv_replication::Surroundings;
+use oncekv_placement::{Coordinator, status_from_reports};
 use oncekv_storage::{Reading, Result, Store};
 use oncekv_types::{
-    Attributes, Change, Condition, Key, NodeId, NodeInfo, Position, RangeId, Report, Request, Response, Span, Value,
-    Write, drain_key, format, node_key,
+    Attributes, Change, ClusterStatus, Condition, Health, Key, NodeId, NodeInfo, Position, RangeId, Report, Request,
+    Response, Span, Value, Write, drain_key, format, node_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const POLL_WITHIN: Duration = Duration::from_millis(1500);
-const STATUS_WITHIN: Duration = Duration::from_secs(2);
+const SETTLE_WITHIN: Duration = Duration::from_millis(400);
+const STATUS_WITHIN: Duration = Duration::from_millis(2500);
 
 pub struct Coordination {
     cx: Cx,
@@ -39,16 +39,14 @@ struct Running {
     read_at: Position,
 }
 
+fn settings(env: &Env) -> oncekv_placement::Settings {
+    let Settings { range_max_bytes, range_max_keys, repair_after, .. } = env.settings;
+    oncekv_placement::Settings { range_max_bytes, range_max_keys, repair_after, ..env.settings.placement.clone() }
+}
+
 impl Running {
     fn new(env: &mut Env, term: u64) -> Self {
-        let Settings { range_max_bytes, range_max_keys, repair_after, .. } = env.settings;
-        let settings = oncekv_placement::Settings {
-            range_max_bytes,
-            range_max_keys,
-            repair_after,
-            ..env.settings.placement.clone()
-        };
-        let coordinator = Coordinator::new(env.now.moment, env.unique(), settings, &env.routes);
+        let coordinator = Coordinator::new(env.now.moment, env.unique(), settings(env), &env.routes);
         Self { coordinator, term, roster: BTreeMap::new(), read_at: Position::default() }
     }
 }
@@ -110,21 +108,39 @@ impl Coordination {
         written.map(drop)
     }
 
-    /// Placement's view if it can be had, or else this node's.
+    /// From placement if it can be reached, or else straight from the nodes that can.
     pub async fn status(&self) -> Served<Response> {
         let (op, deadline) = (Op::Client(Request::Status), self.cx.now() + STATUS_WITHIN);
         if let Some((_, reply)) = survive(self.router.call(&Key::default(), Who::Leader, deadline, op).await)? {
             return response(reply);
         }
-        self.cx.env(|env| {
-            let others = env.peers.iter().map(|(node, info)| (info.clone(), env.peers.is_up(node)));
-            let nodes: Vec<_> = others.chain([(env.settings.info.clone(), true)]).collect();
-            Ok(Response::Status(Box::new(oncekv_placement::local_status(&env.routes, &nodes))))
-        })
+        let nodes: Vec<_> =
+            self.cx.env(|env| env.peers.iter().map(|(_, info)| info).chain([&env.settings.info]).cloned().collect());
+        let (deadline, mut reports) = (self.cx.now() + POLL_WITHIN, Vec::new());
+        for reply in join_all(nodes.iter().map(|node| self.cx.call(node.id(), Op::Describe, deadline))).await {
+            if let Some(Reply::Report(report)) = survive(reply)? {
+                reports.push(*report);
+            }
+        }
+        let status = self.cx.env(|env| status_from_reports(settings(env), &env.routes, nodes, reports));
+        Ok(Response::Status(Box::new(status)))
+    }
+
+    /// In the middle of a split, the keys of one half are not counted yet. That is soon over, so it is worth a wait.
+    pub async fn survey(&self) -> Served<Response> {
+        let patience = self.cx.now() + SETTLE_WITHIN;
+        loop {
+            let status = self.poll().await?;
+            let unled = status.ranges - status.nodes.iter().map(|node| node.leaders).sum::<u64>();
+            if status.health != Health::Healthy || unled == 0 || self.cx.now() >= patience {
+                return Ok(Response::Status(Box::new(status)));
+            }
+            self.cx.tick().await;
+        }
     }
 
     /// Has every node report first, so that the verdict is never one from before a fault.
-    pub async fn survey(&self) -> Served<Response> {
+    async fn poll(&self) -> Served<ClusterStatus> {
         let nodes: Vec<_> = self.with_running(|running| running.roster.keys().copied().collect())?;
         let deadline = self.cx.now() + POLL_WITHIN;
         let replies = join_all(nodes.iter().map(|&node| self.cx.call(node, Op::ReportNow, deadline))).await;
@@ -133,7 +149,7 @@ impl Coordination {
             unanswered.extend(survive(reply)?.is_none().then_some(node));
         }
         let now = self.cx.now();
-        self.with_running(|running| Response::Status(Box::new(running.coordinator.status(now, &unanswered))))
+        self.with_running(|running| running.coordinator.status(now, &unanswered))
     }
 }
 

@@ -8,7 +8,7 @@ use crate::{
     task::Shared,
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Key, NodeMetrics};
+use oncekv_types::{FrontEndMetrics, Key, NodeMetrics};
 use std::sync::Arc;
 
 pub struct Metrics {
@@ -17,11 +17,12 @@ pub struct Metrics {
     repair: Arc<Repair>,
     parts: Arc<Parts>,
     elections: Shared<Elections>,
+    front_ends: Shared<FrontEndMetrics>,
 }
 
 impl Metrics {
     pub fn new(cx: Cx, catch_up: Arc<CatchUp>, repair: Arc<Repair>, parts: Arc<Parts>) -> Self {
-        Self { cx, catch_up, repair, parts, elections: Shared::default() }
+        Self { cx, catch_up, repair, parts, elections: Shared::default(), front_ends: Shared::default() }
     }
 
     pub fn count(&self, more: Elections) {
@@ -31,8 +32,13 @@ impl Metrics {
         });
     }
 
+    pub fn set_front_ends(&self, figures: FrontEndMetrics) {
+        self.front_ends.with(|last| *last = figures);
+    }
+
     pub fn gather(&self) -> NodeMetrics {
         let elections = self.elections.with(|total| *total);
+        let front_ends = self.front_ends.with(|last| last.clone());
         self.cx.with(|replicas, env| {
             let count = |counts: fn(&Replica) -> bool| replicas.iter().filter(|it| counts(it)).count() as u64;
             let placement_leader = env.routes.find(&Key::default()).and_then(|route| route.leader);
@@ -52,6 +58,7 @@ impl Metrics {
                 open_scans: self.parts.count(),
                 release: env.settings.release.clone(),
                 formats: env.formats.stored(),
+                front_ends,
                 disk: env.store.metrics(),
             }
         })

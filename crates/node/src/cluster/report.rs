@@ -9,7 +9,7 @@ use crate::{
     task::{Fail, Served, Shared, survive},
 };
 use oncekv_placement::Reporter;
-use oncekv_types::{Key, Moment, NodeId, RangeId, RangeReport, Report};
+use oncekv_types::{Key, Moment, NodeId, NodeMetrics, RangeId, RangeReport, Report};
 use oncekv_wire::{Merge, Op, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -75,7 +75,7 @@ impl Reports {
     }
 
     pub async fn report_to(&self, coordinator: NodeId) -> Served<()> {
-        let (op, deadline) = (Op::Report(Box::new(self.report())), self.cx.now() + 2 * EVERY);
+        let (op, deadline) = (Op::Report(Box::new(self.report(Reporter::report))), self.cx.now() + 2 * EVERY);
         let Reply::Update(update) = self.cx.call(coordinator, op, deadline).await? else { return Err(Fail::Lost) };
         self.cx.with(|replicas, env| {
             self.state.with(|state| {
@@ -84,6 +84,7 @@ impl Reports {
                 state.hurry_until = if update.hurry { env.now.moment + HURRY_FOR } else { Moment::default() };
             });
             env.learn_formats(update.formats);
+            env.peers.set_given_up(update.given_up);
             update.nodes.into_iter().for_each(|info| env.peers.meet(info, false));
             update.forgotten.into_iter().for_each(|node| env.peers.forget(node));
             update.routes.iter().for_each(|route| env.learn(route));
@@ -92,7 +93,11 @@ impl Reports {
         Ok(())
     }
 
-    fn report(&self) -> Report {
+    pub fn full_report(&self) -> Report {
+        self.report(|reporter, metrics| reporter.full_report(metrics))
+    }
+
+    fn report(&self, write: fn(&mut Reporter, NodeMetrics) -> Report) -> Report {
         let metrics = self.metrics.gather();
         self.cx.with(|replicas, env| {
             self.state.with(|State { reporter, .. }| {
@@ -103,7 +108,7 @@ impl Reports {
                         false => reporter.drop_range(replica.range().id),
                     }
                 }
-                reporter.report(metrics)
+                write(reporter, metrics)
             })
         })
     }

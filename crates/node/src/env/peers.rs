@@ -3,11 +3,14 @@
 //! A peer is up while it answers pings, which proves the link in both directions. Only peers that share a range or
 //! a request with this node are pinged. Time is counted in ticks, so a node that was paused doesn't blame its peers.
 
-use crate::Effect;
+use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
 use oncekv_types::{BootId, Epoch, NodeId, NodeInfo, Unique};
 use oncekv_wire::{Message, Vitals};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 const PING_TICKS: u64 = 3;
 const DOWN_AFTER_TICKS: u64 = 16;
@@ -47,6 +50,8 @@ pub struct Peers {
     /// Rises while entries wait for the disk.
     pressure: u8,
     all: BTreeMap<NodeId, Peer>,
+    /// Dead nodes that an operator is draining, as placement last said.
+    given_up: Vec<NodeId>,
     unsaved: BTreeSet<NodeId>,
     news: Vec<(NodeId, PeerNews)>,
     effects: Vec<Effect>,
@@ -81,7 +86,18 @@ impl Peers {
             (info.id(), Peer { info, vitals: Vitals { epoch, ..Vitals::default() }, ..Peer::default() })
         };
         let all = known.into_iter().map(peer).collect();
-        Self { me, own, tick: 1, left_by: None, pressure: 0, all, unsaved: BTreeSet::new(), news: Vec::new(), effects }
+        Self {
+            me,
+            own,
+            tick: 1,
+            left_by: None,
+            pressure: 0,
+            all,
+            given_up: Vec::new(),
+            unsaved: BTreeSet::new(),
+            news: Vec::new(),
+            effects,
+        }
     }
 
     /// What this node says of itself.
@@ -122,6 +138,19 @@ impl Peers {
     /// For how many ticks it has been pinged in vain.
     pub fn silent_ticks(&self, node: NodeId) -> u64 {
         self.all.get(&node).filter(|peer| !peer.up).map_or(0, |peer| self.tick - peer.answered)
+    }
+
+    pub fn set_given_up(&mut self, nodes: Vec<NodeId>) {
+        self.given_up = nodes;
+    }
+
+    pub fn is_silent_for(&self, node: NodeId, time: Duration) -> bool {
+        self.silent_ticks(node) > time.div_duration_f64(TICK) as u64
+    }
+
+    /// Whether it is silent, and an operator wants its replicas rebuilt without the usual wait.
+    pub fn is_given_up(&self, node: NodeId) -> bool {
+        self.given_up.contains(&node) && self.silent_ticks(node) > 0
     }
 
     pub fn knows(&self, node: NodeId) -> bool {

@@ -5,9 +5,9 @@ use super::{
     replica::Replica,
     table::{Notice, Replicas},
 };
-use crate::{TICK, env::Env};
+use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
-use oncekv_types::{Key, NodeId, Order, RangeId};
+use oncekv_types::{Key, NodeId, Order, RangeId, Role};
 use oncekv_wire::Merge;
 use rand::RngExt;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use std::time::Duration;
 /// How long a leader waits for followers with full disks to take an entry.
 const FULL_PATIENCE: Duration = Duration::from_secs(2);
 const FULL_ASIDE_TICKS: u64 = 20;
+/// A copy to a node that has been silent for this long is given up. It may be a repair, and it keeps others waiting.
+const LEARNER_PATIENCE: Duration = Duration::from_secs(20);
 /// Long enough for a leader with a damaged entry to ask the others for their logs, and for one of them to be elected.
 const DAMAGED_ASIDE_TICKS: u64 = 50;
 
@@ -31,15 +33,18 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
     }
     let replica = replicas.get(range).expect("it leads");
     let peers = &env.peers;
-    let silent_for = |limit: Duration| move |node| peers.silent_ticks(node) > limit.div_duration_f64(TICK) as u64;
+    let is_absent = |node| peers.is_silent_for(node, env.settings.suspend_after);
+    let is_gone = |node| {
+        let is_learner = replica.range().member(node).is_some_and(|member| matches!(member.role, Role::Learner { .. }));
+        peers.is_given_up(node)
+            || peers.is_silent_for(node, env.settings.repair_after)
+            || (is_learner && peers.is_silent_for(node, LEARNER_PATIENCE))
+    };
     let step = match replica.merge() {
         _ if env.peers.own().stopping => Some(Step::HandOver),
         _ if !replica.may_steer(now) => None,
         Merge::Absorbing(right) => merge::next_command(replicas, env, generation, right).map(Step::Propose),
-        Merge::None => {
-            let (is_absent, is_gone) = (silent_for(env.settings.suspend_after), silent_for(env.settings.repair_after));
-            replica.group.next_step(&env.peers, is_absent, is_gone)
-        }
+        Merge::None => replica.group.next_step(peers, is_absent, is_gone),
         Merge::Frozen(_) => None,
     };
     step.into_iter().for_each(|step| take_step(replicas, env, range, step));

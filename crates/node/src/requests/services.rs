@@ -141,6 +141,7 @@ impl Services {
             }
             Op::Vouch { span, generation } => self.repair.vouch(from, &span, generation).map(|()| DONE),
             Op::Report(report) => self.coordination.on_report(from, *report),
+            Op::Describe => Ok(Reply::Report(Box::new(self.reports.full_report()))),
             Op::ReportNow => self.reports.report_to(from).await.map(|()| DONE),
         }
     }

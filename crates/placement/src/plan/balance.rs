@@ -19,8 +19,6 @@ const SEARCHES: usize = 16;
 const OVERLOAD_TOLERANCES: f64 = 5.0;
 /// A node whose disk is behind holds up clients, so less excess is put up with.
 const BACKLOGGED_ALARM: f64 = 3.0;
-/// How long copies go unpaced after a brisk move is ordered.
-const HURRY: Duration = Duration::from_secs(10);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Candidate {
@@ -39,13 +37,9 @@ struct Excess {
 
 impl Planner<'_> {
     pub(super) fn may_balance(&self) -> bool {
-        let well_known = self.atlas.unmeasured <= self.atlas.total.count / 8;
+        let well_known = self.atlas.unmeasured <= self.atlas.nodes.total.count / 8;
         let stuck = self.now < self.node(self.leader).stuck_until;
-        self.outlook.has_choice()
-            && well_known
-            && !stuck
-            && !self.is_repairing()
-            && self.now >= self.memory.evacuating_until
+        self.outlook.has_choice() && well_known && !stuck && self.agenda.precedence.allows_balance(self.now)
     }
 
     pub(super) fn bytes_tolerance(&self, node: &Node) -> f64 {
@@ -154,15 +148,15 @@ impl Planner<'_> {
         for candidate in candidates {
             let range = self.range(candidate.range);
             if let Some(to) = self.better_home(range, candidate.from) {
-                moves.push((self.surplus_links(&self.stayers(range, Some(candidate.from)), to), candidate));
+                moves.push((self.surplus_peers(&self.stayers(range, Some(candidate.from)), to), candidate));
             }
         }
-        moves.sort_by(|(a_links, a), (b_links, b)| a_links.cmp(b_links).then(b.promise.total_cmp(&a.promise)));
-        let Some(&(fewest_links, _)) = moves.first() else {
+        moves.sort_by(|(a_peers, a), (b_peers, b)| a_peers.cmp(b_peers).then(b.promise.total_cmp(&a.promise)));
+        let Some(&(fewest_peers, _)) = moves.first() else {
             self.atlas.nodes.all[self.leader].stuck_until = self.now + STUCK_PAUSE;
             return;
         };
-        for (_, Candidate { range: id, from, .. }) in moves.into_iter().take_while(|(links, _)| *links == fewest_links)
+        for (_, Candidate { range: id, from, .. }) in moves.into_iter().take_while(|(peers, _)| *peers == fewest_peers)
         {
             let range = self.range(id);
             if !range.is_free() || !self.can_send(range, self.haste(from)) {
@@ -173,7 +167,7 @@ impl Planner<'_> {
                 self.better_home(range, from).filter(|&to| self.can_receive(self.node(to), range, self.haste(from)));
             if to.is_some() {
                 if self.haste(from) == Haste::Brisk {
-                    self.memory.hurried_until = self.now + HURRY;
+                    self.agenda.precedence.on_overload(self.now);
                 }
                 self.order_move(id, to, Some(from));
             }

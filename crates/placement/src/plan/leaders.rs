@@ -20,7 +20,7 @@ impl Planner<'_> {
     /// A range counts as one, and as up to one more for each time that it has the mean load. That counts for less the
     /// further nodes are from being busy.
     fn weight(&self, ranges: Sum) -> f64 {
-        let total = self.atlas.total;
+        let total = self.atlas.nodes.total;
         let slack = self.settings.heavy_load_bytes_per_s * self.outlook.nodes as u64;
         let load = ranges.load as f64 * total.count as f64 / (total.load + slack).max(1) as f64;
         ranges.count as f64 + if self.outlook.heavy { load } else { 0.0 }

@@ -26,7 +26,7 @@ impl Planner<'_> {
         if !self.outlook.has_choice() {
             return most;
         }
-        let node_bytes = self.atlas.total.bytes * REPLICAS as u64 / self.outlook.nodes as u64;
+        let node_bytes = self.atlas.nodes.total.bytes * REPLICAS as u64 / self.outlook.nodes as u64;
         (node_bytes / PARTS_OF_A_NODE).max(self.settings.trifle_bytes() * 4).min(most)
     }
 
@@ -93,7 +93,7 @@ impl Planner<'_> {
                     let (generation, right) = (left.route.range.generation, right.route.range.clone());
                     self.order(Order::Merge { range: id, generation, right });
                 }
-            } else if id == pairing.mover && !self.is_repairing() {
+            } else if id == pairing.mover && !self.agenda.precedence.is_repairing(self.now) {
                 let (mover, goal) = if id == pairing.left { (left, right) } else { (right, left) };
                 if let Some((to, from)) = self.step(mover, goal).filter(|_| self.can_send(mover, Haste::Patient)) {
                     self.renew(pairing);

@@ -6,6 +6,7 @@
 mod balance;
 mod leaders;
 mod merge;
+mod precedence;
 mod repair;
 mod split;
 mod target;
@@ -18,33 +19,25 @@ use crate::{
     shares::Outlook,
 };
 use oncekv_types::{Moment, Order, RangeId};
+use precedence::Precedence;
 use std::collections::VecDeque;
 
 /// The most ranges of one leader that are looked at for one report.
-const SURVEY: usize = 1024;
+const MOST_LOOKS: usize = 1024;
 /// While none of a leader's ranges needs anything, they are looked at over this many reports, but at least so many
 /// at a time. Those that it reports a change of are always looked at.
 const CALM_REPORTS: usize = 8;
-const CALM_SURVEY: usize = 32;
+const LEAST_LOOKS: usize = 32;
 
 /// What planning carries from one report to the next.
 #[derive(Default)]
-pub struct Memory {
+pub struct Agenda {
     /// Orders in the order in which they expire.
     deadlines: VecDeque<(Moment, RangeId)>,
-    /// Until then repair has work to do, and all other copying waits.
-    repairing_until: Moment,
-    /// Until then replicas wait to leave a node that they should not be on. That may even things out, so balance waits.
-    evacuating_until: Moment,
-    /// Until then ranges are leaving overloaded nodes.
-    hurried_until: Moment,
+    pub precedence: Precedence,
 }
 
-impl Memory {
-    pub fn is_hurried(&self, now: Moment) -> bool {
-        now < self.hurried_until && now >= self.repairing_until
-    }
-
+impl Agenda {
     pub fn expire_orders(&mut self, atlas: &mut Atlas, now: Moment) {
         while let Some((_, id)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
             atlas.edit(now, id, |range| drop(range.pending.take_if(|pending| pending.expires <= now)));
@@ -56,7 +49,7 @@ pub struct Planner<'a> {
     pub atlas: &'a mut Atlas,
     pub settings: &'a Settings,
     pub outlook: &'a Outlook,
-    pub memory: &'a mut Memory,
+    pub agenda: &'a mut Agenda,
     pub now: Moment,
     pub leader: Slot,
     pub orders: Vec<Order>,
@@ -64,7 +57,7 @@ pub struct Planner<'a> {
 
 /// The ranges for which each kind of order is worth a closer look.
 #[derive(Default)]
-struct Survey {
+struct Shortlist {
     flawed: Vec<(repair::Flaw, RangeId)>,
     warm: Vec<RangeId>,
     to_split: Vec<RangeId>,
@@ -75,17 +68,18 @@ struct Survey {
 
 impl Planner<'_> {
     pub fn run(mut self, changed: Vec<RangeId>) -> Vec<Order> {
-        let survey = self.survey(changed);
-        let found = survey.flawed.len() + survey.to_split.len() + survey.to_hand_over.len() + survey.to_move.len();
-        for id in survey.warm {
-            self.atlas.ranges.get_mut(&id).expect("just surveyed").warm = self.now;
+        let shortlist = self.shortlist(changed);
+        let found =
+            shortlist.flawed.len() + shortlist.to_split.len() + shortlist.to_hand_over.len() + shortlist.to_move.len();
+        for id in shortlist.warm {
+            self.atlas.ranges.get_mut(&id).expect("just looked at").warm = self.now;
         }
-        self.repair(survey.flawed);
+        self.repair(shortlist.flawed);
         // A range takes one order at a time, so what copies nothing goes first.
-        self.split(survey.to_split);
-        self.hand_over(survey.to_hand_over);
-        self.balance(survey.to_move);
-        self.merge(survey.to_merge);
+        self.split(shortlist.to_split);
+        self.hand_over(shortlist.to_hand_over);
+        self.balance(shortlist.to_move);
+        self.merge(shortlist.to_merge);
         self.atlas.nodes.all[self.leader].calm = found == 0 && self.orders.is_empty();
         self.orders
     }
@@ -105,9 +99,9 @@ impl Planner<'_> {
             claims.iter().cycle().skip(start % claims.len().max(1)).take(count.min(claims.len())).copied()
         };
         if !node.calm {
-            return window(self.turn(), SURVEY).collect();
+            return window(self.turn(), MOST_LOOKS).collect();
         }
-        let count = claims.len().div_ceil(CALM_REPORTS).clamp(CALM_SURVEY, SURVEY);
+        let count = claims.len().div_ceil(CALM_REPORTS).clamp(LEAST_LOOKS, MOST_LOOKS);
         changed.retain(|id| claims.contains(id));
         changed.extend(window(serial * count, count));
         changed.sort_unstable();
@@ -115,33 +109,33 @@ impl Planner<'_> {
         changed
     }
 
-    fn survey(&self, changed: Vec<RangeId>) -> Survey {
+    fn shortlist(&self, changed: Vec<RangeId>) -> Shortlist {
         let may_balance = self.may_balance();
-        let mut survey = Survey::default();
+        let mut shortlist = Shortlist::default();
         for id in self.due_a_look(changed) {
             let range = self.range(id);
             if !self.is_cold(range) {
-                survey.warm.push(id);
+                shortlist.warm.push(id);
             }
             if !range.is_free() {
                 continue;
             }
             let flaw = self.flaw(range);
-            survey.flawed.extend(flaw.map(|flaw| (flaw, id)));
+            shortlist.flawed.extend(flaw.map(|flaw| (flaw, id)));
             if id == RangeId::SYSTEM {
                 // It is small, and a new leader for it would have to learn the whole cluster again.
                 continue;
             }
-            survey.to_hand_over.extend(self.successor(range).map(|_| id));
-            survey.to_split.extend(self.should_split(range).then_some(id));
+            shortlist.to_hand_over.extend(self.successor(range).map(|_| id));
+            shortlist.to_split.extend(self.should_split(range).then_some(id));
             if flaw.is_none() && range.footprint.homes.iter().all(|&slot| !self.is_ailing(range, slot)) {
-                survey.to_merge.extend(self.may_merge(range).then_some(id));
+                shortlist.to_merge.extend(self.may_merge(range).then_some(id));
                 if may_balance && !self.is_too_busy_to_move(range) {
-                    survey.to_move.extend(self.candidates(range));
+                    shortlist.to_move.extend(self.candidates(range));
                 }
             }
         }
-        survey
+        shortlist
     }
 
     /// Whether a member lags for some other reason than a busy disk.
@@ -161,20 +155,21 @@ impl Planner<'_> {
     fn order(&mut self, order: Order) {
         let (id, expires) = (order.range(), self.now + self.settings.order_timeout);
         self.atlas.edit(self.now, id, |range| {
+            range.on_planned_change(self.now);
             range.pending = Some(Pending { order: order.clone(), expires });
             if matches!(order, Order::Lead { .. }) {
                 // A leader refuses to hand over to a node whose disk is behind. Other orders then get their turn.
                 range.keeps_leader_until = expires + self.settings.order_timeout;
             }
         });
-        self.memory.deadlines.push_back((expires, id));
+        self.agenda.deadlines.push_back((expires, id));
         self.orders.push(order);
     }
 
     fn order_move(&mut self, id: RangeId, to: Option<Slot>, from: Option<Slot>) {
         let add = to.map(|to| self.node(to)).map(|node| (node.id, node.contact.expect("a target has reported").epoch));
         let remove = from.map(|from| self.node(from).id);
-        let range = self.atlas.ranges.get_mut(&id).expect("just surveyed");
+        let range = self.atlas.ranges.get_mut(&id).expect("just looked at");
         range.left = from.map(|from| (from, self.now));
         let generation = range.route.range.generation;
         self.order(Order::Move { range: id, generation, add, remove });

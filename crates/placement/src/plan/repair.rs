@@ -8,12 +8,10 @@ use crate::{
     range::Range,
 };
 use oncekv_types::{REPLICAS, RangeId};
-use std::{cmp::Reverse, time::Duration};
+use std::cmp::Reverse;
 
 /// The most searches that come to nothing, for one report.
 const VAIN_SEARCHES: usize = 4;
-/// How long other copying keeps out of the way, after repair last had work. It spans a round of reports.
-const RIGHT_OF_WAY: Duration = Duration::from_millis(1500);
 
 /// The most pressing first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,10 +78,6 @@ impl Planner<'_> {
         (0..homes.len()).filter(|&at| (0..at).all(|earlier| zone(earlier) != zone(at))).count()
     }
 
-    pub(super) fn is_repairing(&self) -> bool {
-        self.now < self.memory.repairing_until
-    }
-
     pub(super) fn repair(&mut self, mut flawed: Vec<(Flaw, RangeId)>) {
         flawed.sort_by_key(|&(flaw, id)| {
             (flaw.kind != Kind::Short, flaw.sound, flaw.kind, Reverse(id == RangeId::SYSTEM))
@@ -96,7 +90,7 @@ impl Planner<'_> {
             }
             let range = self.range(id);
             let haste = if kind == Kind::Short { Haste::Urgent } else { Haste::Patient };
-            if vain == VAIN_SEARCHES || (haste == Haste::Patient && self.is_repairing()) {
+            if vain == VAIN_SEARCHES || (haste == Haste::Patient && self.agenda.precedence.is_repairing(self.now)) {
                 return;
             }
             let stayers = self.stayers(range, remove);
@@ -108,8 +102,8 @@ impl Planner<'_> {
             };
             let (can_send, can_receive) = (self.can_send(range, haste), self.can_receive(self.node(to), range, haste));
             match haste {
-                Haste::Urgent => self.memory.repairing_until = self.now + RIGHT_OF_WAY,
-                _ => self.memory.evacuating_until = self.now + RIGHT_OF_WAY,
+                Haste::Urgent => self.agenda.precedence.on_repair(self.now),
+                _ => self.agenda.precedence.on_evacuation(self.now),
             }
             match (can_send, can_receive) {
                 (true, true) => self.order_move(id, Some(to), remove),

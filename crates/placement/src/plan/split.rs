@@ -23,12 +23,12 @@ impl Planner<'_> {
     /// The load above which a range splits.
     pub(super) fn split_load(&self) -> u64 {
         let parts = if self.outlook.has_choice() { PARTS_FOR_REPLICAS } else { PARTS_FOR_LEADERS };
-        (self.atlas.total.load / (parts * self.outlook.nodes.max(1) as u64)).max(self.settings.trifle_load())
+        (self.atlas.nodes.total.load / (parts * self.outlook.nodes.max(1) as u64)).max(self.settings.trifle_load())
     }
 
     /// What the range's halves will remember.
     fn lineage(&self, range: &Range) -> Lineage {
-        let load_share = range.load as f64 / self.atlas.total.load.max(1) as f64;
+        let load_share = range.load as f64 / self.atlas.nodes.total.load.max(1) as f64;
         let futile = range.lineage.load_share > 0.0 && load_share > range.lineage.load_share * FUTILE;
         Lineage { load_share, futile_splits: if futile { range.lineage.futile_splits + 1 } else { 0 } }
     }

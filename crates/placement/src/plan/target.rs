@@ -33,12 +33,12 @@ struct Rank {
     zone_clashes: usize,
     /// What a patient copy would rather wait than accept.
     overfills: bool,
-    awaited_links: usize,
+    awaited_peers: usize,
     busy: bool,
     /// Each node copies at its own pace, so a repair is quickest over many, and least felt on the idler ones.
     rivals: u64,
     loaded: bool,
-    surplus_links: usize,
+    surplus_peers: usize,
     strain: f64,
 }
 
@@ -78,7 +78,7 @@ impl Planner<'_> {
     }
 
     /// How many pairs of nodes would share a range for the first time, though one of them has peers enough.
-    pub(super) fn surplus_links(&self, stayers: &[&Node], to: Slot) -> usize {
+    pub(super) fn surplus_peers(&self, stayers: &[&Node], to: Slot) -> usize {
         let is_sated = |node: &Node| node.peers.len() >= self.settings.peers;
         stayers
             .iter()
@@ -109,16 +109,16 @@ impl Planner<'_> {
             if !allowed {
                 continue;
             }
-            let surplus_links = self.surplus_links(&stayers, slot);
+            let surplus_peers = self.surplus_peers(&stayers, slot);
             let rank = Rank {
                 draining: node.draining,
                 zone_clashes: stayers.iter().filter(|stayer| stayer.zone == node.zone).count(),
                 overfills: patient && node.excess_bytes() > 0.0,
-                awaited_links: if patient { surplus_links } else { 0 },
+                awaited_peers: if patient { surplus_peers } else { 0 },
                 busy: !self.can_receive(node, range, haste),
                 rivals: if urgent { node.receiving.count } else { 0 },
                 loaded: urgent && self.outlook.heavy && node.excess_load() > 0.0,
-                surplus_links,
+                surplus_peers,
                 strain: self.strain(node, range),
             };
             if best.as_ref().is_none_or(|(best, _)| rank < *best) {

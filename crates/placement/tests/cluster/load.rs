@@ -60,3 +60,17 @@ fn a_light_load_splits_nothing() {
     cluster.run(60);
     assert_eq!((cluster.costs.splits, cluster.costs.moves), (0, 0));
 }
+
+#[test]
+fn a_cluster_stays_healthy_while_it_splits_and_spreads() {
+    let mut cluster = Layout { fault_rate: 0.0, ..Layout::new(12, 40) }.build();
+    cluster.run(3);
+    cluster.add_nodes(28);
+    cluster.traffic = Some(Traffic::zipf(100 * MIB, 10));
+    for _ in 0..60 {
+        cluster.run(1);
+        let status = cluster.status();
+        assert_eq!((status.health, status.ranges_at_risk), (oncekv_types::Health::Healthy, 0));
+    }
+    assert!(cluster.costs.moves > 100 && cluster.costs.splits > 50 && cluster.costs.hand_overs > 50);
+}

@@ -1,4 +1,4 @@
-use crate::model::{Costs, Layout};
+use crate::model::{Costs, Layout, MIB};
 use oncekv_types::{Health, NodeId};
 
 #[test]
@@ -11,8 +11,8 @@ fn a_dead_node_is_rebuilt_ten_times_faster_than_one_peer_could() {
     cluster.run(6);
     let status = cluster.status();
     assert_eq!((cluster.costs.moves, status.health, status.repair_bytes), (0, Health::Degraded, lost_bytes));
+    assert_eq!((status.repair_starts_in_seconds, status.repair_seconds_left), (Some(1), None));
     cluster.run(4);
-    assert!(cluster.status().repair_seconds_left.is_some());
 
     let seconds = 2 + cluster.run_until(100, |cluster| cluster.is_protected(1));
     let one_peer_seconds = lost_bytes / cluster.layout.copy_bytes_per_s;
@@ -68,4 +68,24 @@ fn a_drained_node_hands_its_data_straight_to_its_replacement() {
     cluster.settle(300);
     assert_eq!(cluster.nodes[&old].replicas, 0);
     assert!(cluster.costs.moved_bytes <= bytes * 12 / 10 && cluster.bytes_spread() <= 0.1, "{}", cluster.summary());
+}
+
+#[test]
+fn a_repair_takes_about_as_long_as_each_estimate_says() {
+    for (nodes, ranges, range_bytes) in [(6, 400, 64 * MIB), (40, 1000, 1024 * MIB), (5, 3000, 2 * MIB)] {
+        let layout = Layout { range_bytes, range_max_bytes: range_bytes, ..Layout::new(nodes, ranges) };
+        let mut cluster = Layout { capacity_bytes: 1 << 40, ..layout }.build();
+        cluster.settle(3000);
+        cluster.stop(|info| info.name == "n1");
+        let mut estimates = Vec::new();
+        while !cluster.is_protected(1) {
+            estimates.push(cluster.status().repair_seconds_left);
+            cluster.run(1);
+        }
+        assert!(estimates.iter().flatten().count() * 2 > estimates.len(), "{estimates:?}");
+        for (left, estimate) in (1..).zip(estimates.iter().rev()) {
+            let holds = |estimate| estimate <= 2 * left + 10 && left <= 3 * estimate + 10;
+            assert!(estimate.is_none_or(holds), "with {left} s left: {estimates:?}");
+        }
+    }
 }

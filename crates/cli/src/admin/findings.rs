@@ -1,0 +1,191 @@
+//! What is wrong with a cluster, and what to do next. One line covers all the nodes that have the same trouble.
+
+use crate::output::{bytes, counted, time};
+use oncekv_types::{
+    Affected, CERTIFICATE_WARNING, ClusterStatus, Formats, Health, NodeStatus, NotUpgraded, Outage, REPLICAS,
+};
+use std::collections::BTreeSet;
+
+/// A disk with less than this share left gets a warning.
+const LOW_SPACE: f64 = 0.1;
+/// The most nodes that get a line each for one kind of trouble, and the most stretches of keys that do.
+const MOST_NODES: usize = 4;
+const MOST_OUTAGES: usize = 10;
+
+#[derive(Default)]
+pub struct Findings {
+    pub problems: Vec<String>,
+    pub steps: Vec<String>,
+}
+
+/// A problem, and the step that mends it.
+type Finding = Option<(String, Option<String>)>;
+
+impl Findings {
+    pub fn of(status: &ClusterStatus) -> Self {
+        let mut findings = Self::default();
+        if !status.complete {
+            findings.add("Placement can't be reached, so nothing is repaired or moved".into(), None);
+        }
+        status.unavailable.iter().take(MOST_OUTAGES).for_each(|outage| findings.add(describe(outage), None));
+        if let more @ 1.. = status.unavailable.len().saturating_sub(MOST_OUTAGES) {
+            findings.add(format!("Unavailable: {more} more stretches of keys, which `--json` lists"), None);
+        }
+        findings.nodes(status);
+        findings.repair(status);
+        if status.health == Health::Unavailable {
+            if status.nodes.iter().all(|node| node.up) {
+                findings.steps.push("wait, if nodes have just started; otherwise read their logs".into());
+            }
+            findings.steps.push("only if most of a range's disks are lost for good, preview `oncekv recover`".into());
+        } else if status.health == Health::Degraded && findings.steps.is_empty() {
+            findings.steps.push("nothing; the cluster is repairing itself".into());
+        }
+        findings.upgrade(status);
+        findings
+    }
+
+    fn add(&mut self, problem: String, step: Option<String>) {
+        self.problems.push(problem);
+        self.steps.extend(step.filter(|step| !self.steps.contains(step)));
+    }
+
+    fn nodes(&mut self, status: &ClusterStatus) {
+        let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.up);
+        self.each(&down, |node| unreachable(node, status.health));
+        for trouble in [stalled, damaged, short_of_space, certificate, draining] {
+            self.each(&up, trouble);
+        }
+        // In a healthy cluster these are the copies of planned moves.
+        if status.health != Health::Healthy {
+            self.each(&up, catching_up);
+        }
+    }
+
+    fn each(&mut self, nodes: &[&NodeStatus], trouble: impl Fn(&NodeStatus) -> Finding) {
+        let mut found: Vec<_> = nodes.iter().filter_map(|node| Some((&*node.name, trouble(node)?))).collect();
+        let others = if found.len() > MOST_NODES { found.split_off(1) } else { Vec::new() };
+        found.into_iter().for_each(|(_, (problem, step))| self.add(problem, step));
+        if !others.is_empty() {
+            let names: Vec<_> = others.iter().map(|(name, _)| *name).collect();
+            self.add(format!("  and likewise {} more: {}", names.len(), names.join(" ")), None);
+        }
+    }
+
+    fn repair(&mut self, status: &ClusterStatus) {
+        let hosts = status.nodes.iter().map(|node| &node.host).collect::<BTreeSet<_>>().len();
+        if status.complete && status.health != Health::Unavailable && hosts < REPLICAS {
+            let problem = format!("Only {} for a range's {REPLICAS} replicas", counted(hosts as u64, "host"));
+            self.add(problem, Some("add nodes on other hosts".into()));
+        }
+        let amount = bytes(status.repair_bytes);
+        if let Some(seconds) = status.repair_starts_in_seconds {
+            self.add(format!("Repair of {amount} starts in {}, unless the nodes return", time(seconds)), None);
+        } else if let Some(seconds) = status.repair_seconds_left {
+            self.add(format!("Repair has {amount} to copy, in about {}", time(seconds)), None);
+        }
+    }
+
+    fn upgrade(&mut self, status: &ClusterStatus) {
+        let Formats { required, active } = status.formats();
+        let newest = status.nodes.iter().map(|node| node.metrics.release.newest_format).max().unwrap_or_default();
+        if required > active {
+            self.add(format!("Format {required} becomes active once every node is up, in a release that has it"), None);
+        } else if newest > active {
+            let step = match status.common_format() {
+                Ok(_) => Some("`oncekv finish-upgrade`, once you are sure of the new release".into()),
+                Err(NotUpgraded::Behind { node, .. }) => Some(format!("upgrade {node}, or roll the others back")),
+                Err(NotUpgraded::Down(_) | NotUpgraded::Unknown) => None,
+            };
+            self.add(format!("An upgrade is under way: format {active} is active, so nodes can be rolled back"), step);
+        }
+    }
+}
+
+fn describe(outage: &Outage) -> String {
+    let what = match (outage.of, &*outage.start, &outage.end) {
+        (Affected::ClusterRecords, ..) => "the records of nodes, access keys and buckets".into(),
+        (Affected::Pieces, ..) => "pieces of uploads and of large values".into(),
+        (Affected::Keys, "", None) => "all keys".into(),
+        (Affected::Keys, "", Some(end)) => format!("the keys before {end:?}"),
+        (Affected::Keys, start, None) => format!("the keys from {start:?}"),
+        (Affected::Keys, start, Some(end)) => format!("the keys from {start:?} to {end:?}"),
+    };
+    match &outage.waits_for[..] {
+        [] => format!("Unavailable: {what}"),
+        nodes => format!("Unavailable: {what}, waiting for {}", nodes.join(", ")),
+    }
+}
+
+fn unreachable(node: &NodeStatus, health: Health) -> Finding {
+    let name = &node.name;
+    let step = match (health, node.replicas) {
+        (Health::Unavailable, _) => format!("restart {name} (with an empty folder, only if its disk is gone)"),
+        (_, 0) => format!("restart {name} (with an empty folder, after a `recover`), or `oncekv node forget {name}`"),
+        _ => format!("restart {name}, or preview `oncekv node drain {name} --dry-run`"),
+    };
+    // Only placement knows for how long.
+    let since = if node.silent_seconds > 0 { format!(" for {}", time(node.silent_seconds)) } else { "".into() };
+    let cause = match node.metrics.front_ends.certificate_seconds_left {
+        Some(left) if left < node.silent_seconds as i64 => ", and its certificate has expired",
+        _ => "",
+    };
+    Some((format!("{name} unreachable{since}{cause}"), Some(step)))
+}
+
+fn suspect_disk(name: &str) -> Option<String> {
+    Some(format!("check the disk of {name}; `oncekv node drain {name}` moves its data away"))
+}
+
+fn stalled(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
+    metrics.disk.stalled.then(|| (format!("{name} has a stalled disk"), suspect_disk(name)))
+}
+
+fn damaged(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
+    let (found, left) = (counted(metrics.disk.damaged_values_total, "damaged value"), metrics.disk.missing_values);
+    (metrics.disk.damaged_values_total > 0)
+        .then(|| (format!("{name} has found {found} since it started; {left} still to repair"), suspect_disk(name)))
+}
+
+fn short_of_space(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
+    let (disk, refused) = (&metrics.disk, metrics.front_ends.requests.out_of_space);
+    let problem = if disk.full {
+        format!("{name} is full, and refuses puts")
+    } else if (disk.available_bytes as f64) < LOW_SPACE * disk.capacity_bytes as f64 {
+        format!("{name} has only {} free", bytes(disk.available_bytes))
+    } else if refused > 0 {
+        format!("{name} has just answered {} with 507, for lack of space", counted(refused, "put"))
+    } else {
+        return None;
+    };
+    Some((problem, Some("delete keys, or add nodes".into())))
+}
+
+fn certificate(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
+    let left =
+        metrics.front_ends.certificate_seconds_left.filter(|&left| left < CERTIFICATE_WARNING.as_secs() as i64)?;
+    let problem = match u64::try_from(left) {
+        Ok(left @ ..86_400) => format!("The certificate of {name} expires in {}", time(left)),
+        Ok(left) => format!("The certificate of {name} expires in {}", counted(left / 86_400, "day")),
+        Err(_) => format!("The certificate of {name} has expired, so new connections to it fail"),
+    };
+    Some((problem, Some("`oncekv secrets DIR --renew`, and copy each new node.crt to its node".into())))
+}
+
+fn catching_up(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
+    let problem = match (metrics.replicas_recovering, metrics.disk.missing_values) {
+        (0, 0) => return None,
+        (0, _) if metrics.disk.damaged_values_total > 0 => return None,
+        (0, values) => format!("{name} has {} still to fetch", counted(values, "value")),
+        (ranges, _) => format!("{name} is catching up on {}", counted(ranges, "range")),
+    };
+    Some((problem, None))
+}
+
+fn draining(node: &NodeStatus) -> Finding {
+    let name = &node.name;
+    node.draining.then(|| match node.replicas {
+        0 => (format!("{name} is drained"), Some(format!("stop {name}, then `oncekv node forget {name}`"))),
+        left => (format!("{name} is draining, with {} left", counted(left, "replica")), None),
+    })
+}

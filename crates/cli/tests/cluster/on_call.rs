@@ -1,0 +1,110 @@
+//! What an operator is told when things go wrong: the status, the metrics and the log.
+
+use crate::{
+    dev::Served,
+    harness::{Cluster, until},
+    http::kv,
+};
+use rustix::process::{Signal, kill_process};
+use serde_json::{Value, json};
+use std::{fs, time::SystemTime};
+
+fn status(cluster: &Cluster, node: u16) -> Value {
+    cluster.node(node).get("/v1/status").json()
+}
+
+fn logs(cluster: &Cluster, nodes: u16) -> String {
+    (1..=nodes).map(|node| cluster.read(&format!("data/n{node}.log"))).collect()
+}
+
+/// A power cut takes the node's files in memory with it.
+fn reboot(cluster: &Cluster, node: u16) -> Served {
+    let open = fs::read_dir(format!("/proc/{}/fd", cluster.pid(node))).unwrap();
+    let mut paths = open.flat_map(|file| fs::read_link(file.unwrap().path()));
+    let witness = paths.find(|path| path.to_string_lossy().starts_with("/dev/shm/oncekv-")).unwrap();
+    cluster.kill(node);
+    fs::remove_file(witness).unwrap();
+    Served::start(cluster, node)
+}
+
+#[test]
+fn a_reboot_beside_a_dead_node_is_told_with_its_keys_though_placement_is_gone() {
+    let cluster = Cluster::start("");
+    cluster.node(1).put("k", "v");
+    cluster.kill(3);
+    let _rebooted = reboot(&cluster, 2);
+    cluster.until_status("n2 is back", |status| status["nodes"][1]["up"] == true);
+    assert_eq!(cluster.node(1).get(&kv("k")).status, 503);
+    for node in [1, 2] {
+        let status = status(&cluster, node);
+        assert_eq!((&status["health"], &status["complete"]), (&json!("unavailable"), &json!(false)));
+        assert_eq!(status["unavailable"][2], json!({ "of": "keys", "start": "", "end": null, "waits_for": ["n3"] }));
+    }
+    assert!(String::from_utf8(cluster.run("status").out).unwrap().contains("Unavailable: all keys, waiting for n3"));
+    until("the refusal is logged", || logs(&cluster, 1).contains(r#"refused operation="get" status=503 count=1"#));
+}
+
+#[test]
+fn a_full_cluster_is_not_healthy_until_it_has_room() {
+    let cluster = Cluster::start("--set storage.capacity=128MiB");
+    let put = |number: u32| {
+        let value: Vec<u8> = rand::random_iter().take(1 << 20).collect();
+        cluster.node(1).send("PUT", &kv(&format!("k/{number}")), &[], &value).status
+    };
+    assert!((0..200).any(|number| put(number) == 507));
+    assert_eq!(status(&cluster, 2)["health"], "degraded");
+    assert!(cluster.run("status").text().contains("delete keys, or add nodes"));
+    cluster.run("rm -r k").text();
+    cluster.until_status("there is room", |status| status["health"] == "healthy");
+}
+
+#[test]
+fn a_dead_node_is_drained_at_once_though_ranges_were_moving_to_it() {
+    let mut cluster = Cluster::start("--set range.max_size=1MiB --set repair.after=1day");
+    for number in 0..60 {
+        cluster.node(1).put(&number.to_string(), rand::random_iter().take(300_000).collect::<Vec<u8>>());
+    }
+    assert!(cluster.stop());
+    cluster.try_start("--nodes 5").unwrap();
+    // Placement counts a node as up for a few seconds after it has hung, and a drain sends it ranges meanwhile.
+    cluster.until_status("the cluster is at rest", |it| it["health"] == "healthy" && it["ranges_moving"] == 0);
+    cluster.run("node drain n1 --no-wait").text();
+    kill_process(cluster.pid(5), Signal::STOP).unwrap();
+    cluster.until_status("n5 is down", |status| status["nodes"][4]["up"] == false);
+    cluster.kill(5);
+    assert!(cluster.run("node drain n5").text().contains("n5 is drained"));
+    cluster.until_status("n1 is drained too", |it| it["health"] == "healthy" && it["nodes"][0]["replicas"] == 0);
+    until("the log tells", || logs(&cluster, 5).contains(r#"a drain is done node="n5""#));
+    assert_eq!(cluster.run("verify --json").json()["keys"], 60);
+}
+
+#[test]
+fn a_repair_is_announced_and_logged() {
+    let cluster = Cluster::start("--nodes 4 --set repair.after=8s");
+    cluster.node(1).put("k", "v");
+    let nodes = status(&cluster, 1)["nodes"].clone();
+    let victim = (2..=4).find(|&node| nodes[node as usize - 1]["replicas"].as_u64() > Some(0)).unwrap();
+    cluster.kill(victim);
+    cluster.until_status("the repair is announced", |status| status["repair_starts_in_seconds"].is_u64());
+    let lines = ["a node is down", "repair begins", "repair is done"];
+    until("the log tells", || lines.iter().all(|line| logs(&cluster, 4).contains(line)));
+}
+
+#[test]
+fn a_certificate_near_its_end_is_told_until_it_is_renewed() {
+    let mut cluster = Cluster::start("--secure --nodes 1");
+    cluster.scheme = "https";
+    let read = |name: &str| cluster.read(&format!("data/secrets/{name}"));
+    let key = |name| rcgen::KeyPair::from_pem(&read(name)).unwrap();
+    let issuer = rcgen::Issuer::from_ca_cert_pem(&read("ca.crt"), key("ca.key")).unwrap();
+    let mut params = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    params.not_after = (SystemTime::now() + std::time::Duration::from_secs(250 * 3600)).into();
+    let short = params.signed_by(&key("127.0.0.1/node.key"), &issuer).unwrap().pem();
+    cluster.write("data/secrets/127.0.0.1/node.crt", &short);
+
+    let status = || cluster.run("status --ca data/secrets/ca.crt --token-file data/secrets/admin.key");
+    until("status tells", || status().text().contains("The certificate of n1 expires in 10 days"));
+    until("the log tells", || logs(&cluster, 1).contains("certificate expires soon"));
+    cluster.run("secrets data/secrets --renew").text();
+    until("the new one is in use", || !status().text().contains("certificate"));
+}

@@ -1,0 +1,72 @@
+//! How long a repair has left, going by how fast it has gone since it began.
+//!
+//! Until there is enough to go by, there is no estimate: the first ranges to finish are the small ones, and a copy
+//! takes a moment to reach its speed.
+
+use oncekv_types::Moment;
+use std::time::Duration;
+
+/// With nothing copied or mended for this long, no repair is under way.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+/// An estimate needs this much time and one part in so many of the work, or else a long time and some of it.
+const LEAST_TIME: Duration = Duration::from_secs(2);
+const LEAST_PART: u64 = 10;
+const LONG_TIME: Duration = Duration::from_secs(120);
+/// The time over which the recent speed of copying is averaged.
+const RECENT: Duration = Duration::from_secs(5);
+const MOST_SLOWDOWN: f64 = 4.0;
+
+#[derive(Default)]
+pub struct RepairClock {
+    began: Moment,
+    ticked: Moment,
+    worked: Option<Moment>,
+    most_bytes: u64,
+    lacking_bytes: u64,
+    copied_bytes: u64,
+    /// Fading with age.
+    recently_copied_bytes: f64,
+}
+
+impl RepairClock {
+    /// Some node has received bytes to catch up.
+    pub fn on_copy(&mut self, now: Moment, bytes: u64) {
+        self.worked = Some(now);
+        self.copied_bytes += bytes;
+        self.recently_copied_bytes += bytes as f64;
+    }
+
+    /// `waiting` says that some of what is lacking can't be copied yet.
+    pub fn tick(&mut self, now: Moment, lacking_bytes: u64, waiting: bool) {
+        let elapsed = now - std::mem::replace(&mut self.ticked, now);
+        self.recently_copied_bytes *= RECENT.div_duration_f64(RECENT + elapsed);
+        if lacking_bytes < std::mem::replace(&mut self.lacking_bytes, lacking_bytes) {
+            self.worked = Some(now);
+        }
+        let is_idle = waiting || lacking_bytes == 0 || self.worked.is_none_or(|at| now - at > IDLE_AFTER);
+        let has_new_losses = lacking_bytes / 2 >= self.most_bytes;
+        if is_idle || has_new_losses {
+            (self.began, self.most_bytes, self.copied_bytes) = (now, lacking_bytes, 0);
+        }
+        self.most_bytes = self.most_bytes.max(lacking_bytes);
+    }
+
+    pub fn seconds_left(&self, now: Moment) -> Option<u64> {
+        // A range lacks all its bytes until its copy ends, and one that is only behind needs far fewer. So what has
+        // been copied and what is no longer lacking can each be the better measure.
+        let uncopied_bytes = self.most_bytes.saturating_sub(self.copied_bytes);
+        let left_bytes = uncopied_bytes.clamp(self.lacking_bytes / 2, self.lacking_bytes);
+        let taken = now - self.began;
+        let seconds = time_left(taken, self.most_bytes - left_bytes, left_bytes)?;
+        // Towards the end, fewer nodes have anything left to send.
+        let slowdown =
+            (self.copied_bytes as f64 / self.recently_copied_bytes.max(1.0)) * RECENT.div_duration_f64(taken);
+        Some((seconds as f64 * slowdown.clamp(1.0, MOST_SLOWDOWN)) as u64)
+    }
+}
+
+/// In seconds, if there is enough to go by.
+pub fn time_left(taken: Duration, done_bytes: u64, left_bytes: u64) -> Option<u64> {
+    let is_telling = taken >= LONG_TIME || (taken >= LEAST_TIME && done_bytes * LEAST_PART >= done_bytes + left_bytes);
+    (is_telling && done_bytes > 0).then(|| (taken.as_secs_f64() * left_bytes as f64 / done_bytes as f64).ceil() as u64)
+}
