@@ -73,10 +73,10 @@ pub(crate) struct Record {
 #[derive(Clone)]
 pub struct Access {
     /// The admin key that needs no stored record.
-    first: Arc<Credentials>,
+    pub(crate) first: Arc<Credentials>,
     /// `None` if credentials are required.
     open_to_names: Option<Arc<[String]>>,
-    keys: Arc<Registry<Record>>,
+    pub(crate) keys: Arc<Registry<Record>>,
 }
 
 impl Access {

@@ -5,6 +5,7 @@
 //! [`Grant::guard`].
 
 mod access;
+mod backup;
 mod browser;
 mod copy;
 mod credentials;
@@ -12,8 +13,10 @@ mod grant;
 mod holder;
 mod peers;
 mod registry;
+mod sealed;
 
 pub use access::{Access, AccessError, KeyInfo, KeySpec, MAX_ACCESS_KEYS};
+pub use backup::Exported;
 pub use credentials::{BadToken, Credentials, Secret};
 pub use grant::{Grant, Role};
 pub use registry::{REFRESH_INTERVAL, Records, Registry};

@@ -97,6 +97,11 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         Ok(self.fresh().await?.records.clone())
     }
 
+    pub(crate) async fn has_ever_changed(&self) -> Result<bool, Error> {
+        let found = self.service.call(Request::Get { key: self.key.clone(), value: false }).await?;
+        Ok(matches!(found, Response::Found { .. }))
+    }
+
     /// Applies `edit` atomically. It may run more than once, and nothing is written if it fails.
     pub async fn change<E: From<Error>>(&self, edit: impl Fn(&mut Records<T>) -> Result<(), E>) -> Result<(), E> {
         let deadline = Instant::now() + PATIENCE;

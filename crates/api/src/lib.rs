@@ -94,3 +94,40 @@ pub struct RouteHint {
 pub struct RouteHints {
     pub routes: Vec<RouteHint>,
 }
+
+pub const MAX_BUCKETS: usize = 10_000;
+
+/// What a cluster holds besides its keys and values. It is the body of `GET /v1/registries`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Registries {
+    /// Each S3 bucket's settings, by its name.
+    pub buckets: std::collections::BTreeMap<String, serde_json::Value>,
+    pub access_keys: Option<SealedKeys>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SealedKeys {
+    pub count: u64,
+    /// Only the cluster's first admin key opens it.
+    pub sealed: String,
+}
+
+/// The body of `PUT /v1/registries`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreRegistries {
+    pub registries: Registries,
+    /// The token that opens the access keys, unless this cluster's first admin key does.
+    pub old_admin_key: Option<String>,
+    /// Add them also to a cluster that has had access keys, and so may have revoked these.
+    #[serde(default)]
+    pub add_access_keys: bool,
+}
+
+/// How many of each the cluster now has, of those in the backup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RegistriesRestored {
+    pub buckets: u64,
+    pub access_keys: u64,
+    pub access_keys_left_out: u64,
+}

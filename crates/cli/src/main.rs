@@ -1,6 +1,7 @@
-//! The `oncekv` binary: `run` starts nodes, `data` and `admin` are clients of a cluster, and `bench` measures one.
+//! The `oncekv` binary: `run` starts nodes, `data`, `backup` and `admin` are clients of a cluster, and `bench` measures one.
 
 mod admin;
+mod backup;
 mod bench;
 mod connect;
 mod data;
@@ -50,10 +51,12 @@ enum Command {
     Ls(data::list::Options),
     /// Copy a file or a folder to the store, or from it
     Cp(data::copy::Options),
-    /// Write the keys under a prefix, as of one moment, to a tar archive
-    Backup(data::backup::Options),
-    /// Store the keys in an archive
-    Restore(data::restore::Options),
+    /// Save the keys under a prefix, or their changes, to a tar archive, a folder or a bucket
+    Backup(backup::create::Options),
+    /// Store the keys in a backup, or the files in any tar archive
+    Restore(backup::restore::Options),
+    /// Read a backup through and check it, with no cluster
+    CheckBackup(backup::check::Options),
     /// Say how the cluster is, and what to do next
     Status(admin::status::Options),
     /// Have every replica read its values, and compare them
@@ -88,6 +91,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Cp(options) => options.run(&client.connect()?).await,
         Command::Backup(options) => options.run(&client.connect()?).await,
         Command::Restore(options) => options.run(&client.connect()?).await,
+        Command::CheckBackup(options) => options.run(client.json).await,
         Command::Status(options) => options.run(&client.connect()?).await,
         Command::Verify(options) => options.run(&client.connect()?).await,
         Command::Node(command) => command.run(&client.connect()?).await,
@@ -109,8 +113,8 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
     let workers = match command {
         Command::Serve(options) => options.threads.get(),
         Command::Cp(options) if options.uploads() => several,
-        Command::Restore(_) => several,
-        Command::Bench(_) => cores.min(2 * MAX_WORKERS),
+        Command::CheckBackup(_) => several,
+        Command::Backup(_) | Command::Restore(_) | Command::Bench(_) => cores.min(2 * MAX_WORKERS),
         // Handing each piece of an answer to another thread would cost more than anything else that these do.
         _ => return Builder::new_current_thread().enable_all().build(),
     };

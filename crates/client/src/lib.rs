@@ -30,6 +30,7 @@
 
 mod builder;
 mod error;
+mod payload;
 mod read;
 mod routes;
 mod scan;
@@ -42,13 +43,17 @@ pub use error::Error;
 pub use http::Method;
 pub use oncekv_api::Record;
 pub use oncekv_types::{Attributes, ClusterStatus, MAX_KEY_BYTES, MAX_VALUE_BYTES};
-pub use read::Object;
+pub use read::{Download, Object};
 pub use scan::{Entry, Scan, Scanner};
 pub use write::Write;
 
+use payload::Payload;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use transport::{Call, Transport};
+
+/// The most that a value may have. Above [`MAX_VALUE_BYTES`], it is better streamed than held in memory.
+pub const MAX_OBJECT_BYTES: u64 = 1 << 40;
 
 /// Cheap to clone; clones share connections and routes. Use it inside a Tokio runtime.
 #[derive(Clone)]
@@ -88,7 +93,11 @@ impl Client {
         body: Option<&impl Serialize>,
     ) -> Result<T, Error> {
         let body = body.map(serde_json::to_vec).transpose().map_err(Error::invalid)?.unwrap_or_default();
-        let call = Call { repeatable: method != Method::POST, body: body.into(), ..Call::new(method, path.into()) };
+        let call = Call {
+            repeatable: method != Method::POST,
+            body: Payload::Whole(body.into()),
+            ..Call::new(method, path.into())
+        };
         let answer = self.0.fetch(&call).await?.into_body();
         serde_json::from_slice(if answer.is_empty() { b"null" } else { &answer }).map_err(Error::protocol)
     }

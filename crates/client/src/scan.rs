@@ -2,7 +2,7 @@
 
 use crate::{
     Client, Error, MAX_VALUE_BYTES, Record,
-    transport::{Call, Download},
+    transport::{Arriving, Call},
 };
 use bytes::{Buf, Bytes};
 use http::Method;
@@ -14,17 +14,19 @@ use std::{collections::BTreeMap, pin::Pin};
 pub struct Scan {
     client: Client,
     query: BTreeMap<&'static str, String>,
+    streams: bool,
 }
 
 impl Client {
     /// The keys that begin with `prefix`, in the order of their bytes.
     pub fn scan(&self, prefix: &str) -> Scan {
-        Scan { client: self.clone(), query: [("prefix", prefix.into())].into() }
+        Scan { client: self.clone(), query: [("prefix", prefix.into())].into(), streams: false }
     }
 
     /// Goes on from [`Scanner::cursor`], at the same point in time. Give the limit, `values` and `attributes` again.
+    /// With [`Scan::start`], it skips ahead.
     pub fn resume(&self, cursor: &str) -> Scan {
-        Scan { client: self.clone(), query: [("cursor", cursor.into())].into() }
+        Scan { client: self.clone(), query: [("cursor", cursor.into())].into(), streams: false }
     }
 }
 
@@ -54,6 +56,11 @@ impl Scan {
         self.with("values", true)
     }
 
+    /// Gives the values too, but leaves one of more than 16 MiB out of its entry: [`Scanner::next_bytes`] gives it.
+    pub fn streamed_values(self) -> Self {
+        Self { streams: true, ..self.values() }
+    }
+
     /// Gives the attributes too.
     pub fn attributes(self) -> Self {
         self.with("attributes", true)
@@ -73,9 +80,18 @@ impl IntoFuture for Scan {
         Box::pin(async move {
             let first_key = self.query.get("prefix").max(self.query.get("start")).cloned();
             let path = format!("/v1/scan?{}", oncekv_api::encode_pairs(&self.query));
-            let body = self.client.0.open(&Call { key: first_key, ..Call::new(Method::GET, path) }).await?;
+            let body = self.client.0.open(&Call { key: first_key, ..Call::new(Method::GET, path) }).await?.into_body();
             let values = self.query.contains_key("values");
-            Ok(Scanner { body, chunk: Bytes::new(), values, count: 0, done: false, cursor: None })
+            Ok(Scanner {
+                body,
+                chunk: Bytes::new(),
+                values,
+                streams: self.streams,
+                unread_bytes: None,
+                count: 0,
+                done: false,
+                cursor: None,
+            })
         })
     }
 }
@@ -91,10 +107,13 @@ pub enum Entry {
 
 /// A scan under way. The node gives up on one that is not read for a minute.
 pub struct Scanner {
-    body: Download,
+    body: Arriving,
     /// Received and not yet parsed.
     chunk: Bytes,
     values: bool,
+    streams: bool,
+    /// Of the latest record's value, until the line end after it has been read.
+    unread_bytes: Option<u64>,
     count: u64,
     done: bool,
     cursor: Option<String>,
@@ -106,11 +125,14 @@ impl Scanner {
         if self.done {
             return Ok(None);
         }
+        while self.next_bytes().await?.is_some() {}
         let entry = match serde_json::from_slice(&self.line().await?).map_err(Error::protocol)? {
             ScanLine::Folder { prefix } => Entry::Folder(prefix),
             ScanLine::Record(record) if self.values => {
-                let value = self.value(record.size).await?;
-                Entry::Key(record, Some(value))
+                self.unread_bytes = Some(record.size);
+                let is_streamed = self.streams && record.size > MAX_VALUE_BYTES as u64;
+                let value = if is_streamed { None } else { Some(self.value(record.size).await?) };
+                Entry::Key(record, value)
             }
             ScanLine::Record(record) => Entry::Key(record, None),
             ScanLine::End { done: true, count, cursor } if count == self.count => {
@@ -123,6 +145,20 @@ impl Scanner {
         };
         self.count += 1;
         Ok(Some(entry))
+    }
+
+    /// The next piece of a value that [`Scan::streamed_values`] left out of the latest entry.
+    pub async fn next_bytes(&mut self) -> Result<Option<Bytes>, Error> {
+        let Some(unread_bytes @ 1..) = self.unread_bytes else {
+            if self.unread_bytes.take().is_some() && self.line().await? != b"\n" {
+                return Err(Error::protocol("a value is not of its stated size"));
+            }
+            return Ok(None);
+        };
+        self.fill().await?;
+        let piece = self.chunk.split_to(unread_bytes.min(self.chunk.len() as u64) as usize);
+        self.unread_bytes = Some(unread_bytes - piece.len() as u64);
+        Ok(Some(piece))
     }
 
     /// Once [`Scanner::next`] has given `None`: where to [`Client::resume`], if the limit cut the scan short.
@@ -149,14 +185,9 @@ impl Scanner {
     }
 
     async fn value(&mut self, size: u64) -> Result<Bytes, Error> {
-        let size = size.min(MAX_VALUE_BYTES as u64) as usize;
-        let mut value = Vec::with_capacity(size);
-        while value.len() < size {
-            self.fill().await?;
-            value.extend_from_slice(&self.chunk.split_to(self.chunk.len().min(size - value.len())));
-        }
-        if self.line().await? != b"\n" {
-            return Err(Error::protocol("a value is not of its stated size"));
+        let mut value = Vec::with_capacity(size.min(MAX_VALUE_BYTES as u64) as usize);
+        while let Some(piece) = self.next_bytes().await? {
+            value.extend_from_slice(&piece);
         }
         Ok(value.into())
     }

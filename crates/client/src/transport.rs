@@ -1,13 +1,14 @@
 //! Sends a request until it has an answer, but never again once a second one could take effect twice.
 
 use crate::{
-    Error,
+    Error, MAX_OBJECT_BYTES,
     error::root_cause,
+    payload::{Body, Payload},
     routes::{Routes, Url},
 };
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header};
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{
@@ -34,7 +35,7 @@ const LONGEST_REPEAT: Duration = Duration::from_secs(240);
 const SILENT: &str = "the node fell silent";
 
 pub(crate) struct Transport {
-    pub http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pub http: legacy::Client<HttpsConnector<HttpConnector>, Body>,
     pub authorization: Option<HeaderValue>,
     pub timeout: Duration,
     pub routes: Mutex<Routes>,
@@ -44,7 +45,7 @@ pub(crate) struct Call {
     pub method: Method,
     pub path: String,
     pub headers: HeaderMap,
-    pub body: Bytes,
+    pub body: Payload,
     /// The key that it is routed by.
     pub key: Option<String>,
     /// Whether it may be sent again when an attempt may have taken effect.
@@ -53,7 +54,14 @@ pub(crate) struct Call {
 
 impl Call {
     pub fn new(method: Method, path: String) -> Self {
-        Self { method, path, headers: HeaderMap::new(), body: Bytes::new(), key: None, repeatable: true }
+        Self {
+            method,
+            path,
+            headers: HeaderMap::new(),
+            body: Payload::Whole(Bytes::new()),
+            key: None,
+            repeatable: true,
+        }
     }
 
     pub fn for_key(method: Method, key: &str) -> Result<Self, Error> {
@@ -67,19 +75,21 @@ impl Call {
 }
 
 /// An answer's body, as it arrives.
-pub(crate) struct Download {
-    body: Incoming,
-    transport: Arc<Transport>,
-    url: Url,
+pub(crate) enum Arriving {
+    Whole(Option<Bytes>),
+    Streamed { body: Incoming, transport: Arc<Transport>, url: Url },
 }
 
-impl Download {
+impl Arriving {
     /// The next bytes, unless their sender fails or falls silent.
     pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, String> {
-        tokio::select! {
-            biased;
-            chunk = next_chunk(&mut self.body) => chunk,
-            () = self.transport.until_silent(&self.url) => Err(SILENT.into()),
+        match self {
+            Self::Whole(bytes) => Ok(bytes.take()),
+            Self::Streamed { body, transport, url } => tokio::select! {
+                biased;
+                chunk = next_chunk(body) => chunk,
+                () = transport.until_silent(url) => Err(SILENT.into()),
+            },
         }
     }
 }
@@ -105,12 +115,16 @@ impl Transport {
         self.persist(call, async |response, _| read_whole(response).await).await
     }
 
-    /// The beginning of a successful answer.
-    pub async fn open(self: &Arc<Self>, call: &Call) -> Result<Download, Error> {
-        self.persist(call, async |response, url| {
-            Ok(Download { body: response.into_body(), transport: self.clone(), url })
-        })
-        .await
+    /// The beginning of a successful answer. One of a stated, modest size has arrived whole, after any retries.
+    pub async fn open(self: &Arc<Self>, call: &Call) -> Result<Response<Arriving>, Error> {
+        let begin = async |response: Response<Incoming>, url| {
+            let stated_bytes = hyper::body::Body::size_hint(response.body()).exact();
+            if stated_bytes.is_some_and(|bytes| bytes <= MAX_VALUE_BYTES as u64) {
+                return Ok(read_whole(response).await?.map(|bytes| Arriving::Whole(Some(bytes))));
+            }
+            Ok(response.map(|body| Arriving::Streamed { body, transport: self.clone(), url }))
+        };
+        self.persist(call, begin).await
     }
 
     async fn persist<T, F: Future<Output = Result<T, Setback>>>(
@@ -119,6 +133,7 @@ impl Transport {
         finish: impl Fn(Response<Incoming>, Url) -> F,
     ) -> Result<T, Error> {
         let (began, mut pause, mut in_doubt) = (Instant::now(), Duration::from_millis(4), false);
+        let mut last_problem = None;
         loop {
             self.refresh_route(call, None);
             let choice = self.routes().choose(call.key.as_deref(), call.reads());
@@ -137,6 +152,11 @@ impl Transport {
                 Setback::Final(error @ Error::Refused { status: 401 | 403 | 507, .. }) if in_doubt => {
                     return Err(Error::OutcomeUnknown(error.to_string()));
                 }
+                // The body can't be sent again.
+                Setback::Final(Error::Invalid(why)) if let Some(problem) = &last_problem => {
+                    let problem = format!("{problem}; and {why}");
+                    return Err(if in_doubt { Error::OutcomeUnknown(problem) } else { Error::Unavailable(problem) });
+                }
                 Setback::Final(error) => return Err(error),
                 Setback::Unreachable(why) => format!("can't reach {}: {why}", choice.url),
                 Setback::Busy(why) | Setback::NotApplied(why) | Setback::InDoubt(why) => {
@@ -147,6 +167,7 @@ impl Transport {
             if hopeless || !may_repeat || began.elapsed() >= self.timeout {
                 return Err(if in_doubt { Error::OutcomeUnknown(problem) } else { Error::Unavailable(problem) });
             }
+            last_problem = Some(problem);
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }
@@ -160,14 +181,17 @@ impl Transport {
     ) -> Result<T, Setback> {
         let mut request = self.request(url, call)?;
         let connection = capture_connection(&mut request);
-        let patience = ANSWER_TIME + Duration::from_secs_f64(call.body.len() as f64 / SLOWEST_BYTES_PER_S);
+        let size = call.body.size().unwrap_or(MAX_OBJECT_BYTES);
+        let patience = ANSWER_TIME + Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_S);
+        // Leaders change in the ordinary course of a long upload.
+        let follows_leader = call.repeatable && size <= MAX_VALUE_BYTES as u64;
         let exchange = async {
             let response = tokio::select! {
                 biased;
                 response = timeout(patience, self.send(url, request)) => {
                     response.map_err(|_| Setback::InDoubt("no answer came in time".into()))??
                 }
-                () = self.until_deposed(url, call), if call.repeatable => {
+                () = self.until_deposed(url, call), if follows_leader => {
                     let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
                     return Err(Setback::InDoubt(why.into()));
                 }
@@ -201,8 +225,8 @@ impl Transport {
         });
     }
 
-    pub fn request(&self, url: &Url, call: &Call) -> Result<Request<Full<Bytes>>, Setback> {
-        let mut request = Request::new(Full::new(call.body.clone()));
+    pub fn request(&self, url: &Url, call: &Call) -> Result<Request<Body>, Setback> {
+        let mut request = Request::new(call.body.open().map_err(|why| Setback::Final(Error::invalid(why)))?);
         *request.uri_mut() =
             format!("{url}{}", call.path).parse().map_err(|why| Setback::Final(Error::invalid(why)))?;
         *request.method_mut() = call.method.clone();
@@ -211,7 +235,7 @@ impl Transport {
         Ok(request)
     }
 
-    async fn send(&self, url: &Url, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Setback> {
+    async fn send(&self, url: &Url, request: Request<Body>) -> Result<Response<Incoming>, Setback> {
         let response = self.http.request(request).await.map_err(|error| match error.is_connect() {
             true => Setback::Unreachable(root_cause(&error)),
             false => Setback::InDoubt(root_cause(&error)),

@@ -1,13 +1,15 @@
 //! Puts and deletes.
 
 use crate::{
-    Attributes, Client, Error, MAX_VALUE_BYTES, Record,
+    Attributes, Client, Error, MAX_OBJECT_BYTES, Record,
+    payload::Payload,
     transport::{Call, version},
 };
 use bytes::Bytes;
+use futures_util::Stream;
 use http::{HeaderName, HeaderValue, Method, Response, header};
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY, RESTORE, Skipped};
-use std::pin::Pin;
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY, MODIFIED, RESTORE, Skipped};
+use std::{fmt::Write as _, io, pin::Pin, time::SystemTime};
 
 /// A put or a delete. Set its options, then `await` it. A put gives the new version.
 #[must_use = "a write is sent when it is awaited"]
@@ -18,11 +20,31 @@ pub struct Write<T> {
 }
 
 impl Client {
-    /// Stores a value of up to 16 MiB. It succeeds once a majority of the key's replicas has it on disk.
+    /// Stores a value. It succeeds once a majority of the key's replicas has it on disk.
     pub fn put(&self, key: &str, value: impl Into<Bytes>) -> Write<String> {
-        let call = match value.into() {
-            body if body.len() > MAX_VALUE_BYTES => Err(Error::invalid("a value may have at most 16 MiB")),
-            body => Call::for_key(Method::PUT, key).map(|call| Call { body, ..call }),
+        self.put_payload(key, Payload::Whole(value.into()))
+    }
+
+    /// Stores a value without holding it in memory: up to 5 GiB, or 1 TiB with [`Write::restoring`]. Each attempt calls
+    /// `open`, for the same bytes from their beginning. Nothing is stored if they end with an error, or before `size`.
+    pub fn put_stream<S>(
+        &self,
+        key: &str,
+        size: Option<u64>,
+        open: impl Fn() -> io::Result<S> + Send + Sync + 'static,
+    ) -> Write<String>
+    where
+        S: Stream<Item = io::Result<Bytes>> + Send + 'static,
+    {
+        let put = self.put_payload(key, Payload::streamed(size, open));
+        let Some(size) = size else { return put };
+        put.header(header::CONTENT_LENGTH, &size.to_string())
+    }
+
+    fn put_payload(&self, key: &str, body: Payload) -> Write<String> {
+        let call = match body.size() > Some(MAX_OBJECT_BYTES) {
+            true => Err(Error::invalid("a value may have at most 1 TiB")),
+            false => Call::for_key(Method::PUT, key).map(|call| Call { body, ..call }),
         };
         Write { client: self.clone(), call, answer: |response| version(&response) }
     }
@@ -47,7 +69,7 @@ impl Client {
 
     async fn send_deletes(&self, deletes: DeleteMany) -> Result<Vec<String>, Error> {
         let call = Call {
-            body: serde_json::to_vec(&deletes).map_err(Error::invalid)?.into(),
+            body: Payload::Whole(serde_json::to_vec(&deletes).map_err(Error::invalid)?.into()),
             key: deletes.keys.first().cloned(),
             repeatable: deletes.versions.is_some(),
             ..Call::new(Method::POST, "/v1/delete".into())
@@ -105,6 +127,15 @@ impl Write<String> {
     /// Named texts to keep with the value: 8 KiB in all. S3's ETag and checksums are dropped from among them.
     pub fn attributes(self, attributes: &Attributes) -> Self {
         self.header(HeaderName::from_static(ATTRIBUTES), &oncekv_api::encode_pairs(attributes))
+    }
+
+    /// Keeps this time, from 1970 to 9999, as when the value was last modified.
+    pub fn modified(mut self, time: SystemTime) -> Self {
+        let mut text = String::new();
+        if time < SystemTime::UNIX_EPOCH || write!(text, "{}", humantime::format_rfc3339_millis(time)).is_err() {
+            self.call = Err(Error::invalid("a time must be from 1970 to 9999"));
+        }
+        self.header(HeaderName::from_static(MODIFIED), &text)
     }
 
     /// Says that these are the very bytes that the attributes were read with, so that S3's ETag and checksums are kept.

@@ -14,6 +14,7 @@ mod metrics;
 mod page;
 mod query;
 mod receive;
+mod registries;
 mod routes;
 mod scan;
 mod traffic;
@@ -21,7 +22,7 @@ mod traffic;
 use body::Reply;
 use failure::Failure;
 use http::{Method, StatusCode, request::Parts};
-use oncekv_access::{Access, Grant};
+use oncekv_access::{Access, Exported, Grant};
 use oncekv_gate::{Caller, Gate, PartlyFailed, Upload};
 use oncekv_types::{ClusterStatus, Error, NodeMetrics, RecentRequests, Request, Response, Service};
 use query::Query;
@@ -32,6 +33,7 @@ pub struct Api {
     service: Arc<dyn Service>,
     gate: Arc<Gate>,
     access: Access,
+    buckets: Arc<dyn Exported>,
     traffic: Traffic,
 }
 
@@ -51,8 +53,8 @@ impl Call {
 }
 
 impl Api {
-    pub fn new(service: Arc<dyn Service>, gate: Arc<Gate>, access: Access) -> Arc<Self> {
-        Arc::new(Self { service, gate, access, traffic: Traffic::new() })
+    pub fn new(service: Arc<dyn Service>, gate: Arc<Gate>, access: Access, buckets: Arc<dyn Exported>) -> Arc<Self> {
+        Arc::new(Self { service, gate, access, buckets, traffic: Traffic::new() })
     }
 
     /// The handler for [`Gate::listen`].
@@ -118,6 +120,9 @@ impl Api {
             (["v1", "scan" | "routes" | "status"] | ["metrics"] | ["metrics", "cluster"], _) => {
                 Err(Failure::method("GET"))
             }
+            (["v1", "registries"], "GET") => self.export_registries(&call).await,
+            (["v1", "registries"], "PUT") => self.restore_registries(&call, upload).await,
+            (["v1", "registries"], _) => Err(Failure::method("GET, PUT")),
             (["v1", "keys"], "GET") => self.list_keys(&call).await,
             (["v1", "keys"], "POST") => self.create_key(&call, upload).await,
             (["v1", "keys"], _) => Err(Failure::method("GET, POST")),

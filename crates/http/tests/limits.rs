@@ -28,7 +28,8 @@ impl Server {
             (MemStore::new(), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()), Credentials::generate());
         let (listener, token) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), admin.expose_token());
         let address = listener.local_addr().unwrap();
-        let api = oncekv_http::Api::new(store.clone(), gate.clone(), Access::required(store.clone(), admin));
+        let buckets = oncekv_access::Registry::<()>::start(store.clone(), "buckets");
+        let api = oncekv_http::Api::new(store.clone(), gate.clone(), Access::required(store.clone(), admin), buckets);
         gate.listen(listener, None, move |request| api.clone().answer(request));
         Self { store, gate, address, token }
     }

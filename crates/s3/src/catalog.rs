@@ -12,7 +12,8 @@ use s3s::{S3Error, S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-pub const MAX_BUCKETS: usize = 10_000;
+pub use oncekv_api::MAX_BUCKETS;
+
 /// The list is one value, and this leaves room for the most buckets that have no rules.
 const MAX_BYTES_WITH_RULES: usize = MAX_VALUE_BYTES / 4;
 
@@ -49,6 +50,10 @@ pub struct Catalog(Arc<Registry<BucketRecord>>);
 impl Catalog {
     pub fn start(service: Arc<dyn Service>) -> Self {
         Self(Registry::start(service, "s3-buckets"))
+    }
+
+    pub fn exported(&self) -> Arc<dyn oncekv_access::Exported> {
+        self.0.clone()
     }
 
     pub async fn find(&self, name: &str) -> S3Result<Option<BucketRecord>> {

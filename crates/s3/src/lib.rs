@@ -83,6 +83,11 @@ impl S3 {
         Arc::new(Self { names, access, store, signatures, library: builder.build() })
     }
 
+    /// For backups.
+    pub fn buckets(&self) -> Arc<dyn oncekv_access::Exported> {
+        self.store.buckets.exported()
+    }
+
     /// The label that metrics count a request under.
     pub fn operation<B>(&self, request: &Request<B>) -> &'static str {
         let address = self.names.address(request.uri(), request.headers());

@@ -1,7 +1,8 @@
 //! `cp`. A download writes only below its folder: it follows no link there, and skips a key such as `../x`.
 
 use super::{
-    content_type, folder_prefix, is_plain_path, read_file,
+    file::{Contents, content_type, copy_download, put_large},
+    folder_prefix, is_plain_path,
     transfer::{Meter, Totals, Uploads},
 };
 use crate::connect::Cluster;
@@ -52,8 +53,12 @@ impl Options {
     }
 }
 
-async fn start(uploads: &mut Uploads, client: &Client, key: String, path: &Path, value: Vec<u8>) -> Result<()> {
-    let (size, mut put) = (value.len(), client.put(&key, value));
+async fn start(uploads: &mut Uploads, client: &Client, key: String, path: &Path, value: Contents) -> Result<()> {
+    let (size, mut put) = match value {
+        Contents::Whole(value) => (value.len() as u64, client.put(&key, value)),
+        Contents::Large { path, size } => (size, put_large(client, &key, path, size)),
+        Contents::Piped(_) => bail!("{} is no regular file, and holds more than 16 MiB; use `put`", path.display()),
+    };
     if let Some(text) = content_type(path) {
         put = put.content_type(text);
     }
@@ -62,16 +67,16 @@ async fn start(uploads: &mut Uploads, client: &Client, key: String, path: &Path,
 
 async fn upload_file(client: &Client, path: &Path, key: &str) -> Result<Totals> {
     ensure!(!path.is_dir(), "{} is a folder; use -r", path.display());
-    let value = read_file(path).context(path.display().to_string())?;
+    let value = Contents::of_file(path).context(path.display().to_string())?;
     let name = path.file_name().and_then(|name| name.to_str()).filter(|_| key == folder_prefix(key));
-    let mut uploads = Uploads::new();
+    let mut uploads = Uploads::new(Meter::new());
     start(&mut uploads, client, format!("{key}{}", name.unwrap_or_default()), path, value).await?;
     uploads.finish().await
 }
 
 async fn upload_folder(client: &Client, folder: &Path, prefix: &str) -> Result<Totals> {
     ensure!(folder.is_dir(), "{} is not a folder", folder.display());
-    let mut uploads = Uploads::new();
+    let mut uploads = Uploads::new(Meter::new());
     for entry in WalkDir::new(folder).min_depth(1) {
         let entry = entry?;
         let path = entry.path();
@@ -79,7 +84,7 @@ async fn upload_folder(client: &Client, folder: &Path, prefix: &str) -> Result<T
             ensure!(entry.file_type().is_file(), "it is not a regular file");
             let key = format!("{prefix}{}", path.strip_prefix(folder)?.to_str().context("its name is not UTF-8")?);
             Key::user(&key)?;
-            Ok((key, read_file(path)?))
+            Ok((key, Contents::of_file(path)?))
         };
         match (!entry.file_type().is_dir()).then(read) {
             Some(Ok((key, value))) => start(&mut uploads, client, key, path, value).await?,
@@ -91,26 +96,34 @@ async fn upload_folder(client: &Client, folder: &Path, prefix: &str) -> Result<T
 }
 
 async fn download_file(client: &Client, key: &str, path: &Path) -> Result<Totals> {
-    let object = client.get(key).await?.with_context(|| format!("{key:?} was not found; for a folder, use -r"))?;
-    match path.is_dir() {
-        true => create_below(&File::open(path)?, key.rsplit('/').next().unwrap_or(key), &object.value),
-        false => fs::write(path, &object.value),
-    }
-    .context(path.display().to_string())?;
-    Ok(Totals { keys: 1, bytes: object.value.len() as u64, skipped: 0 })
+    let found = client.download(key).await?;
+    let download = &mut found.with_context(|| format!("{key:?} was not found; for a folder, use -r"))?;
+    let file = match path.is_dir() {
+        true => create_below(&File::open(path)?, key.rsplit('/').next().unwrap_or(key)),
+        false => File::create(path),
+    };
+    async { copy_download(download, file?).await }.await.context(path.display().to_string())?;
+    Ok(Totals { keys: 1, bytes: download.size, ..Totals::default() })
 }
 
 async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result<Totals> {
-    let (mut scanner, mut meter) = (client.scan(prefix).values().await?, Meter::new());
+    let (mut scanner, mut meter) = (client.scan(prefix).streamed_values().await?, Meter::new());
     let mut next = Some(scanner.next().await?.with_context(|| format!("no key begins with {prefix:?}"))?);
     let root = fs::create_dir_all(folder).and_then(|()| File::open(folder)).context(folder.display().to_string())?;
-    while let Some(Entry::Key(record, Some(value))) = next {
+    while let Some(Entry::Key(record, value)) = next {
         let name = &record.key[prefix.len()..];
         // S3 tools mark a folder with an empty value under its name.
-        let is_marker = value.is_empty() && name == folder_prefix(name);
-        match (!is_marker).then(|| create_below(&root, name, &value)) {
+        let is_marker = record.size == 0 && name == folder_prefix(name);
+        match (!is_marker).then(|| create_below(&root, name)) {
             None => {}
-            Some(Ok(())) => meter.count(value.len()),
+            Some(Ok(mut file)) => {
+                let unwritten = || format!("stopped at {:?}", record.key);
+                file.write_all(&value.unwrap_or_default()).with_context(unwritten)?;
+                while let Some(bytes) = scanner.next_bytes().await.with_context(unwritten)? {
+                    file.write_all(&bytes).with_context(unwritten)?;
+                }
+                meter.count(record.size);
+            }
             Some(Err(error)) if error.kind() == io::ErrorKind::StorageFull => return Err(error.into()),
             Some(Err(error)) => meter.skip(format_args!("{:?}: {error}", record.key)),
         }
@@ -119,7 +132,7 @@ async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result
     Ok(meter.finish())
 }
 
-fn create_below(root: &File, name: &str, value: &[u8]) -> io::Result<()> {
+fn create_below(root: &File, name: &str) -> io::Result<File> {
     if !is_plain_path(name) {
         return Err(io::Error::other("no file below the folder can have this name"));
     }
@@ -132,5 +145,5 @@ fn create_below(root: &File, name: &str, value: &[u8]) -> io::Result<()> {
         parent = Some(openat(at, folder, OFlags::DIRECTORY | OFlags::NOFOLLOW, Mode::empty())?.into());
     }
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW;
-    File::from(openat(parent.as_ref().unwrap_or(root), file, flags, Mode::from(0o666))?).write_all(value)
+    Ok(openat(parent.as_ref().unwrap_or(root), file, flags, Mode::from(0o666))?.into())
 }

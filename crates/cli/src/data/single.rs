@@ -1,13 +1,17 @@
 //! `put` and `get`.
 
-use super::{content_type, read_file, read_value};
+use super::{
+    file::{Contents, content_type, copy_download, put_large},
+    stream::put_reader,
+};
 use crate::{connect::Cluster, output::say};
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
+use oncekv_client::{MAX_VALUE_BYTES, Write};
 use serde_json::json;
 use std::{
-    fs,
-    io::{self, Write},
+    fs::File,
+    io::{self, Read},
     path::PathBuf,
 };
 
@@ -39,42 +43,69 @@ fn named(file: Option<PathBuf>) -> Option<PathBuf> {
 }
 
 impl Put {
-    pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let file = named(self.file);
-        let value = match &file {
-            Some(path) => read_file(path).context(path.display().to_string())?,
-            None => read_value(io::stdin(), 0)?,
+    pub async fn run(mut self, cluster: &Cluster) -> Result<()> {
+        let (client, key, file) = (cluster.client.clone(), self.key.clone(), named(self.file.take()));
+        let contents = match &file {
+            Some(path) => Contents::of_file(path).context(path.display().to_string())?,
+            None => Contents::read(io::stdin(), 0)?,
         };
-        // As when the command before ours in a pipeline has failed.
-        ensure!(file.is_some() || !value.is_empty(), "standard input is empty; for an empty value, name /dev/null");
-        let size = value.len();
-        let mut put = cluster.client.put(&self.key, value).exactly_once();
-        if let Some(text) = self.content_type.as_deref().or_else(|| content_type(file.as_ref()?)) {
+        self.content_type = self.content_type.or_else(|| content_type(file.as_ref()?).map(String::from));
+        let (version, size) = match contents {
+            Contents::Whole(value) => {
+                // As when the command before ours in a pipeline has failed.
+                ensure!(
+                    file.is_some() || !value.is_empty(),
+                    "standard input is empty; for an empty value, name /dev/null"
+                );
+                let size = value.len() as u64;
+                (self.options(client.put(&key, value)).await?, size)
+            }
+            Contents::Large { path, size } => (self.options(put_large(&client, &key, path, size)).await?, size),
+            Contents::Piped(source) => {
+                let put = move || {
+                    let mut source = source.take(u64::MAX);
+                    let version = put_reader(&client, &self.key, None, &mut source, |put| self.options(put))??;
+                    anyhow::Ok((version, u64::MAX - source.limit()))
+                };
+                tokio::task::spawn_blocking(put).await??
+            }
+        };
+        cluster.report(json!({ "key": key, "version": version, "size": size }), &version)
+    }
+
+    fn options(&self, mut put: Write<String>) -> Write<String> {
+        if let Some(text) = &self.content_type {
             put = put.content_type(text);
         }
-        let version = match &self.if_version {
-            Some(version) => put.if_version(version.trim_matches('"')).await?,
-            None if self.if_absent => put.if_absent().await?,
-            None => put.await?,
-        };
-        cluster.report(json!({ "key": self.key, "version": version, "size": size }), &version)
+        match &self.if_version {
+            Some(version) => put.if_version(version.trim_matches('"')),
+            None if self.if_absent => put.if_absent(),
+            None => put.exactly_once(),
+        }
     }
 }
 
 impl Get {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let object = cluster.client.get(&self.key).await?.with_context(|| format!("{:?} was not found", self.key))?;
+        let found = cluster.client.download(&self.key).await?;
+        let download = &mut found.with_context(|| format!("{:?} was not found", self.key))?;
         let mut about = json!({
             "key": self.key,
-            "version": object.version,
-            "size": object.value.len(),
-            "modified": humantime::format_rfc3339(object.modified).to_string(),
-            "attributes": object.attributes,
+            "version": download.version,
+            "size": download.size,
+            "modified": humantime::format_rfc3339(download.modified).to_string(),
+            "attributes": download.attributes,
         });
         match named(self.file) {
-            Some(path) => fs::write(&path, &object.value).context(path.display().to_string())?,
-            None if cluster.json => about["value_base64"] = STANDARD.encode(&object.value).into(),
-            None => io::stdout().write_all(&object.value).and_then(|()| io::stdout().flush())?,
+            Some(path) => {
+                let written = async { copy_download(download, File::create(&path)?).await };
+                written.await.context(path.display().to_string())?
+            }
+            None if cluster.json => {
+                ensure!(download.size <= MAX_VALUE_BYTES as u64, "a value over 16 MiB won't go in JSON; name a file");
+                about["value_base64"] = STANDARD.encode(download.next_bytes().await?.unwrap_or_default()).into();
+            }
+            None => copy_download(download, io::stdout()).await?,
         }
         if cluster.json { say(about) } else { Ok(()) }
     }

@@ -4,23 +4,40 @@ use crate::output::{bytes, counted, progress};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use oncekv_client::Error;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, fmt};
 use tokio::task::JoinSet;
 
 const AT_ONCE: usize = 128;
-const BYTES_AT_ONCE: usize = 48 << 20;
+const BYTES_AT_ONCE: u64 = 48 << 20;
 
-#[derive(Clone, Copy, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Totals {
     pub keys: u64,
     pub bytes: u64,
     pub skipped: u64,
+    pub deleted: u64,
+}
+
+impl std::ops::Add for Totals {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            keys: self.keys + other.keys,
+            bytes: self.bytes + other.bytes,
+            skipped: self.skipped + other.skipped,
+            deleted: self.deleted + other.deleted,
+        }
+    }
 }
 
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{} ({})", counted(self.keys, "key"), bytes(self.bytes))?;
+        if self.deleted > 0 {
+            write!(f, " and {}", counted(self.deleted, "delete"))?;
+        }
         if self.skipped > 0 { write!(f, ", and skipped {}", self.skipped) } else { Ok(()) }
     }
 }
@@ -32,14 +49,22 @@ pub struct Meter {
 
 impl Meter {
     pub fn new() -> Self {
-        Self { bar: progress("{spinner} {msg}, {decimal_bytes} at {decimal_bytes_per_sec}"), totals: Totals::default() }
+        Self { bar: progress("{spinner} {decimal_bytes} at {decimal_bytes_per_sec}"), totals: Totals::default() }
     }
 
-    pub fn count(&mut self, size: usize) {
+    /// One with totals of its own, which shows its progress together with this one's.
+    pub fn sibling(&self) -> Self {
+        Self { bar: self.bar.clone(), totals: Totals::default() }
+    }
+
+    pub fn count_deleted(&mut self) {
+        self.totals.deleted += 1;
+    }
+
+    pub fn count(&mut self, size: u64) {
         self.totals.keys += 1;
-        self.totals.bytes += size as u64;
-        self.bar.set_position(self.totals.bytes);
-        self.bar.set_message(counted(self.totals.keys, "key"));
+        self.totals.bytes += size;
+        self.bar.inc(size);
     }
 
     pub fn skip(&mut self, why: impl fmt::Display) {
@@ -56,20 +81,20 @@ pub struct Uploads {
     pub meter: Meter,
     /// Each gives its key, and whether it was stored.
     running: JoinSet<(String, Result<bool, Error>)>,
-    running_sizes: HashMap<String, usize>,
-    running_bytes: usize,
+    running_sizes: HashMap<String, u64>,
+    running_bytes: u64,
 }
 
 impl Uploads {
-    pub fn new() -> Self {
-        Self { meter: Meter::new(), running: JoinSet::new(), running_sizes: HashMap::new(), running_bytes: 0 }
+    pub fn new(meter: Meter) -> Self {
+        Self { meter, running: JoinSet::new(), running_sizes: HashMap::new(), running_bytes: 0 }
     }
 
     /// Waits for room, and starts the put. It fails if an earlier one has. Puts of one key keep their order.
     pub async fn start(
         &mut self,
         key: String,
-        size: usize,
+        size: u64,
         put: impl Future<Output = Result<bool, Error>> + Send + 'static,
     ) -> Result<()> {
         while self.must_wait(&key, size) && self.collect_one().await? {}
@@ -79,7 +104,7 @@ impl Uploads {
         Ok(())
     }
 
-    fn must_wait(&self, key: &str, size: usize) -> bool {
+    fn must_wait(&self, key: &str, size: u64) -> bool {
         self.running.len() >= AT_ONCE
             || self.running_bytes + size > BYTES_AT_ONCE
             || self.running_sizes.contains_key(key)

@@ -44,10 +44,10 @@ impl Options {
             None => Access::open(host.service(), vec![config.http_address().host().into()]),
         };
         let gate = Gate::new(limits(&config), config.dir.clone());
-        let api = Api::new(host.service(), gate.clone(), access.clone());
         let names =
             oncekv_s3::Names { domain: config.s3.domain.clone(), own: Some(config.http_address().host().into()) };
-        let s3 = S3::start(host.service(), gate.clone(), access, names, config.s3.upload_lifetime);
+        let s3 = S3::start(host.service(), gate.clone(), access.clone(), names, config.s3.upload_lifetime);
+        let api = Api::new(host.service(), gate.clone(), access, s3.buckets());
         let counter = api.clone();
         gate.listen(s3_listener, tls.clone(), move |request| {
             let operation = s3.operation(&request);

@@ -77,7 +77,8 @@ fn commands_say_what_is_wrong() {
     cluster.run("get nothing out").fails_with("not found");
     assert!(!cluster.path("out").exists());
     cluster.run("put k missing.txt").fails_with("missing.txt");
-    cluster.pipe(&vec![0; OVER_LIMIT], "put k").fails_with("16 MiB");
+    std::fs::File::create(cluster.path("huge")).unwrap().set_len((1 << 40) + 1).unwrap();
+    cluster.run("put k huge").fails_with("1 TiB");
     cluster.run("put k").fails_with("empty");
     cluster.run("key create --prefix ''").fails_with("empty");
     cluster.run(&format!("put {} /dev/null", "k".repeat(1025))).fails_with("1024");

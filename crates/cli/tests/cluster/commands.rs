@@ -1,9 +1,6 @@
 //! The client commands.
 
-use crate::{
-    harness::{Cluster, awkward_keys},
-    http::kv,
-};
+use crate::harness::Cluster;
 use std::{fs, os::unix::fs::symlink};
 
 #[test]
@@ -54,51 +51,6 @@ fn a_copied_folder_comes_back_and_no_key_escapes() {
         (fs::read_dir(cluster.path("outside")).unwrap().count(), &cluster.read("outside/kept")[..]),
         (1, "kept")
     );
-}
-
-#[test]
-fn a_backup_restores_keys_values_and_attributes() {
-    let (cluster, keys) = (Cluster::start("--nodes 1"), awkward_keys());
-    let (node, headers) = (cluster.node(1), [("Content-Type", "a/b"), ("Oncekv-Attributes", "owner=%C3%A9")]);
-    for key in &keys {
-        node.send("PUT", &kv(key), &headers, key.repeat(300).as_bytes());
-    }
-    assert_eq!(cluster.run("backup '' all.tar --json").json()["keys"], keys.len());
-    cluster.run("rm --all").text();
-    cluster.run("backup '' all.tar").fails_with("--overwrite");
-
-    let archive = fs::read(cluster.path("all.tar")).unwrap();
-    cluster.write("cut.tar", &archive[..archive.len() / 2]);
-    cluster.run("restore cut.tar").fails_with("nothing was restored");
-    assert_eq!(cluster.run("ls").text(), "");
-
-    assert_eq!(cluster.run("restore all.tar --json").json()["keys"], keys.len());
-    for key in &keys {
-        let answer = node.get(&kv(key));
-        assert!(answer.text() == key.repeat(300) && headers.iter().all(|(name, text)| answer.header(name) == *text));
-    }
-    node.put("a/b", "newer");
-    cluster.run("restore all.tar").fails_with("1 key had a value other");
-    assert_eq!(node.get(&kv("a/b")).text(), "newer");
-    cluster.run("restore all.tar --overwrite").text();
-    assert_eq!(node.get(&kv("a/b")).text(), "a/b".repeat(300));
-
-    node.put("copy/b", "newer");
-    let copied =
-        cluster.pipe(&cluster.run("backup a/").out, "restore --prefix a/ --into copy/ --keep-existing --json").json();
-    assert!(copied["keys"] == 2 && copied["skipped"] == 1 && node.get(&kv("copy/b")).text() == "newer");
-}
-
-#[test]
-fn of_two_files_with_one_name_in_an_archive_the_later_is_restored() {
-    let (cluster, mut tar) = (Cluster::start("--nodes 1"), tar::Builder::new(Vec::new()));
-    for value in [vec![b'x'; 8 << 20], b"later".into()] {
-        let mut header = tar::Header::new_gnu();
-        header.set_size(value.len() as u64);
-        tar.append_data(&mut header, "twice", &value[..]).unwrap();
-    }
-    cluster.pipe(&tar.into_inner().unwrap(), "restore --overwrite").text();
-    assert_eq!(cluster.run("get twice").text(), "later");
 }
 
 #[test]

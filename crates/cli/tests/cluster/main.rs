@@ -2,6 +2,7 @@
 
 mod access;
 mod api;
+mod backups;
 mod bad_input;
 mod commands;
 mod crowds;
@@ -13,3 +14,4 @@ mod http;
 mod on_call;
 mod revocation;
 mod scans;
+mod tar_archives;

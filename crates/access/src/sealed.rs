@@ -1,0 +1,35 @@
+//! Access keys in a backup. They are encrypted under the cluster's first admin key, which no backup holds.
+//!
+//! The text is Base64 of a random salt, and then the records' JSON under AES-256-GCM. The cipher's key comes from the
+//! salt and the admin key's secret by HKDF-SHA256, so it is used only once.
+
+use crate::Secret;
+use base64::{Engine, engine::general_purpose::STANDARD};
+use ring::{
+    aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce},
+    hkdf::{HKDF_SHA256, Salt},
+};
+
+const SALT_BYTES: usize = 32;
+const PURPOSE: &[u8] = b"oncekv access keys in a backup";
+
+fn cipher(secret: &Secret, salt: &[u8]) -> (LessSafeKey, Nonce) {
+    let material = Salt::new(HKDF_SHA256, salt).extract(secret.expose().as_bytes());
+    let key = material.expand(&[PURPOSE], &AES_256_GCM).expect("the key is short enough");
+    (LessSafeKey::new(key.into()), Nonce::assume_unique_for_key([0; NONCE_LEN]))
+}
+
+pub fn seal(secret: &Secret, mut plain: Vec<u8>) -> String {
+    let salt: [u8; SALT_BYTES] = rand::random();
+    let (key, nonce) = cipher(secret, &salt);
+    key.seal_in_place_append_tag(nonce, Aad::empty(), &mut plain).expect("the table is short enough");
+    STANDARD.encode([&salt[..], &plain].concat())
+}
+
+/// `None` if it is damaged, or was sealed with another secret.
+pub fn open(secret: &Secret, sealed: &str) -> Option<Vec<u8>> {
+    let mut bytes = STANDARD.decode(sealed).ok()?;
+    let (salt, encrypted) = bytes.split_at_mut_checked(SALT_BYTES)?;
+    let (key, nonce) = cipher(secret, salt);
+    Some(key.open_in_place(nonce, Aad::empty(), encrypted).ok()?.into())
+}

@@ -1,0 +1,223 @@
+//! The backup format: a POSIX tar archive with one file a key.
+//!
+//! | Member | Holds |
+//! |---|---|
+//! | `.oncekv/backup.json` | The [`Header`] |
+//! | A file for each saved key, in key order | The value. Extended attributes hold the rest of [`Saved`] |
+//! | `.oncekv/keys.jsonl.zst` | The listing |
+//! | `.oncekv/summary.json` | The [`Summary`], with a checksum of all the checksums before it |
+//!
+//! Each member has a checksum among its extended attributes. That of a member too large to hold in memory is known
+//! only afterwards, so it is in an empty member that follows, `.oncekv/checksum`.
+//!
+//! Format 1 has only the keys' files, with no versions, and the last one's `count` says how many there are.
+
+mod paths;
+mod read;
+mod write;
+
+pub use read::{Reader, begins_as_ours, is_ours};
+pub use write::Writer;
+
+use crate::data::transfer::Totals;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use oncekv_api::{Registries, encode, encode_pairs};
+use oncekv_types::{Attributes, MAX_VALUE_BYTES, checksum};
+use serde::{Deserialize, Serialize};
+use std::{fmt, io::Read};
+
+pub const FORMAT: u32 = 2;
+/// Begins the names of our extended attributes.
+const FIELD: &str = "user.oncekv.";
+const HEADER: &str = ".oncekv/backup.json";
+const LISTING: &str = ".oncekv/keys.jsonl.zst";
+const SUMMARY: &str = ".oncekv/summary.json";
+const LATE_CHECKSUM: &str = ".oncekv/checksum";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    pub format: u32,
+    pub id: String,
+    /// The id of the backup before, if this one holds only the changes since.
+    pub since: Option<String>,
+    pub prefix: String,
+    /// Only in a backup of the whole cluster.
+    pub registries: Option<Registries>,
+}
+
+impl Header {
+    pub fn check_format(&self) -> Result<()> {
+        ensure!(self.format == FORMAT, "it has format {}, which needs a later release of oncekv", self.format);
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    #[serde(flatten)]
+    pub totals: Totals,
+    /// The points in time that it stands for lie between these two, by the clocks of the machines that saved it.
+    pub from: String,
+    pub to: String,
+}
+
+impl Summary {
+    /// Of a backup that is made of both.
+    pub fn and(self, other: Self) -> Self {
+        Self { totals: self.totals + other.totals, from: self.from.min(other.from), to: self.to.max(other.to) }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}, as of between {} and {}", self.totals, self.from, self.to)
+    }
+}
+
+/// How an archive ends.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    #[serde(flatten)]
+    pub summary: Summary,
+    pub checksum: String,
+}
+
+/// All that is kept of a key, but its value.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Saved {
+    pub key: String,
+    /// Empty unless it comes from an archive of format 2.
+    pub version: String,
+    pub attributes: Attributes,
+    pub modified_unix_ms: u64,
+}
+
+impl Saved {
+    fn checksum(&self, value_checksum: u64) -> String {
+        let mut about = format!("{}?{}#{value_checksum:x}", encode(&self.key), encode_pairs(&self.attributes));
+        if !self.version.is_empty() {
+            about += &format!("#{}#{}", self.version, self.modified_unix_ms);
+        }
+        format!("{:016x}", checksum(about.as_bytes()))
+    }
+}
+
+/// The checksum of some checksums, and one more.
+fn chained(earlier: &str, next: &str) -> String {
+    format!("{:016x}", checksum([earlier, next].concat().as_bytes()))
+}
+
+pub enum Value<'a> {
+    Whole(Bytes),
+    /// `source` fails, rather than give the last bytes of a value that is damaged or cut short.
+    Streamed {
+        size: u64,
+        source: &'a mut dyn Read,
+    },
+}
+
+impl<'a> Value<'a> {
+    /// Reads it now, unless it is too large for that.
+    pub fn read(source: &'a mut dyn Read, size: u64) -> Result<Self> {
+        if size > MAX_VALUE_BYTES as u64 {
+            return Ok(Self::Streamed { size, source });
+        }
+        let mut bytes = vec![0; size as usize];
+        source.read_exact(&mut bytes)?;
+        Ok(Self::Whole(bytes.into()))
+    }
+
+    pub fn size(&self) -> u64 {
+        match self {
+            Self::Whole(bytes) => bytes.len() as u64,
+            Self::Streamed { size, .. } => *size,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{
+        super::members::{Input, Members},
+        *,
+    };
+    use std::io::Cursor;
+
+    type Contents = Vec<(Saved, Vec<u8>)>;
+
+    fn write(contents: &Contents) -> Vec<u8> {
+        let header = Header { format: FORMAT, id: "id".into(), since: None, prefix: "".into(), registries: None };
+        let mut archive = Vec::new();
+        let mut writer = Writer::new(&mut archive, &header).unwrap();
+        for (saved, value) in contents {
+            writer.add(saved, Value::read(&mut &value[..], value.len() as u64).unwrap()).unwrap();
+        }
+        writer.finish(super::super::listing::Writer::new().unwrap(), Summary::default()).unwrap();
+        archive
+    }
+
+    /// What was handed over whole, and whether the archive passed.
+    fn read(archive: &[u8]) -> (Contents, bool) {
+        let mut contents = Vec::new();
+        let keep = |saved, value: Value| {
+            let mut bytes = vec![0; value.size() as usize];
+            match value {
+                Value::Whole(whole) => bytes = whole.into(),
+                Value::Streamed { source, .. } => source.read_exact(&mut bytes)?,
+            }
+            contents.push((saved, bytes));
+            Ok(())
+        };
+        let reader = Input::from_stream(Cursor::new(archive.to_vec())).and_then(|it| Reader::new(Members::new(it)));
+        let passed = reader.and_then(|reader| reader.each_value(keep)).is_ok();
+        (contents, passed)
+    }
+
+    fn sample() -> Contents {
+        let saved = |key: &str| {
+            let attributes = [("note".into(), format!("&=\n{key}"))].into();
+            (
+                Saved { key: key.into(), version: "v1.2".into(), attributes, modified_unix_ms: 7001 },
+                key.repeat(9).into(),
+            )
+        };
+        ["../up", ".oncekv/summary.json", "a", "a/", "line\nbreak\0", &"é".repeat(64)].map(saved).into()
+    }
+
+    #[test]
+    fn awkward_keys_come_back_and_two_archives_in_a_row_never_pass() {
+        assert_eq!(read(&write(&sample())), (sample(), true));
+        assert_eq!(read(&write(&vec![])), (vec![], true));
+        assert!(!read(&write(&sample()).repeat(2)).1);
+    }
+
+    #[test]
+    fn a_cut_or_a_flipped_bit_never_passes_as_other_data() {
+        let (all, archive) = (sample(), write(&sample()));
+        for at in 0..archive.len() {
+            let mut flipped = archive.clone();
+            flipped[at] ^= 1;
+            let (contents, passed) = read(&flipped);
+            assert!(if passed { contents == all } else { all.starts_with(&contents) }, "damage at {at} went unseen");
+            assert!(!read(&archive[..at]).1, "a cut at {at} went unseen");
+        }
+    }
+
+    #[test]
+    fn a_missing_member_shows() {
+        let (all, one_less) = (write(&sample()), write(&sample()[1..].to_vec()));
+        let summary_bytes = 6 * 512;
+        let spliced = [&one_less[..one_less.len() - summary_bytes], &all[all.len() - summary_bytes..]].concat();
+        assert_eq!(read(&spliced), (sample()[1..].to_vec(), false));
+    }
+
+    #[test]
+    fn a_damaged_large_value_is_never_handed_over_whole() {
+        let large = vec![(sample()[0].0.clone(), vec![7; MAX_VALUE_BYTES + 1])];
+        let mut archive = write(&large);
+        assert!(read(&archive) == (large, true));
+        archive[1 << 20] ^= 1;
+        assert!(read(&archive) == (vec![], false));
+    }
+}

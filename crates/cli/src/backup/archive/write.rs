@@ -1,0 +1,114 @@
+//! Writes an archive. One that is not finished has no end mark, so no program takes it for whole.
+
+use super::{
+    super::{listing, spool::Spool},
+    Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, SUMMARY, Saved, Summary, Value, chained,
+    paths::Paths,
+};
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use oncekv_api::{encode, encode_pairs};
+use oncekv_types::checksum;
+use std::{
+    io::{self, Read, Write},
+    mem::ManuallyDrop,
+    time::SystemTime,
+};
+use tar::Builder;
+use tar_core::HEADER_SIZE;
+
+/// What fits in a plain header. The whole path goes in the extended one.
+const SHORT_PATH_BYTES: usize = 100;
+/// From here on, a size needs the extended header too.
+const LONG_SIZE_BYTES: u64 = 8 << 30;
+
+pub struct Writer<'a> {
+    /// Dropping it would write the end mark.
+    tar: ManuallyDrop<Builder<&'a mut dyn Write>>,
+    paths: Paths,
+    checksum: String,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(out: &'a mut dyn Write, header: &Header) -> Result<Self> {
+        let mut writer =
+            Self { tar: ManuallyDrop::new(Builder::new(out)), paths: Paths::default(), checksum: "".into() };
+        writer.append(HEADER, &Saved::default(), Value::Whole(serde_json::to_vec(header)?.into()))?;
+        Ok(writer)
+    }
+
+    /// Keys must come in order.
+    pub fn add(&mut self, saved: &Saved, value: Value) -> Result<()> {
+        let path = self.paths.of(&saved.key);
+        self.append(&path, saved, value)
+    }
+
+    /// Gives the listing back, as it is in the archive.
+    pub fn finish(mut self, listing: listing::Writer, summary: Summary) -> Result<(Ending, Spool)> {
+        let listing = listing.finish()?;
+        let (size, mut file) = (listing.open()?.metadata()?.len(), listing.open()?);
+        self.append(LISTING, &Saved::default(), Value::read(&mut file, size)?)?;
+        let ending = Ending { summary, checksum: self.checksum.clone() };
+        self.append(SUMMARY, &Saved::default(), Value::Whole(serde_json::to_vec(&ending)?.into()))?;
+        ManuallyDrop::into_inner(self.tar).into_inner()?.flush()?;
+        Ok((ending, listing))
+    }
+
+    fn append(&mut self, path: &str, saved: &Saved, value: Value) -> Result<()> {
+        let sum = match value {
+            Value::Whole(bytes) => self.append_whole(path, saved, &bytes, saved.checksum(checksum(&bytes)))?,
+            Value::Streamed { size, source } => {
+                let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+                self.begin(path, saved, size, "")?;
+                let mut buffer = vec![0; super::super::members::BUFFER_BYTES];
+                let mut source = source.take(size);
+                while let count @ 1.. = source.read(&mut buffer)? {
+                    digest.update(&buffer[..count]);
+                    self.tar.get_mut().write_all(&buffer[..count])?;
+                }
+                ensure!(source.limit() == 0, "{:?} is shorter than its size", saved.key);
+                self.pad(size)?;
+                self.append_whole(LATE_CHECKSUM, &Saved::default(), &Bytes::new(), saved.checksum(digest.finalize()))?
+            }
+        };
+        self.checksum = chained(&self.checksum, &sum);
+        Ok(())
+    }
+
+    fn append_whole(&mut self, path: &str, saved: &Saved, bytes: &[u8], sum: String) -> io::Result<String> {
+        self.begin(path, saved, bytes.len() as u64, &sum)?;
+        self.tar.get_mut().write_all(bytes)?;
+        self.pad(bytes.len() as u64).map(|()| sum)
+    }
+
+    fn begin(&mut self, path: &str, saved: &Saved, size: u64, sum: &str) -> io::Result<()> {
+        let is_key = !saved.key.is_empty();
+        let fields = [
+            ("checksum", sum.into()),
+            ("key", encode(&saved.key)),
+            ("version", saved.version.clone()),
+            ("modified", if is_key { saved.modified_unix_ms.to_string() } else { "".into() }),
+            ("attributes", encode_pairs(&saved.attributes)),
+        ];
+        let fields = fields.into_iter().filter(|(_, text)| !text.is_empty());
+        let mut records: Vec<_> = fields.map(|(name, text)| (format!("SCHILY.xattr.{FIELD}{name}"), text)).collect();
+        records.push(("path".into(), path.into()));
+        records.extend((size >= LONG_SIZE_BYTES).then(|| ("size".into(), size.to_string())));
+        self.tar.append_pax_extensions(records.iter().map(|(name, text)| (&name[..], text.as_bytes())))?;
+        let (mut header, short) = (tar::Header::new_ustar(), &path[..path.floor_char_boundary(SHORT_PATH_BYTES)]);
+        header.as_old_mut().name[..short.len()].copy_from_slice(short.as_bytes());
+        header.set_size(size);
+        let now_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        header.set_mtime(if is_key { saved.modified_unix_ms / 1000 } else { now_s() });
+        header.set_mode(0o644);
+        header.set_uid(0);
+        header.set_gid(0);
+        header.set_cksum();
+        self.tar.get_mut().write_all(header.as_bytes())
+    }
+
+    fn pad(&mut self, size: u64) -> io::Result<()> {
+        self.tar.get_mut().write_all(&[0; HEADER_SIZE][..(size.next_multiple_of(HEADER_SIZE as u64) - size) as usize])
+    }
+}

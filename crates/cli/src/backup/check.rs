@@ -1,0 +1,71 @@
+//! `check-backup`. It reads every byte that `restore` would, and needs no cluster.
+
+use super::{archive::Summary, chain::Chain, for_each, restore::check_storable, run_blocking};
+use crate::{
+    data::transfer::{Meter, Totals},
+    output::say,
+};
+use anyhow::Result;
+use itertools::Itertools;
+use serde_json::json;
+use std::path::PathBuf;
+
+const JOBS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A backup, and any that follow it, in order: files, folders, `s3://BUCKET/PATH`, or `-` for standard input
+    #[arg(value_name = "BACKUP", required = true)]
+    backups: Vec<PathBuf>,
+}
+
+/// What one archive holds.
+pub struct Checked {
+    backup: usize,
+    summary: Option<Summary>,
+    /// What counts at the end of the chain.
+    totals: Totals,
+}
+
+/// Checks the archives that may hold keys with `prefix`, and has `judge` look at each key and its value's size.
+pub fn check(chain: &Chain, prefix: &str, judge: impl Fn(&str, u64) -> Result<()> + Sync) -> Result<Vec<Checked>> {
+    let all = Meter::new();
+    for_each(JOBS, &chain.places(prefix), |&place| {
+        let mut meter = all.sibling();
+        let summary = chain.each_value(place, |saved, value| {
+            meter.count(value.size());
+            judge(&saved.key, value.size())
+        })?;
+        chain.each_deleted(place, |_| Ok(()))?;
+        Ok(Checked { backup: place.backup, summary, totals: meter.finish() })
+    })
+}
+
+impl Options {
+    pub async fn run(self, json: bool) -> Result<()> {
+        run_blocking(move || {
+            let chain = Chain::open(&self.backups)?;
+            let checked = check(&chain, "", check_storable)?;
+            let totals: Totals = checked.iter().fold(Totals::default(), |sum, it| sum + it.totals);
+            let mut summaries = checked.into_iter().filter_map(|it| Some((it.backup, it.summary?))).into_group_map();
+            let summary = |number| summaries.remove(&number).and_then(|all| all.into_iter().reduce(Summary::and));
+            let backups: Vec<_> = chain.backups().iter().map(|it| &it.name).zip((0..).map(summary)).collect();
+            let restorable = chain.begins_with_full_backup();
+            if json {
+                let backups: Vec<_> =
+                    backups.iter().map(|(name, summary)| json!({ "name": name, "summary": summary })).collect();
+                return say(
+                    json!({ "keys": totals.keys, "bytes": totals.bytes, "full": restorable, "backups": backups }),
+                );
+            }
+            for (name, summary) in backups {
+                summary.map_or(Ok(()), |summary| say(format_args!("{name}: {summary}")))?;
+            }
+            match restorable {
+                true => say(format_args!("OK: a restore would give {totals}")),
+                false => say("OK, but these are only changes: a restore needs the backups before them too"),
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,183 @@
+//! `backup`. Whatever its kind, a backup that has not been finished is never taken for one that has.
+
+use super::{
+    archive::{FORMAT, Header, Summary},
+    members::BUFFER_BYTES,
+    parts::{LOOK_EVERY, MANIFEST, Manifest, PLAN, Worker},
+    plan::Plan,
+    repository::Repository,
+    run_blocking,
+    save::{Job, Span},
+    source::{Backup, Use},
+    wait,
+};
+use crate::{
+    connect::Cluster,
+    data::transfer::Meter,
+    output::{counted, warn},
+};
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use oncekv_api::Registries;
+use oncekv_client::{Client, Method};
+use std::{
+    fs::File,
+    io::{self, BufWriter, IsTerminal},
+    num::NonZeroUsize,
+    path::{self, PathBuf},
+    time::Duration,
+};
+
+const SYNC_EVERY: Duration = Duration::from_millis(100);
+/// By default one part is read from each node at a time, up to this many for a machine.
+const MOST_JOBS: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Only the keys that begin with this; '' for the whole cluster, with its buckets and access keys
+    prefix: String,
+    /// The tar archive to write, or `-` for standard output. `FOLDER/` or `s3://BUCKET/PATH` gets a backup in parts
+    #[arg(default_value = "-")]
+    file: PathBuf,
+    /// Hold only what has changed since this backup
+    #[arg(long, value_name = "EARLIER")]
+    since: Option<PathBuf>,
+    /// Replace the file if it is there
+    #[arg(long)]
+    overwrite: bool,
+    /// Help with a backup in parts that another machine begins: wait for its plan, and succeed once it is finished
+    #[arg(long)]
+    join: bool,
+    /// Parts to save at a time [default: one for each node, up to 16]
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+    /// The most that a part holds, unless one value is larger
+    #[arg(long, default_value = "4GiB", value_name = "SIZE")]
+    part_size: ByteSize,
+}
+
+impl Options {
+    pub async fn run(self, cluster: &Cluster) -> Result<()> {
+        let (cluster, name) = (cluster.clone(), self.file.display().to_string());
+        if Repository::is_at(&self.file) {
+            return run_blocking(move || self.write_parts(&cluster).context(name)).await;
+        }
+        ensure!(!self.join, "--join is for a backup in parts, to `FOLDER/` or `s3://BUCKET/PATH`");
+        if self.file.as_os_str() != "-" {
+            return self.write_file(cluster).await;
+        }
+        ensure!(!io::stdout().is_terminal(), "name a file for the archive, or pipe it somewhere");
+        run_blocking(move || {
+            // Standard output's own buffer would look for line ends.
+            let out = File::from(std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned()?);
+            let summary = self.write_archive(&cluster.client, out)?;
+            warn(if cluster.json { serde_json::to_string(&summary)? } else { format!("Saved {summary}") });
+            Ok(())
+        })
+        .await
+    }
+
+    fn job(&self, client: &Client) -> Result<Job> {
+        let earlier = self.since.as_deref().map(|location| Backup::open(location, Use::Listing)).transpose()?;
+        let before = earlier.as_ref().and_then(|earlier| earlier.header.as_ref());
+        if let Some(Header { prefix, .. }) = before {
+            ensure!(
+                *prefix == self.prefix,
+                "--since names a backup of the prefix {prefix:?}, not of {:?}",
+                self.prefix
+            );
+        }
+        let (id, since) = (format!("{:032x}", rand::random::<u128>()), before.map(|header| header.id.clone()));
+        let header = Header { format: FORMAT, id, since, prefix: self.prefix.clone(), registries: None };
+        wait(client.load_routes(&self.prefix))?;
+        Ok(Job { client: client.clone(), header, earlier, meter: Meter::new() })
+    }
+
+    fn registries(&self, client: &Client) -> Result<Option<Registries>> {
+        let read = || wait(client.call_json(Method::GET, "/v1/registries", None::<&()>));
+        self.prefix.is_empty().then(read).transpose().context("can't read the buckets and access keys")
+    }
+
+    fn write_archive(&self, client: &Client, out: File) -> Result<Summary> {
+        let mut job = self.job(client)?;
+        job.header.registries = self.registries(client)?;
+        Ok(job.save(&Span::default(), &mut BufWriter::with_capacity(BUFFER_BYTES, out))?.0.summary)
+    }
+
+    async fn write_file(self, cluster: Cluster) -> Result<()> {
+        let (path, overwrite) = (self.file.clone(), self.overwrite);
+        let (folder, name) = (path::absolute(&path)?.with_file_name(""), path.display());
+        ensure!(path.is_file() || !path.exists(), "{name} is not a regular file; use `-` for a stream");
+        // It may be the only copy of keys that have since been deleted.
+        ensure!(overwrite || !path.exists(), "{name} is there already; --overwrite replaces it");
+        let own = path.canonicalize().ok();
+        let is_own_base = own.is_some() && own == self.since.as_ref().and_then(|earlier| earlier.canonicalize().ok());
+        ensure!(!is_own_base, "{name} can't be replaced by the changes since itself");
+        let partial = tempfile::NamedTempFile::new_in(&folder).with_context(|| format!("can't write {name}"))?;
+        let (client, out) = (cluster.client.clone(), partial.as_file().try_clone()?);
+        let summary = tokio::select! {
+            summary = run_blocking(move || self.write_archive(&client, out)) => summary,
+            failed = sync_meanwhile(partial.reopen()?) => Err(failed.into()),
+        }
+        .with_context(|| format!("{name} was not written"))?;
+        partial.as_file().sync_all()?;
+        if overwrite { partial.persist(&path) } else { partial.persist_noclobber(&path) }?;
+        File::open(folder)?.sync_all()?;
+        cluster.report(&summary, format_args!("Saved {summary}, to {name}"))
+    }
+
+    fn write_parts(&self, cluster: &Cluster) -> Result<()> {
+        ensure!(!self.overwrite, "--overwrite replaces only a file; delete the old backup, or name another folder");
+        let mut job = self.job(&cluster.client)?;
+        let by_default = || wait(cluster.client.status()).map(|status| status.nodes.len().clamp(1, MOST_JOBS));
+        let jobs = self.jobs.map_or_else(by_default, |jobs| Ok(jobs.get()))?;
+        let repository = Repository::create(&self.file)?;
+        let plan = self.plan(&repository, &job, jobs)?;
+        plan.header.check_format()?;
+        let is_same = plan.header.prefix == job.header.prefix && plan.header.since == job.header.since;
+        ensure!(is_same, "it holds a backup that was begun with another prefix or another --since");
+        job.header = plan.header.clone();
+        let manifest =
+            Worker { repository: &repository, plan: &plan, job: &job, jobs }.run(|| self.registries(&job.client))?;
+        drop(job);
+        let (summary, parts) = (manifest.summary(), counted(manifest.parts.len() as u64, "part"));
+        cluster.report(&summary, format_args!("Saved {summary}, in {parts} to {}", self.file.display()))
+    }
+
+    /// The plan that is there, or a new one.
+    fn plan(&self, repository: &Repository, job: &Job, jobs: usize) -> Result<Plan> {
+        // Or a nightly job that always names one folder would seem to succeed.
+        let is_refused = !self.join && repository.read_json::<Manifest>(MANIFEST)?.is_some();
+        ensure!(!is_refused, "it holds a finished backup already; name another folder");
+        loop {
+            if let Some(plan) = repository.read_json(PLAN)? {
+                return Ok(plan);
+            }
+            if self.join {
+                std::thread::sleep(LOOK_EVERY);
+                continue;
+            }
+            match repository.list()? {
+                files if files.contains_key(PLAN) => continue,
+                files if !files.is_empty() => {
+                    bail!("it holds other files; a backup in parts needs a folder of its own")
+                }
+                _ => repository
+                    .create_json(PLAN, &Plan::new(&job.client, job.header.clone(), self.part_size.0, jobs)?)?,
+            };
+        }
+    }
+}
+
+/// Keeps the disk busy while the archive is written, so that little is left for the end. It returns only to fail.
+///
+/// `file` must be opened apart from the writer's, since Linux reports a failed sync once to each opening.
+async fn sync_meanwhile(file: File) -> io::Error {
+    let file = tokio::fs::File::from_std(file);
+    loop {
+        tokio::time::sleep(SYNC_EVERY).await;
+        if let Err(error) = file.sync_data().await {
+            return error;
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! What a backup knows of every key in its span: the version that it stands for, or that the key has been deleted
+//! since the backup before. It is JSON lines in key order, compressed with zstd.
+
+use super::spool::Spool;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::File,
+    io::{BufRead, BufReader, BufWriter, Read, Write},
+};
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Line {
+    pub key: String,
+    /// `None` if it has been deleted.
+    pub version: Option<String>,
+}
+
+pub struct Writer(BufWriter<zstd::Encoder<'static, File>>);
+
+impl Writer {
+    pub fn new() -> Result<Self> {
+        let mut encoder = zstd::Encoder::new(tempfile::tempfile().context("can't make a temporary file")?, 1)?;
+        encoder.include_checksum(true)?;
+        Ok(Self(BufWriter::new(encoder)))
+    }
+
+    pub fn add(&mut self, line: &Line) -> Result<()> {
+        serde_json::to_writer(&mut self.0, line)?;
+        Ok(self.0.write_all(b"\n")?)
+    }
+
+    pub fn finish(self) -> Result<Spool> {
+        Ok(Spool::new(self.0.into_inner().map_err(|error| error.into_error())?.finish()?))
+    }
+}
+
+pub fn lines(compressed: impl Read) -> Result<impl Iterator<Item = Result<Line>>> {
+    let lines = BufReader::new(zstd::Decoder::new(compressed)?).lines();
+    Ok(lines.map(|line| Ok(serde_json::from_str(&line.context("a backup's list of keys is damaged")?)?)))
+}
+
+/// Walks along the keys that have a value, beside other keys that come in order.
+pub struct Walk<'a> {
+    lines: Box<dyn Iterator<Item = Result<Line>> + 'a>,
+    next: Option<Line>,
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(lines: impl Iterator<Item = Result<Line>> + 'a) -> Result<Self> {
+        let mut lines = Box::new(lines.filter(|line| !matches!(line, Ok(Line { version: None, .. }))));
+        Ok(Self { next: lines.next().transpose()?, lines })
+    }
+
+    fn take_if(&mut self, wanted: impl FnOnce(&str) -> bool) -> Result<Option<Line>> {
+        let taken = self.next.take_if(|line| wanted(&line.key));
+        if taken.is_some() {
+            self.next = self.lines.next().transpose()?;
+        }
+        Ok(taken)
+    }
+
+    pub fn is_next(&self, key: &str, version: &str) -> bool {
+        self.next.as_ref().is_some_and(|line| line.key == key && line.version.as_deref() == Some(version))
+    }
+
+    /// The next key, if it comes before `key`. With no `key`, any does.
+    pub fn next_before(&mut self, key: Option<&str>) -> Result<Option<String>> {
+        Ok(self.take_if(|next| key.is_none_or(|key| next < key))?.map(|line| line.key))
+    }
+
+    /// Moves past `key`.
+    pub fn version_of(&mut self, key: &str) -> Result<Option<String>> {
+        while self.next_before(Some(key))?.is_some() {}
+        Ok(self.take_if(|next| next == key)?.and_then(|line| line.version))
+    }
+}

@@ -1,0 +1,215 @@
+//! Saves a plan's parts into a repository, beside any other machines that do the same.
+//!
+//! | File | Meaning |
+//! |---|---|
+//! | `plan.json` | The backup has begun |
+//! | `work/N.claim-G` | Someone is saving part N, and touches this file meanwhile. Whoever takes over makes the next G |
+//! | `parts/N-ATTEMPT.tar`, `.keys` | An archive, and a copy of its listing |
+//! | `work/N.json` | Part N is saved, in that attempt's files |
+//! | `backup.json` | The backup is finished. It names every part, and all other files can go |
+//!
+//! Invariant: each JSON file is created once, after all that it names. Claims only spare work: if two machines save
+//! one part, the first to say so counts.
+
+use super::{
+    archive::{Ending, Header, Summary},
+    in_parallel,
+    plan::Plan,
+    repository::Repository,
+    retrying,
+    save::{Job, Span},
+};
+use anyhow::{Context, Result};
+use oncekv_api::Registries;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    io,
+    sync::{Mutex, mpsc},
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+use tokio::runtime::Handle;
+
+pub const PLAN: &str = "plan.json";
+pub const MANIFEST: &str = "backup.json";
+const TOUCH_EVERY: Duration = Duration::from_secs(2);
+/// A claim lapses once we have seen it untouched for this long, by our own clock.
+const LAPSE_AFTER: Duration = Duration::from_secs(8);
+pub const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub header: Header,
+    pub parts: Vec<Part>,
+}
+
+impl Manifest {
+    pub fn summary(&self) -> Summary {
+        self.parts.iter().map(|part| part.ending.summary.clone()).reduce(Summary::and).unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Part {
+    #[serde(flatten)]
+    pub span: Span,
+    name: String,
+    #[serde(flatten)]
+    pub ending: Ending,
+    pub listing_checksum: String,
+}
+
+impl Part {
+    pub fn archive(&self) -> String {
+        format!("{}.tar", self.name)
+    }
+
+    pub fn listing(&self) -> String {
+        format!("{}.keys", self.name)
+    }
+}
+
+pub fn listing_checksum(listing: &[u8]) -> String {
+    format!("{:016x}", oncekv_types::checksum(listing))
+}
+
+fn saved_name(number: usize) -> String {
+    format!("work/{number:06}.json")
+}
+
+/// A part that we may try to claim, under this name.
+struct Offer {
+    number: usize,
+    claim: String,
+}
+
+/// Hands out the parts of the node that we are reading least from, so that all disks work.
+struct Queues(Mutex<HashMap<String, (usize, Vec<Offer>)>>);
+
+impl Queues {
+    fn take(&self) -> Option<Offer> {
+        let mut nodes = self.0.lock().expect("nothing panics under this lock");
+        let waiting = nodes.values_mut().filter(|(_, offers)| !offers.is_empty());
+        let (running, offers) = waiting.min_by_key(|(running, offers)| (*running, usize::MAX - offers.len()))?;
+        *running += 1;
+        offers.pop()
+    }
+
+    fn release(&self, node: &str) {
+        self.0.lock().expect("nothing panics under this lock").entry(node.into()).and_modify(|it| it.0 -= 1);
+    }
+}
+
+pub struct Worker<'a> {
+    pub repository: &'a Repository,
+    pub plan: &'a Plan,
+    pub job: &'a Job,
+    pub jobs: usize,
+}
+
+impl Worker<'_> {
+    /// Returns once every part is saved, by whichever machine.
+    pub fn run(&self, registries: impl Fn() -> Result<Option<Registries>>) -> Result<Manifest> {
+        let mut first_seen = HashMap::new();
+        let manifest = loop {
+            let files = self.repository.list()?;
+            if let Some(manifest) = self.repository.read_json(MANIFEST)? {
+                break manifest;
+            }
+            let mut unsaved = (0..self.plan.parts.len()).filter(|&it| !files.contains_key(&saved_name(it))).peekable();
+            if unsaved.peek().is_none() {
+                self.finish(&registries)?;
+                continue;
+            }
+            let offers: Vec<_> = unsaved.filter_map(|number| offer(number, &files, &mut first_seen)).collect();
+            if offers.is_empty() {
+                thread::sleep(LOOK_EVERY);
+            }
+            // The machine that finishes deletes what others still write.
+            if let Err(error) = self.save_all(offers) {
+                break self.repository.read_json(MANIFEST).ok().flatten().ok_or(error)?;
+            }
+        };
+        self.tidy(&manifest)?;
+        Ok(manifest)
+    }
+
+    fn save_all(&self, mut offers: Vec<Offer>) -> Result<()> {
+        offers.shuffle(&mut rand::rng());
+        let (node, mut nodes) = (|offer: &Offer| &self.plan.parts[offer.number].node, HashMap::<_, (_, Vec<_>)>::new());
+        offers.into_iter().for_each(|offer| nodes.entry(node(&offer).clone()).or_default().1.push(offer));
+        let queues = Queues(Mutex::new(nodes));
+        let work = |offer: Offer| {
+            if self.repository.create_json(&offer.claim, &())? {
+                let saved = self.holding(&offer.claim, || retrying(|| self.save(offer.number)));
+                // So that nobody has to wait for it to lapse.
+                saved.inspect_err(|_| drop(self.repository.delete(&offer.claim)))?;
+            }
+            queues.release(node(&offer));
+            Ok(())
+        };
+        in_parallel(self.jobs, || queues.take(), work).map(drop)
+    }
+
+    fn holding<T>(&self, claim: &str, work: impl FnOnce() -> T) -> T {
+        let ((working, ended), runtime) = (mpsc::channel::<()>(), Handle::current());
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                let _entered = runtime.enter();
+                while ended.recv_timeout(TOUCH_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                    let _at_worst_it_is_saved_twice = self.repository.touch(claim);
+                }
+            });
+            let _working = working;
+            work()
+        })
+    }
+
+    fn save(&self, number: usize) -> Result<()> {
+        let (span, name) = (&self.plan.parts[number].span, format!("parts/{number:06}-{:08x}", rand::random::<u32>()));
+        let (ending, listing) = self.repository.write(&format!("{name}.tar"), |out| self.job.save(span, out))?;
+        let listing = std::fs::read(listing.path())?;
+        let part = Part { span: span.clone(), name, ending, listing_checksum: listing_checksum(&listing) };
+        self.repository.write(&part.listing(), |out| Ok(io::copy(&mut &listing[..], out)?))?;
+        self.repository.create_json(&saved_name(number), &part).map(drop)
+    }
+
+    fn finish(&self, registries: impl Fn() -> Result<Option<Registries>>) -> Result<()> {
+        let numbers: Vec<_> = (0..self.plan.parts.len()).collect();
+        let parts = super::for_each(self.jobs, &numbers, |&it| Ok((it, self.repository.read_json(&saved_name(it))?)))?;
+        // One is missing only if another machine has finished meanwhile.
+        if let Some(parts) = BTreeMap::from_iter(parts).into_values().collect() {
+            let header = Header { registries: registries()?, ..self.plan.header.clone() };
+            self.repository.create_json(MANIFEST, &Manifest { header, parts })?;
+        }
+        Ok(())
+    }
+
+    fn tidy(&self, manifest: &Manifest) -> Result<()> {
+        let needed: HashSet<_> = manifest.parts.iter().flat_map(|part| [part.archive(), part.listing()]).collect();
+        let is_spare =
+            |name: &String| name.starts_with("work/") || (name.starts_with("parts/") && !needed.contains(name));
+        let spare: Vec<_> = self.repository.list()?.into_keys().filter(is_spare).collect();
+        self.repository.delete_unfinished("parts");
+        super::for_each(self.jobs, &spare, |name| self.repository.delete(name))
+            .context("can't delete spare files")
+            .map(drop)
+    }
+}
+
+/// `None` while someone holds the part. `first_seen` has when we first saw each claim with each of its times.
+fn offer(
+    number: usize,
+    files: &BTreeMap<String, SystemTime>,
+    first_seen: &mut HashMap<(String, SystemTime), Instant>,
+) -> Option<Offer> {
+    let claim = |generation: u32| format!("work/{number:06}.claim-{generation}");
+    let next = (0..).find(|&generation| !files.contains_key(&claim(generation))).expect("files are not endless");
+    let is_held = next.checked_sub(1).map(claim).is_some_and(|latest| {
+        let touched = files[&latest];
+        first_seen.entry((latest, touched)).or_insert_with(Instant::now).elapsed() < LAPSE_AFTER
+    });
+    (!is_held).then(|| Offer { number, claim: claim(next) })
+}

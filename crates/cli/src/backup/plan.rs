@@ -1,0 +1,65 @@
+//! Cuts a backup into parts. Each lies within one range, so that it is read from one node's own disk.
+
+use super::{archive::Header, for_each, retrying, save::Span, wait};
+use anyhow::Result;
+use oncekv_api::{RouteHints, encode, unescape};
+use oncekv_client::{Client, Entry, Method};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    pub header: Header,
+    /// In key order, with no gaps.
+    pub parts: Vec<Planned>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Planned {
+    #[serde(flatten)]
+    pub span: Span,
+    /// Who led its range when the plan was made. It serves only to spread the work.
+    pub node: String,
+}
+
+impl Plan {
+    pub fn new(client: &Client, header: Header, part_bytes: u64, jobs: usize) -> Result<Self> {
+        let cut = |range: &Planned| retrying(|| cut(client, &header.prefix, range, part_bytes));
+        let starts = for_each(jobs, &ranges(client, &header.prefix)?, cut)?;
+        Ok(Self { parts: spans(starts.into_iter().flatten().collect()), header })
+    }
+}
+
+/// From each start, and its node, to the next.
+fn spans(starts: BTreeMap<String, String>) -> Vec<Planned> {
+    let ends: Vec<_> = starts.keys().skip(1).cloned().chain([String::new()]).collect();
+    starts.into_iter().zip(ends).map(|((start, node), end)| Planned { span: Span { start, end }, node }).collect()
+}
+
+fn ranges(client: &Client, prefix: &str) -> Result<Vec<Planned>> {
+    let path = format!("/v1/routes?prefix={}", encode(prefix));
+    let hints: RouteHints = wait(client.call_json(Method::GET, &path, None::<&()>))?;
+    let mut starts = BTreeMap::from([(String::new(), String::new())]);
+    for route in hints.routes {
+        // A range may begin in the middle of a character, and a scan can't.
+        let start = unescape(&route.start)?.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_string();
+        starts.insert(if *start > *prefix { start } else { String::new() }, route.leader.unwrap_or_default());
+    }
+    Ok(spans(starts))
+}
+
+/// A range's own size doesn't count its large objects, so its keys are listed.
+fn cut(client: &Client, prefix: &str, range: &Planned, part_bytes: u64) -> Result<Vec<(String, String)>> {
+    wait(async {
+        let (mut starts, mut bytes) = (vec![(range.span.start.clone(), range.node.clone())], 0);
+        let mut scanner = range.span.scan(client, prefix).await?;
+        while let Some(Entry::Key(record, _)) = scanner.next().await? {
+            if bytes > 0 && bytes + record.size > part_bytes {
+                starts.push((record.key, range.node.clone()));
+                bytes = 0;
+            }
+            bytes += record.size;
+        }
+        Ok(starts)
+    })
+}

@@ -1,0 +1,248 @@
+//! `restore`. It replaces no value unless told to, and a damaged backup changes nothing.
+
+use super::{
+    archive::{Saved, Value},
+    chain::{Chain, Place},
+    check::check,
+    for_each, retrying, run_blocking, wait,
+};
+use crate::{
+    connect::Cluster,
+    data::{
+        stream::put_reader,
+        transfer::{Meter, Totals, Uploads},
+    },
+    output::{counted, warn},
+};
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use oncekv_access::Credentials;
+use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries};
+use oncekv_client::{Client, Download, Error, MAX_OBJECT_BYTES, Method, Write};
+use oncekv_types::{Key, REPLICAS};
+use std::{
+    io::Read,
+    num::NonZeroUsize,
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
+
+/// By default one archive is restored for each three nodes at a time, up to this many.
+const MOST_JOBS: usize = 8;
+/// The end of the year 9999, after which a time can't be written.
+const LAST_UNIX_MS: u64 = 253_402_300_799_999;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A full backup and then its later ones, in order: files, folders, `s3://BUCKET/PATH`, or `-` for standard input
+    #[arg(value_name = "BACKUP", default_value = "-")]
+    backups: Vec<PathBuf>,
+    /// Only the keys that begin with this
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Put this in place of --prefix, or in front of each key
+    #[arg(long, value_name = "PREFIX")]
+    into: Option<String>,
+    /// Replace the value that a key has, or delete it if the backups do. Otherwise it stays, and the command fails at
+    /// the end if it is another
+    #[arg(long, conflicts_with = "keep_existing")]
+    overwrite: bool,
+    /// Skip a key that has a value, and don't fail for it
+    #[arg(long)]
+    keep_existing: bool,
+    /// The first admin key of the cluster that was backed up, if this cluster has another. It opens the access keys
+    #[arg(long, value_name = "FILE")]
+    old_admin_key: Option<PathBuf>,
+    /// Whether to restore the access keys [default: only if this cluster has never had any, so none that it revoked]
+    #[arg(long, value_name = "CHOICE")]
+    access_keys: Option<AccessKeys>,
+    /// Parts to restore at a time [default: one for each three nodes, up to 8]
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum AccessKeys {
+    Add,
+    Skip,
+}
+
+/// What to do about a key that has a value.
+#[derive(Clone, Copy, PartialEq)]
+enum Existing {
+    Compare,
+    Keep,
+    Overwrite,
+}
+
+pub fn check_storable(key: &str, size: u64) -> Result<()> {
+    Key::user(key).with_context(|| format!("{key:?}"))?;
+    ensure!(size <= MAX_OBJECT_BYTES, "{key:?} is larger than the 1 TiB that a value may have");
+    Ok(())
+}
+
+impl Options {
+    pub async fn run(self, cluster: &Cluster) -> Result<()> {
+        let cluster = cluster.clone();
+        run_blocking(move || self.restore(&cluster)).await
+    }
+
+    fn restore(&self, cluster: &Cluster) -> Result<()> {
+        let (client, chain) = (&cluster.client, self.open_checked().context("nothing was restored")?);
+        let by_default = || wait(client.status()).map(|status| (status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS));
+        let jobs = self.jobs.map_or_else(by_default, |jobs| Ok(jobs.get()))?;
+        let registries = chain.last().header.as_ref().and_then(|header| header.registries.clone());
+        let registries = registries.filter(|_| self.prefix.is_empty() && self.into.is_none());
+        let registries =
+            self.restore_registries(client, registries.unwrap_or_default()).context("no value was restored")?;
+
+        let (meter, mut places) = (Meter::new(), chain.places(&self.prefix));
+        // Neighbours would all write to the same few ranges.
+        rand::seq::SliceRandom::shuffle(&mut places[..], &mut rand::rng());
+        let restored = for_each(jobs, &places, |&place| {
+            let restore = || self.restore_archive(client, &chain, place, &meter);
+            if chain.backups()[place.backup].is_in_parts() { retrying(restore) } else { restore() }
+        })?;
+        let totals = restored.into_iter().fold(meter.finish(), |sum, totals| sum + totals);
+        report(cluster, totals, registries)?;
+        ensure!(
+            totals.skipped == 0 || self.keep_existing,
+            "{} had a value other than the backup's, and kept it; choose --overwrite or --keep-existing",
+            counted(totals.skipped, "key")
+        );
+        Ok(())
+    }
+
+    /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.
+    fn open_checked(&self) -> Result<Chain> {
+        let chain = Chain::open(&self.backups)?;
+        let name = &chain.backups()[0].name;
+        ensure!(chain.begins_with_full_backup(), "{name} holds only changes; name the backups before it first");
+        if !chain.last().is_pipe() {
+            check(&chain, &self.prefix, |key, size| self.target(key).map_or(Ok(()), |key| check_storable(&key, size)))?;
+        }
+        Ok(chain)
+    }
+
+    fn restore_registries(&self, client: &Client, mut registries: Registries) -> Result<RegistriesRestored> {
+        registries.access_keys.take_if(|_| self.access_keys == Some(AccessKeys::Skip));
+        if registries == Registries::default() {
+            return Ok(RegistriesRestored::default());
+        }
+        let read = |path: &PathBuf| Credentials::read(path).context(path.display().to_string());
+        let old_admin_key = self.old_admin_key.as_ref().map(read).transpose()?.map(|key| key.expose_token());
+        let request =
+            RestoreRegistries { registries, old_admin_key, add_access_keys: self.access_keys == Some(AccessKeys::Add) };
+        wait(client.call_json(Method::PUT, "/v1/registries", Some(&request)))
+            .context("can't restore the buckets and access keys (see --old-admin-key, and `--access-keys skip`)")
+    }
+
+    fn target(&self, key: &str) -> Option<String> {
+        Some(format!("{}{}", self.into.as_ref().unwrap_or(&self.prefix), key.strip_prefix(&self.prefix)?))
+    }
+
+    fn restore_archive(&self, client: &Client, chain: &Chain, place: Place, meter: &Meter) -> Result<Totals> {
+        let existing = match (self.overwrite, self.keep_existing) {
+            (true, _) => Existing::Overwrite,
+            (_, true) => Existing::Keep,
+            _ => Existing::Compare,
+        };
+        let mut puts = Uploads::new(meter.sibling());
+        chain.each_value(place, |saved, value| {
+            let Some(key) = self.target(&saved.key) else { return Ok(()) };
+            let (size, put) =
+                (value.size(), Put { client: client.clone(), saved: Saved { key: key.clone(), ..saved }, existing });
+            match value {
+                Value::Whole(bytes) => wait(puts.start(key, size, put.whole(bytes))),
+                Value::Streamed { source, .. } => {
+                    let stored = put.streamed(size, source).with_context(|| format!("stopped at {key:?}"))?;
+                    wait(puts.start(key, size, std::future::ready(Ok(stored))))
+                }
+            }
+        })?;
+        let mut deletes = Uploads::new(meter.sibling());
+        chain.each_deleted(place, |key| {
+            let Some(key) = self.target(&key).filter(|key| Key::user(key).is_ok()) else { return Ok(()) };
+            wait(deletes.start(key.clone(), 0, delete(client.clone(), key, existing)))
+        })?;
+        let (puts, deletes) = (wait(puts.finish())?, wait(deletes.finish())?);
+        Ok(Totals { deleted: deletes.keys, skipped: puts.skipped + deletes.skipped, ..puts })
+    }
+}
+
+fn report(cluster: &Cluster, totals: Totals, registries: RegistriesRestored) -> Result<()> {
+    #[derive(serde::Serialize)]
+    struct Report {
+        #[serde(flatten)]
+        totals: Totals,
+        #[serde(flatten)]
+        registries: RegistriesRestored,
+    }
+    if registries.access_keys_left_out > 0 {
+        let keys = counted(registries.access_keys_left_out, "access key");
+        warn(format_args!("Left out {keys}, as this cluster has had keys of its own or takes none; see --access-keys"));
+    }
+    let counts = [(registries.buckets, "bucket"), (registries.access_keys, "access key")];
+    let more: String =
+        counts.iter().filter(|it| it.0 > 0).map(|(count, noun)| format!("; {}", counted(*count, noun))).collect();
+    cluster.report(Report { totals, registries }, format_args!("Restored {totals}{more}"))
+}
+
+/// Says whether the key now has no value.
+async fn delete(client: Client, key: String, existing: Existing) -> Result<bool, Error> {
+    match existing {
+        Existing::Overwrite => client.delete(&key).exactly_once().await.map(|()| true),
+        _ => Ok(client.scan(&key).end(&format!("{key}\0")).await?.next().await?.is_none()),
+    }
+}
+
+/// Its methods say whether the key now has the saved value.
+struct Put {
+    client: Client,
+    saved: Saved,
+    existing: Existing,
+}
+
+impl Put {
+    fn options(&self, put: Write<String>) -> Write<String> {
+        let modified = SystemTime::UNIX_EPOCH + Duration::from_millis(self.saved.modified_unix_ms.min(LAST_UNIX_MS));
+        let put = put.attributes(&self.saved.attributes).restoring().modified(modified);
+        if self.existing == Existing::Overwrite { put.exactly_once() } else { put.if_absent() }
+    }
+
+    async fn whole(self, bytes: Bytes) -> Result<bool, Error> {
+        match self.options(self.client.put(&self.saved.key, bytes.clone())).await {
+            Err(Error::ConditionFailed { .. }) if self.existing == Existing::Keep => Ok(false),
+            // As after a restore that was interrupted.
+            Err(Error::ConditionFailed { .. }) => match self.client.download(&self.saved.key).await? {
+                Some(mut found) if self.may_be(&found, bytes.len() as u64) => {
+                    Ok(found.next_bytes().await?.unwrap_or_default() == bytes)
+                }
+                _ => Ok(false),
+            },
+            answer => answer.map(|_| true),
+        }
+    }
+
+    /// The value can be read only once, so we look first.
+    fn streamed(self, size: u64, source: &mut dyn Read) -> Result<bool> {
+        let found = (self.existing != Existing::Overwrite).then(|| wait(self.client.download(&self.saved.key)));
+        let Some(mut found) = found.transpose()?.flatten() else {
+            return match put_reader(&self.client, &self.saved.key, Some(size), source, |put| self.options(put))? {
+                Err(Error::ConditionFailed { .. }) => Ok(false),
+                answer => Ok(answer.map(|_| true)?),
+            };
+        };
+        let (mut is_same, mut saved) = (self.existing == Existing::Compare && self.may_be(&found, size), Vec::new());
+        while is_same && let Some(bytes) = wait(found.next_bytes())? {
+            saved.resize(bytes.len(), 0);
+            source.read_exact(&mut saved)?;
+            is_same = bytes == saved;
+        }
+        Ok(is_same)
+    }
+
+    fn may_be(&self, found: &Download, size: u64) -> bool {
+        found.size == size && self.saved.attributes.iter().all(|(name, text)| found.attributes.get(name) == Some(text))
+    }
+}

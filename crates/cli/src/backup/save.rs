@@ -1,0 +1,221 @@
+//! Saves a span of keys into one archive, as of one point in the commit order.
+//!
+//! Changes are found by comparing versions with the earlier backup's listing, so no clock is trusted. Their values are
+//! read through the cursor of the scan that listed them, and so belong to the same point.
+
+use super::{
+    archive::{self, Ending, Header, Saved, Summary, Value},
+    listing::{self, Line, Walk},
+    source::Backup,
+    spool::Spool,
+    wait,
+};
+use crate::data::{stream::ScannedValue, transfer::Meter};
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use oncekv_client::{Client, Entry, Error, MAX_VALUE_BYTES, Record, Scan, Scanner};
+use serde::{Deserialize, Serialize};
+use std::{io::Write, time::SystemTime};
+
+const PAGE_KEYS: u64 = 10_000;
+/// Changed values that are neighbours are read in one request, up to this much.
+const RUN_BYTES: u64 = 2 << 20;
+const RUNS_AT_ONCE: usize = 8;
+
+/// Among the keys with a backup's prefix, those from `start` and before `end`. An empty bound is none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub start: String,
+    pub end: String,
+}
+
+impl Span {
+    pub fn contains(&self, key: &str) -> bool {
+        *self.start <= *key && (self.end.is_empty() || *key < *self.end)
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.contains(&other.start) || other.contains(&self.start)
+    }
+
+    pub fn scan(&self, client: &Client, prefix: &str) -> Scan {
+        client.scan(prefix).start(&self.start).end(&self.end)
+    }
+}
+
+/// What is the same for all the archives of a backup.
+pub struct Job {
+    pub client: Client,
+    pub header: Header,
+    pub earlier: Option<Backup>,
+    pub meter: Meter,
+}
+
+fn now() -> String {
+    humantime::format_rfc3339_millis(SystemTime::now()).to_string()
+}
+
+impl Job {
+    /// Also gives the archive's listing.
+    pub fn save(&self, span: &Span, out: &mut dyn Write) -> Result<(Ending, Spool)> {
+        let earlier = self.earlier.as_ref().map(|earlier| Walk::new(earlier.listing(span))).transpose()?;
+        let (archive, listing) = (archive::Writer::new(out, &self.header)?, listing::Writer::new()?);
+        let mut saver = Saver { client: &self.client, archive, listing, meter: self.meter.sibling(), opened: None };
+        let scan = || span.scan(&self.client, &self.header.prefix);
+        match earlier {
+            Some(earlier) => saver.changes(scan, earlier)?,
+            None => saver.everything(scan())?,
+        }
+        let (from, to) = saver.opened.expect("a scan was opened");
+        saver.archive.finish(saver.listing, Summary { totals: saver.meter.finish(), from, to })
+    }
+}
+
+struct Saver<'a> {
+    client: &'a Client,
+    archive: archive::Writer<'a>,
+    listing: listing::Writer,
+    meter: Meter,
+    /// Just before and after the scan began.
+    opened: Option<(String, String)>,
+}
+
+/// Neighbouring keys that have changed.
+struct Run {
+    start: String,
+    keys: u64,
+    bytes: u64,
+}
+
+fn with_values(scan: Scan) -> Scan {
+    scan.streamed_values().attributes()
+}
+
+async fn collect(scanner: &mut Scanner) -> Result<Vec<(Record, Option<Bytes>)>, Error> {
+    let mut entries = Vec::new();
+    while let Some(Entry::Key(record, value)) = scanner.next().await? {
+        entries.push((record, value));
+    }
+    Ok(entries)
+}
+
+impl Saver<'_> {
+    fn open(&mut self, scan: Scan) -> Result<Scanner> {
+        let (before, scanner) = (now(), wait(scan)?);
+        self.opened = Some((before, now()));
+        Ok(scanner)
+    }
+
+    fn everything(&mut self, scan: Scan) -> Result<()> {
+        let mut scanner = self.open(with_values(scan))?;
+        while let Some(Entry::Key(record, value)) = wait(scanner.next())? {
+            self.listing.add(&Line { key: record.key.clone(), version: Some(record.version.clone()) })?;
+            self.add_scanned(record, value, &mut scanner)?;
+        }
+        Ok(())
+    }
+
+    fn changes(&mut self, scan: impl Fn() -> Scan, mut earlier: Walk) -> Result<()> {
+        // A cursor comes only after a first entry, so that one's value can't be asked for later. It is left out only
+        // if it is known not to be needed.
+        let mut first = self.open(scan().limit(1))?;
+        let mut entry = wait(first.next())?;
+        if matches!(&entry, Some(Entry::Key(record, _)) if !earlier.is_next(&record.key, &record.version)) {
+            first = self.open(with_values(scan()).limit(1))?;
+            entry = wait(first.next())?;
+        }
+        if let Some(Entry::Key(record, value)) = entry
+            && self.list(&record, &mut earlier)?
+        {
+            self.add_scanned(record, value, &mut first)?;
+        }
+        wait(collect(&mut first))?;
+        let mut next = first.cursor().map(String::from);
+        while let Some(cursor) = next {
+            let mut page = wait(self.client.resume(&cursor).limit(PAGE_KEYS))?;
+            let records = wait(collect(&mut page))?.into_iter().map(|(record, _)| record);
+            let runs = self.list_page(records, &mut earlier)?;
+            self.add_runs(&cursor, runs)?;
+            next = page.cursor().map(String::from);
+        }
+        self.list_deleted(None, &mut earlier)
+    }
+
+    fn list_deleted(&mut self, before: Option<&str>, earlier: &mut Walk) -> Result<()> {
+        while let Some(key) = earlier.next_before(before)? {
+            self.listing.add(&Line { key, version: None })?;
+            self.meter.count_deleted();
+        }
+        Ok(())
+    }
+
+    /// Says whether the key has changed.
+    fn list(&mut self, record: &Record, earlier: &mut Walk) -> Result<bool> {
+        self.list_deleted(Some(&record.key), earlier)?;
+        let line = Line { key: record.key.clone(), version: Some(record.version.clone()) };
+        self.listing.add(&line)?;
+        Ok(earlier.version_of(&record.key)? != line.version)
+    }
+
+    fn list_page(&mut self, records: impl Iterator<Item = Record>, earlier: &mut Walk) -> Result<Vec<Run>> {
+        let (mut runs, mut follows_change) = (Vec::<Run>::new(), false);
+        for record in records {
+            let changed = self.list(&record, earlier)?;
+            match runs.last_mut() {
+                _ if !changed => {}
+                Some(run) if follows_change && run.bytes + record.size <= RUN_BYTES => {
+                    (run.keys, run.bytes) = (run.keys + 1, run.bytes + record.size);
+                }
+                _ => runs.push(Run { start: record.key, keys: 1, bytes: record.size }),
+            }
+            follows_change = changed;
+        }
+        Ok(runs)
+    }
+
+    fn add_runs(&mut self, cursor: &str, runs: Vec<Run>) -> Result<()> {
+        let client = self.client;
+        let scan = |run: &Run| with_values(client.resume(cursor).start(&run.start).limit(run.keys));
+        let read_ahead = |run: Run| {
+            let scan = (run.bytes <= MAX_VALUE_BYTES as u64).then(|| scan(&run));
+            let read = async move {
+                let Some(scan) = scan else { return Ok((run, None)) };
+                Ok::<_, Error>((run, Some(collect(&mut scan.await?).await?)))
+            };
+            tokio::spawn(read)
+        };
+        let mut reads = stream::iter(runs).map(read_ahead).buffered(RUNS_AT_ONCE);
+        while let Some(read) = wait(reads.next()) {
+            let (run, entries) = read??;
+            let moved = || format!("the scan no longer has {:?} where it listed it", run.start);
+            let Some(entries) = entries else {
+                let mut scanner = wait(scan(&run))?;
+                let Some(Entry::Key(record, value)) = wait(scanner.next())? else { anyhow::bail!(moved()) };
+                ensure!(record.key == run.start, moved());
+                self.add_scanned(record, value, &mut scanner)?;
+                continue;
+            };
+            ensure!(entries.len() as u64 == run.keys && entries[0].0.key == run.start, moved());
+            for (record, value) in entries {
+                self.add(record, Value::Whole(value.with_context(moved)?))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A value that did not come with its record follows in the scan.
+    fn add_scanned(&mut self, record: Record, value: Option<Bytes>, scanner: &mut Scanner) -> Result<()> {
+        let (size, source) = (record.size, &mut ScannedValue::new(scanner));
+        self.add(record, value.map_or(Value::Streamed { size, source }, Value::Whole))
+    }
+
+    fn add(&mut self, record: Record, value: Value) -> Result<()> {
+        let modified = humantime::parse_rfc3339(&record.modified)?.duration_since(SystemTime::UNIX_EPOCH)?;
+        let (Record { key, version, .. }, modified_unix_ms) = (&record, modified.as_millis() as u64);
+        let (key, version, attributes) = (key.clone(), version.clone(), record.attributes.unwrap_or_default());
+        self.archive.add(&Saved { key, version, attributes, modified_unix_ms }, value)?;
+        self.meter.count(record.size);
+        Ok(())
+    }
+}

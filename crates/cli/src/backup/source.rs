@@ -1,0 +1,178 @@
+//! Opens a backup of any kind, wherever it is, as a list of archives.
+
+use super::{
+    archive::{self, Header, Reader, Saved, Summary, Value},
+    foreign,
+    listing::{self, Line},
+    members::{Input, Members},
+    parts::{self, MANIFEST, Manifest, PLAN},
+    repository::Repository,
+    save::Span,
+    spool::Spool,
+};
+use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
+use std::{
+    fs::File,
+    io::{self, Cursor, Read},
+    os::fd::AsFd,
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
+
+/// What a backup is opened for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Use {
+    Values,
+    Listing,
+    Both,
+}
+
+pub struct Backup {
+    pub name: String,
+    /// `None` in format 1, and in another program's archive.
+    pub header: Option<Header>,
+    /// One for each archive, in key order.
+    pub spans: Vec<Span>,
+    archives: Archives,
+    /// Of a backup in one archive.
+    listing: Option<Spool>,
+}
+
+enum Archives {
+    Parts(Repository, Vec<parts::Part>),
+    File {
+        path: PathBuf,
+        foreign: Option<foreign::Names>,
+        _copy: Option<Spool>,
+    },
+    /// It can be read only once.
+    Pipe(Box<Mutex<Option<Reader>>>),
+}
+
+fn members(path: &Path) -> Result<Members> {
+    Ok(Members::new(Input::from_file(File::open(path)?)?))
+}
+
+impl Backup {
+    /// `-` is standard input.
+    pub fn open(location: &Path, purpose: Use) -> Result<Self> {
+        let name = if location == "-" { "standard input".into() } else { location.display().to_string() };
+        let mut backup = Self {
+            name,
+            header: None,
+            spans: vec![Span::default()],
+            archives: Archives::Pipe(Box::default()),
+            listing: None,
+        };
+        match Repository::is_at(location) {
+            true => backup.open_parts(location),
+            false => backup.open_archive(location, purpose),
+        }
+        .with_context(|| backup.name.clone())?;
+        Ok(backup)
+    }
+
+    fn open_parts(&mut self, location: &Path) -> Result<()> {
+        let repository = Repository::open(location)?;
+        let Some(Manifest { header, parts }) = repository.read_json(MANIFEST)? else {
+            ensure!(
+                repository.read_json::<serde::de::IgnoredAny>(PLAN)?.is_none(),
+                "this backup is unfinished; run its command again"
+            );
+            bail!("it holds no backup");
+        };
+        header.check_format()?;
+        (self.header, self.spans) = (Some(header), parts.iter().map(|part| part.span.clone()).collect());
+        self.archives = Archives::Parts(repository, parts);
+        Ok(())
+    }
+
+    fn open_archive(&mut self, location: &Path, purpose: Use) -> Result<()> {
+        let file =
+            if location == "-" { io::stdin().as_fd().try_clone_to_owned()?.into() } else { File::open(location)? };
+        let is_pipe = location == "-" || !file.metadata()?.is_file();
+        let input = Input::from_file(file)?;
+        let is_ours = archive::begins_as_ours(&input.start);
+        ensure!(is_ours || purpose == Use::Values, "it is not an archive that `oncekv backup` wrote");
+        let (input, copy) = match is_pipe && (!is_ours || purpose == Use::Both) {
+            true => {
+                let copy = Spool::fill(input).context("can't copy it to a temporary file; TMPDIR says where")?;
+                (Input::from_file(copy.open()?)?, Some(copy))
+            }
+            false => (input, None),
+        };
+        let (mut foreign, mut unread) = (None, None);
+        if is_ours {
+            let reader = Reader::new(Members::new(input))?;
+            self.header = reader.header.clone();
+            if purpose == Use::Values {
+                unread = Some(reader);
+            } else {
+                ensure!(
+                    self.header.is_some(),
+                    "it is from release 0.1, which kept no versions; no backup can follow it"
+                );
+                self.listing = Some(reader.listing()?);
+            }
+        } else {
+            foreign = Some(foreign::Names::read(Members::new(input))?);
+        }
+        self.archives = match copy {
+            None if is_pipe => Archives::Pipe(Box::new(Mutex::new(unread))),
+            _ => Archives::File { path: copy.as_ref().map_or(location.into(), Spool::path), foreign, _copy: copy },
+        };
+        Ok(())
+    }
+
+    pub fn is_pipe(&self) -> bool {
+        matches!(self.archives, Archives::Pipe(_))
+    }
+
+    pub fn is_in_parts(&self) -> bool {
+        matches!(self.archives, Archives::Parts(..))
+    }
+
+    /// Reads and checks one archive. Only format 2 has a summary.
+    pub fn each_value(&self, number: usize, each: impl FnMut(Saved, Value) -> Result<()>) -> Result<Option<Summary>> {
+        let ending = match &self.archives {
+            Archives::Pipe(reader) => {
+                let reader = reader.lock().expect("nothing panics under this lock").take();
+                reader.expect("a pipe is read once").each_value(each)
+            }
+            Archives::File { path, foreign: Some(names), .. } => names.each_value(members(path)?, each).map(|()| None),
+            Archives::File { path, foreign: None, .. } => Reader::new(members(path)?)?.each_value(each),
+            Archives::Parts(repository, parts) => {
+                let part = &parts[number];
+                let read = || {
+                    let input = Input::from_stream(repository.read(&part.archive())?)?;
+                    let ending = Reader::new(Members::new(input))?.each_value(each)?;
+                    ensure!(ending.as_ref() == Some(&part.ending), "it is not the archive that {MANIFEST} names");
+                    Ok(ending)
+                };
+                read().with_context(|| part.archive())
+            }
+        };
+        Ok(ending.with_context(|| self.name.clone())?.map(|ending| ending.summary))
+    }
+
+    fn listing_of(&self, number: usize) -> Result<Box<dyn Read>> {
+        let Archives::Parts(repository, parts) = &self.archives else {
+            return Ok(Box::new(self.listing.as_ref().expect("it was opened for its listing").open()?));
+        };
+        let (part, mut bytes) = (&parts[number], Vec::new());
+        repository.read(&part.listing())?.read_to_end(&mut bytes)?;
+        ensure!(parts::listing_checksum(&bytes) == part.listing_checksum, "{} is damaged", part.listing());
+        Ok(Box::new(Cursor::new(bytes)))
+    }
+
+    /// The lines for the keys within `span`.
+    pub fn listing<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = Result<Line>> + 'a {
+        let numbers = self.spans.iter().positions(|own| own.overlaps(span));
+        let listings =
+            numbers.map(|number| listing::lines(self.listing_of(number).with_context(|| self.name.clone())?));
+        let lines = listings.flatten_ok().map(Result::flatten);
+        let from_start = lines.skip_while(|line| line.as_ref().is_ok_and(|line| line.key < span.start));
+        from_start.take_while(|line| line.as_ref().map_or(true, |line| span.contains(&line.key)))
+    }
+}

@@ -1,0 +1,76 @@
+//! Values too large to hold in memory, between blocking readers and the client.
+
+use anyhow::Result;
+use bytes::{Buf, Bytes};
+use futures_util::stream;
+use oncekv_client::{Client, Error, Scanner, Write};
+use std::{
+    io::{self, Read},
+    sync::{Arc, Mutex},
+};
+use tokio::{runtime::Handle, sync::mpsc};
+
+pub const CHUNK_BYTES: usize = 1 << 20;
+
+/// The value that follows a scan's latest record. Reading it blocks.
+pub struct ScannedValue<'a> {
+    scanner: &'a mut Scanner,
+    chunk: Bytes,
+}
+
+impl<'a> ScannedValue<'a> {
+    pub fn new(scanner: &'a mut Scanner) -> Self {
+        Self { scanner, chunk: Bytes::new() }
+    }
+}
+
+impl Read for ScannedValue<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.chunk.is_empty() {
+            self.chunk =
+                Handle::current().block_on(self.scanner.next_bytes()).map_err(io::Error::other)?.unwrap_or_default();
+        }
+        (&mut self.chunk).reader().read(buffer)
+    }
+}
+
+/// Puts what can be read only once, and blocks meanwhile. If `source` fails, that is the outer error, and nothing is
+/// stored.
+pub fn put_reader(
+    client: &Client,
+    key: &str,
+    size: Option<u64>,
+    source: &mut dyn Read,
+    options: impl FnOnce(Write<String>) -> Write<String>,
+) -> Result<Result<String, Error>> {
+    let (sender, receiver) = mpsc::channel(2);
+    let unread = Arc::new(Mutex::new(Some(receiver)));
+    // An attempt that reaches no node takes nothing, so another can follow it.
+    let open = move || {
+        let take = || unread.lock().expect("nothing panics under this lock");
+        if take().is_none() {
+            return Err(io::Error::other("the value can't be read a second time"));
+        }
+        let (unread, mut own) = (unread.clone(), None::<mpsc::Receiver<_>>);
+        Ok(stream::poll_fn(move |context| {
+            own = own.take().or_else(|| unread.lock().expect("nothing panics under this lock").take());
+            let taken = || Some(Err(io::Error::other("another attempt has read the value"))).into();
+            own.as_mut().map_or_else(taken, |chunks| chunks.poll_recv(context))
+        }))
+    };
+    let put = tokio::spawn(options(client.put_stream(key, size, open)).into_future());
+    let read = loop {
+        let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+        match source.take(CHUNK_BYTES as u64).read_to_end(&mut chunk) {
+            Ok(1..) if sender.blocking_send(Ok(Bytes::from(chunk))).is_ok() => {}
+            Ok(_) => break Ok(()),
+            Err(error) => {
+                let _it_may_have_ended = sender.blocking_send(Err(error.kind().into()));
+                break Err(error);
+            }
+        }
+    };
+    drop(sender);
+    let answer = Handle::current().block_on(put)?;
+    Ok(read.map(|()| answer)?)
+}

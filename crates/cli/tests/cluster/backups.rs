@@ -1,0 +1,259 @@
+//! `backup`, `restore` and `check-backup`, with our own archives.
+
+use crate::{
+    harness::{Cluster, awkward_keys, until},
+    http::{Node, kv},
+};
+use serde_json::{Value, json};
+use std::{
+    fs,
+    process::{Child, Output},
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+};
+
+/// Each key's record, value and attributes, but not its version.
+fn contents(cluster: &Cluster) -> Vec<(Value, Vec<u8>)> {
+    let mut records = cluster.node(1).get("/v1/scan?attributes=true").lines();
+    records.pop();
+    let with_value = |mut record: Value| {
+        record["version"].take();
+        let value = cluster.node(1).get(&kv(record["key"].as_str().unwrap())).body;
+        (record, value)
+    };
+    records.into_iter().map(with_value).collect()
+}
+
+fn load(cluster: &Cluster, size: &str) {
+    cluster.run(&format!("bench --size 40KB --load {size} --steady 0 --prefix b/ --keep")).text();
+    cluster.until_status("there are several ranges", |status| status["ranges"].as_u64() > Some(4));
+}
+
+fn succeeded(child: Child) -> Value {
+    let Output { status, stdout, stderr } = child.wait_with_output().unwrap();
+    assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
+    serde_json::from_slice(&stdout).unwrap()
+}
+
+#[test]
+fn a_backup_restores_keys_values_and_attributes() {
+    let (cluster, keys) = (Cluster::start("--nodes 1"), awkward_keys());
+    let (node, headers) = (cluster.node(1), [("Content-Type", "a/b"), ("Oncekv-Attributes", "owner=%C3%A9")]);
+    for key in &keys {
+        node.send("PUT", &kv(key), &headers, key.repeat(300).as_bytes());
+    }
+    assert_eq!(cluster.run("backup '' all.tar --json").json()["keys"], keys.len());
+    cluster.run("rm --all").text();
+    cluster.run("backup '' all.tar").fails_with("--overwrite");
+
+    let archive = fs::read(cluster.path("all.tar")).unwrap();
+    cluster.write("cut.tar", &archive[..archive.len() / 2]);
+    cluster.run("restore cut.tar").fails_with("nothing was restored");
+    assert_eq!(cluster.run("ls").text(), "");
+
+    assert_eq!(cluster.run("restore all.tar --json").json()["keys"], keys.len());
+    for key in &keys {
+        let answer = node.get(&kv(key));
+        assert!(answer.text() == key.repeat(300) && headers.iter().all(|(name, text)| answer.header(name) == *text));
+    }
+    node.put("a/b", "newer");
+    cluster.run("restore all.tar").fails_with("1 key had a value other");
+    assert_eq!(node.get(&kv("a/b")).text(), "newer");
+    cluster.run("restore all.tar --overwrite").text();
+    assert_eq!(node.get(&kv("a/b")).text(), "a/b".repeat(300));
+
+    node.put("copy/b", "newer");
+    let copied =
+        cluster.pipe(&cluster.run("backup a/").out, "restore --prefix a/ --into copy/ --keep-existing --json").json();
+    assert!(copied["keys"] == 2 && copied["skipped"] == 1 && node.get(&kv("copy/b")).text() == "newer");
+}
+
+#[test]
+fn an_archive_of_the_first_release_restores() {
+    let (cluster, archive) = (Cluster::start("--nodes 1"), include_bytes!("../formats/backup-1.tar.gz"));
+    assert_eq!(cluster.pipe(archive, "restore --json").json()["keys"], 4);
+    for key in ["../up", "a", "a/b", "é"] {
+        let answer = cluster.node(1).get(&kv(key));
+        assert_eq!((answer.text(), answer.header("oncekv-attributes")), (key, "owner=ada"));
+        assert!(answer.header("last-modified").starts_with("Wed, 06 Jan 2027 06:"));
+    }
+    cluster.write("old.tgz", archive);
+    assert_eq!(cluster.run("check-backup old.tgz --json").json()["keys"], 4);
+    cluster.run("backup '' next.tar --since old.tgz").fails_with("no versions");
+}
+
+#[test]
+fn a_chain_brings_back_changes_deletes_and_times() {
+    let (cluster, target) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
+    let (node, at) = (cluster.node(1), |name: &str| cluster.path(name).display().to_string());
+    let counts = |line: &str| {
+        ["keys", "deleted"].map({
+            let report = cluster.run(&format!("{line} --json")).json();
+            move |name| report[name].as_u64().unwrap()
+        })
+    };
+    let put = |keys: &str, text: &str| keys.split(' ').for_each(|key| drop(node.put(key, text)));
+    let remove = |keys: &str| keys.split(' ').for_each(|key| _ = cluster.run(&format!("rm {key}")).text());
+    put("a b c d e f z", "first");
+    assert_eq!(counts("backup '' 0.tar"), [7, 0]);
+    put("a c d new", "second");
+    remove("b e z");
+    // No clock is trusted to say what has changed.
+    node.send("PUT", &kv("f"), &[("Oncekv-Modified", "1999-01-01T00:00:00Z")], b"backdated");
+    assert_eq!(counts("backup '' 1/ --since 0.tar --part-size 12B"), [5, 3]);
+    put("b d", "third");
+    remove("a new");
+    assert_eq!(counts("backup '' 2.tar --since 1"), [2, 2]);
+    assert_eq!(counts("backup '' 3.tar --since 2.tar"), [0, 0]);
+
+    let [full, one, two, three] = ["0.tar", "1", "2.tar", "3.tar"].map(at);
+    let chain = format!("{full} {one} {two} {three}");
+    assert_eq!(target.run(&format!("check-backup {chain} --json")).json()["keys"], 4);
+    assert!(target.run(&format!("check-backup {two}")).text().contains("only changes"));
+    target.run(&format!("restore {two}")).fails_with("only changes");
+    target.run(&format!("restore {full} {two}")).fails_with("leave none out");
+    target.run(&format!("restore {one} {full}")).fails_with("in order");
+    cluster.run("backup a x.tar --since 0.tar").fails_with("prefix");
+    cluster.run("backup '' 0.tar --since 0.tar --overwrite").fails_with("itself");
+
+    target.run(&format!("restore {chain}")).text();
+    assert_eq!(contents(&target), contents(&cluster));
+    target.run(&format!("restore {full} --overwrite")).text();
+    target.run(&format!("restore {chain}")).fails_with("7 keys had a value other");
+    target.pipe(&fs::read(&three).unwrap(), &format!("restore {full} {one} {two} - --overwrite")).text();
+    assert_eq!(contents(&target), contents(&cluster));
+}
+
+#[test]
+fn a_backup_of_changes_is_one_point_in_time() {
+    let cluster = Cluster::start("--set range.max_size=1MiB");
+    load(&cluster, "6MB");
+    let (keys, stop) = (["a", "b/u00000000/f3/x", "z"], AtomicBool::new(false));
+    keys.iter().for_each(|key| drop(cluster.node(1).put(key, "0")));
+    cluster.run("backup '' 0.tar").text();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for round in (1..).take_while(|_| !stop.load(Ordering::Relaxed)) {
+                keys.iter().for_each(|key| drop(cluster.node(2).put(key, round.to_string())));
+            }
+        });
+        let runs: Vec<_> = (1..=5).map(|it| cluster.run(&format!("backup '' {it}.tar --since 0.tar"))).collect();
+        stop.store(true, Ordering::Relaxed);
+        runs.iter().for_each(|ran| _ = ran.text());
+    });
+    for number in 1..=5 {
+        assert!(fs::metadata(cluster.path(&format!("{number}.tar"))).unwrap().len() < 20_000);
+        let rounds = keys.map(|key| {
+            cluster.run(&format!("restore 0.tar {number}.tar --prefix {key} --overwrite")).text();
+            cluster.node(1).get(&kv(key)).text().parse::<u64>().unwrap()
+        });
+        assert!(rounds[0] >= rounds[1] && rounds[1] >= rounds[2] && rounds[0] <= rounds[2] + 1, "{rounds:?}");
+    }
+}
+
+#[test]
+fn a_backup_in_parts_outlives_its_process_and_a_node() {
+    let (cluster, target) = (Cluster::start("--set range.max_size=2MiB"), Cluster::start("--nodes 1"));
+    load(&cluster, "16MB");
+    let (line, folder) = ("backup '' all/ --part-size 100KB --json", cluster.path("all").display().to_string());
+    let archives = || {
+        let files = fs::read_dir(cluster.path("all/parts")).into_iter().flatten().map(|file| file.unwrap().path());
+        files.filter(|path| path.extension() == Some("tar".as_ref())).collect::<Vec<_>>()
+    };
+    let mut first = cluster.command(&format!("{line} --jobs 1")).spawn().unwrap();
+    until("some parts are saved", || archives().len() > 2);
+    first.kill().unwrap();
+    first.wait().unwrap();
+    let early = archives();
+    target.run(&format!("restore {folder}")).fails_with("unfinished");
+    cluster.run("backup b/ all/").fails_with("another prefix");
+
+    let machines = [line.into(), format!("{line} --join")].map(|line: String| cluster.command(&line).spawn().unwrap());
+    cluster.kill(3);
+    assert!(machines.map(succeeded).iter().all(|report| report["keys"] == 400));
+    assert!(early.iter().filter(|path| !path.exists()).count() <= 1, "finished parts were saved again");
+    assert_eq!(fs::read_dir(cluster.path("all/parts")).unwrap().count(), 2 * archives().len());
+    cluster.run(line).fails_with("finished backup already");
+    cluster.run("backup '' data/").fails_with("other files");
+
+    let archive = &archives()[7];
+    for file in [archive.clone(), archive.with_extension("keys"), cluster.path("all/backup.json")] {
+        let whole = fs::read(&file).unwrap();
+        let mut damaged = whole.clone();
+        damaged[whole.len() / 2] ^= 1;
+        fs::write(&file, damaged).unwrap();
+        let name = file.file_name().unwrap().to_str().unwrap();
+        cluster.run("check-backup all").fails_with(name);
+        target.run(&format!("restore {folder}")).fails_with("nothing was restored");
+        fs::remove_file(&file).unwrap();
+        assert!(!cluster.run("check-backup all").ok);
+        fs::write(&file, whole).unwrap();
+    }
+    target.run(&format!("restore {folder} --jobs 3")).text();
+    assert!(contents(&target) == contents(&cluster));
+}
+
+#[test]
+fn a_backup_goes_to_a_bucket_and_comes_back() {
+    let (cluster, vault) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
+    assert_eq!(vault.node(1).s3(Node::OPEN, "PUT", "/vault", &[], b"").status, 200);
+    let run = |line: &str| {
+        let mut command = cluster.command(&format!("{line} --json"));
+        command.env("AWS_ENDPOINT_URL", format!("http://127.0.0.1:{}", vault.node(1).s3_port()));
+        command.env("AWS_ACCESS_KEY_ID", Node::OPEN.0).env("AWS_SECRET_ACCESS_KEY", Node::OPEN.1);
+        succeeded(command.spawn().unwrap())
+    };
+    cluster.run("bench --size 1MB --load 10MB --steady 0 --prefix b/ --keep").text();
+    assert_eq!(run("backup '' s3://vault/monday")["keys"], 10);
+    cluster.node(1).put("later", "text");
+    assert_eq!(run("backup '' s3://vault/tuesday --since s3://vault/monday")["keys"], 1);
+    let before = contents(&cluster);
+    cluster.run("rm --all").text();
+    assert_eq!(run("restore s3://vault/monday s3://vault/tuesday")["keys"], 11);
+    assert!(contents(&cluster) == before);
+}
+
+#[test]
+fn buckets_and_access_keys_come_back_and_no_secret_can_be_read() {
+    let secured = || {
+        let secrets = Cluster::unstarted();
+        secrets.run("secrets . localhost").text();
+        let admin = secrets.path("admin.key").display().to_string();
+        (Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}")), admin, secrets)
+    };
+    let ((old, old_admin, _kept), (new, new_admin, _also_kept)) = (secured(), secured());
+    let create = |role| old.run(&format!("key create app --role {role} --json --token-file {old_admin}")).json();
+    let (writer, reader) = (create("read-write"), create("read-only"));
+    let key = (writer["key"]["id"].as_str().unwrap(), writer["secret"].as_str().unwrap());
+    assert_eq!(old.node(1).s3(key, "PUT", "/photos", &[], b"").status, 200);
+    let etag = old.node(1).s3(key, "PUT", "/photos/cat", &[], b"meow").header("etag").to_string();
+    old.write("reader.key", reader["token"].as_str().unwrap());
+    old.run("backup '' all.tar --token-file reader.key").text();
+    let (file, text) = (old.path("all.tar"), fs::read(old.path("all.tar")).unwrap());
+    assert!(!String::from_utf8_lossy(&text).contains(key.1));
+
+    let restore =
+        |options: &str| new.run(&format!("restore {} --json --token-file {new_admin} {options}", file.display()));
+    restore("").fails_with("--old-admin-key");
+    assert_eq!(new.run(&format!("ls --token-file {new_admin}")).text(), "");
+    assert_eq!(restore("--access-keys skip").json()["buckets"], 1);
+    assert_eq!(new.node(1).s3(key, "GET", "/photos/cat", &[], b"").status, 403);
+    let with_old = format!("--old-admin-key {old_admin}");
+    assert_eq!(restore(&with_old).json()["access_keys"], 2);
+    let cat = new.node(1).s3(key, "GET", "/photos/cat", &[], b"");
+    assert_eq!((cat.text(), cat.header("etag")), ("meow", &etag[..]));
+
+    new.run(&format!("key revoke {} --token-file {new_admin}", key.0)).text();
+    assert_eq!(restore(&with_old).json()["access_keys_left_out"], 1);
+    assert_eq!(new.node(1).s3(key, "GET", "/photos/cat", &[], b"").status, 403);
+    assert_eq!(restore(&format!("{with_old} --access-keys add")).json()["access_keys_left_out"], 0);
+    assert_eq!(new.node(1).s3(key, "GET", "/photos/cat", &[], b"").status, 200);
+
+    let (bearer, node) = (format!("Bearer {}", writer["token"].as_str().unwrap()), old.node(1));
+    let send = |method, body: Value| {
+        node.send(method, "/v1/registries", &[("Authorization", &bearer)], body.to_string().as_bytes())
+    };
+    let registries = node.send("GET", "/v1/registries", &[("Authorization", &bearer)], b"").json();
+    assert_eq!(send("PUT", json!({ "registries": registries, "add_access_keys": true })).status, 403);
+    assert_eq!(send("PUT", json!({ "registries": { "buckets": { "broken": 7 } } })).status, 400);
+}

@@ -1,0 +1,44 @@
+//! The buckets and access keys in a backup of the whole cluster. No secret leaves unsealed.
+
+use crate::{
+    Api, Call,
+    body::{self, Reply},
+    failure::Failure,
+};
+use oncekv_access::{Credentials, Role};
+use oncekv_api::{MAX_BUCKETS, Registries, RegistriesRestored, RestoreRegistries, SealedKeys};
+use oncekv_gate::Upload;
+use oncekv_types::{Key, Space, Span};
+
+fn require_all_keys(call: &Call, role: Role) -> Result<(), Failure> {
+    Ok(call.grant.require_span(role, &Span::prefix(Key::new(Space::User, "")))?)
+}
+
+impl Api {
+    pub(crate) async fn export_registries(&self, call: &Call) -> Result<Reply, Failure> {
+        require_all_keys(call, Role::ReadOnly)?;
+        let access_keys = self.access.export_keys().await?.map(|(count, sealed)| SealedKeys { count, sealed });
+        Ok(body::json(&Registries { buckets: self.buckets.export().await?, access_keys }))
+    }
+
+    /// Sending it again changes nothing more.
+    pub(crate) async fn restore_registries(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        require_all_keys(call, Role::ReadWrite)?;
+        let (bytes, _lease) = self.receive(call, upload).await?;
+        // The parser's message could quote the token.
+        let RestoreRegistries { registries: Registries { buckets, access_keys }, old_admin_key, add_access_keys } =
+            serde_json::from_slice(&bytes).map_err(|_| Failure::bad("bad_body", "this is no request to restore"))?;
+        let old_admin = old_admin_key.map(|token| token.parse::<Credentials>()).transpose();
+        let old_admin = old_admin.map_err(|error| Failure::bad("bad_body", error))?;
+        let mut restored = RegistriesRestored { buckets: buckets.len() as u64, ..Default::default() };
+        if let Some(SealedKeys { count, sealed }) = access_keys {
+            restored.access_keys =
+                self.access.import_keys(&call.grant, &sealed, old_admin.as_ref(), add_access_keys).await?;
+            restored.access_keys_left_out = count.saturating_sub(restored.access_keys);
+        }
+        if !buckets.is_empty() {
+            self.buckets.import(buckets, MAX_BUCKETS).await?;
+        }
+        Ok(body::json(&restored))
+    }
+}
