@@ -1,4 +1,4 @@
-//! A node's life in one process: enter the cluster, open the disk, run, and begin again if the index is damaged.
+//! A node's life in one process: enter the cluster, open the disk, run, and begin again after damage to the index.
 
 use crate::{
     Config,
@@ -15,9 +15,16 @@ use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::BootId;
-use std::{convert::Infallible, sync::Arc, time::Instant};
-use tokio::{net::TcpListener, task::spawn_blocking};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{net::TcpListener, task::spawn_blocking, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+/// After a salvage, or a start that found no space.
+const REOPEN_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Site {
     pub config: Config,
@@ -33,45 +40,44 @@ impl Site {
     /// Returns once the node has been stopped, or can't go on.
     pub async fn live(self: Arc<Self>) -> Result<()> {
         disk::check_requirements(&self.folder.path)?;
-        let (mut charter, mut damaged) = (self.folder.identity.charter.clone(), false);
+        let mut charter = self.folder.identity.charter.clone();
         loop {
             let peers = Peers::new(&self.config, self.tls.clone(), self.began, charter.clone());
             let listening = AbortOnDropHandle::new(tokio::spawn(peers.clone().listen(self.listener.clone())));
-            let result = self.boot(peers, &mut charter, damaged).await;
+            let result = self.boot(peers, &mut charter).await;
             listening.abort();
             let _ = listening.await;
 
             let Err(error) = result else { return Ok(()) };
-            let (site, cause) = (self.clone(), error.downcast_ref::<DiskError>().cloned());
-            damaged = spawn_blocking(move || cause.is_some_and(|cause| site.has_lost_index(&cause))).await?;
-            if !damaged {
-                return Err(error);
+            let site = self.clone();
+            spawn_blocking(move || site.get_over(error)).await??;
+            if self.stop.run_until_cancelled(sleep(REOPEN_AFTER)).await.is_none() {
+                return Ok(());
             }
-            tracing::error!(%error, "once another member is running, this node's data will be fetched anew");
         }
     }
 
-    /// A device that drops out for a moment, perhaps under several nodes at once, fails reads just as a bad sector
-    /// does. So the index must fail again, between two reads that work.
-    fn has_lost_index(&self, error: &DiskError) -> bool {
-        let folder = &self.folder;
-        match error {
-            DiskError::IndexDamaged(_) => folder.is_within_reach(),
-            DiskError::Unreadable(_) => {
-                folder.is_within_reach()
-                    && RealDisk::inspect_index(&folder.path) != Ok(Vec::new())
-                    && folder.is_within_reach()
+    /// Readies the folder for another try, or gives the error back.
+    fn get_over(&self, error: anyhow::Error) -> Result<()> {
+        let salvaged = match error.downcast_ref() {
+            Some(DiskError::IndexDamaged(_) | DiskError::Unreadable(_)) => {
+                tracing::error!(%error, "salvaging the index");
+                RealDisk::salvage(&self.folder.path, || self.folder.is_within_reach())
             }
-            DiskError::Full | DiskError::Io(_) | DiskError::Malformed(_) => false,
+            Some(DiskError::Full) => Err(DiskError::Full),
+            _ => return Err(error),
+        };
+        if salvaged == Err(DiskError::Full) {
+            tracing::warn!(folder = %self.folder.path.display(), "the file system is too full to open the node; waiting");
+            return Ok(());
         }
+        Ok(salvaged?)
     }
 
-    async fn boot(self: &Arc<Self>, peers: Arc<Peers>, charter: &mut Option<Charter>, damaged: bool) -> Result<()> {
-        // The only copy of the data is not thrown away: a damaged node first finds someone to fetch it from.
+    async fn boot(self: &Arc<Self>, peers: Arc<Peers>, charter: &mut Option<Charter>) -> Result<()> {
         let admission = async {
             match charter {
                 None => founding::enter(&self.config, &peers).await.map(Some),
-                Some(_) if damaged => founding::find_member(&self.config, &peers).await.map(Some),
                 Some(_) => Ok(None),
             }
         };
@@ -89,7 +95,7 @@ impl Site {
 
         let (site, boot, afresh) = (self.clone(), peers.boot, admission.is_some());
         let opened = spawn_blocking(move || site.open(boot, admission)).await?;
-        // If even a new index is damaged, starting afresh once more won't help.
+        // An admission is good for this run only, so its failure is final.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
         let result = self.run(Driver::new(node, disk.clone(), peers.clone(), self.began)?, &peers).await;
         self.door.lead_to(None);

@@ -3,6 +3,7 @@
 use oncekv_host::{Config, Host, init, inspect, make_secrets, renew_certificates, start};
 use oncekv_types::*;
 use std::{
+    collections::BTreeSet,
     fs,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     path::{Path, PathBuf},
@@ -249,7 +250,7 @@ async fn folders_and_ports_that_are_not_the_nodes_own_are_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_damaged_index_is_kept_until_a_peer_can_refill_the_node() {
+async fn a_node_that_loses_its_whole_index_keeps_its_values_until_a_peer_refills_it() {
     let plan = Plan::new(3);
     let hosts = plan.start().await;
     save(&hosts[0]).await;
@@ -258,10 +259,13 @@ async fn a_damaged_index_is_kept_until_a_peer_can_refill_the_node() {
     let victim = &plan.nodes[2];
     fs::write(victim.dir.join("identity.a"), "damaged").unwrap();
     tables(victim).iter().for_each(|table| fs::write(table, "damaged").unwrap());
-    let alone = start(victim).await.unwrap();
-    assert_stays_out(&alone).await;
+    let values = || BTreeSet::from_iter(files(&victim.dir, "log").into_iter().map(|path| fs::read(path).unwrap()));
+    let (before, alone) = (values(), start(victim).await.unwrap());
+    until(&alone, Request::Metrics, Some).await;
+    let get = Request::Get { key: Key::user("any").unwrap(), value: true };
+    assert_eq!(alone.service().call(get).await, Err(Error::Unavailable));
     alone.stop().await;
-    assert!(victim.dir.join("journal").exists() && !tables(victim).is_empty());
+    assert!(!before.is_empty() && values().is_superset(&before));
 
     let hosts = plan.start().await;
     hosts[0].stop().await;

@@ -14,6 +14,8 @@ pub struct Rescue {
     pub node: String,
     /// That node's copy. `None` if no complete copy is left.
     pub kept: Option<Tally>,
+    /// Whether incomplete copies are merged instead.
+    pub merged: bool,
 }
 
 impl Rescue {
@@ -61,7 +63,8 @@ pub async fn plan<E: From<String>>(
         let best = survivors::best(&range, &found);
         let fits = |node| best.map_or(range.member(node).is_some(), |best| best.node == node);
         let node = up.iter().find(|name| fits(NodeId::of(name))).unwrap_or(first_up).clone();
-        Rescue { node, kept: best.map(|it| it.state.tally), range }
+        let merged = best.is_none() && survivors::has_remains(&range, &found);
+        Rescue { node, kept: best.map(|it| it.state.tally), merged, range }
     };
     Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial })
 }

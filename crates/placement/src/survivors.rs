@@ -1,6 +1,6 @@
 //! Chooses what to keep of ranges that have lost their majority: the whole copy with the most recent log.
 
-use oncekv_types::{Descriptor, Key, NodeId, RangeId, ReplicaState, Route, RouteTable, Span, checksum};
+use oncekv_types::{Descriptor, Key, NodeId, Position, RangeId, ReplicaState, Route, RouteTable, Span, checksum};
 use std::collections::BTreeSet;
 
 /// A replica on a node that answers.
@@ -47,10 +47,15 @@ pub fn best<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Sur
     copies.max_by_key(|it| (it.state.last, it.state.range.generation, it.node))
 }
 
+/// Whether some copy has keys, though none may be complete. Forcing the range then merges what its members have.
+pub fn has_remains(range: &Descriptor, survivors: &[Survivor]) -> bool {
+    survivors.iter().any(|it| it.state.range.id == range.id && it.state.last != Position::default())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_types::{Position, Tally};
+    use oncekv_types::Tally;
 
     fn range(id: u64, start: &[u8], end: &[u8], generation: u64) -> Descriptor {
         let span = Span { start: Key::from_raw(start), end: Key::from_raw(end) };

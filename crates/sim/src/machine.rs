@@ -153,8 +153,8 @@ impl Cluster {
         self.coverage.hit("node: exit on a disk error");
         self.end_process(node);
         if let DiskError::IndexDamaged(_) = error {
-            self.machines[node].media().discard_index();
-            self.machines[node].disk.drop_witness();
+            self.coverage.hit("node: index salvaged");
+            self.machines[node].media().salvage_index(&mut self.dice);
         }
         self.restart_soon(node);
     }

@@ -13,6 +13,7 @@
 //! | Modules | What they own |
 //! |---|---|
 //! | `store`, `import`, `inspect` | Nothing: [`Store`] passes each call on to the owners |
+//! | `salvage` | The record of what a damaged index has lost |
 //! | `cleanup` | How far the scrub and sorting have got, and what space to give back |
 //! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
 //! | `garbage`, `read`, `rewrite` | Dead extents and pins; the cache and reads; copies being written |
@@ -37,6 +38,7 @@ mod model;
 mod read;
 mod rewrite;
 mod room;
+mod salvage;
 mod settings;
 mod space;
 mod store;
@@ -50,6 +52,7 @@ pub use inspect::Inspection;
 pub use model::{Located, Place, Record};
 pub use read::Reading;
 pub use room::Room;
+pub use salvage::Loss;
 pub use settings::Settings;
 pub use store::{Finished, Store};
 

@@ -129,6 +129,9 @@ pub enum Op {
     /// `Report`, of all that the callee leads. For a status while placement can't be reached.
     #[n(18)]
     Describe,
+    /// `Items`: the first that the callee has in the span, with their values intact. They may be out of date.
+    #[n(19)]
+    ListRemains(#[n(0)] Span),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

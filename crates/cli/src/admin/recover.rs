@@ -31,8 +31,10 @@ struct Step {
     request: Request,
     keys: String,
     node: String,
-    /// `None` if no copy is left.
+    /// `None` if no complete copy is left.
     kept: Option<Tally>,
+    /// Whether incomplete copies are merged instead.
+    merged: bool,
 }
 
 #[derive(Serialize)]
@@ -85,7 +87,7 @@ impl Plan {
                 RangeId::SYSTEM => "the lists of nodes, access keys and buckets".into(),
                 _ => describe(&rescue.range.span),
             };
-            Step { request: rescue.request(), keys, node: rescue.node, kept: rescue.kept }
+            Step { request: rescue.request(), keys, node: rescue.node, kept: rescue.kept, merged: rescue.merged }
         };
         let steps = plan.rescues.into_iter().map(step).collect();
         Ok(Self { unreachable: plan.unreachable, steps, partial: plan.partial })
@@ -100,10 +102,11 @@ impl Plan {
             "PREVIEW: {} can't serve. Nothing has changed yet.",
             counted(self.steps.len() as u64, "range")
         )];
-        lines.extend(self.steps.iter().map(|Step { keys, node, kept, .. }| match kept {
+        lines.extend(self.steps.iter().map(|Step { keys, node, kept, merged, .. }| match kept {
             Some(kept) => {
                 format!("  {keys}: keep the copy on {node} ({}, {})", counted(kept.keys, "key"), bytes(kept.bytes))
             }
+            None if *merged => format!("  {keys}: no copy is complete; merge what its members have on {node}"),
             None => format!("  {keys}: NO COPY IS LEFT; begin empty on {node}"),
         }));
         lines.push(

@@ -6,6 +6,7 @@ mod backups;
 mod bad_input;
 mod commands;
 mod crowds;
+mod damage;
 mod dev;
 mod format;
 mod harness;

@@ -80,6 +80,7 @@ impl Driver {
             // The tick comes last, so that after a pause the node hears its peers before it judges them silent.
             if tick.deadline() <= tokio::time::Instant::now() {
                 tick.as_mut().reset(tokio::time::Instant::now() + TICK);
+                self.disk.check_index()?;
                 self.node.handle(now, Event::Tick)?;
                 if stop.is_cancelled() && stop_began.is_none() {
                     stop_began = Some(now.moment);

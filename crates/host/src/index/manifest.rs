@@ -72,7 +72,8 @@ impl Manifest {
         let bytes = bytes.ok_or_else(|| DiskError::IndexDamaged(format!("{folder} has no whole manifest")))?;
         let record = format::decode::<Record>(&bytes).ok().filter(|record| record.format == FORMAT);
         // Its checksum has passed, so this is no damage: nothing may be dropped for it.
-        let unknown = || DiskError::Io(format!("the manifest in {folder} is intact, but this release can't read it"));
+        let unknown =
+            || DiskError::Malformed(format!("the manifest in {folder} is intact, but this release can't read it"));
         record.map(|record| record.runs).ok_or_else(unknown)
     }
 

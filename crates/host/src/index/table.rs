@@ -87,7 +87,7 @@ pub fn decode_root(record: &[u8]) -> Option<(Block, Summary)> {
 
 /// Checksums have passed, so this is no damage: nothing may be dropped for it.
 pub fn malformed(file: &TableFile) -> DiskError {
-    DiskError::Io(format!("{} is intact, but this release can't read it", file.path.display()))
+    DiskError::Malformed(format!("{} is intact, but this release can't read it", file.path.display()))
 }
 
 impl Table {

@@ -164,7 +164,7 @@ fn an_intact_manifest_that_cannot_be_decoded_stops_everything() {
         fs::write(scratch.index_files(".a").remove(0), sealed).unwrap();
         let before = snapshot(&scratch);
         for error in [scratch.open().err(), RealDisk::salvage(scratch.0.path(), || true).err()] {
-            assert!(error.unwrap().to_string().contains("is intact, but this release can't read it"));
+            assert!(matches!(error, Some(DiskError::Malformed(_))), "{error:?}");
         }
         assert!(snapshot(&scratch) == before);
     }

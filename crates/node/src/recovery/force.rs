@@ -1,12 +1,16 @@
 //! Serves an operator who makes one surviving replica the whole of its range.
 
-use super::catch_up::await_synced;
+use super::{Repair, catch_up::await_synced};
 use crate::{
     cx::Cx,
+    records::page,
     replicas::{self, Replicas},
-    task::Served,
+    task::{Fail, Served, survive},
 };
-use oncekv_types::{Descriptor, Error, ReplicaState, Response};
+use oncekv_replication::Surroundings;
+use oncekv_storage::{Located, Place, Result, Store, View};
+use oncekv_types::{Descriptor, Error, Item, Key, NodeId, ReplicaState, Response, Span};
+use oncekv_wire::{Op, Reply};
 use std::time::Duration;
 
 /// Less than the preview's probe of a range has waited.
@@ -23,7 +27,7 @@ pub fn replica_states(replicas: &Replicas) -> Response {
     Response::Replicas(states.collect())
 }
 
-pub async fn force(cx: &Cx, lost: Descriptor) -> Served<Response> {
+pub async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Response> {
     let survivor = cx.with(|replicas, env| {
         // A leader may have survived without its majority.
         let replica = replicas.get(lost.id)?;
@@ -37,9 +41,56 @@ pub async fn force(cx: &Cx, lost: Descriptor) -> Served<Response> {
         Some((shape, false)) => await_synced(cx, lost.id, shape).await?,
         None => {}
     }
+    if !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
+        for member in lost.nodes().filter(|&node| cx.env(|env| node != env.id && env.peers.is_up(node))) {
+            // Going on without a member that is up would give up what only it has.
+            survive(gather(cx, repair, member, &lost.span).await)?.ok_or(Error::Unavailable)?;
+        }
+    }
     let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost))?;
     while cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| !replica.is_live())) {
         cx.tick().await;
     }
     Ok(Response::Done)
+}
+
+fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {
+    replicas.owners_within(span).any(|range| replicas.get(range.id).is_some_and(|owner| owner.phase().is_complete()))
+}
+
+/// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
+async fn gather(cx: &Cx, repair: &Repair, member: NodeId, span: &Span) -> Served<()> {
+    let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
+    let mut from = Some(span.start.clone());
+    while let Some(start) = from {
+        let Reply::Items { items, next } = cx.ask(member, Op::ListRemains(span.from(&start))).await? else {
+            return Err(Fail::Lost);
+        };
+        cx.warm(items.iter().map(|(key, _)| key)).await?;
+        still_wanted()?;
+        repair.copy(member, cx.env(|env| adopt_later(&mut env.store, items))?, still_wanted).await?;
+        from = next;
+    }
+    Ok(())
+}
+
+/// Returns the values that are needed.
+fn adopt_later(store: &mut Store, items: Vec<(Key, Item)>) -> Result<Vec<Located>> {
+    let mut needed = Vec::new();
+    for (key, item) in items {
+        let old = store.view().item(&key)?;
+        if old.as_ref().is_none_or(|old| old.needs_repair() || old.item.modified_unix_ms < item.modified_unix_ms) {
+            store.put(&key, old.as_ref(), item, Place::default());
+            needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
+        }
+    }
+    Ok(needed)
+}
+
+/// Serves [`Op::ListRemains`].
+pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
+    let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
+    let (records, next) = cx.read_index(&view, move |view: &View| page(view.items(&span), limit)).await?;
+    let intact = records.into_iter().filter(|(_, record)| !record.needs_repair());
+    Ok(Reply::Items { items: intact.map(|(key, record)| (key, record.item)).collect(), next })
 }

@@ -7,7 +7,7 @@ mod repair;
 mod snapshots;
 
 pub use catch_up::CatchUp;
-pub use force::{force, replica_states};
+pub use force::{force, list_remains, replica_states};
 pub use rejoin::{later_routes, rejoin};
 pub use repair::Repair;
 pub use snapshots::Snapshots;

@@ -14,6 +14,7 @@ pub mod open;
 pub mod receipts;
 pub mod receive;
 mod replica;
+mod salvage;
 pub mod settle;
 pub mod spares;
 mod split;

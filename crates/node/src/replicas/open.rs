@@ -1,6 +1,6 @@
 //! The replicas that a node starts with: those on its disk, or a new cluster's first two.
 
-use super::{count::Count, replica::Phase, settle, table::Replicas};
+use super::{count::Count, replica::Phase, salvage, settle, table::Replicas};
 use crate::{
     Genesis,
     env::Env,
@@ -23,7 +23,9 @@ pub fn load(env: &mut Env) -> Result<Replicas> {
         _ => None,
     }))?;
     let mut replicas = Replicas::default();
-    for SavedReplica { id, state, complete, keys, bytes, estimated } in records::load_replicas(env.store.view())? {
+    let mut saved = records::load_replicas(env.store.view())?;
+    let touched = salvage::sift(&mut env.store, &mut saved);
+    for SavedReplica { id, state, complete, keys, bytes, estimated } in saved {
         let range = state.range.id;
         if records::ballot(&env.store, range).is_some_and(|ballot| ballot.replica > id) {
             // It was removed, and a later replica of the range has voted since.
@@ -39,6 +41,7 @@ pub fn load(env: &mut Env) -> Result<Replicas> {
         replicas.create(env, id, state, phase, Count { keys, bytes, estimated });
     }
     settle::settle_dirty(&mut replicas, env)?;
+    salvage::finish(&mut replicas, env, &touched)?;
     drop_stray_logs(&mut replicas, env)?;
     Ok(replicas)
 }

@@ -28,13 +28,19 @@ pub fn owner(receipt_key: &[u8]) -> Key {
     Key::from_raw(&raw.collect::<Vec<_>>())
 }
 
+/// The span's receipts are filed from the first of these to before the second.
+pub(super) fn bounds(span: &Span) -> (Vec<u8>, Vec<u8>) {
+    (escape(&span.start), escape(&span.end))
+}
+
 /// The span's receipts, from the receipt key `from` on.
 pub fn within<'a>(
     view: &'a View,
     span: &Span,
     from: &[u8],
 ) -> impl Iterator<Item = Result<(Bytes, Receipt)>> + use<'a> {
-    records::receipts(view, from.max(&escape(&span.start)), &escape(&span.end))
+    let (start, end) = bounds(span);
+    records::receipts(view, from.max(&start), &end)
 }
 
 /// One step of a round. Returns where the next begins.

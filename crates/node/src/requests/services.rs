@@ -134,6 +134,7 @@ impl Services {
             }
             Op::OpenSource { range, replica, least_index } => self.snapshots.open(range, replica, least_index),
             Op::ListItems { source, from } => self.snapshots.list_items(source, from).await,
+            Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
             Op::ListReceipts { source, from } => self.snapshots.list_receipts(source, from).await,
             Op::Freeze { range, generation } => {
                 self.cx.with(|replicas, env| steer::freeze(replicas, env, range, generation));
@@ -172,7 +173,7 @@ impl Services {
                 Ok(Response::Done)
             }
             Request::Table { table, own, .. } => Ok(self.leader.permits.with(|permits| permits.report(table, own))),
-            Request::ForceRange { range, .. } => recovery::force(&self.cx, range).await,
+            Request::ForceRange { range, .. } => recovery::force(&self.cx, &self.repair, range).await,
         }
     }
 

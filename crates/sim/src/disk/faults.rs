@@ -2,12 +2,11 @@
 
 use super::{
     Media,
-    index::Index,
     media::{BLOCK, Block, pieces},
 };
 use crate::Dice;
 use bytes::Bytes;
-use oncekv_storage::disk::{FileId, Job};
+use oncekv_storage::disk::{FileId, Job, LostSpan};
 use std::sync::Arc;
 
 const SECTOR: usize = 512;
@@ -93,13 +92,13 @@ impl Media {
     }
 
     pub fn damage(&mut self, dice: &mut Dice, damage: Damage) {
-        self.spoiled |= damage != Damage::Index;
+        self.spoiled = true;
         let target = match damage.is_to_journal() {
             true => Some(FileId::Journal),
             false => dice.pick_any(self.files.keys().copied().filter(|&file| file != FileId::Journal)),
         };
         match (damage, target.and_then(|id| self.files.get_mut(&id))) {
-            (Damage::Index, _) => Arc::make_mut(&mut self.index).damaged = true,
+            (Damage::Index, _) => self.ruin_index(self.index.any_span(dice)),
             (_, None) => {}
             (Damage::FlipValueBits | Damage::FlipJournalBit, Some(file)) => {
                 let percent = dice.pick(&[10, 30, 100]);
@@ -124,12 +123,18 @@ impl Media {
     }
 
     pub fn has_damaged_index(&self) -> bool {
-        self.index.damaged
+        !self.index.ruined.is_empty()
+    }
+
+    /// Damages a span of the index beyond its parity.
+    pub fn ruin_index(&mut self, span: LostSpan) {
+        // A row from the past may point at blocks that have been written again.
+        self.spoiled = true;
+        Arc::make_mut(&mut self.index).ruined.push(span);
     }
 
     /// What a host does once the index has proved damaged.
-    pub fn discard_index(&mut self) {
-        self.index = Arc::new(Index::default());
-        self.files.remove(&FileId::Journal);
+    pub fn salvage_index(&mut self, dice: &mut Dice) {
+        self.index = Arc::new(self.index.salvaged(dice));
     }
 }

@@ -1,19 +1,34 @@
 //! The index as of one commit, in memory.
 
+use crate::Dice;
 use bytes::Bytes;
-use oncekv_storage::disk::{Changes, DiskError, Pair, Tables};
-use std::ops::Bound;
+use oncekv_storage::disk::{Changes, DiskError, LostSpan, Pair, Tables};
+use std::{collections::BTreeSet, ops::Bound};
+
+type Rows = imbl::OrdMap<Bytes, Bytes>;
+
+/// The rows are remembered at each multiple of these many commits, as a real index's older runs remember them.
+const REMEMBER_EVERY: [u64; 3] = [1, 4, 32];
 
 #[derive(Clone, Default)]
 pub struct Index {
-    pub rows: imbl::OrdMap<Bytes, Bytes>,
+    pub rows: Rows,
     pub size_bytes: u64,
-    pub damaged: bool,
+    /// Where damage has gone beyond the parity. Every read fails until the index is salvaged.
+    pub ruined: Vec<LostSpan>,
+    commits: u64,
+    earlier: [Rows; REMEMBER_EVERY.len()],
 }
 
 impl Index {
     pub fn with(&self, changes: &Changes) -> Self {
         let mut next = self.clone();
+        next.commits += 1;
+        for (earlier, every) in next.earlier.iter_mut().zip(REMEMBER_EVERY) {
+            if self.commits.is_multiple_of(every) {
+                *earlier = self.rows.clone();
+            }
+        }
         let size = |key: &Bytes, value: Option<&Bytes>| value.map_or(0, |value| (key.len() + value.len()) as u64);
         for (key, value) in changes {
             let old = match value {
@@ -25,8 +40,40 @@ impl Index {
         next
     }
 
+    /// All of the index, or a stretch of its rows.
+    pub fn any_span(&self, dice: &mut Dice) -> LostSpan {
+        let (all, rows) = (LostSpan::all(), self.rows.len());
+        if dice.chance(20) {
+            return all;
+        }
+        let first = dice.within(0..=rows);
+        let len = dice.pick(&[1, 5, rows / 8 + 1, rows / 2 + 1]);
+        let start = self.rows.keys().nth(first).filter(|_| first > 0).cloned().unwrap_or(all.start);
+        LostSpan { start, end: self.rows.keys().nth(first + len).cloned().unwrap_or(all.end) }
+    }
+
+    /// In each ruined span, some or all rows go missing, or go back to what they once were.
+    pub fn salvaged(&self, dice: &mut Dice) -> Self {
+        let mut changes = Changes::new();
+        for span in &self.ruined {
+            let all = [Rows::new()].into_iter().chain(self.earlier.clone()).collect::<Vec<_>>();
+            let pasts = if dice.chance(50) { &all[..] } else { &all[dice.within(0..all.len())..][..1] };
+            let within =
+                |rows: &Rows| Vec::from_iter(rows.range(span.start.clone()..span.end.clone()).map(|row| row.0.clone()));
+            let percent = dice.pick(&[20, 100]);
+            for key in pasts.iter().chain([&self.rows]).flat_map(within).collect::<BTreeSet<_>>() {
+                if dice.chance(percent) {
+                    changes.insert(key.clone(), pasts[dice.within(0..pasts.len())].get(&key).cloned());
+                }
+            }
+        }
+        changes.extend(self.ruined.iter().map(|span| (span.key(), Some(Bytes::new()))));
+        Self { ruined: Vec::new(), ..self.with(&changes) }
+    }
+
     fn check(&self) -> Result<(), DiskError> {
-        if self.damaged { Err(DiskError::IndexDamaged("a simulated table fails its checksum".into())) } else { Ok(()) }
+        let damage = || DiskError::IndexDamaged("a simulated table has lost more than its parity covers".into());
+        self.ruined.is_empty().then_some(()).ok_or_else(damage)
     }
 }
 

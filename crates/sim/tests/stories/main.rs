@@ -8,6 +8,7 @@ mod damage;
 mod discoveries;
 mod failover;
 mod forced;
+mod index_loss;
 mod later_formats;
 mod lost_disks;
 mod placement;

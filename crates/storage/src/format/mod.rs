@@ -4,7 +4,7 @@
 //!
 //! | Tag | Key | Value |
 //! |---|---|---|
-//! | 0 | | kept free for the host's notes on damage |
+//! | 0 | a [`LostSpan`](crate::disk::LostSpan) | nothing: rows there may be missing or out of date |
 //! | `c` | | the last checkpoint |
 //! | `g` | range | its durable vote and unapplied entries |
 //! | `k` | key | its item, and where its blobs are |
@@ -14,6 +14,7 @@
 //! | `s` | segment | its size, and how much of it is live |
 //! | `v` | | spares: dropped entries whose blobs may still be wanted |
 //! | `x` | segment, offset | a live extent's length, and its key |
+//! | `y` | segment, offset, key | only during a salvage: an extent's length, and the batch since which the key has it |
 //!
 //! Tables `m`, `s` and `x` can be worked out from `k`.
 
@@ -34,6 +35,7 @@ pub const FORMAT: u16 = 2;
 
 #[derive(Clone, Copy)]
 pub enum Table {
+    Lost = crate::disk::LostSpan::TAG as isize,
     Checkpoint = b'c' as isize,
     Logs = b'g' as isize,
     Items = b'k' as isize,
@@ -43,6 +45,7 @@ pub enum Table {
     Segments = b's' as isize,
     Spares = b'v' as isize,
     Extents = b'x' as isize,
+    Claims = b'y' as isize,
 }
 
 /// The tables that storage keeps for the node, without looking inside. Their keys never begin with `0xff`.

@@ -33,6 +33,19 @@ impl Groups {
         Ok(Self { held_bytes: total_bytes(&groups.held_extents()), ..groups })
     }
 
+    /// For rows that may be out of date, and so may name blocks that are no longer theirs. Ballots stay.
+    pub fn forget_entries(&mut self) {
+        self.logs.values_mut().for_each(|log| *log = GroupLog { ballot: log.ballot.clone(), ..GroupLog::default() });
+        self.changed.extend(self.logs.keys());
+        self.held_bytes = total_bytes(&self.held_extents());
+    }
+
+    /// As [`Groups::forget_entries`].
+    pub fn forget_spares(&mut self) {
+        (self.spares, self.spares_changed) = (Vec::new(), true);
+        self.held_bytes = total_bytes(&self.held_extents());
+    }
+
     pub fn save(&mut self, index: &mut Index) {
         if std::mem::take(&mut self.spares_changed) {
             index.insert(Table::Spares, &[], &rows::spare_rows(&self.spares));

@@ -22,6 +22,7 @@ use crate::{
     read::{Found, Reading, Reads, Source},
     rewrite::Rewrites,
     room::{Prospects, Waiters},
+    salvage::Loss,
     space::{Demand, Space},
 };
 use oncekv_types::{DiskMetrics, Epoch, Moment, Value};
@@ -52,6 +53,7 @@ pub struct Store {
     health: Health,
     log: Log,
     cleanup: Cleanup,
+    loss: Loss,
 }
 
 impl Store {

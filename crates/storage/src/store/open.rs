@@ -10,10 +10,15 @@ use crate::{
     checkpoint::Checkpoints,
     cleanup::Cleanup,
     disk::{Disk, FileId, Job},
+    format::Table,
     index::Index,
     items::Health,
-    log::{self, Groups, Journal, Log, replay::replay},
+    log::{
+        self, Groups, Journal, Log,
+        replay::{Replayed, replay},
+    },
     read::Reads,
+    salvage::{Loss, Rebuild},
     space::Space,
 };
 use oncekv_types::{Epoch, Key, Moment};
@@ -22,17 +27,32 @@ use std::sync::Arc;
 impl Store {
     /// Blocks. `fresh_epoch` and `salt` are random, and the epoch is used only if the disk can't be proved current.
     pub fn open(settings: Settings, disk: Arc<dyn Disk>, fresh_epoch: Epoch, salt: u64, now: Moment) -> Result<Self> {
-        let index = Index::new(disk.tables());
-        let last = index.view().checkpoint()?;
+        let mut index = Index::new(disk.tables());
+        let (mut last, loss) = (index.view().checkpoint()?, Loss::load(index.view())?);
         let witness = disk.witness().filter(|witness| witness.epoch == last.epoch && witness.checkpoint <= last.number);
         let files = disk.files()?;
 
         let journal_bytes = files.iter().find(|info| info.file == FileId::Journal).map_or(0, |info| info.len_bytes);
         let witnessed = witness.filter(|witness| witness.checkpoint == last.number).map_or(0, |witness| witness.batch);
         let mut groups = Groups::load(index.view())?;
-        let replayed = replay(&*disk, &last, journal_bytes, witnessed, &mut groups)?;
+        if loss.is_total() || loss.touches_table(Table::Spares) {
+            groups.forget_spares();
+        }
+        let mut replayed = if loss.is_total() {
+            groups.forget_entries();
+            Replayed { batch: last.replay_from.batch, damaged: true }
+        } else {
+            replay(&*disk, &last, journal_bytes, witnessed, &mut groups)?
+        };
+        if !loss.is_empty() {
+            let rebuild = Rebuild { disk: &*disk, index: &mut index, loss: &loss, step_bytes: settings.memtable_bytes };
+            let found = rebuild.run(&files, &groups.held_extents())?;
+            (last.missing_values, replayed.batch) = (found.missing_values, replayed.batch.max(found.last_batch));
+            // An item from the past may point at a place that its blob has left.
+            last.scrub_from = Key::default();
+        }
         let space = Space::load(settings.clone(), index.view(), &files, &groups.held_extents())?;
-        if replayed.damaged {
+        if replayed.damaged && !loss.is_total() {
             let batch = replayed.batch + 1;
             tracing::error!(batch, "the journal is damaged; what it lost will be fetched from peers");
         }
@@ -56,6 +76,7 @@ impl Store {
             log: Log::new(settings.clone(), groups, Journal::new(settings.journal_bytes, salt, replayed.batch)),
             cleanup: Cleanup::new(last.scrub_from.clone()),
             checkpoints: Checkpoints::new(last),
+            loss,
             settings,
             disk,
         };
@@ -64,6 +85,16 @@ impl Store {
         store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
         store.space.tick(store.disk.usage(), store.budget.thrift().roomy_percent());
         Ok(store)
+    }
+
+    /// What damage has taken from the index. The node must see to it before it serves.
+    pub fn loss(&self) -> &Loss {
+        &self.loss
+    }
+
+    /// Durable with the next checkpoint, together with what the node has done about it.
+    pub fn forget_loss(&mut self) {
+        self.loss.forget(&mut self.index);
     }
 
     /// Blocks, so it is only for a node that is opening.

@@ -1,0 +1,82 @@
+//! Damage to the index costs only what was damaged, even on every node at once.
+
+use crate::{
+    harness::{Cluster, until},
+    http::kv,
+};
+use std::{fs, path::PathBuf};
+
+const KEYS: usize = 2000;
+
+fn key(number: usize) -> String {
+    format!("drafts/{number:04}")
+}
+
+/// Small enough to be kept in the index, and it doesn't compress.
+fn value(number: usize) -> Vec<u8> {
+    (0..40).flat_map(|at| oncekv_types::checksum(&(number * 40 + at).to_le_bytes()).to_le_bytes()).collect()
+}
+
+/// Returns it stopped, with every key in its index's tables.
+fn loaded(nodes: &str) -> Cluster {
+    let mut cluster = Cluster::start(nodes);
+    std::thread::scope(|scope| {
+        for first in 0..16 {
+            let node = cluster.node(1);
+            scope.spawn(move || {
+                (first..KEYS).step_by(16).for_each(|number| drop(node.put(&key(number), value(number))))
+            });
+        }
+    });
+    for _ in 0..2 {
+        cluster.stop();
+        cluster.try_start(nodes).unwrap();
+        cluster.until_status("it is healthy", |status| status["health"] == "healthy");
+    }
+    cluster.stop();
+    cluster
+}
+
+/// Its largest.
+fn table(cluster: &Cluster, node: usize) -> PathBuf {
+    let files = fs::read_dir(cluster.path(&format!("data/n{node}/index"))).unwrap().map(|entry| entry.unwrap().path());
+    files.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
+}
+
+/// Flips a bit in each of some bytes of the node's largest table, this many fifths of the way in.
+fn spoil(cluster: &Cluster, node: usize, fifths: usize, len_bytes: usize) {
+    let path = table(cluster, node);
+    let mut bytes = fs::read(&path).unwrap();
+    let at = bytes.len() * fifths / 5;
+    bytes[at..][..len_bytes].iter_mut().for_each(|byte| *byte ^= 1);
+    fs::write(path, bytes).unwrap();
+}
+
+fn check_all(cluster: &Cluster) {
+    until("it has all the keys", || {
+        let scan = cluster.node(1).get("/v1/scan?prefix=");
+        scan.status == 200 && scan.text().contains(&format!("\"count\":{KEYS}"))
+    });
+    (0..KEYS).step_by(7).for_each(|number| assert!(cluster.node(1).get(&kv(&key(number))).body == value(number)));
+    cluster.until_status("it is healthy", |status| status["health"] == "healthy" && status["keys"] == KEYS);
+    until("its replicas agree", || cluster.run("verify").ok);
+}
+
+#[test]
+fn a_flipped_bit_in_each_index_costs_nothing() {
+    let mut cluster = loaded("--nodes 3");
+    (1..=3).for_each(|node| spoil(&cluster, node, node, 1));
+    assert!(!cluster.run("inspect data/n1").ok);
+    cluster.try_start("--nodes 3").unwrap();
+    check_all(&cluster);
+}
+
+#[test]
+fn a_ruined_table_and_a_missing_one_are_made_good_from_the_third_node() {
+    let mut cluster = loaded("--nodes 3");
+    spoil(&cluster, 1, 2, 60_000);
+    fs::remove_file(table(&cluster, 2)).unwrap();
+    cluster.try_start("--nodes 3").unwrap();
+    check_all(&cluster);
+    assert!((1..=2).all(|node| cluster.read(&format!("data/n{node}.log")).contains("salvaging the index")));
+}

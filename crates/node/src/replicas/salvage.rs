@@ -1,0 +1,70 @@
+//! What becomes of replicas when the store's index has lost rows.
+//!
+//! Each one whose keys may be wrong goes back to copying. It then serves nothing and can't lead, compares its keys
+//! with its leader's, and fetches only the values that it lacks. The others go on as they were.
+
+use super::{receipts, settle, table::Replicas};
+use crate::{
+    env::Env,
+    records::{self, SavedReplica},
+};
+use oncekv_replication::{Command, Proposal};
+use oncekv_storage::{Result, Shelf, Store};
+use oncekv_types::{RangeId, Span};
+use std::cmp::Reverse;
+
+/// Makes the saved replicas fit to load. Returns the spans of those that the loss touches.
+pub(super) fn sift(store: &mut Store, saved: &mut Vec<SavedReplica>) -> Vec<Span> {
+    if store.loss().is_total() {
+        // Records from different times may claim the same keys.
+        saved.sort_by_key(|replica| Reverse(replica.state.range.generation));
+        for replica in std::mem::take(saved) {
+            match saved.iter().any(|later| later.state.range.span.overlaps(&replica.state.range.span)) {
+                true => records::remove_replica(store, replica.state.range.id),
+                false => saved.push(replica),
+            }
+        }
+    }
+    let is_touched = |span: &&Span| {
+        let (start, end) = receipts::bounds(span);
+        store.loss().touches_items(span) || store.loss().touches_shelf(Shelf::Receipts, &start, &end)
+    };
+    saved.iter().map(|replica| &replica.state.range.span).filter(is_touched).cloned().collect()
+}
+
+/// Call once the replicas have applied what is known to be committed. That is right for each key that the loss
+/// spared, and so leaves the most for an operator to recover, should no replica of the range be complete. Blocks.
+pub(super) fn finish(replicas: &mut Replicas, env: &mut Env, touched: &[Span]) -> Result<()> {
+    if env.store.loss().is_empty() {
+        return Ok(());
+    }
+    let owners = touched.iter().flat_map(|span| replicas.owners_within(span));
+    for range in Vec::from_iter(owners.map(|range| range.id)) {
+        apply_lone_writes(replicas, env, range)?;
+        replicas.await_copy(env, range);
+    }
+    if !touched.is_empty() {
+        tracing::error!(
+            ranges = touched.len(),
+            "the index has lost keys; these ranges serve here again once compared with their leaders. If one has no \
+             intact replica on any node, preview `oncekv recover`"
+        );
+    }
+    env.store.forget_loss();
+    replicas.save(&mut env.store);
+    env.store.checkpoint_now()
+}
+
+/// A range's only member commits a write by syncing it, and may not have noted so.
+fn apply_lone_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
+    let mut commands = env.store.groups().get(&range).into_iter().flat_map(|log| &log.entries);
+    let only_writes = commands.all(|entry| {
+        Proposal::decode(&entry.command).is_none_or(|proposal| matches!(proposal.command, Command::Write(_)))
+    });
+    let replica = replicas.at(range);
+    if replica.is_live() && replica.range().members.len() == 1 && only_writes {
+        replica.group.learn_commit(replica.group.last());
+        settle::settle(replicas, env, range)?;
+    }
+    Ok(())
+}

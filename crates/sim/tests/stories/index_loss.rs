@@ -1,0 +1,101 @@
+//! An index that loses more than its parity covers.
+
+use crate::{fill, tell, version};
+use oncekv_sim::{Cluster, Load, Shape, secs};
+use oncekv_storage::disk::LostSpan;
+use oncekv_types::{Error, Key, Response, Space};
+use std::ops::Range;
+
+const KEYS: usize = 48;
+
+/// The rows of these keys' items.
+fn items(keys: Range<usize>) -> LostSpan {
+    let row = |number| [b"k", Key::new(Space::User, &Load::key(number)).raw()].concat().into();
+    LostSpan { start: row(keys.start), end: row(keys.end) }
+}
+
+/// Writes every key twice, so that the index has a past. A restart makes a checkpoint of each round.
+fn load(cluster: &mut Cluster) {
+    for _ in 0..2 {
+        fill(cluster, 0, 0..KEYS, 9000);
+        cluster.sleep(secs(6));
+        for node in cluster.nodes() {
+            cluster.kill(node);
+            cluster.start(node);
+        }
+        cluster.wait_until_healthy();
+    }
+    cluster.sleep(secs(10));
+}
+
+fn ruin(cluster: &mut Cluster, node: usize, span: LostSpan) {
+    cluster.kill(node);
+    cluster.machines[node].may_fail = true;
+    cluster.machines[node].media().ruin_index(span);
+    cluster.start(node);
+}
+
+fn recover(cluster: &mut Cluster) {
+    cluster.eventually("not recovered", |cluster| {
+        for rescue in cluster.preview_recovery()? {
+            assert!(rescue.merged, "nothing is kept of {:?}", rescue.range);
+            cluster.call(0, rescue.request()).map_err(|error| error.to_string())?;
+        }
+        cluster.scan_all(0)
+    });
+}
+
+#[test]
+fn only_the_values_whose_rows_were_lost_are_fetched() {
+    for (span, most_values) in [(items(8..12), 4), (LostSpan { start: "s".into(), ..LostSpan::all() }, 0)] {
+        tell(Shape::default(), |cluster| {
+            load(cluster);
+            ruin(cluster, 1, span.clone());
+            cluster.sleep(secs(5));
+            cluster.wait_until_healthy();
+            let listed_bytes = 200 * KEYS as u64;
+            assert!(cluster.metrics(1).catch_up_bytes_total <= most_values * 9000 + listed_bytes);
+        });
+    }
+}
+
+#[test]
+fn one_intact_replica_of_each_range_is_enough() {
+    tell(Shape::tiny(), |cluster| {
+        load(cluster);
+        ruin(cluster, 0, items(0..2));
+        ruin(cluster, 1, LostSpan::all());
+        ruin(cluster, 2, items(KEYS - 2..KEYS));
+        cluster.sleep(secs(5));
+        assert_eq!(cluster.wait_until_healthy().keys, KEYS as u64);
+    });
+}
+
+#[test]
+fn a_range_with_every_replica_damaged_serves_nothing_until_its_remains_are_merged() {
+    tell(Shape::default(), |cluster| {
+        load(cluster);
+        (0..3).for_each(|node| ruin(cluster, node, items(node * 16..node * 16 + 16)));
+        cluster.sleep(secs(10));
+        (0..3).for_each(|node| assert_eq!(cluster.get(node, &Load::key(node * 16)), Err(Error::Unavailable)));
+        recover(cluster);
+        // The check of the history shows that each has its latest value.
+        (0..KEYS).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+    });
+}
+
+#[test]
+fn a_lone_node_serves_the_ranges_that_were_spared_and_keeps_its_last_writes() {
+    tell(Shape { nodes: 1, founders: 1, ..Shape::tiny() }, |cluster| {
+        load(cluster);
+        let last = version(cluster.put(0, &Load::key(1), 3000));
+        // No key is in the span, but the node can't know that.
+        let span = items(0..1);
+        ruin(cluster, 0, LostSpan { start: [&span.start[..], b"!"].concat().into(), ..span });
+        cluster.sleep(secs(5));
+        assert_eq!(cluster.get(0, &Load::key(0)), Err(Error::Unavailable));
+        assert!(matches!(cluster.get(0, &Load::key(KEYS - 1)), Ok(Response::Found { .. })));
+        recover(cluster);
+        assert_eq!(version(cluster.get(0, &Load::key(1))), last);
+    });
+}
