@@ -97,7 +97,7 @@ struct Put {
 
 impl From<Put> for today::Put {
     fn from(Put { fingerprint, unix_ms, attributes }: Put) -> Self {
-        Self { fingerprint: fingerprint.into(), unix_ms, attributes }
+        Self { fingerprint: fingerprint.into(), unix_ms, attributes, form: oncekv_types::Form::Plain }
     }
 }
 

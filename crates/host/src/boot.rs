@@ -145,6 +145,10 @@ impl Site {
         storage.scrub_bytes_per_s = config.storage.scrub.map_or(storage.scrub_bytes_per_s, |size| size.0);
         settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);
         settings.repair_after = config.repair.after.unwrap_or(settings.repair_after);
+        let compression = &mut settings.compression;
+        compression.deltas = config.compression.deltas.unwrap_or(compression.deltas);
+        compression.except.clone_from(&config.compression.except);
+        compression.except.extend((config.compression.enabled == Some(false)).then(String::new));
         settings
     }
 

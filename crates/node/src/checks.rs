@@ -107,6 +107,7 @@ fn digest_some(
         }
         progress.read.keys += 1;
         progress.read.bytes += record.item.size_bytes();
+        progress.read.stored_bytes += record.item.stored_bytes();
         progress.digest = checksum(&format::encode(&(progress.digest, &key, &record.item)));
         wanted.extend(record.locate_all(&key));
     }

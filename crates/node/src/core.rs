@@ -207,7 +207,10 @@ impl Core {
                 self.cx.spawn(upkeep::age_receipts(self.cx.clone(), range, generation, term));
             }
             Notice::Changed => services.reports.report_soon(),
-            Notice::Removed(range) => services.reports.on_removed(range),
+            Notice::Removed(range) => {
+                services.reports.on_removed(range);
+                services.leader.on_removed(range);
+            }
             Notice::Disowned => self.orphans.suspect(),
         }
     }

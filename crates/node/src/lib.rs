@@ -45,4 +45,4 @@ mod writes;
 pub use io::*;
 pub use node::Node;
 pub use records::{Imported, SavedReplica};
-pub use settings::Settings;
+pub use settings::{Compression, Settings};

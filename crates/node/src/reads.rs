@@ -12,7 +12,8 @@ use crate::{
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use oncekv_replication::{Surroundings, confirmed_commit};
-use oncekv_types::{Error, Key, RangeId, Response, Span};
+use oncekv_storage::Located;
+use oncekv_types::{Error, Item, Key, RangeId, Response, Span, Value};
 use oncekv_wire::{Op, Refusal, Reply};
 
 /// This node's part in confirming a read.
@@ -56,7 +57,7 @@ pub async fn get(cx: &Cx, repair: &Repair, key: Key, room_bytes: Option<u32>) ->
     if room_bytes < Some(record.item.fingerprint.size_bytes) {
         return Ok(Response::Found { item: record.item, value: None });
     }
-    if let Some(value) = repair.read_or_fetch(vec![record.locate(&key)]).await?.remove(0) {
+    if let Some(value) = values(cx, repair, &[&record.item], record.locate_all(&key).collect()).await?.remove(0) {
         return Ok(Response::Found { item: record.item, value: Some(value) });
     }
     // Peers keep only current values, so it is lost only if the leader still has this version.
@@ -65,4 +66,21 @@ pub async fn get(cx: &Cx, repair: &Repair, key: Key, room_bytes: Option<u32>) ->
         let leads = replicas.owner(&key).is_some_and(|replica| replica.group().is_leader());
         Err(if unchanged && leads { Error::Unreadable.into() } else { env.elsewhere(&key) })
     })
+}
+
+/// The items' values, with `None` for each that no replica can give. `blobs` are all of theirs, located just now.
+pub async fn values(cx: &Cx, repair: &Repair, items: &[&Item], blobs: Vec<Located>) -> Served<Vec<Option<Value>>> {
+    let blobs = repair.read_or_fetch(blobs).await?;
+    if items.iter().all(|item| item.form.is_plain()) {
+        return Ok(blobs);
+    }
+    let mut blobs = blobs.into_iter();
+    let stored = items.iter().map(|item| {
+        let own: Vec<_> = blobs.by_ref().take(item.blobs().count()).flatten().collect();
+        (item.fingerprint, item.form, own)
+    });
+    let stored: Vec<_> = stored.collect();
+    let decode =
+        move || stored.into_iter().map(|(fingerprint, form, blobs)| oncekv_codec::decode(fingerprint, form, &blobs));
+    Ok(cx.compute(move || decode().collect()).await)
 }

@@ -58,6 +58,8 @@ pub struct SavedReplica {
     pub bytes: i64,
     #[n(5)]
     pub estimated: bool,
+    #[n(6)]
+    pub stored_bytes: i64,
 }
 
 pub fn load_peers(view: &View) -> Result<Vec<(NodeInfo, Epoch)>> {

@@ -1,6 +1,6 @@
 //! A node's limits. The defaults follow from its disk's capacity alone.
 
-use oncekv_types::NodeInfo;
+use oncekv_types::{Key, NodeInfo, Space, Value};
 use std::time::Duration;
 
 const MIB: u64 = 1 << 20;
@@ -19,6 +19,9 @@ pub struct Settings {
     pub repair_after: Duration,
     /// Placement's paces. Its range sizes and `repair_after` are taken from above.
     pub placement: oncekv_placement::Settings,
+    pub compression: Compression,
+    /// Memory for the bases of deltas, on the leader.
+    pub base_cache_bytes: u64,
     /// Memory for applied entries, without their values. A follower that is further behind copies the difference.
     pub retained_log_bytes: u64,
     /// Writes wait for a follower that is this far behind, unless it keeps falling behind.
@@ -35,6 +38,33 @@ pub struct Settings {
     pub scan_life: Duration,
 }
 
+/// Which of the puts that this node leads it may store in a smaller form. Every node reads every form.
+#[derive(Clone, Debug)]
+pub struct Compression {
+    /// Keys that begin with one of these are stored as they come. The empty prefix turns compression off.
+    pub except: Vec<String>,
+    /// Whether an overwrite may be stored as its difference from an earlier value.
+    pub deltas: bool,
+}
+
+impl Default for Compression {
+    fn default() -> Self {
+        Self { except: Vec::new(), deltas: true }
+    }
+}
+
+impl Compression {
+    /// Whether to try. The cluster's own records are always plain, so that the loop can read them.
+    pub(crate) fn suits(&self, key: &Key, value: &Value) -> bool {
+        let Some((&space, name)) = key.raw().split_first() else { return false };
+        // A front end's own keys may hold a piece of any user's value.
+        let is_excepted = |prefix: &String| space == Space::Internal as u8 || name.starts_with(prefix.as_bytes());
+        space != Space::System as u8
+            && !self.except.iter().any(is_excepted)
+            && oncekv_codec::looks_compressible(value.bytes())
+    }
+}
+
 impl Settings {
     pub fn new(info: NodeInfo, capacity_bytes: u64) -> Self {
         let range_max_bytes = (capacity_bytes / 64).clamp(MIB, 32 << 30);
@@ -48,6 +78,8 @@ impl Settings {
             suspend_after: Duration::from_secs(50),
             repair_after,
             placement: oncekv_placement::Settings::new(range_max_bytes, range_max_keys, repair_after),
+            compression: Compression::default(),
+            base_cache_bytes: if capacity_bytes > 1 << 40 { 512 * MIB } else { 96 * MIB },
             retained_log_bytes: (capacity_bytes / 512).clamp(4 * MIB, 64 * MIB),
             follower_lag_bytes: 16 * MIB,
             waiting_bytes: 128 * MIB,

@@ -172,7 +172,7 @@ impl Range {
     }
 
     pub fn size(&self) -> Sum {
-        Sum { count: 1, bytes: self.tally.bytes, load: self.load }
+        Sum { count: 1, bytes: self.tally.stored_bytes, load: self.load }
     }
 
     pub fn trace(&self, mut slot: impl FnMut(NodeId) -> Slot) -> Footprint {

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use oncekv_types::{
-    Attributes, Condition, Descriptor, Epoch, Fingerprint, Format, Key, Member, NodeId, Position, RangeId, Span, Unique,
+    Attributes, Condition, Descriptor, Epoch, Fingerprint, Form, Format, Key, Member, NodeId, Position, RangeId, Span,
+    Unique,
 };
 
 /// A command with a `generation` does nothing unless the range's descriptor still has that one.
@@ -97,6 +98,16 @@ pub struct Put {
     pub unix_ms: u64,
     #[n(2)]
     pub attributes: Attributes,
+    /// A delta does nothing unless the key still has its base.
+    #[cbor(n(3), skip_if = "Form::is_plain", decode_with = "format::strict")]
+    pub form: Form,
+}
+
+impl Put {
+    /// The size of the blob that goes with the entry.
+    pub fn blob_bytes(&self) -> u64 {
+        self.form.stored().unwrap_or(self.fingerprint).size_bytes.into()
+    }
 }
 
 /// An entry's contents.

@@ -12,6 +12,7 @@ use crate::{Command, Group, Surroundings};
 use oncekv_types::{Descriptor, Epoch, Member, NodeId, REPLICAS, ReplicaId, Role};
 
 /// What a leader should do next about its members.
+#[expect(clippy::large_enum_variant, reason = "one is made at a time, and used at once")]
 pub enum Step {
     Propose(Command),
     /// The leader itself is leaving.

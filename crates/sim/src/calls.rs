@@ -114,8 +114,16 @@ impl Cluster {
 
     /// An unconditional write. Its value, if it has a size, is like no other.
     pub fn write(&mut self, key: &str, size_bytes: Option<usize>) -> Write {
-        let change = size_bytes.map_or(Change::Delete, |size_bytes| {
-            let value = Value::new(self.clients.fresh_bytes(size_bytes));
+        Self::write_of(key, size_bytes.map(|size_bytes| self.clients.fresh_bytes(size_bytes)))
+    }
+
+    /// An unconditional put of a text: the key's last one after an edit, or with `new_bytes`, a new one of that size.
+    pub fn save_draft(&mut self, key: &str, new_bytes: Option<usize>) -> Write {
+        Self::write_of(key, Some(self.clients.next_draft(&mut self.dice, &Key::new(Space::User, key), new_bytes)))
+    }
+
+    fn write_of(key: &str, bytes: Option<bytes::Bytes>) -> Write {
+        let change = bytes.map(Value::new).map_or(Change::Delete, |value| {
             let attributes = Attributes::from([("sum".into(), value.fingerprint().checksum.to_string())]);
             Change::Put { value, attributes, modified_unix_ms: None }
         });

@@ -57,12 +57,31 @@ pub(crate) struct Clients {
     arrived: u32,
     values_made: usize,
     last_seen: BTreeMap<Key, Version>,
+    /// The text last sent for each key.
+    drafts: BTreeMap<Key, Vec<u8>>,
 }
 
 impl Clients {
     pub fn fresh_bytes(&mut self, size_bytes: usize) -> Bytes {
         self.values_made += 1;
         NOISE.slice(self.values_made..self.values_made + size_bytes)
+    }
+
+    /// It compresses to about half.
+    fn fresh_text(&mut self, size_bytes: usize) -> Vec<u8> {
+        self.fresh_bytes(size_bytes).iter().map(|byte| b'a' + byte % 16).collect()
+    }
+
+    /// The key's last text with a few words replaced, or with `new_bytes`, a new text of that size.
+    pub fn next_draft(&mut self, dice: &mut Dice, key: &Key, new_bytes: Option<usize>) -> Bytes {
+        let mut text = match (new_bytes, self.drafts.remove(key)) {
+            (None, Some(text)) => text,
+            (size_bytes, _) => self.fresh_text(size_bytes.unwrap_or(6000)),
+        };
+        let at = dice.within(0..text.len());
+        text.splice(at..text.len().min(at + dice.within(0..200)), self.fresh_text(dice.within(16..200)));
+        self.drafts.insert(key.clone(), text.clone());
+        text.into()
     }
 }
 
@@ -113,7 +132,14 @@ impl Cluster {
         // A delete in doubt excuses an absence for ever, so most deletes are retried until their outcome is known.
         let named = self.dice.chance(if size_bytes.is_some() { 35 } else { 85 });
         let idempotency_key = named.then(|| format!("{:x}", self.dice.within(0..u64::MAX)));
-        Write { condition, idempotency_key, ..self.write(&key.name(), size_bytes) }
+        let write = match size_bytes.filter(|_| self.dice.chance(self.shape.text_percent)) {
+            Some(size_bytes) => {
+                let new_bytes = self.dice.chance(15).then_some(size_bytes);
+                self.save_draft(&key.name(), new_bytes)
+            }
+            None => self.write(&key.name(), size_bytes),
+        };
+        Write { condition, idempotency_key, ..write }
     }
 
     fn draw_scan(&mut self, number: usize) -> Scan {

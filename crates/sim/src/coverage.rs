@@ -1,7 +1,7 @@
 //! Counts what runs actually did, so that a passing run is known to have tried something.
 
 use oncekv_storage::disk::{FileId, Job, SegmentKind};
-use oncekv_types::{Answer, Error, NodeMetrics, Outcome, Request, Response};
+use oncekv_types::{Answer, Error, Form, NodeMetrics, Outcome, Request, Response};
 use std::{collections::BTreeMap, fmt};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,6 +64,10 @@ impl Coverage {
             (_, Ok(Response::Written(Outcome::Deleted))) => "answer: deleted",
             (_, Ok(Response::Written(Outcome::ConditionFailed { .. }))) => "answer: condition failed",
             (_, Ok(Response::Written(Outcome::IdempotencyMismatch))) => "answer: idempotency mismatch",
+            (_, Ok(Response::Found { item, value: Some(_) })) if !item.form.is_plain() => match item.form {
+                Form::Delta { .. } => "answer: get of a delta",
+                _ => "answer: get of a compressed value",
+            },
             (_, Ok(Response::Found { .. } | Response::Absent)) => "answer: get",
             (Request::Scan { .. }, Ok(_)) => "answer: first page",
             (Request::NextPage { .. }, Ok(_)) => "answer: later page",

@@ -23,6 +23,8 @@ pub struct Shape {
     pub scheduling_time: Duration,
     /// For a random run: how many keys its clients use, and how long its faults go on.
     pub keys: usize,
+    /// How many of the puts are of drafts, which get compressed or become deltas.
+    pub text_percent: u32,
     pub fault_time: Duration,
 }
 
@@ -40,6 +42,7 @@ impl Default for Shape {
             disk_time: us(200)..ms(4),
             scheduling_time: us(100),
             keys: 48,
+            text_percent: 0,
             fault_time: secs(20),
         }
     }
@@ -99,6 +102,7 @@ impl Shape {
         storage.idle_bytes_per_s = dice.pick(&[30 * KIB, u64::MAX]);
         storage.batch_bytes = dice.pick(&[16, 48, 1024]) * KIB;
         settings.range_max_bytes = dice.pick(&[32, 64, 64, 512]) * KIB;
+        settings.base_cache_bytes = dice.pick(&[0, 16, 1024]) * KIB;
         settings.range_max_keys = dice.pick(&[10, 1000, 1000]);
         settings.suspend_after = secs(dice.pick(&[2, 3, 6, 50]));
         settings.repair_after = secs(dice.pick(&[2, 4, 10]));
@@ -116,6 +120,7 @@ impl Shape {
             conditions: Conditions { delay: us(50)..dice.pick(&[us(400), ms(4), ms(25)]), ..Conditions::default() },
             disk_time: us(100)..dice.pick(&[ms(1), ms(12), ms(50)]),
             scheduling_time: dice.pick(&[us(50), ms(2)]),
+            text_percent: dice.pick(&[0, 50, 95]),
             keys: dice.pick(&[8, 24, 48, 96]),
             fault_time: secs(dice.pick(&[6, 12, 24])),
         }

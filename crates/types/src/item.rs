@@ -115,6 +115,14 @@ pub enum Form {
 }
 
 impl Form {
+    /// That of the blob, unless it is the value's own.
+    pub fn stored(self) -> Option<Fingerprint> {
+        match self {
+            Self::Plain => None,
+            Self::Compressed { stored } | Self::Delta { stored, .. } => Some(stored),
+        }
+    }
+
     pub fn is_plain(&self) -> bool {
         *self == Self::Plain
     }
@@ -142,17 +150,18 @@ pub struct Blob {
 impl Item {
     /// What the item's own write stored.
     pub fn blob(&self) -> Blob {
-        let fingerprint = match self.form {
-            Form::Plain => self.fingerprint,
-            Form::Compressed { stored } | Form::Delta { stored, .. } => stored,
-        };
-        Blob { version: self.version, fingerprint }
+        Blob { version: self.version, fingerprint: self.form.stored().unwrap_or(self.fingerprint) }
     }
 
     /// All that it takes to rebuild the value: its own blob, and then a delta's base.
     pub fn blobs(&self) -> impl Iterator<Item = Blob> + use<> {
         let base = if let Form::Delta { base, .. } = self.form { Some(base.blob) } else { None };
         [self.blob()].into_iter().chain(base)
+    }
+
+    /// The blob that the key's next delta would start from: a delta's base, or else its own.
+    pub fn base_version(&self) -> Version {
+        if let Form::Delta { base, .. } = self.form { base.blob.version } else { self.version }
     }
 
     pub fn stored_bytes(&self) -> u64 {

@@ -115,4 +115,7 @@ pub struct Tally {
     pub keys: u64,
     #[n(1)]
     pub bytes: u64,
+    /// What the values take once compressed, with the bases of deltas.
+    #[n(2)]
+    pub stored_bytes: u64,
 }

@@ -48,6 +48,8 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "is_default")]
     pub repair: Repair,
     #[serde(default, skip_serializing_if = "is_default")]
+    pub compression: Compression,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub tls: Tls,
     #[serde(default, skip_serializing_if = "is_default")]
     pub auth: Auth,
@@ -125,6 +127,16 @@ pub struct Range {
 pub struct Repair {
     #[serde(with = "humantime_serde")]
     pub after: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Compression {
+    pub enabled: Option<bool>,
+    pub deltas: Option<bool>,
+    /// Prefixes of keys that are stored as they come.
+    #[serde(skip_serializing_if = "is_default")]
+    pub except: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -214,6 +226,7 @@ impl Config {
             storage: Storage::default(),
             range: Range::default(),
             repair: Repair::default(),
+            compression: Compression::default(),
             tls: Tls::default(),
             auth: Auth::default(),
             limits: Limits::default(),

@@ -6,9 +6,9 @@ use super::{
     watchers::Fate,
 };
 use crate::{env::Env, records};
-use oncekv_replication::{Command, Proposal, WriteCommand};
+use oncekv_replication::{Command, Proposal, Put, WriteCommand};
 use oncekv_storage::{Place, Result};
-use oncekv_types::{Descriptor, Item, Outcome, Position, RangeId, Version};
+use oncekv_types::{Descriptor, Form, Item, Outcome, Position, RangeId, Version};
 use oncekv_wire::{Merge, Receipt};
 
 pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
@@ -92,7 +92,7 @@ fn apply_write(
         return Ok(Fate::Written(if first.body == body { first.outcome } else { Outcome::IdempotencyMismatch }));
     }
     let replica = replicas.at(range);
-    replica.meter.note_write(&key, body.map_or(0, |body| body.size_bytes.into()));
+    replica.meter.note_write(&key, put.as_ref().map_or(0, Put::blob_bytes));
     let old = store.view().item(&key)?;
     let (old_item, current) = (old.as_ref().map(|old| &old.item), old.as_ref().map(|old| old.item.version));
     let outcome = match put {
@@ -100,13 +100,19 @@ fn apply_write(
             store.discard(place);
             Outcome::ConditionFailed { current }
         }
+        Some(Put { form: Form::Delta { base, .. }, .. })
+            if old_item.map(Item::base_version) != Some(base.blob.version) =>
+        {
+            store.discard(place);
+            return Ok(Fate::Void);
+        }
         Some(put) => {
             let item = Item {
                 version,
                 fingerprint: put.fingerprint,
                 modified_unix_ms: put.unix_ms,
                 attributes: put.attributes,
-                form: Default::default(),
+                form: put.form,
             };
             replica.count_mut().replace(old_item, Some(&item));
             store.put(&key, old.as_ref(), item, place);

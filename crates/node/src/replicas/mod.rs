@@ -3,6 +3,7 @@
 //! [`Replicas`] owns them, and alone takes them through their [`Phase`]s. The other files are procedures over it.
 //! What the layers above must hear of, they take from it as [`Notice`]s.
 
+mod absent;
 mod apply;
 mod count;
 pub mod force;

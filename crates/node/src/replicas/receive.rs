@@ -23,16 +23,27 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     }
     let mut values = VecDeque::new();
     if let Body::Append { after, commit, entries } = &mut message.body {
-        if let Some(error) = entries.iter().find_map(|entry| Proposal::check(&entry.command).err()) {
-            tracing::error!(%range, %error, "refusing entries from a later release; upgrade this node");
-            return Ok(());
+        let mut taken = 0;
+        for (index, entry) in (after.index + 1..).zip(&mut *entries) {
+            match Proposal::check(&entry.command) {
+                Ok(Some(Proposal { command, id })) => {
+                    let committed = index <= *commit;
+                    let lacks_base = !committed && replicas.absent.includes_base_of(&env.store, &command)?;
+                    if lacks_base || !merge::may_take(replicas, env, range, &command, committed) {
+                        break;
+                    }
+                    replicas.absent.note(range, index, id, &command, entry.value.is_some());
+                    values.extend(entry.value.take().map(|value| (id, value)));
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    tracing::error!(%range, %error, "refusing entries from a later release; upgrade this node");
+                    return Ok(());
+                }
+            }
+            taken += 1;
         }
-        let too_soon = (after.index + 1..).zip(&mut *entries).position(|(index, entry)| {
-            let Some(Proposal { command, id }) = Proposal::decode(&entry.command) else { return false };
-            values.extend(entry.value.take().map(|value| (id, value)));
-            !merge::may_take(replicas, env, range, &command, index <= *commit)
-        });
-        entries.truncate(too_soon.unwrap_or(entries.len()));
+        entries.truncate(taken);
     }
     let Some(replica) = replicas.get_mut(range).filter(|replica| replica.group.replica() == message.to) else {
         if matches!(message.body, Body::Inquire { .. }) && message.to < records::least_replica(&env.store, range)? {

@@ -44,6 +44,7 @@ pub fn settle_dirty(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
     while let Some(range) = replicas.next_dirty() {
         settle(replicas, env, range)?;
     }
+    replicas.forget_applied_absent();
     Ok(())
 }
 

@@ -26,11 +26,12 @@ pub fn discard(store: &mut Store, at: usize) {
 /// Gives spares to the keys that wait for them, and discards those that are known to be unwanted.
 pub fn salvage(replicas: &mut Replicas, store: &mut Store) -> Result<()> {
     for (at, key, version) in list(store) {
-        let waiting = store.view().item(&key)?.filter(|old| old.item.version == version && old.needs_repair());
+        let waiting =
+            store.view().item(&key)?.filter(|old| old.locate_missing(&key).any(|blob| blob.version == version));
         match (waiting, replicas.owner(&key).map(|owner| owner.phase().is_complete())) {
             (Some(old), _) => {
                 let place = store.take_spare(at);
-                store.put(&key, Some(&old), old.item.clone(), place);
+                store.supply(&key, &old, version, place);
             }
             (None, Some(true)) => discard(store, at),
             (None, Some(false)) => {}

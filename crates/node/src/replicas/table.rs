@@ -3,6 +3,7 @@
 //! Invariant: only one replica here owns a key, or a parent that lags would replay over its child.
 
 use super::{
+    absent::Absent,
     count::Count,
     guards::Guards,
     replica::{Phase, Replica},
@@ -55,6 +56,7 @@ pub enum Notice {
 #[derive(Default)]
 pub struct Replicas {
     pub guards: Guards,
+    pub(super) absent: Absent,
     by_range: BTreeMap<RangeId, Replica>,
     /// Those that own keys, by their first.
     owners: BTreeMap<Key, RangeId>,
@@ -145,6 +147,11 @@ impl Replicas {
 
     pub(super) fn await_sync(&mut self, range: RangeId) {
         self.syncing.insert(range);
+    }
+
+    /// Call once entries have been applied.
+    pub(super) fn forget_applied_absent(&mut self) {
+        self.absent.forget_applied(|range| self.by_range.get(&range).map(|replica| replica.group.applied().index));
     }
 
     /// More of the log is durable.
@@ -274,9 +281,12 @@ impl Replicas {
     pub fn save(&mut self, store: &mut Store) {
         for replica in self.by_range.values_mut() {
             if replica.take_unsaved() {
-                let Count { keys, bytes, estimated } = replica.count();
+                let Count { keys, bytes, stored_bytes, estimated } = replica.count();
                 let (id, state, complete) = (replica.group.replica(), replica.state(), replica.phase().is_complete());
-                records::save_replica(store, &records::SavedReplica { id, state, complete, keys, bytes, estimated });
+                records::save_replica(
+                    store,
+                    &records::SavedReplica { id, state, complete, keys, bytes, stored_bytes, estimated },
+                );
             }
         }
     }

@@ -110,7 +110,9 @@ impl Parts {
             return Ok(Reply::PartPage { entries, next });
         }
         self.use_part(id)?;
-        let mut values = self.repair.read_or_fetch(wanted).await?.into_iter();
+        let items =
+            entries.iter().filter_map(|entry| if let ScanEntry::Item { item, .. } = entry { Some(item) } else { None });
+        let mut values = reads::values(&self.cx, &self.repair, &items.collect::<Vec<_>>(), wanted).await?.into_iter();
         for entry in &mut entries {
             if let ScanEntry::Item { key, item, value } = entry {
                 *value = values.next().flatten();
@@ -153,7 +155,7 @@ fn list(view: &View, mut span: Span, folders: Option<Folders>, size: PageSize) -
             }
             if size.values && fits {
                 value_bytes += record.item.size_bytes();
-                wanted.push(record.locate(&key));
+                wanted.extend(record.locate_all(&key));
             }
             let too_large = (!fits).then(|| key.successor());
             entries.push(ScanEntry::Item { key, item: record.item, value: None });

@@ -71,9 +71,9 @@ impl Feed {
                 if let Some(Proposal { command: Command::Write(WriteCommand { key, put: Some(put), .. }), id }) =
                     Proposal::decode(&entry.command)
                 {
-                    entry.kept = self.kept.remove(&id);
+                    entry.kept = self.kept.remove(&id) && put.form.is_plain();
                     puts.extend((!entry.kept).then_some((entries.len(), key, id)));
-                    bytes += u64::from(put.fingerprint.size_bytes);
+                    bytes += put.blob_bytes();
                 }
                 bytes += entry.command.len() as u64;
                 entries.push(entry);

@@ -11,9 +11,9 @@ use crate::{
     task::ANSWER_WITHIN,
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
-use oncekv_replication::{Put, WriteCommand};
+use oncekv_replication::WriteCommand;
 use oncekv_storage::Room;
-use oncekv_types::{Change, Error, Moment, RangeId, Value, Version, Write};
+use oncekv_types::{Error, Moment, RangeId, Value, Version};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -23,43 +23,30 @@ pub const WAIT_AT_MOST: Duration = Duration::from_secs(3);
 /// What a waiting write takes in memory, beyond its value.
 const OVERHEAD_BYTES: u64 = 2048;
 
-/// One try at a write, which only the leader of this range in this term may propose.
-pub struct Attempt {
+/// A write in its stored form, which only the leader of this range in this term may propose.
+pub struct Ready {
     pub range: RangeId,
     pub term: u64,
     pub version: Version,
-    pub write: Write,
+    pub command: WriteCommand,
+    pub blob: Option<Value>,
+    /// When it reached this node.
+    pub since: Moment,
 }
 
 struct Waiting {
-    attempt: Attempt,
-    since: Moment,
+    write: Ready,
     fate: Sender<Fate>,
 }
 
 impl Waiting {
-    fn value(&self) -> Option<&Value> {
-        match &self.attempt.write.change {
-            Change::Put { value, .. } => Some(value),
-            Change::Delete => None,
-        }
-    }
-
     fn weight(&self) -> u64 {
-        self.value().map_or(0, Value::size_bytes) + OVERHEAD_BYTES
+        self.write.blob.as_ref().map_or(0, Value::size_bytes) + OVERHEAD_BYTES
     }
 
-    fn admit(self, unix_ms: u64) -> Admitted {
-        let Write { key, change, condition, idempotency_key, .. } = self.attempt.write;
-        let (put, value) = match change {
-            Change::Put { value, attributes, modified_unix_ms } => {
-                let unix_ms = modified_unix_ms.unwrap_or(unix_ms);
-                (Some(Put { fingerprint: value.fingerprint(), unix_ms, attributes }), Some(value))
-            }
-            Change::Delete => (None, None),
-        };
-        let command = WriteCommand { key, put, condition, idempotency_key };
-        Admitted { version: self.attempt.version, command, value, fate: self.fate }
+    fn admit(self) -> Admitted {
+        let Ready { version, command, blob, .. } = self.write;
+        Admitted { version, command, value: blob, fate: self.fate }
     }
 }
 
@@ -85,9 +72,9 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn queue(&mut self, env: &Env, attempt: Attempt) -> Receiver<Fate> {
+    pub fn queue(&mut self, env: &Env, write: Ready) -> Receiver<Fate> {
         let (fate, receiver) = oneshot::channel();
-        let waiting = Waiting { attempt, since: env.now.moment, fate };
+        let waiting = Waiting { write, fate };
         if self.bytes > env.settings.waiting_bytes {
             waiting.fate.send(Fate::Refused(Error::Overloaded)).ok();
         } else {
@@ -109,7 +96,7 @@ impl Admission {
     pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env, feeds: &Feeds) {
         let (mut batches, mut round, mut kept) = (BTreeMap::<RangeId, Vec<_>>::new(), Round::default(), Vec::new());
         while let Some(waiting) = self.queue.pop_front() {
-            let overdue = env.now.moment - waiting.since > WAIT_AT_MOST;
+            let overdue = env.now.moment - waiting.write.since > WAIT_AT_MOST;
             let busy = env.store.is_backlogged(round.admitted_bytes) || self.flight.is_full(env.settings.message_bytes);
             if busy && !overdue {
                 self.queue.push_front(waiting);
@@ -125,8 +112,8 @@ impl Admission {
                 Verdict::End(fate) => drop(waiting.fate.send(fate)),
                 Verdict::Propose { disk_bytes } => {
                     round.admitted_bytes += disk_bytes;
-                    self.flight.begin(waiting.attempt.version, disk_bytes, env.now.moment);
-                    batches.entry(waiting.attempt.range).or_default().push(waiting.admit(env.now.unix_ms));
+                    self.flight.begin(waiting.write.version, disk_bytes, env.now.moment);
+                    batches.entry(waiting.write.range).or_default().push(waiting.admit());
                 }
             }
         }
@@ -137,7 +124,7 @@ impl Admission {
 
 impl Round {
     fn judge(&mut self, replicas: &Replicas, env: &mut Env, feeds: &Feeds, waiting: &Waiting) -> Verdict {
-        let Attempt { range, term, write: Write { key, .. }, .. } = &waiting.attempt;
+        let Ready { range, term, command: WriteCommand { key, .. }, blob, .. } = &waiting.write;
         let leading = replicas.get(*range).filter(|replica| {
             let group = replica.group();
             group.is_leader() && group.term() == *term && group.has_working_quorum(&env.peers)
@@ -148,7 +135,7 @@ impl Round {
         if !replica.group().takes_proposals() || replicas.guards.holds_back(key) {
             return Verdict::Wait;
         }
-        let Some(value) = waiting.value() else { return Verdict::Propose { disk_bytes: 0 } };
+        let Some(value) = blob else { return Verdict::Propose { disk_bytes: 0 } };
         let spare = |node| match node == env.id {
             true => Some(env.store.spare_bytes().saturating_sub(self.admitted_bytes)),
             false => env.peers.vitals(node).map(|vitals| vitals.spare_bytes),

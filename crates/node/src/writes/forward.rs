@@ -1,9 +1,9 @@
 //! The part of the node that a client gave the write to: it finds the leader, and tries until the outcome is settled.
 
 use super::{
-    admission::{Attempt, WAIT_AT_MOST},
+    admission::WAIT_AT_MOST,
     flight::Flight,
-    lead::Leader,
+    lead::{Attempt, Leader},
 };
 use crate::{
     cx::Cx,
@@ -77,7 +77,9 @@ impl Forwarder {
             let (seen_here, now) = (replicas.watch(range, version, term, deadline), env.now.moment);
             let mut kept = false;
             if let Change::Put { value, .. } = &write.change {
-                kept = seen_here.is_some() && self.inbox.with(|inbox| inbox.keep(version, value, now));
+                // The leader sends back another form of a value that it compresses.
+                let stays_plain = !env.settings.compression.suits(&write.key, value);
+                kept = seen_here.is_some() && stays_plain && self.inbox.with(|inbox| inbox.keep(version, value, now));
                 self.flights.with(|flights| flights.entry(leader).or_default().begin(version, value.size_bytes(), now));
             }
             (env.peers.vitals(leader).expect("it was just found up").boot, seen_here, kept)

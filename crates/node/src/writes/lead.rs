@@ -1,7 +1,8 @@
 //! The leader's part in a write.
 
 use super::{
-    admission::{Admission, Attempt},
+    admission::{Admission, Ready},
+    encoder::Encoder,
     permits::Permits,
 };
 use crate::{
@@ -11,34 +12,81 @@ use crate::{
     shipping::Feeds,
     task::{Served, Shared},
 };
-use oncekv_types::{Error, Moment, Outcome};
+use oncekv_codec::Encoded;
+use oncekv_replication::{Put, WriteCommand};
+use oncekv_types::{Change, Error, Form, Moment, Outcome, RangeId, Version, Write};
+
+/// One try at a write, which only the leader of this range in this term may propose.
+pub struct Attempt {
+    pub range: RangeId,
+    pub term: u64,
+    pub version: Version,
+    pub write: Write,
+}
 
 pub struct Leader {
     cx: Cx,
+    encoder: Encoder,
     admission: Shared<Admission>,
     pub permits: Shared<Permits>,
 }
 
 impl Leader {
     pub fn new(cx: Cx) -> Self {
-        Self { cx, admission: Shared::default(), permits: Shared::default() }
+        Self { encoder: Encoder::new(cx.clone()), cx, admission: Shared::default(), permits: Shared::default() }
     }
 
     /// It refuses with `Elsewhere` only a write that will never apply.
     pub async fn lead(&self, attempt: Attempt) -> Served<Outcome> {
-        let (key, version) = (attempt.write.key.clone(), attempt.version);
+        let version = attempt.version;
         if let Some(permit) = attempt.write.permit {
             self.permits.with(|permits| permits.begin(version, permit))?;
         }
-        let fate = self.cx.env(|env| self.admission.with(|admission| admission.queue(env, attempt))).await;
-        self.admission.with(|admission| admission.on_answered(version));
+        let outcome = self.propose(attempt).await;
         self.permits.with(|permits| permits.end(version));
+        outcome
+    }
+
+    async fn propose(&self, attempt: Attempt) -> Served<Outcome> {
+        let write = self.prepare(attempt).await?;
+        let (key, version) = (write.command.key.clone(), write.version);
+        let is_delta = matches!(write.command.put, Some(Put { form: Form::Delta { .. }, .. }));
+        if !is_delta {
+            self.encoder.begin_replacing(&key);
+        }
+        let fate = self.cx.env(|env| self.admission.with(|admission| admission.queue(env, write))).await;
+        self.admission.with(|admission| admission.on_answered(version));
+        if !is_delta {
+            self.encoder.end_replacing(&key);
+        }
         match fate {
             Ok(Fate::Written(outcome)) => Ok(outcome),
             Ok(Fate::Void) => Err(self.cx.elsewhere(&key)),
             Ok(Fate::Refused(error)) => Err(error.into()),
             _ => Err(Error::OutcomeUnknown.into()),
         }
+    }
+
+    async fn prepare(&self, Attempt { range, term, version, write }: Attempt) -> Served<Ready> {
+        let (Write { key, change, condition, idempotency_key, .. }, since) = (write, self.cx.now());
+        let (put, blob) = match change {
+            Change::Delete => (None, None),
+            Change::Put { value, attributes, modified_unix_ms } => {
+                let fingerprint = value.fingerprint();
+                let Encoded { blob, form } = match self.cx.env(|env| env.settings.compression.suits(&key, &value)) {
+                    // Boxed, so that a put which is stored plain doesn't carry this state about.
+                    true => Box::pin(self.encoder.encode(range, &key, version, &value)).await?,
+                    false => Encoded { blob: value, form: Form::Plain },
+                };
+                let unix_ms = modified_unix_ms.unwrap_or_else(|| self.cx.env(|env| env.now.unix_ms));
+                (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
+            }
+        };
+        Ok(Ready { range, term, version, command: WriteCommand { key, put, condition, idempotency_key }, blob, since })
+    }
+
+    pub fn on_removed(&self, range: RangeId) {
+        self.encoder.forget(range);
     }
 
     /// Proposes the writes that need wait no longer.

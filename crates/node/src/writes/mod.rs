@@ -4,13 +4,14 @@
 //! last is known not to have applied: the leader refused it, or the log has moved on to a later term without it.
 
 mod admission;
+mod bases;
+mod encoder;
 mod flight;
 mod forward;
 mod lead;
 mod permits;
 mod repeats;
 
-pub use admission::Attempt;
 pub use forward::Forwarder;
-pub use lead::Leader;
+pub use lead::{Attempt, Leader};
 pub use repeats::Repeats;

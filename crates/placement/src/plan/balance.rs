@@ -66,7 +66,7 @@ impl Planner<'_> {
         let term = |size: u64, excess: f64, tolerance: f64| {
             size as f64 * (excess + side * size as f64 * MARGIN / 2.0) / (tolerance * tolerance)
         };
-        term(range.tally.bytes.max(1), excess_bytes, self.bytes_tolerance(node))
+        term(range.tally.stored_bytes.max(1), excess_bytes, self.bytes_tolerance(node))
             + term(range.load, excess_load, self.load_tolerance(node))
     }
 
@@ -84,7 +84,7 @@ impl Planner<'_> {
     /// harms nobody.
     fn is_lopsided(from: Excess, to: Excess, range: &Range) -> bool {
         let bytes = from.bytes > 0.0 && to.bytes < 0.0 && (from.bytes > 1.0 || to.bytes < -1.0);
-        (range.tally.bytes > 0 && bytes) || (range.load > 0 && from.load > 1.0 && to.load < 0.0)
+        (range.tally.stored_bytes > 0 && bytes) || (range.load > 0 && from.load > 1.0 && to.load < 0.0)
     }
 
     fn haste(&self, from: Slot) -> Haste {
@@ -94,7 +94,9 @@ impl Planner<'_> {
     }
 
     fn must_shed(&self, node: &Node, range: &Range) -> bool {
-        node.metrics.disk.full && range.tally.bytes > 0 && node.shedding.bytes < node.metrics.disk.capacity_bytes / 32
+        node.metrics.disk.full
+            && range.tally.stored_bytes > 0
+            && node.shedding.bytes < node.metrics.disk.capacity_bytes / 32
     }
 
     /// The replicas of a range that might be better off elsewhere, judged against the emptiest and idlest nodes.
@@ -113,7 +115,7 @@ impl Planner<'_> {
                 f64::INFINITY
             } else if Self::is_lopsided(self.excess(node), best, range) {
                 let gain = self.relief(node, range) - self.slope(node, range, 1.0, least_bytes, least_load);
-                gain / (range.tally.bytes + self.settings.trifle_bytes()) as f64
+                gain / (range.tally.stored_bytes + self.settings.trifle_bytes()) as f64
             } else {
                 0.0
             };

@@ -54,7 +54,7 @@ impl Planner<'_> {
         if right.pairing(self.now).is_some() || !self.fit_together(left, right) {
             return None;
         }
-        let mover = if left.tally.bytes < right.tally.bytes { id } else { right.id() };
+        let mover = if left.tally.stored_bytes < right.tally.stored_bytes { id } else { right.id() };
         Some(self.renew(Pairing { left: id, right: right.id(), mover, expires: self.now }))
     }
 

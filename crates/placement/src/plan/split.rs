@@ -40,10 +40,10 @@ impl Planner<'_> {
     fn is_too_large(&self, range: &Range) -> bool {
         let too_large_for = |node: &Node| {
             let uneven = node.excess_bytes().abs().max(-self.outlook.least_excess_bytes) > self.bytes_tolerance(node);
-            uneven && node.fair_bytes > 0.0 && range.tally.bytes as f64 > node.fair_bytes / PARTS_FOR_BYTES
+            uneven && node.fair_bytes > 0.0 && range.tally.stored_bytes as f64 > node.fair_bytes / PARTS_FOR_BYTES
         };
         range.tally.keys > 1
-            && range.tally.bytes > self.settings.trifle_bytes() * 8
+            && range.tally.stored_bytes > self.settings.trifle_bytes() * 8
             && self.now - range.resized >= self.settings.load_settles_after
             && self.may_balance()
             && range.footprint.homes.iter().any(|&slot| too_large_for(self.node(slot)))

@@ -50,7 +50,7 @@ impl Planner<'_> {
             Haste::Brisk => BRISK_COPIES,
             Haste::Patient => 1,
         };
-        let small = copies.bytes + range.tally.bytes <= limit * self.settings.small_copies_bytes;
+        let small = copies.bytes + range.tally.stored_bytes <= limit * self.settings.small_copies_bytes;
         copies.count < limit * if small { SMALL_COPIES } else { 1 }
     }
 
@@ -67,8 +67,8 @@ impl Planner<'_> {
             if haste == Haste::Urgent { (32, true) } else { (10, node.recovered && !node.draining) };
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.
         let padding_bytes =
-            if haste == Haste::Urgent { 0 } else { (range.tally.keys * BLOCK_BYTES).min(range.tally.bytes) };
-        able && node.has_room(range.tally.bytes + padding_bytes, spare_parts)
+            if haste == Haste::Urgent { 0 } else { (range.tally.keys * BLOCK_BYTES).min(range.tally.stored_bytes) };
+        able && node.has_room(range.tally.stored_bytes + padding_bytes, spare_parts)
             && node.is_working(self.now, self.settings)
     }
 

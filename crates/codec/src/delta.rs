@@ -1,0 +1,130 @@
+//! A value as pieces of an earlier one, and the new bytes between them.
+//!
+//! A delta is the length of a script as a CBOR number, and then the script as one Zstandard frame; or 0, and the script
+//! as it is. A script is a CBOR byte string of all the new bytes, and then three CBOR numbers for each step: how many
+//! of the new bytes to take, where a piece of the base starts, and its length.
+//!
+//! Zstandard can make deltas itself, but it indexes every byte of the base. Edits leave long stretches alone, so a
+//! sparse index finds nearly as much in less time, at any size: see `journal/compression.md`.
+
+use crate::compress;
+use bytes::Bytes;
+use minicbor::{Decoder, Encoder};
+
+/// The base is indexed by a window of this many bytes at every stride. A shared stretch as long as both is found.
+const WINDOW: usize = 16;
+const STRIDE: usize = 32;
+/// A shorter piece saves less than compressing its bytes would.
+const LEAST_PIECE: usize = 40;
+/// Places that are looked up to see whether a whole search is worthwhile.
+const PROBES: usize = 12;
+
+struct Finder<'a> {
+    base: &'a [u8],
+    /// By a window's hash, where the last such window starts.
+    starts: Vec<u32>,
+}
+
+/// Bytes that the base and the value share.
+struct Piece {
+    in_base: usize,
+    in_value: usize,
+    len: usize,
+}
+
+impl<'a> Finder<'a> {
+    fn new(base: &'a [u8]) -> Self {
+        let mut finder = Self { base, starts: vec![0; (2 * base.len() / STRIDE).next_power_of_two()] };
+        for (number, stretch) in base.chunks(STRIDE).enumerate() {
+            if let Some(window) = stretch.first_chunk() {
+                let slot = finder.slot(window);
+                finder.starts[slot] = (number * STRIDE) as u32;
+            }
+        }
+        finder
+    }
+
+    fn slot(&self, window: &[u8; WINDOW]) -> usize {
+        let number = u128::from_le_bytes(*window);
+        let mixed = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29) ^ (number >> 64) as u64;
+        (mixed.wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32) as usize & (self.starts.len() - 1)
+    }
+
+    /// The first piece that is found from `from` to before `to`. It starts no sooner than `from`.
+    fn next_piece(&self, value: &[u8], from: usize, to: usize) -> Option<Piece> {
+        (from..to).find_map(|at| {
+            let window = value[at..].first_chunk()?;
+            let found = self.starts[self.slot(window)] as usize;
+            if self.base[found..].first_chunk() != Some(window) {
+                return None;
+            }
+            let before = value[from..at].iter().rev().zip(self.base[..found].iter().rev());
+            let back = before.take_while(|(new, old)| new == old).count();
+            let len = back + shared_prefix(&value[at..], &self.base[found..]);
+            (len >= LEAST_PIECE).then_some(Piece { in_base: found - back, in_value: at - back, len })
+        })
+    }
+
+    fn resembles(&self, value: &[u8]) -> bool {
+        let shares = |probe: &usize| {
+            let from = value.len() / PROBES * probe;
+            let near = &value[from..value.len().min(from + 8 * STRIDE)];
+            self.next_piece(near, 0, near.len().min(4 * STRIDE)).is_some()
+        };
+        (0..PROBES).filter(shares).count() >= PROBES / 2
+    }
+}
+
+fn shared_prefix(left: &[u8], right: &[u8]) -> usize {
+    let (left_blocks, right_blocks) = (left.as_chunks::<32>().0, right.as_chunks::<32>().0);
+    let whole = 32 * left_blocks.iter().zip(right_blocks).take_while(|(left, right)| left == right).count();
+    whole + left[whole..].iter().zip(&right[whole..]).take_while(|(left, right)| left == right).count()
+}
+
+/// `None` if the value has little in common with the base.
+pub fn encode(base: &[u8], value: &[u8]) -> Option<Bytes> {
+    let finder = Finder::new(base);
+    if !finder.resembles(value) {
+        return None;
+    }
+    let (mut new_bytes, mut steps, mut done) = (Vec::new(), Encoder::new(Vec::new()), 0);
+    while done < value.len() {
+        let none = Piece { in_base: 0, in_value: value.len(), len: 0 };
+        let Piece { in_base, in_value, len } = finder.next_piece(value, done, value.len()).unwrap_or(none);
+        new_bytes.extend_from_slice(&value[done..in_value]);
+        steps.encode(in_value - done).and_then(|it| it.encode(in_base)?.encode(len)).ok()?;
+        done = in_value + len;
+    }
+    let mut script = Encoder::new(Vec::with_capacity(new_bytes.len() + steps.writer().len() + 5));
+    script.bytes(&new_bytes).ok()?;
+    let mut script = script.into_writer();
+    script.extend_from_slice(steps.writer());
+    if script.len() > value.len() {
+        return None;
+    }
+    let frame = compress::compress(&script, script.len().saturating_sub(4));
+    let head = minicbor::to_vec(frame.as_ref().map_or(0, |_| script.len())).ok()?;
+    Some([&head[..], frame.as_deref().unwrap_or(&script)].concat().into())
+}
+
+/// `None` unless the delta makes exactly `size_bytes` from this base.
+pub fn apply(base: &[u8], delta: &[u8], size_bytes: usize) -> Option<Vec<u8>> {
+    let mut head = Decoder::new(delta);
+    let script_bytes = head.decode::<usize>().ok().filter(|&bytes| bytes <= size_bytes)?;
+    match (script_bytes, &delta[head.position()..]) {
+        (0, script) => run(base, script, size_bytes),
+        (_, frame) => run(base, &compress::expand(frame, script_bytes)?, size_bytes),
+    }
+}
+
+fn run(base: &[u8], script: &[u8], size_bytes: usize) -> Option<Vec<u8>> {
+    let (mut steps, mut value) = (Decoder::new(script), Vec::with_capacity(size_bytes));
+    let mut new_bytes = steps.bytes().ok()?;
+    while steps.position() < script.len() {
+        let [taken, start, len] = [(); 3].map(|()| steps.decode::<usize>().ok());
+        for part in [new_bytes.split_off(..taken?)?, base.get(start?..)?.get(..len?)?] {
+            (value.len() + part.len() <= size_bytes).then(|| value.extend_from_slice(part))?;
+        }
+    }
+    (value.len() == size_bytes).then_some(value)
+}

@@ -1,0 +1,128 @@
+//! Turns a value into the [`Form`] that is replicated and stored, and back.
+//!
+//! Invariant: a form is used only once it has been decoded again, and has given the value's bytes. Every replica stores
+//! the same blob, so a coder's mistake would otherwise destroy all copies at once.
+//!
+//! | Form | Its blob |
+//! |---|---|
+//! | Plain | The value |
+//! | Compressed | One Zstandard frame |
+//! | Delta | See [`delta`] |
+//!
+//! A result depends on nothing but the arguments, and no key's bytes are used for another's.
+
+mod compress;
+mod delta;
+mod sample;
+
+use bytes::Bytes;
+use oncekv_types::{Base, Blob, Fingerprint, Form, Item, Value};
+pub use sample::looks_compressible;
+
+/// What to store for a value.
+#[derive(Clone, Debug)]
+pub struct Encoded {
+    pub blob: Value,
+    pub form: Form,
+}
+
+/// What a key's next value can be a delta from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ancestry {
+    pub base: Base,
+    /// What the deltas from that base have taken so far.
+    spent_bytes: u32,
+}
+
+/// The outcome of trying a delta.
+#[derive(Clone, Debug)]
+pub enum Difference {
+    Small(Encoded),
+    /// The value resembles its base, but has drifted far enough from it to become the next one.
+    Drifted,
+    Unrelated,
+}
+
+impl Ancestry {
+    /// `None` if the item's base is so much larger than the next value that it isn't worth keeping or reading for it.
+    pub fn of(item: &Item, next_size_bytes: u64) -> Option<Self> {
+        let (base, spent_bytes) = match item.form {
+            Form::Plain => (Base { blob: item.blob(), expanded_bytes: None }, 0),
+            Form::Compressed { .. } => {
+                (Base { blob: item.blob(), expanded_bytes: Some(item.fingerprint.size_bytes) }, 0)
+            }
+            Form::Delta { base, spent_bytes, .. } => (base, spent_bytes),
+        };
+        (expanded_bytes(base) as u64 <= 2 * next_size_bytes).then_some(Self { base, spent_bytes })
+    }
+}
+
+/// The value compressed, if that saves an eighth, and otherwise as it is.
+pub fn compress(value: &Value) -> Encoded {
+    let bytes = value.bytes();
+    let frame = compress::compress(bytes, bytes.len() - bytes.len() / 8);
+    let gives_value = |frame: &Bytes| compress::with_expanded(frame, bytes.len(), |back| back == bytes) == Some(true);
+    match frame.filter(|frame| vouch(gives_value(frame))).map(Value::new) {
+        Some(blob) => Encoded { form: Form::Compressed { stored: blob.fingerprint() }, blob },
+        None => Encoded { blob: value.clone(), form: Form::Plain },
+    }
+}
+
+/// `base_blob` is the stored form of the ancestry's base.
+///
+/// Deltas all start from one base, so they grow. A new base is due once they have cost as much as it will, or one
+/// alone costs half of that.
+pub fn differ(value: &Value, ancestry: Ancestry, base_blob: &[u8]) -> Difference {
+    let (Ancestry { base, spent_bytes }, bytes) = (ancestry, value.bytes());
+    let full_bytes = bytes.len() * base_blob.len() / expanded_bytes(base).max(1);
+    let worth_bytes = full_bytes.saturating_sub(spent_bytes as usize).min(full_bytes / 2);
+    let found = with_base(base, base_blob, |old| {
+        let Some(delta) = delta::encode(old, bytes) else { return Difference::Unrelated };
+        if delta.len() > worth_bytes || !vouch(delta::apply(old, &delta, bytes.len()).is_some_and(|it| it == *bytes)) {
+            return Difference::Drifted;
+        }
+        let blob = Value::new(delta);
+        let stored = blob.fingerprint();
+        Difference::Small(Encoded {
+            blob,
+            form: Form::Delta { stored, base, spent_bytes: spent_bytes + stored.size_bytes },
+        })
+    });
+    found.unwrap_or(Difference::Unrelated)
+}
+
+/// `blobs` are those of [`Item::blobs`]. `None` unless they give the bytes that `fingerprint` was taken of.
+///
+/// It takes no more memory than the sizes that the item states, whatever the blobs hold.
+pub fn decode(fingerprint: Fingerprint, form: Form, blobs: &[Value]) -> Option<Value> {
+    let size_bytes = fingerprint.size_bytes as usize;
+    let bytes = match (form, blobs) {
+        (Form::Plain, [blob]) => return (blob.fingerprint() == fingerprint).then(|| blob.clone()),
+        (Form::Compressed { .. }, [blob]) => compress::expand(blob.bytes(), size_bytes)?,
+        (Form::Delta { base, .. }, [blob, base_blob]) => {
+            with_base(base, base_blob.bytes(), |old| delta::apply(old, blob.bytes(), size_bytes))??
+        }
+        _ => return None,
+    };
+    Value::checked(bytes.into(), fingerprint)
+}
+
+fn expanded_bytes(Base { blob: Blob { fingerprint, .. }, expanded_bytes }: Base) -> usize {
+    expanded_bytes.unwrap_or(fingerprint.size_bytes) as usize
+}
+
+fn with_base<T>(base: Base, blob: &[u8], read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+    match base.expanded_bytes {
+        Some(size_bytes) => compress::with_expanded(blob, size_bytes as usize, read),
+        None => Some(read(blob)),
+    }
+}
+
+fn vouch(decodes: bool) -> bool {
+    if !decodes {
+        tracing::error!(
+            "a value didn't come back from its encoded form, which was not used; suspect this machine's memory"
+        );
+    }
+    decodes
+}

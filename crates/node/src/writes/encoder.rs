@@ -1,0 +1,160 @@
+//! Gives a put the form that it is stored in, on the leader and off its loop. Followers store the same bytes.
+//!
+//! A delta is made only from a base that this node has applied. Whether that is still the key's base is decided when
+//! the delta applies, on every replica alike. The checks here only make it rare that it isn't.
+
+use super::bases::{BaseCache, Odds, Replacing};
+use crate::{
+    cx::Cx,
+    task::{Served, Shared},
+};
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+use oncekv_codec::{Ancestry, Difference, Encoded};
+use oncekv_storage::{Reading, Result};
+use oncekv_types::{Error, Form, Key, RangeId, Value, Version};
+use std::{pin::pin, time::Duration};
+
+/// A put goes whole rather than queue for the disk behind more reads of bases, or wait longer for its own.
+const MAX_BASE_READS: usize = 16;
+const BASE_PATIENCE: Duration = Duration::from_millis(100);
+
+pub struct Encoder {
+    cx: Cx,
+    state: Shared<State>,
+}
+
+struct State {
+    bases: BaseCache,
+    odds: Odds,
+    replacing: Replacing,
+    base_reads: usize,
+    /// Of the values that are being encoded.
+    busy_bytes: u64,
+}
+
+/// A base, ready to make a delta from.
+struct Found {
+    ancestry: Ancestry,
+    blob: Value,
+    was_cached: bool,
+    /// The key's current value is a delta already.
+    is_proven: bool,
+}
+
+impl Encoder {
+    pub fn new(cx: Cx) -> Self {
+        let bases = BaseCache::new(cx.env(|env| env.settings.base_cache_bytes));
+        let state =
+            State { bases, odds: Odds::default(), replacing: Replacing::default(), base_reads: 0, busy_bytes: 0 };
+        Self { cx, state: Shared::new(state) }
+    }
+
+    /// A write that is no delta has been queued.
+    pub fn begin_replacing(&self, key: &Key) {
+        self.state.with(|state| state.replacing.begin(key.clone()));
+    }
+
+    pub fn end_replacing(&self, key: &Key) {
+        self.state.with(|state| state.replacing.end(key.clone()));
+    }
+
+    pub fn forget(&self, range: RangeId) {
+        self.state.with(|state| state.odds.forget(range));
+    }
+
+    /// Queue the result with no `await` in between.
+    pub async fn encode(&self, range: RangeId, key: &Key, version: Version, value: &Value) -> Served<Encoded> {
+        let most_bytes = self.cx.env(|env| env.settings.waiting_bytes);
+        if self.state.with(|state| state.busy_bytes > most_bytes) {
+            return Err(Error::Overloaded.into());
+        }
+        self.state.with(|state| state.busy_bytes += value.size_bytes());
+        let encoded = self.choose_form(range, key, version, value).await;
+        self.state.with(|state| state.busy_bytes -= value.size_bytes());
+        Ok(encoded?)
+    }
+
+    async fn choose_form(&self, range: RangeId, key: &Key, version: Version, value: &Value) -> Result<Encoded> {
+        let Some(found) = self.find_base(range, key, value.size_bytes()).await? else {
+            return Ok(self.compress(value).await);
+        };
+        let (Found { ancestry, blob, was_cached, is_proven }, own) = (found, value.clone());
+        let attempt = move || match oncekv_codec::differ(&own, ancestry, blob.bytes()) {
+            // A blob from the disk may share a larger buffer, which the cache would keep without counting it.
+            Difference::Small(delta) => {
+                (delta, true, (!was_cached).then(|| Value::new(Bytes::copy_from_slice(blob.bytes()))))
+            }
+            other => (oncekv_codec::compress(&own), matches!(other, Difference::Drifted), None),
+        };
+        let (encoded, resembled, base_to_cache) = self.cx.compute(attempt).await;
+        let base = ancestry.base.blob.version;
+        self.state.with(|State { bases, odds, .. }| {
+            if !is_proven {
+                odds.note(range, resembled);
+            }
+            base_to_cache.into_iter().for_each(|blob| bases.insert(base, blob));
+            if matches!(encoded.form, Form::Compressed { .. }) {
+                bases.remove(base);
+                if is_proven || odds.are_good(range) {
+                    bases.insert(version, encoded.blob.clone());
+                }
+            }
+        });
+        if matches!(encoded.form, Form::Delta { .. }) && !self.is_base(key, base)? {
+            return Ok(self.compress(value).await);
+        }
+        Ok(encoded)
+    }
+
+    async fn compress(&self, value: &Value) -> Encoded {
+        let value = value.clone();
+        self.cx.compute(move || oncekv_codec::compress(&value)).await
+    }
+
+    /// Whether this disk has that base intact, and no write under way will replace it.
+    fn is_base(&self, key: &Key, base: Version) -> Result<bool> {
+        let record = self.cx.env(|env| env.store.view().item(key))?;
+        let is_held = record.is_some_and(|record| !record.needs_repair() && record.item.base_version() == base);
+        Ok(is_held && !self.state.with(|state| state.replacing.contains(key)))
+    }
+
+    async fn find_base(&self, range: RangeId, key: &Key, size_bytes: u64) -> Result<Option<Found>> {
+        if !self.cx.env(|env| env.settings.compression.deltas) {
+            return Ok(None);
+        }
+        self.patiently(self.cx.warm([key])).await.transpose()?;
+        let record = self.cx.env(|env| env.store.view().is_cached(key).then(|| env.store.view().item(key)));
+        let Some(record) = record.transpose()?.flatten().filter(|record| !record.needs_repair()) else {
+            return Ok(None);
+        };
+        let Some(ancestry) = Ancestry::of(&record.item, size_bytes) else { return Ok(None) };
+        let (base, is_proven) = (ancestry.base.blob.version, matches!(record.item.form, Form::Delta { .. }));
+        if !self.state.with(|state| !state.replacing.contains(key) && (is_proven || state.odds.should_try(range))) {
+            return Ok(None);
+        }
+        let cached = self.state.with(|state| state.bases.get(base));
+        let was_cached = cached.is_some();
+        let blob = match cached {
+            None if self.state.with(|state| state.base_reads < MAX_BASE_READS) => {
+                self.read(self.cx.env(|env| env.store.read(Vec::from_iter(record.locate_version(key, base))))).await
+            }
+            cached => cached,
+        };
+        Ok(blob.map(|blob| Found { ancestry, blob, was_cached, is_proven }))
+    }
+
+    async fn read(&self, reading: Reading) -> Option<Value> {
+        self.state.with(|state| state.base_reads += 1);
+        let values = self.patiently(self.cx.values(reading)).await;
+        self.state.with(|state| state.base_reads -= 1);
+        values?.pop()?
+    }
+
+    async fn patiently<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), pin!(self.cx.sleep(BASE_PATIENCE))).await {
+            Either::Left((done, _)) => Some(done),
+            Either::Right(_) => None,
+        }
+    }
+}
