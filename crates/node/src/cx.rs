@@ -5,7 +5,10 @@ use crate::{
     replicas::Replicas,
     task::{Fail, Served, Shared, Task, survive},
 };
-use futures_util::FutureExt;
+use futures_util::{
+    FutureExt,
+    future::{Either, select},
+};
 use oncekv_storage::{
     Reading, View,
     disk::{JobId, Work},
@@ -13,6 +16,7 @@ use oncekv_storage::{
 use oncekv_types::{Key, Moment, NodeId, Value};
 use oncekv_wire::{Op, Reply};
 use std::{
+    pin::pin,
     sync::{Arc, mpsc::Sender},
     time::Duration,
 };
@@ -105,6 +109,19 @@ impl Cx {
         let (work, output) = Work::new(move || read(&view));
         self.job(self.env(|env| env.store.start_work(work))).await;
         output.take()
+    }
+
+    /// Gives up with [`Fail::Lost`] if this node's disk stalls, as whoever asked is then better off asking elsewhere.
+    pub async fn unless_stalled<T>(&self, work: impl Future<Output = T>) -> Served<T> {
+        let stalled = async {
+            while !self.env(|env| env.peers.own().stalled) {
+                self.tick().await;
+            }
+        };
+        match select(pin!(work), pin!(stalled)).await {
+            Either::Left((done, _)) => Ok(done),
+            Either::Right(_) => Err(Fail::Lost),
+        }
     }
 
     /// Brings the keys' records into the index's cache, so that looking them up doesn't hold up the loop.

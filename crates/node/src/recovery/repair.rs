@@ -8,12 +8,11 @@ use crate::{
     replicas::Replicas,
     task::{Fail, Served, Shared, survive},
 };
-use futures_util::future::{Either, select};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Duty, Located, Room};
 use oncekv_types::{Key, Moment, NodeId, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const FORMER_MEMBERS_LEND_FOR: Duration = Duration::from_secs(30);
 
@@ -63,7 +62,7 @@ impl Repair {
 
     /// Serves [`Op::Fetch`].
     pub async fn lend(&self, wanted: Vec<(Key, Version)>) -> Served<Reply> {
-        self.cx.warm(wanted.iter().map(|(key, _)| key)).await?;
+        self.cx.unless_stalled(self.cx.warm(wanted.iter().map(|(key, _)| key))).await??;
         let (held, reading) = self.cx.env(|env| -> Served<_> {
             let (mut held, mut located) = (Vec::new(), Vec::new());
             for (key, version) in &wanted {
@@ -74,15 +73,7 @@ impl Repair {
             }
             Ok((held, env.store.read(located)))
         })?;
-        // If this disk stalls, the caller is better off asking elsewhere.
-        let stalled = async {
-            while !self.cx.env(|env| env.peers.own().stalled) {
-                self.cx.tick().await;
-            }
-        };
-        let (read, stalled) = (pin!(self.cx.values(reading)), pin!(stalled));
-        let Either::Left((values, _)) = select(read, stalled).await else { return Err(Fail::Lost) };
-        let mut values = values.into_iter();
+        let mut values = self.cx.unless_stalled(self.cx.values(reading)).await?.into_iter();
         Ok(Reply::Values(held.into_iter().map(|held| held.then(|| values.next().flatten()).flatten()).collect()))
     }
 

@@ -85,14 +85,14 @@ impl Snapshots {
         let list = move |view: &View| {
             page(view.items(&span.from(&from)).map(|row| row.map(|(key, record)| (key, record.item))), limit)
         };
-        let (items, next) = self.cx.read_index(&view, list).await?;
+        let (items, next) = self.cx.unless_stalled(self.cx.read_index(&view, list)).await??;
         Ok(Reply::Items { items, next })
     }
 
     pub async fn list_receipts(&self, id: Unique, from: Bytes) -> Served<Reply> {
         let (view, span, limit) = self.use_snapshot(id)?;
         let list = move |view: &View| page(receipts::within(view, &span, &from), limit);
-        let (receipts, next) = self.cx.read_index(&view, list).await?;
+        let (receipts, next) = self.cx.unless_stalled(self.cx.read_index(&view, list)).await??;
         if next.is_none() {
             let expires = self.cx.now() + AFTERWARDS;
             self.open.with(|open| open.get_mut(&id).map(|ended| (ended.expires, ended.reader) = (expires, None)));

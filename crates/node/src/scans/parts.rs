@@ -105,7 +105,7 @@ impl Parts {
     pub async fn read(&self, id: Unique, from: Key, folders: Option<Folders>, size: PageSize) -> Served<Reply> {
         let Part { view, span, .. } = self.use_part(id)?;
         let listing = move |view: &View| list(view, span.from(&from), folders, size);
-        let (mut entries, wanted, next) = self.cx.read_index(&view, listing).await?;
+        let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
         }
