@@ -166,7 +166,7 @@ impl<'a> Census<'a> {
         status.ranges_moving += u64::from(!descriptor.is_settled());
         status.keys += tally.keys;
         status.live_bytes += tally.bytes;
-        status.repair_bytes += tally.bytes * missing as u64;
+        status.repair_bytes += tally.stored_bytes * missing as u64;
         if !serves {
             let absent = replicas.iter().filter(|replica| !replica.present).map(|replica| &self.entries[replica.entry]);
             // A node that is up, but may not vote yet, is itself waiting for those that are down.

@@ -101,7 +101,8 @@ fn take(row: Row, import: &mut Import, converted: &mut Converted) {
         }
         Row::Replica(old::Replica { replica, state, holding, count: old::Count { keys, bytes, estimated } }) => {
             let (id, complete) = (ReplicaId(replica), matches!(holding, old::Holding::Whole));
-            Imported::Replica(SavedReplica { id, state, complete, keys, bytes, estimated }).add_to(import);
+            Imported::Replica(SavedReplica { id, state, complete, keys, bytes, stored_bytes: bytes, estimated })
+                .add_to(import);
         }
         Row::Tombstone(range, least_next) => Imported::Tombstone(range, least_next).add_to(import),
         Row::Receipt(key, receipt) => Imported::Receipt(key, receipt).add_to(import),

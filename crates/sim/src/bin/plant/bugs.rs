@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 10] = [
+pub const BUGS: [Bug; 13] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -62,6 +62,30 @@ pub const BUGS: [Bug; 10] = [
     Bug {
         name: "scan-at-different-moments",
         edit: ("crates/node/src/scans/coordinate.rs", "if parts.len() == 1 && !hold {", "if !hold {"),
+    },
+    Bug {
+        name: "free-the-base",
+        edit: (
+            "crates/storage/src/items.rs",
+            ".map(|base| kept(base).unwrap_or_default())",
+            ".map(|_| Slot::default())",
+        ),
+    },
+    Bug {
+        name: "apply-delta-without-base",
+        edit: (
+            "crates/node/src/replicas/apply.rs",
+            "old_item.map(Item::base_version) != Some(base.blob.version)",
+            "false && base.expanded_bytes.is_some()",
+        ),
+    },
+    Bug {
+        name: "ship-no-base",
+        edit: (
+            "crates/node/src/recovery/repair.rs",
+            "record.locate_version(key, *version)",
+            "Some(record.locate(key)).filter(|own| own.version == *version)",
+        ),
     },
     Bug {
         name: "recover-drops-a-key",
