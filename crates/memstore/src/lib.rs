@@ -65,7 +65,7 @@ impl MemStore {
         self.state().failure = error.map(|error| (Span::all(), error));
     }
 
-    /// From now on, every call takes this long.
+    /// From now on, every call that names a key takes this long.
     pub fn delay(&self, delay: std::time::Duration) {
         self.state().delay = Some(delay);
     }
@@ -94,7 +94,8 @@ impl MemStore {
 
 impl Service for MemStore {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        let (state, node, delay) = (self.state.clone(), self.node, self.state().delay);
+        let names_key = !matches!(request, Request::Routes(_) | Request::ShareTable(_) | Request::Table { .. });
+        let (state, node, delay) = (self.state.clone(), self.node, self.state().delay.filter(|_| names_key));
         Box::pin(async move {
             match delay {
                 Some(delay) => tokio::time::sleep(delay).await,

@@ -103,6 +103,11 @@ impl Message {
                 result: Ok(Reply::ReadState(_) | Reply::Client(Response::Written(_) | Response::Done)),
                 ..
             } => Lane::Control,
+            // These renew leases, which must not run out behind forwarded values.
+            Self::Call { op: Op::Client(Request::Table { .. }), .. } => Lane::Control,
+            Self::Return { result: Ok(Reply::Client(Response::Table(report))), .. } if report.copy.is_none() => {
+                Lane::Control
+            }
             Self::Call { .. } | Self::Return { .. } => Lane::Request,
         }
     }
