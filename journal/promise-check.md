@@ -50,7 +50,7 @@ Not checked here: a monotonic clock that runs at the wrong rate; single unreadab
 | E | Two S3 puts were answered after 10.0 and 11.1 s | One request can make several calls to the store, each with its own deadline | Both APIs have one deadline for the whole request |
 | F | After 27 minutes, three moves stayed unfinished for 90 s, and one node kept standing for election | Not reproduced. It fits an absorbed replica that was never dropped, which the simulator had found meanwhile | 7e7d393 |
 | G | With the leader behind 20 Mbit/s links, 69 puts of 2 MB took over 10 s. Nine in ten ended in doubt, and none got 429 | Uploads had begun to wait for memory; and a node went on taking puts that it could not forward in time | d9389d8 holds them back: 84 to 134 got 429, up to 8 got 503, and none 504. Up to 12 still got 504 in the scenario's second flood, which slows the links to a follower |
-| H | On 07ba0fd, 90 s after a file was cut short, 21 of 183 ranges still lacked a replica | **Not known.** Links kept timing out with no fault on, and writes ran at a fifth of their rate. A run of 120 processes took the load average to 250 in those minutes | None. The record was right |
+| H | On 07ba0fd, 90 s after a file was cut short, 21 of 183 ranges still lacked a replica | Most likely the test's own proxies. For each connection they read `/proc/net/tcp`, whose cost grows with the machine's sockets, and a run of 120 processes was starving the same cores. Greetings then timed out, and each retry began another read. A soak on one core beside 40 busy loops failed the same way, with links timing out and no fault on | The proxies ask the kernel about one socket. The record was right |
 
 G also changed a check. The manual now bounds an upload's wait for memory and its answer separately, so the greedy clients of `overload` send `Expect: 100-continue` and time each. That is less strict than 10 s from the first byte, to which every other request is still held. The scenario now always puts the leader behind the slow links, which used to be a matter of chance, and fails if 504s outnumber 429s, as they do on 07ba0fd.
 

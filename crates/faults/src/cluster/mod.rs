@@ -6,6 +6,7 @@ mod drive;
 pub mod files;
 mod machine;
 mod network;
+mod sockets;
 mod successor;
 
 pub use disk::FileSystem;

@@ -3,8 +3,8 @@
 //! A cut link holds its bytes, and its end of stream, until it heals, as TCP would. The proxy knows nothing of the
 //! peer protocol: it asks the kernel which process a connection comes from.
 
+use super::sockets;
 use parking_lot::{Condvar, Mutex};
-use procfs::process::{FDTarget, Process};
 use std::{
     collections::BTreeMap,
     io::{self, Read, Write},
@@ -121,20 +121,9 @@ impl Network {
 
     /// `None` if the connection is from none of the nodes, or its process has died.
     fn caller(&self, inbound: &TcpStream) -> Option<usize> {
-        let ends = (inbound.peer_addr().ok()?, inbound.local_addr().ok()?);
-        // The kernel's table can skip a row that moves while it is read.
-        let mut rows = (0..3).filter_map(|_| procfs::net::tcp().ok()).flatten();
-        let socket = rows.find(|row| (row.local_address, row.remote_address) == ends)?.inode;
-        let holds = |pid: u32| {
-            let files = Process::new(pid as i32).and_then(|process| process.fd());
-            files
-                .into_iter()
-                .flatten()
-                .flatten()
-                .any(|file| matches!(file.target, FDTarget::Socket(it) if it == socket))
-        };
+        let socket = sockets::far_end(inbound)?;
         let pids = self.state.lock().pids.clone();
-        pids.into_iter().find(|&(_, pid)| holds(pid)).map(|(node, _)| node)
+        pids.into_iter().find(|&(_, pid)| sockets::is_held_by(pid, socket)).map(|(node, _)| node)
     }
 
     fn pump(&self, mut source: &TcpStream, mut sink: &TcpStream, from: usize, to: usize) {
