@@ -57,6 +57,13 @@ impl Clock {
     }
 }
 
+impl Caller {
+    /// Starts the request's time afresh, for a body that is stored bit by bit and has just made progress.
+    pub fn renew_time(&self) {
+        self.clock.0.send_replace(Due::At(Instant::now() + ANSWER_WITHIN));
+    }
+}
+
 /// Gives up on an answer that would be late. A request that changes things may then have been applied.
 pub async fn in_time<F: Future>(
     request: Request<Upload>,

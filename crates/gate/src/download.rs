@@ -44,6 +44,17 @@ pub(crate) fn leased(bytes: Bytes, lease: Arc<Lease>) -> Bytes {
 impl Gate {
     /// Reads a value that is to be sent to `caller`.
     pub async fn get(&self, service: &dyn Service, key: &Key, caller: &Caller) -> Result<Option<Download>, Error> {
+        self.get_sized(service, key, self.guess(GET_SHARE), caller).await
+    }
+
+    /// The same, for a value whose size is likely to be `expected_bytes`.
+    pub async fn get_sized(
+        &self,
+        service: &dyn Service,
+        key: &Key,
+        expected_bytes: usize,
+        caller: &Caller,
+    ) -> Result<Option<Download>, Error> {
         let read = |room_bytes| async move {
             match service.call(Request::GetWithin { key: key.clone(), room_bytes }).await? {
                 Response::Found { item, value } => Ok(Some((item, value))),
@@ -55,8 +66,13 @@ impl Gate {
             Some((item, value)) => Need { bytes: item.size_bytes() as usize, whole: value.is_some() },
             None => Need { bytes: 0, whole: true },
         };
-        let (found, lease) = self.fetch(caller, GET_SHARE, read, need).await?;
+        let (found, lease) = self.fetch(caller, expected_bytes, read, need).await?;
         Ok(found.and_then(|(item, value)| Some(Download { item, bytes: leased(value?.bytes().clone(), lease) })))
+    }
+
+    /// This share of the spare memory.
+    pub(crate) fn guess(&self, share: usize) -> usize {
+        (self.budget.spare_bytes() / share).clamp(LEAST_GUESS_BYTES, MAX_VALUE_BYTES)
     }
 
     /// Reads something whose size is not known yet, with room for a guess. If that is too little, it waits for enough
@@ -64,11 +80,10 @@ impl Gate {
     pub(crate) async fn fetch<T, F: Future<Output = Result<T, Error>>>(
         &self,
         caller: &Caller,
-        share: usize,
+        mut room_bytes: usize,
         read: impl Fn(u32) -> F,
         need: impl Fn(&T) -> Need,
     ) -> Result<(T, Arc<Lease>), Error> {
-        let mut room_bytes = (self.budget.spare_bytes() / share).clamp(LEAST_GUESS_BYTES, MAX_VALUE_BYTES);
         for _ in 0..ATTEMPTS {
             let mut lease = self.reserve(room_bytes).await?;
             let found = read(room_bytes as u32).await?;

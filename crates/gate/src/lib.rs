@@ -99,6 +99,11 @@ impl Gate {
         self.budget.used_bytes()
     }
 
+    /// What may be taken for reading ahead, without making anyone wait.
+    pub fn spare_bytes(&self) -> usize {
+        self.budget.spare_bytes()
+    }
+
     /// Room for bytes that a front end holds for itself. It may wait a few seconds, and fail with `Overloaded`.
     pub async fn reserve(&self, bytes: usize) -> Result<Lease, oncekv_types::Error> {
         self.budget.reserve(Line::Reads, bytes).await

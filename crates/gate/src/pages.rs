@@ -12,6 +12,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Once an answer has begun it can't become a 429, so later pages wait out an overload for this long.
 const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
+/// Well within the minute for which the store keeps an unused scan.
+const TOUCH_EVERY: Duration = Duration::from_secs(15);
 /// A page's guess is this share of the spare memory: on an idle node, 4 MiB with values and 256 KiB without.
 const VALUES_SHARE: usize = 16;
 const KEYS_SHARE: usize = 256;
@@ -73,7 +75,7 @@ impl Source {
         };
         let share = if self.values { VALUES_SHARE } else { KEYS_SHARE };
         let ((page, open), lease) =
-            self.gate.fetch(&self.caller, share, read, |(page, _)| need(page, self.values)).await?;
+            self.gate.fetch(&self.caller, self.gate.guess(share), read, |(page, _)| need(page, self.values)).await?;
         Ok((Fetched { batch: Batch { entries: page.entries, lease }, cursor: page.cursor }, open))
     }
 
@@ -122,6 +124,9 @@ pub struct Pages {
     source: Source,
     open: Open,
     next: Next,
+    /// Where the batch that was last given out ended.
+    reached: Option<Cursor>,
+    keeping_open: Option<AbortOnDropHandle<()>>,
     wanted: u64,
 }
 
@@ -142,7 +147,7 @@ impl Gate {
             Start::Resume(cursor) => Request::NextPage { cursor: cursor.clone(), page },
         };
         let (first, open) = source.fetch(request, wanted).await?;
-        Ok(Pages { source, open, next: Next::Here(first), wanted })
+        Ok(Pages { source, open, next: Next::Here(first), reached: None, keeping_open: None, wanted })
     }
 }
 
@@ -157,6 +162,7 @@ impl Pages {
                 return Ok(None);
             }
         };
+        (self.reached, self.keeping_open) = (cursor.clone(), None);
         self.wanted -= batch.entries.len() as u64;
         self.next = match cursor {
             Some(cursor) if self.wanted > 0 => {
@@ -166,6 +172,18 @@ impl Pages {
             cursor => Next::End(cursor),
         };
         Ok(Some(batch))
+    }
+
+    /// Until the next batch, the scan does not count as unused, however long this one takes to send.
+    pub fn keep_open(&mut self) {
+        let (service, reached) = (self.source.service.clone(), self.reached.clone());
+        let page = PageSize { entries: 1, values: false, room_bytes: 0 };
+        self.keeping_open = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            while let Some(cursor) = reached.clone() {
+                tokio::time::sleep(TOUCH_EVERY).await;
+                let _or_the_next_page_fails = service.call(Request::NextPage { cursor, page }).await;
+            }
+        })));
     }
 
     /// Once `next` has given `None`: where to go on, if any entry is left. The scan then stays open.

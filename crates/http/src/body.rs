@@ -1,10 +1,11 @@
 //! Builds answers.
 
 use bytes::Bytes;
-use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
 use http::{HeaderValue, StatusCode, header};
 use http_body_util::{Either, Full, StreamBody};
 use hyper::body::Frame;
+use oncekv_large::Content;
 use oncekv_types::Error;
 use serde::Serialize;
 
@@ -15,6 +16,13 @@ pub fn bytes(status: StatusCode, bytes: Bytes) -> Reply {
     let mut reply = Reply::new(Either::Left(Full::new(bytes)));
     *reply.status_mut() = status;
     reply
+}
+
+pub fn with_content(reply: Reply, content: Content) -> Reply {
+    reply.map(|_| match content {
+        Content::Whole(bytes) => Either::Left(Full::new(bytes)),
+        Content::Pieces(pieces) => Either::Right(StreamBody::new(pieces.map_ok(Frame::data).boxed())),
+    })
 }
 
 pub fn empty(status: StatusCode) -> Reply {

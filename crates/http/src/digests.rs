@@ -2,13 +2,10 @@
 
 use crate::failure::Failure;
 use base64::prelude::*;
-use bytes::Bytes;
 use http::HeaderMap;
-use md5::{Digest, Md5};
+use md5::{Digest as _, Md5};
+use oncekv_large::Digest;
 use ring::digest;
-
-/// Hashing more than this would hold up the other connections on the thread.
-const INLINE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Algorithm {
@@ -23,17 +20,37 @@ impl Algorithm {
         known.into_iter().find_map(|(known, algorithm)| known.eq_ignore_ascii_case(name).then_some(algorithm))
     }
 
-    fn digest(self, bytes: &[u8]) -> Vec<u8> {
+    fn hasher(self) -> Hasher {
         match self {
-            Self::Md5 => Md5::digest(bytes).to_vec(),
-            Self::Sha256 => digest::digest(&digest::SHA256, bytes).as_ref().into(),
-            Self::Sha512 => digest::digest(&digest::SHA512, bytes).as_ref().into(),
+            Self::Md5 => Hasher::Md5(Md5::new()),
+            Self::Sha256 => Hasher::Sha(digest::Context::new(&digest::SHA256)),
+            Self::Sha512 => Hasher::Sha(digest::Context::new(&digest::SHA512)),
         }
     }
 }
 
-/// What a request's headers say that its body's digests are.
-pub struct Claims(Vec<(Algorithm, Vec<u8>)>);
+enum Hasher {
+    Md5(Md5),
+    Sha(digest::Context),
+}
+
+/// What a request's headers say that its body's digests are, each beside that of the body so far.
+pub struct Claims(Vec<(Hasher, Vec<u8>)>);
+
+impl Digest for Claims {
+    fn update(&mut self, bytes: &[u8]) {
+        for (hasher, _) in &mut self.0 {
+            match hasher {
+                Hasher::Md5(md5) => md5.update(bytes),
+                Hasher::Sha(sha) => sha.update(bytes),
+            }
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.0.is_empty()
+    }
+}
 
 impl Claims {
     pub fn of(headers: &HeaderMap) -> Result<Self, Failure> {
@@ -50,18 +67,25 @@ impl Claims {
         }
         claims.sort();
         claims.dedup();
-        Ok(Self(claims))
+        // Two of one kind can't both be right, and a long list of them would be costly to check.
+        if claims.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+            return Err(mismatch());
+        }
+        Ok(Self(claims.into_iter().map(|(algorithm, claimed)| (algorithm.hasher(), claimed)).collect()))
     }
 
-    pub async fn verify(self, body: &Bytes) -> Result<(), Failure> {
-        let (is_quick, body) = (self.0.is_empty() || body.len() <= INLINE_BYTES, body.clone());
-        let check = move || self.0.iter().all(|(algorithm, claimed)| algorithm.digest(&body) == *claimed);
-        let matches = match is_quick {
-            true => check(),
-            false => tokio::task::spawn_blocking(check).await.expect("hashing does not panic"),
-        };
-        matches.then_some(()).ok_or_else(|| Failure::bad("bad_digest", "the body does not match its digest"))
+    /// Call it once the whole body has passed.
+    pub fn verify(self) -> Result<(), Failure> {
+        let matches = self.0.into_iter().all(|(hasher, claimed)| match hasher {
+            Hasher::Md5(md5) => md5.finalize()[..] == claimed,
+            Hasher::Sha(sha) => sha.finish().as_ref() == claimed,
+        });
+        matches.then_some(()).ok_or_else(mismatch)
     }
+}
+
+fn mismatch() -> Failure {
+    Failure::bad("bad_digest", "the body does not match its digest")
 }
 
 fn parse(header: &str, entry: &str) -> Option<(Algorithm, Vec<u8>)> {

@@ -5,6 +5,7 @@ use http::{HeaderName, HeaderValue, StatusCode, header};
 use oncekv_access::AccessError;
 use oncekv_api::ErrorBody;
 use oncekv_gate::UploadError;
+use oncekv_large::{CommitError, ReceiveError};
 use oncekv_types::Error;
 use std::{fmt::Display, io};
 
@@ -33,6 +34,11 @@ impl Failure {
     pub fn idempotency_mismatch() -> Self {
         let message = "this Idempotency-Key was used for another write to this key; nothing changed";
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_mismatch", message)
+    }
+
+    /// Whether a write that failed so may still take effect.
+    pub fn is_unknown(&self) -> bool {
+        self.status == StatusCode::GATEWAY_TIMEOUT
     }
 
     pub fn with(self, name: HeaderName, value: HeaderValue) -> Self {
@@ -76,6 +82,25 @@ impl From<AccessError> for Failure {
             Store(error) => return error.into(),
         };
         Self::new(status, code, error)
+    }
+}
+
+impl From<CommitError> for Failure {
+    fn from(error: CommitError) -> Self {
+        match error {
+            CommitError::Ended => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error),
+            CommitError::Store(error) => error.into(),
+        }
+    }
+}
+
+impl From<ReceiveError<io::Error>> for Failure {
+    fn from(error: ReceiveError<io::Error>) -> Self {
+        match error {
+            ReceiveError::TooLarge(_) => Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", error),
+            ReceiveError::Body(error) => error.into(),
+            ReceiveError::Store(error) => error.into(),
+        }
     }
 }
 

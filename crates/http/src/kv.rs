@@ -7,24 +7,23 @@ use crate::{
     failure::Failure,
     receive::{idempotency_key, text},
 };
-use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, MODIFIED, RESTORE};
-use oncekv_gate::{Download, Upload};
-use oncekv_types::{Attributes, Change, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Request, Response, Value, Write};
+use oncekv_gate::Upload;
+use oncekv_large::{is_reserved, size_bytes};
+use oncekv_types::{Attributes, Change, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Request, Response, Write};
 use std::time::{Duration, SystemTime};
 
 impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
         let modified_unix_ms = given_time(&call.head.headers)?;
-        let (bytes, _lease) = self.receive(call, upload).await?;
-        self.write(
-            call,
-            Write { change: Change::Put { value: Value::new(bytes), attributes, modified_unix_ms }, ..write },
-        )
-        .await
+        let staged = self.receive_value(call, &write.key, upload).await?;
+        let put = |value, attributes| {
+            self.write(call, Write { change: Change::Put { value, attributes, modified_unix_ms }, ..write })
+        };
+        staged.commit(attributes, put, Failure::is_unknown).await?
     }
 
     pub(crate) async fn delete(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
@@ -57,23 +56,25 @@ impl Api {
             };
             let status = condition.judge(&item)?;
             if head_only || status != StatusCode::OK {
-                return Ok(describe(status, &item, Bytes::new(), item.size_bytes()));
+                return Ok(describe(status, &item, size_bytes(&item)));
             }
         }
         let found = self.gate.get(&*call.service, &key, call.caller()).await?;
-        let Download { item, bytes } = found.ok_or_else(|| condition.absent())?;
-        let (status, size) = (condition.judge(&item)?, item.size_bytes());
+        let found = found.ok_or_else(|| condition.absent())?;
+        let (status, size) = (condition.judge(&found.item)?, size_bytes(&found.item));
         if status != StatusCode::OK {
-            return Ok(describe(status, &item, Bytes::new(), size));
+            return Ok(describe(status, &found.item, size));
         }
-        let Some(part) = conditions::part(headers, item.version, size)? else {
-            return Ok(describe(status, &item, bytes, size));
-        };
-        let bytes = bytes.slice(part.start as usize..part.end as usize);
-        let mut reply = describe(StatusCode::PARTIAL_CONTENT, &item, bytes, part.end - part.start);
-        let range = format!("bytes {}-{}/{size}", part.start, part.end - 1);
-        reply.headers_mut().insert(header::CONTENT_RANGE, range.try_into().expect("plain text"));
-        Ok(reply)
+        let part = conditions::part(headers, found.item.version, size)?;
+        let wanted = part.clone().unwrap_or(0..size);
+        let mut reply = describe(status, &found.item, wanted.end - wanted.start);
+        if let Some(part) = part {
+            *reply.status_mut() = StatusCode::PARTIAL_CONTENT;
+            let range = format!("bytes {}-{}/{size}", part.start, part.end - 1);
+            reply.headers_mut().insert(header::CONTENT_RANGE, range.try_into().expect("plain text"));
+        }
+        let content = self.large(call).read(&key, found, wanted).await?;
+        Ok(body::with_content(reply, content))
     }
 }
 
@@ -113,6 +114,9 @@ fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {
         if attributes.get(&name).is_some_and(|earlier| *earlier != text) {
             return Err(Failure::bad("bad_header", format!("the attribute {name:?} is given twice")));
         }
+        if is_reserved(&name) {
+            return Err(Failure::bad("bad_header", format!("the attribute {name:?} is the store's own")));
+        }
         attributes.insert(name, text);
     }
     attributes.extend(content_type);
@@ -128,8 +132,8 @@ fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {
     Ok(attributes)
 }
 
-fn describe(status: StatusCode, item: &Item, bytes: Bytes, length: u64) -> Reply {
-    let mut reply = body::bytes(status, bytes);
+fn describe(status: StatusCode, item: &Item, length: u64) -> Reply {
+    let mut reply = body::empty(status);
     let headers = reply.headers_mut();
     headers.insert(header::ETAG, conditions::etag(item.version));
     headers.insert(header::LAST_MODIFIED, httpdate::fmt_http_date(modified(item)).try_into().expect("plain text"));
@@ -143,7 +147,8 @@ fn describe(status: StatusCode, item: &Item, bytes: Bytes, length: u64) -> Reply
     headers.insert(header::CONTENT_TYPE, content_type.unwrap_or(HeaderValue::from_static("application/octet-stream")));
     headers.insert(header::CONTENT_LENGTH, length.into());
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
-    let others = oncekv_api::encode_pairs(item.attributes.iter().filter(|(name, _)| *name != CONTENT_TYPE));
+    let others = item.attributes.iter().filter(|(name, _)| *name != CONTENT_TYPE && !is_reserved(name));
+    let others = oncekv_api::encode_pairs(others);
     if !others.is_empty() {
         headers.insert(ATTRIBUTES, others.try_into().expect("it is percent-encoded"));
     }

@@ -2,13 +2,14 @@
 
 use crate::{Api, Call, digests::Claims, failure::Failure};
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{Stream, StreamExt};
 use http::{HeaderMap, HeaderValue, Method, request::Parts};
 use http_body_util::BodyStream;
-use hyper::body::{Body, Frame};
-use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY};
+use hyper::body::{Body as _, Frame};
+use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, RESTORE};
 use oncekv_gate::{Lease, Upload};
-use oncekv_types::MAX_IDEMPOTENCY_KEY_BYTES;
+use oncekv_large::{Body, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged};
+use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES};
 use std::io;
 
 /// Refuses the headers that the request's handler would not honour.
@@ -52,11 +53,27 @@ pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
 impl Api {
     /// Reads and verifies a request's body. Keep the lease until the store has answered.
     pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Lease), Failure> {
-        let (claims, declared_bytes) = (Claims::of(&call.head.headers)?, upload.size_hint().exact());
-        let data = |frame: Frame<Bytes>| frame.into_data().map_err(|_| io::Error::other("trailers are not supported"));
-        let chunks = BodyStream::new(upload).map(|frame| data(frame?));
-        let (bytes, lease) = self.gate.gather(call.caller(), chunks, declared_bytes).await?;
-        claims.verify(&bytes).await?;
-        Ok((bytes, lease))
+        let (claims, body) = (Claims::of(&call.head.headers)?, body(upload, MAX_VALUE_BYTES as u64)?);
+        let (bytes, lease, claims) = self.large(call).gather(body, claims).await?;
+        claims.verify().map(|()| (bytes, lease))
     }
+
+    /// The same for a value, which may be too large for memory.
+    pub(crate) async fn receive_value(&self, call: &Call, key: &Key, upload: Upload) -> Result<Staged, Failure> {
+        // A value that was put in parts must come back from a backup.
+        let limit_bytes = if call.head.headers.contains_key(RESTORE) { MAX_LARGE_BYTES } else { MAX_PUT_BYTES };
+        let (claims, body) = (Claims::of(&call.head.headers)?, body(upload, limit_bytes)?);
+        let (staged, claims) = self.large(call).receive(key, body, claims).await?;
+        claims.verify().map(|()| staged)
+    }
+
+    pub(crate) fn large(&self, call: &Call) -> Large {
+        Large::new(call.service.clone(), self.gate.clone(), call.caller().clone())
+    }
+}
+
+fn body(upload: Upload, limit_bytes: u64) -> Result<Body<impl Stream<Item = io::Result<Bytes>> + Unpin>, Failure> {
+    let declared_bytes = upload.size_hint().exact();
+    let data = |frame: Frame<Bytes>| frame.into_data().map_err(|_| io::Error::other("trailers are not supported"));
+    Ok(Body::new(BodyStream::new(upload).map(move |frame| data(frame?)), declared_bytes, limit_bytes)?)
 }

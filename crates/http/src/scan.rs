@@ -9,11 +9,15 @@ use crate::{
     query::{Query, bad_query},
 };
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use hyper::body::Frame;
 use oncekv_access::{Grant, Role};
 use oncekv_api::{Record, ScanLine};
-use oncekv_gate::{Batch, Pages, Start};
+use oncekv_gate::{Batch, Download, Pages, Start};
+use oncekv_large::{Content, Hold, Large, is_large, is_reserved, size_bytes};
 use oncekv_types::{Error, Folders, Key, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64};
 
@@ -30,18 +34,23 @@ impl Api {
         if matches!(&start, Start::New(scan) if scan.span.is_empty()) {
             return Ok(body::text(content_type, end_line(0, None)));
         }
+        let (large, allowed) = (self.large(&call), call.grant.span());
+        let _hold = values.then(|| match &start {
+            Start::New(scan) => large.hold(scan.span.clone()),
+            Start::Resume(cursor) => large.hold(allowed.from(&cursor.next)),
+        });
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
-        let writer = Writer { pages, allowed: call.grant.span(), attributes, count: 0 };
+        let writer = Writer { pages, allowed, attributes, count: 0, _hold };
         // The first step can still fail with a status of its own.
         let (first, writer) = writer.step().await?;
         let later = stream::try_unfold(writer, async |writer| match writer {
             Some(writer) => writer.step().await.map(Some),
             None => Ok(None),
         });
-        let frames = stream::iter([Ok(first)])
-            .chain(later.inspect_err(|error| tracing::warn!(%error, "a scan failed midway")))
-            .map_ok(|chunks| stream::iter(chunks).map(|chunk| Ok(Frame::data(chunk))));
-        Ok(body::stream(content_type, frames.try_flatten().boxed()))
+        let chunks = stream::iter([Ok(first)]).chain(later).map_ok(|chunks| stream::iter(chunks).map(Ok::<_, Error>));
+        let frames = (chunks.try_flatten().and_then(move |chunk| chunk.open(large.clone())).try_flatten())
+            .inspect_err(|error| tracing::warn!(%error, "a scan failed midway"));
+        Ok(body::stream(content_type, frames.map_ok(Frame::data).boxed()))
     }
 }
 
@@ -77,53 +86,78 @@ fn end_line(count: u64, cursor: Option<String>) -> Bytes {
     line.into()
 }
 
+enum Chunk {
+    Ready(Bytes),
+    /// A large value, which is read when its turn comes.
+    Pieces(Key, Box<Download>),
+}
+
+impl Chunk {
+    async fn open(self, large: Large) -> Result<BoxStream<'static, Result<Bytes, Error>>, Error> {
+        let content = match self {
+            Self::Ready(bytes) => Content::Whole(bytes),
+            Self::Pieces(key, found) => {
+                let all = 0..size_bytes(&found.item);
+                large.read(&key, *found, all).await?
+            }
+        };
+        Ok(content.into_stream())
+    }
+}
+
 struct Writer {
     pages: Pages,
     allowed: Span,
     attributes: bool,
     count: u64,
+    _hold: Option<Hold>,
 }
 
 impl Writer {
     /// The next chunks, and the writer unless they are the last.
-    async fn step(mut self) -> Result<(Vec<Bytes>, Option<Self>), Error> {
+    async fn step(mut self) -> Result<(Vec<Chunk>, Option<Self>), Error> {
         if let Some(batch) = self.pages.next().await? {
             return Ok((self.chunks(batch)?, Some(self)));
         }
         let rest = self.pages.rest().await?;
         rest.iter().try_for_each(|cursor| confine(&self.allowed, &cursor.next))?;
-        Ok((vec![end_line(self.count, rest.as_ref().map(cursor::encode))], None))
+        Ok((vec![Chunk::Ready(end_line(self.count, rest.as_ref().map(cursor::encode)))], None))
     }
 
-    fn chunks(&mut self, mut batch: Batch) -> Result<Vec<Bytes>, Error> {
+    fn chunks(&mut self, mut batch: Batch) -> Result<Vec<Chunk>, Error> {
         let (mut chunks, mut lines) = (Vec::new(), Vec::new());
         for entry in take(&mut batch.entries) {
             let (ScanEntry::Item { key, .. } | ScanEntry::Folder(key)) = &entry;
             confine(&self.allowed, key)?;
             self.count += 1;
-            let key = key.name().into_owned();
-            let ScanEntry::Item { item, value, .. } = entry else {
-                push_json_line(&mut lines, &ScanLine::Folder { prefix: key });
+            let name = key.name().into_owned();
+            let ScanEntry::Item { key, item, value } = entry else {
+                push_json_line(&mut lines, &ScanLine::Folder { prefix: name });
                 continue;
             };
+            let shown = || item.attributes.clone().into_iter().filter(|(name, _)| !is_reserved(name)).collect();
             let record = Record {
-                key,
+                key: name,
                 version: item.version.to_string(),
-                size: item.size_bytes(),
+                size: size_bytes(&item),
                 modified: humantime::format_rfc3339_millis(modified(&item)).to_string(),
-                attributes: self.attributes.then_some(item.attributes),
+                attributes: self.attributes.then(shown),
             };
             push_json_line(&mut lines, &record);
             let Some(value) = value else { continue };
-            if value.bytes().len() < OWN_CHUNK_BYTES {
+            if is_large(&item) {
+                self.pages.keep_open();
+                let found = Box::new(Download { item, bytes: value.bytes().clone() });
+                chunks.extend([Chunk::Ready(take(&mut lines).into()), Chunk::Pieces(key, found)]);
+            } else if value.bytes().len() < OWN_CHUNK_BYTES {
                 lines.extend_from_slice(value.bytes());
             } else {
-                chunks.extend([take(&mut lines).into(), value.bytes().clone()]);
+                chunks.extend([take(&mut lines).into(), value.bytes().clone()].map(Chunk::Ready));
             }
             lines.push(b'\n');
         }
         // A batch ends with lines, so these are the last of it to be sent.
-        chunks.extend((!lines.is_empty()).then(|| batch.hold(lines.into())));
+        chunks.extend((!lines.is_empty()).then(|| Chunk::Ready(batch.hold(lines.into()))));
         Ok(chunks)
     }
 }

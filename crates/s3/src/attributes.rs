@@ -1,5 +1,6 @@
 //! What is stored beside an object's bytes. A header is kept under its own lower-case name, as the HTTP API keeps it.
 
+use crate::multipart::MAX_PART_NUMBER;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use oncekv_types::{Attributes, Item, MAX_ATTRIBUTE_BYTES};
 use s3s::{
@@ -12,7 +13,7 @@ use std::time::{Duration, SystemTime};
 pub const ETAG: &str = "s3-etag";
 /// The id of the multipart upload that made the object.
 pub const UPLOAD: &str = "s3-upload";
-/// The sizes of its parts, joined by commas.
+/// The sizes of its parts, joined by commas. `SIZE*COUNT` stands for several alike.
 pub const PART_SIZES: &str = "s3-part-sizes";
 
 pub const DOWNLOAD_HEADERS: [&str; 6] =
@@ -20,6 +21,27 @@ pub const DOWNLOAD_HEADERS: [&str; 6] =
 
 /// Leaves room for the attributes that we add.
 const MAX_DESCRIPTION_BYTES: usize = MAX_ATTRIBUTE_BYTES - 512;
+
+/// Most of the room that [`MAX_DESCRIPTION_BYTES`] leaves is for the other attributes that we add.
+const MAX_SIZES_BYTES: usize = 128;
+
+/// `None` if they are too irregular to fit.
+pub fn list_sizes(sizes: &[u64]) -> Option<String> {
+    let alike = sizes.chunk_by(|a, b| a == b).map(|alike| format!("{}*{}", alike[0], alike.len()));
+    Some(alike.collect::<Vec<_>>().join(",")).filter(|text| text.len() <= MAX_SIZES_BYTES)
+}
+
+/// `None` unless the item lists sizes that add up to its own.
+pub fn listed_sizes(item: &Item) -> Option<Vec<u64>> {
+    let mut sizes = Vec::new();
+    for alike in item.attributes.get(PART_SIZES)?.split(',') {
+        let (size, count) = alike.split_once('*').unwrap_or((alike, "1"));
+        let count = count.parse().ok().filter(|count| *count <= MAX_PART_NUMBER as usize - sizes.len())?;
+        sizes.extend(std::iter::repeat_n(size.parse::<u64>().ok()?, count));
+    }
+    let total = sizes.iter().try_fold(0u64, |total, size| total.checked_add(*size))?;
+    (total == oncekv_large::size_bytes(item)).then_some(sizes)
+}
 
 /// Whether the attribute is one that the client chose.
 pub fn describes(name: &str) -> bool {

@@ -12,6 +12,7 @@ use crate::{
 use http::{Extensions, HeaderMap, Uri};
 use oncekv_access::{Grant, Role};
 use oncekv_gate::Caller;
+use oncekv_large::{Digest, Large};
 use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, Space, Span};
 use s3s::{S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
 
@@ -47,7 +48,11 @@ impl<'a> Call<'a> {
         let mut claims = Claims::of(&self.headers)?;
         // When an upload is completed, a checksum is that of the object.
         claims.algorithm.take_if(|_| screen::parameter(&self.uri, "uploadId").is_some());
-        claims.verify(self, xml).await.map(drop)
+        claims.verify(self, claims.digests().fed(xml).await).map(drop)
+    }
+
+    pub fn large(&self) -> Large {
+        Large::new(self.store.service.clone(), self.store.gate.clone(), self.caller.clone())
     }
 
     pub fn header(&self, name: &str) -> Option<&str> {

@@ -2,11 +2,13 @@
 
 use crate::{attributes::ETAG, call::Call, screen};
 use base64::prelude::*;
-use bytes::Bytes;
+use crc_fast::CrcAlgorithm;
 use http::HeaderMap;
-use oncekv_types::{Attributes, Value};
+use oncekv_large::Digest;
+use oncekv_types::Attributes;
 use s3s::{
     S3Result,
+    checksum::ChecksumHasher,
     crypto::{self, Checksum},
     s3_error,
 };
@@ -15,9 +17,6 @@ pub const CHECKSUM_TYPE: &str = "x-amz-checksum-type";
 pub const FULL_OBJECT: &str = "FULL_OBJECT";
 /// A checksum of the parts' checksums.
 pub const COMPOSITE: &str = "COMPOSITE";
-
-/// MD5 takes about 0.1 ms for this much. More would hold up the other connections on the thread.
-const INLINE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Algorithm {
@@ -61,13 +60,25 @@ impl Algorithm {
 
     /// In base64.
     pub fn checksum(self, bytes: &[u8]) -> String {
-        match self {
-            Self::Crc32 => BASE64_STANDARD.encode(crypto::Crc32::checksum(bytes)),
-            Self::Crc32c => BASE64_STANDARD.encode(crypto::Crc32c::checksum(bytes)),
-            Self::Crc64Nvme => BASE64_STANDARD.encode(crypto::Crc64Nvme::checksum(bytes)),
-            Self::Sha1 => BASE64_STANDARD.encode(crypto::Sha1::checksum(bytes)),
-            Self::Sha256 => BASE64_STANDARD.encode(crypto::Sha256::checksum(bytes)),
-        }
+        let mut digests = Digests::new(Some(self));
+        digests.update(bytes);
+        digests.finish().remove(self.header()).expect("it was asked for")
+    }
+
+    /// The checksum of a whole, in base64, from those of its parts and their sizes. `None` if there is no such way.
+    pub fn combine(self, parts: Vec<(Vec<u8>, u64)>) -> Option<String> {
+        let (crc, width) = match self {
+            _ if parts.len() == 1 => return Some(BASE64_STANDARD.encode(&parts[0].0)),
+            Self::Crc32 => (CrcAlgorithm::Crc32IsoHdlc, 4),
+            Self::Crc32c => (CrcAlgorithm::Crc32Iscsi, 4),
+            Self::Crc64Nvme => (CrcAlgorithm::Crc64Nvme, 8),
+            Self::Sha1 | Self::Sha256 => return None,
+        };
+        let number = |sum: &[u8]| sum.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
+        let add = |whole, (sum, size_bytes): &(Vec<u8>, u64)| {
+            crc_fast::checksum_combine(crc, whole, number(sum), *size_bytes)
+        };
+        Some(BASE64_STANDARD.encode(&parts.iter().fold(0, add).to_be_bytes()[8 - width..]))
     }
 }
 
@@ -104,27 +115,36 @@ pub fn md5_hex(bytes: &[u8]) -> String {
     hex::encode(crypto::Md5::checksum(bytes))
 }
 
-/// Runs work that passes over `size_bytes` where it delays nobody else.
-pub async fn crunch<T: Send + 'static>(size_bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
-    if size_bytes <= INLINE_BYTES {
-        return work();
+/// A body's MD5, and perhaps one checksum, as the body passes.
+pub struct Digests(Box<(crypto::Md5, ChecksumHasher)>);
+
+impl Digests {
+    pub fn new(algorithm: Option<Algorithm>) -> Self {
+        let mut sum = ChecksumHasher::default();
+        match algorithm {
+            Some(Algorithm::Crc32) => sum.crc32 = Some(Checksum::new()),
+            Some(Algorithm::Crc32c) => sum.crc32c = Some(Checksum::new()),
+            Some(Algorithm::Crc64Nvme) => sum.crc64nvme = Some(Checksum::new()),
+            Some(Algorithm::Sha1) => sum.sha1 = Some(Checksum::new()),
+            Some(Algorithm::Sha256) => sum.sha256 = Some(Checksum::new()),
+            None => {}
+        }
+        Self(Box::new((Checksum::new(), sum)))
     }
-    tokio::task::spawn_blocking(work).await.expect("hashing does not panic")
+
+    /// As the attributes that keep them.
+    pub fn finish(self) -> Attributes {
+        let (md5, mut sums) = (self.0.0.finalize(), self.0.1.finalize());
+        let sums = checksum_fields!(sums).filter_map(|(algorithm, sum)| Some((algorithm.header().into(), sum.take()?)));
+        sums.chain([(ETAG.into(), hex::encode(md5))]).collect()
+    }
 }
 
-/// A value, with its MD5 and any checksum as attributes.
-pub struct Digested {
-    pub value: Value,
-    pub digests: Attributes,
-}
-
-pub async fn digest(bytes: Bytes, algorithm: Option<Algorithm>) -> Digested {
-    crunch(bytes.len(), move || {
-        let mut digests = Attributes::from([(ETAG.into(), md5_hex(&bytes))]);
-        digests.extend(algorithm.map(|algorithm| (algorithm.header().into(), algorithm.checksum(&bytes))));
-        Digested { value: Value::new(bytes), digests }
-    })
-    .await
+impl Digest for Digests {
+    fn update(&mut self, bytes: &[u8]) {
+        self.0.0.update(bytes);
+        self.0.1.update(bytes);
+    }
 }
 
 /// What a request's headers say about its body.
@@ -156,20 +176,24 @@ impl Claims {
         Ok(Self { algorithm: named.pop(), md5_hex: md5.transpose()? })
     }
 
+    pub fn digests(&self) -> Digests {
+        Digests::new(self.algorithm)
+    }
+
     /// Call it once the body has been read to its end, where the trailers are.
-    pub async fn verify(&self, call: &Call<'_>, body: Bytes) -> S3Result<Digested> {
-        let digested = digest(body, self.algorithm).await;
-        if self.md5_hex.as_ref().is_some_and(|md5| *md5 != digested.digests[ETAG]) {
+    pub fn verify(&self, call: &Call<'_>, digests: Digests) -> S3Result<Attributes> {
+        let digests = digests.finish();
+        if self.md5_hex.as_ref().is_some_and(|md5| *md5 != digests[ETAG]) {
             return Err(s3_error!(BadDigest, "the body does not match Content-MD5"));
         }
-        let Some(name) = self.algorithm.map(Algorithm::header) else { return Ok(digested) };
+        let Some(name) = self.algorithm.map(Algorithm::header) else { return Ok(digests) };
         let trailers = call.trailers.as_ref().and_then(|trailers| trailers.take()).unwrap_or_default();
         if call.headers.contains_key("x-amz-trailer") && !trailers.contains_key(name) {
             return Err(s3_error!(IncompleteBody, "the body lacks its trailer {name}"));
         }
-        if [&call.headers, &trailers].iter().flat_map(|h| h.get_all(name)).any(|sum| *sum != digested.digests[name]) {
+        if [&call.headers, &trailers].iter().flat_map(|h| h.get_all(name)).any(|sum| *sum != digests[name]) {
             return Err(s3_error!(BadDigest, "the body does not match {name}"));
         }
-        Ok(digested)
+        Ok(digests)
     }
 }

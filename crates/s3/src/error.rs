@@ -3,8 +3,10 @@
 use http::StatusCode;
 use oncekv_access::AccessError;
 use oncekv_gate::UploadError;
-use oncekv_types::{Error, MAX_VALUE_BYTES};
+use oncekv_large::{CommitError, ReceiveError};
+use oncekv_types::Error;
 use s3s::{S3Error, S3ErrorCode, StdError, s3_error};
+use std::fmt::Display;
 
 /// For the codes that `s3s` doesn't know, or gives another status.
 pub fn custom(status: StatusCode, code: &'static str, message: impl ToString) -> S3Error {
@@ -38,25 +40,48 @@ pub fn denied(error: AccessError) -> S3Error {
     }
 }
 
-pub fn too_large() -> S3Error {
-    s3_error!(EntityTooLarge, "an object may have at most {MAX_VALUE_BYTES} bytes")
+/// Whether a write that failed so may still take effect.
+pub fn is_unknown(error: &S3Error) -> bool {
+    error.status_code() == Some(StatusCode::GATEWAY_TIMEOUT)
 }
 
-pub fn bad_upload(error: UploadError<StdError>) -> S3Error {
+pub fn too_large(limit_bytes: u64) -> S3Error {
+    s3_error!(EntityTooLarge, "the limit is {limit_bytes} bytes")
+}
+
+pub fn bad_commit(error: CommitError) -> S3Error {
     match error {
-        UploadError::TooLarge => too_large(),
+        CommitError::Ended => custom(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", error),
+        CommitError::Store(error) => failed(error),
+    }
+}
+
+pub fn bad_copy(error: ReceiveError<Error>) -> S3Error {
+    refused_body(error, failed)
+}
+
+pub fn bad_upload(error: ReceiveError<StdError>) -> S3Error {
+    // The library doesn't export its stream errors, so their text is all that tells them apart. Each is a refusal.
+    refused_body(error, |cause| match cause.to_string() {
+        text if text.ends_with("Sha256Mismatch") => {
+            custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", "the body's SHA-256 is not the signed one")
+        }
+        text if text.ends_with("SignatureMismatch") => s3_error!(SignatureDoesNotMatch, "a chunk is wrongly signed"),
+        text => s3_error!(IncompleteBody, "the body is malformed or was cut short: {text}"),
+    })
+}
+
+fn refused_body<E: Display>(error: ReceiveError<E>, broken: impl FnOnce(E) -> S3Error) -> S3Error {
+    let error = match error {
+        ReceiveError::TooLarge(limit_bytes) => return too_large(limit_bytes),
+        ReceiveError::Store(error) => return failed(error),
+        ReceiveError::Body(error) => error,
+    };
+    match error {
+        UploadError::TooLarge => s3_error!(EntityTooLarge, "{error}"),
         UploadError::Overloaded => s3_error!(SlowDown, "{error}"),
         UploadError::WrongLength => s3_error!(IncompleteBody, "{error}"),
-        // The library doesn't export its stream errors, so their text is all that tells them apart. Each is a refusal.
-        UploadError::Broken(cause) => match cause.to_string() {
-            text if text.ends_with("Sha256Mismatch") => {
-                custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", "the body's SHA-256 is not the signed one")
-            }
-            text if text.ends_with("SignatureMismatch") => {
-                s3_error!(SignatureDoesNotMatch, "a chunk is wrongly signed")
-            }
-            text => s3_error!(IncompleteBody, "the body is malformed or was cut short: {text}"),
-        },
+        UploadError::Broken(cause) => broken(cause),
     }
 }
 

@@ -11,11 +11,13 @@ mod attributes;
 mod buckets;
 mod call;
 mod catalog;
+mod chunks;
 mod conditions;
 mod cors;
 mod delete;
 mod digests;
 mod error;
+mod lengthy;
 mod list;
 mod multipart;
 mod read;
@@ -103,6 +105,13 @@ impl S3 {
 
     /// A handler for [`Gate::listen`].
     pub async fn handle(self: Arc<Self>, request: Request<oncekv_gate::Upload>) -> Response<Body> {
+        match request.method() == Method::PUT && request.body().is_end_stream() {
+            true => lengthy::begin_in_time(Box::pin(self.respond(request))).await,
+            false => self.respond(request).await,
+        }
+    }
+
+    async fn respond(self: Arc<Self>, request: Request<oncekv_gate::Upload>) -> Response<Body> {
         let (id, method) = (format!("{:016X}", rand::random::<u64>()), request.method().clone());
         // hyper sends no `100 Continue` for an empty body. Many releases of botocore then take this answer's status
         // for that of the next put on the connection, so the connection must end here.

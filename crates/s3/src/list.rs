@@ -54,7 +54,7 @@ impl Naming {
         let objects = listing.items().map(|(key, item)| Object {
             key: Some(self.encode(self.plain(key))),
             e_tag: Some(etag(item)),
-            size: Some(item.size_bytes() as i64),
+            size: Some(oncekv_large::size_bytes(item) as i64),
             last_modified: timestamp(item.modified_unix_ms),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: owner.clone(),

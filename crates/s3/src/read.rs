@@ -1,7 +1,7 @@
 //! Gets and heads. The headers, the conditions and the bytes of an answer all come from one version.
 
 use crate::{
-    attributes::{self, DOWNLOAD_HEADERS, PART_SIZES},
+    attributes::{self, DOWNLOAD_HEADERS},
     call::{Call, Reply},
     conditions::{Conditions, Verdict, precondition_failed},
     digests::{self, Algorithm, CHECKSUM_TYPE, FULL_OBJECT},
@@ -9,9 +9,14 @@ use crate::{
     screen,
 };
 use base64::prelude::*;
+use futures_util::TryStreamExt;
 use http::{HeaderMap, HeaderName, HeaderValue, header};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
 use oncekv_access::Role;
-use oncekv_types::Item;
+use oncekv_gate::Download;
+use oncekv_large::{Content, Manifest, is_large, size_bytes};
+use oncekv_types::{Item, Key};
 use s3s::{Body, S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
 
@@ -29,20 +34,28 @@ impl Call<'_> {
         if conditions.revalidates() {
             check(&conditions, &self.store.head(&key).await?.ok_or_else(no_such_key)?)?;
         }
-        let found = self.store.gate.get(&*self.store.service, &key, &self.caller).await.map_err(failed)?;
-        let found = found.ok_or_else(no_such_key)?;
+        let found = self.download(&key).await?;
         check(&conditions, &found.item)?;
-        let Selection { bytes, content_range, headers } = self.select(&found.item, input.range, input.part_number)?;
-        let body = Body::from(found.bytes.slice(bytes.start as usize..bytes.end as usize));
+        let part = input.part_number.map(|number| (number, part_sizes(&found.item, Some(&found.bytes))));
+        let Selection { bytes, content_range, headers } = self.select(&found.item, input.range, part)?;
+        let body = match self.large().read(&key, found, bytes).await.map_err(failed)? {
+            Content::Whole(bytes) => Body::from(bytes),
+            Content::Pieces(pieces) => Body::http_body_unsync(StreamBody::new(pieces.map_ok(Frame::data))),
+        };
         let output = GetObjectOutput { body: Some(body.into()), content_range, ..Default::default() };
         Ok(S3Response::with_headers(output, headers))
     }
 
     pub async fn head_object(&self, input: HeadObjectInput) -> Reply<HeadObjectOutput> {
         let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
-        let item = self.store.head(&key).await?.ok_or_else(no_such_key)?;
+        let (mut item, mut stored) = (self.store.head(&key).await?.ok_or_else(no_such_key)?, None);
+        if input.part_number.is_some() && is_large(&item) {
+            let found = self.download(&key).await?;
+            (item, stored) = (found.item, Some(found.bytes));
+        }
+        let part = input.part_number.map(|number| (number, part_sizes(&item, stored.as_deref())));
         check(&Conditions::for_read(&self.headers), &item)?;
-        let Selection { content_range, headers, .. } = self.select(&item, input.range, input.part_number)?;
+        let Selection { content_range, headers, .. } = self.select(&item, input.range, part)?;
         Ok(S3Response::with_headers(HeadObjectOutput { content_range, ..Default::default() }, headers))
     }
 
@@ -53,8 +66,17 @@ impl Call<'_> {
         Ok(S3Response::new(GetObjectTaggingOutput::default()))
     }
 
-    fn select(&self, item: &Item, range: Option<Range>, part: Option<PartNumber>) -> S3Result<Selection> {
-        let size_bytes = item.size_bytes();
+    async fn download(&self, key: &Key) -> S3Result<Download> {
+        self.store.gate.get(&*self.store.service, key, &self.caller).await.map_err(failed)?.ok_or_else(no_such_key)
+    }
+
+    fn select(
+        &self,
+        item: &Item,
+        range: Option<Range>,
+        part: Option<(PartNumber, Option<Vec<u64>>)>,
+    ) -> S3Result<Selection> {
+        let size_bytes = size_bytes(item);
         let mut headers = attributes::to_headers(&item.attributes, attributes::describes);
         headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("application/octet-stream"));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
@@ -71,7 +93,12 @@ impl Call<'_> {
         let wanted = match (range.filter(|_| unchanged), part) {
             (Some(_), Some(_)) => return Err(s3_error!(InvalidRequest, "give a range or a part number, not both")),
             (Some(range), None) => Some(range.check(size_bytes)?),
-            (None, Some(number)) => Some(part_bytes(item, number, &mut headers)?),
+            (None, Some((number, sizes))) => {
+                headers.extend(
+                    sizes.as_ref().map(|sizes| (HeaderName::from_static("x-amz-mp-parts-count"), sizes.len().into())),
+                );
+                Some(part_bytes(&sizes.unwrap_or(vec![size_bytes]), number)?)
+            }
             (None, None) => None,
         };
         let bytes = wanted.clone().unwrap_or(0..size_bytes);
@@ -111,22 +138,22 @@ fn validators(item: &Item) -> [(HeaderName, HeaderValue); 2] {
 fn checksum(item: &Item) -> HeaderMap {
     let mut attributes = item.attributes.clone();
     if Algorithm::stored(&attributes).is_none() {
-        let own = BASE64_STANDARD.encode(item.fingerprint.checksum.to_be_bytes());
+        let own = BASE64_STANDARD.encode(oncekv_large::checksum(item).to_be_bytes());
         attributes.insert(Algorithm::Crc64Nvme.header().into(), own);
     }
     attributes.entry(CHECKSUM_TYPE.into()).or_insert(FULL_OBJECT.into());
     attributes::to_headers(&attributes, digests::is_checksum)
 }
 
-/// An object that was put whole is its own first part.
-fn part_bytes(item: &Item, number: PartNumber, headers: &mut HeaderMap) -> S3Result<ops::Range<u64>> {
-    let stored = item.attributes.get(PART_SIZES).into_iter().flat_map(|sizes| sizes.split(','));
-    let mut sizes: Vec<u64> = stored.filter_map(|size| size.parse::<u32>().ok()).map(u64::from).collect();
-    if !sizes.is_empty() && sizes.iter().sum::<u64>() == item.size_bytes() {
-        headers.insert("x-amz-mp-parts-count", sizes.len().into());
-    } else {
-        sizes = vec![item.size_bytes()];
-    }
+/// `None` for an object that was put whole, which is its own first part.
+fn part_sizes(item: &Item, stored: Option<&[u8]>) -> Option<Vec<u64>> {
+    attributes::listed_sizes(item).or_else(|| {
+        let runs = Manifest::decode(stored.filter(|_| is_large(item))?).ok()?.runs;
+        (runs.len() > 1).then(|| runs.iter().map(|run| run.size_bytes).collect())
+    })
+}
+
+fn part_bytes(sizes: &[u64], number: PartNumber) -> S3Result<ops::Range<u64>> {
     let number = usize::try_from(number).ok().filter(|number| (1..=sizes.len()).contains(number));
     let number = number.ok_or_else(|| s3_error!(InvalidPart, "the object has no part of this number"))?;
     let end = sizes[..number].iter().sum();

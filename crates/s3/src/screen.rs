@@ -4,10 +4,9 @@
 //! never expire, forms of any size before their signature is checked, and chunks of any size. It would also overlook a
 //! header or a parameter that is given twice.
 
-use crate::{error, signature};
+use crate::{chunks, error, signature};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, header};
-use http_body_util::Limited;
-use oncekv_types::MAX_VALUE_BYTES;
+use oncekv_large::MAX_PUT_BYTES;
 use s3s::{
     Body, S3Error, S3Result,
     dto::{Timestamp, TimestampFormat},
@@ -15,8 +14,8 @@ use s3s::{
 };
 use std::{borrow::Cow, collections::BTreeSet};
 
-/// Room for a batch delete of 1,000 keys of the greatest length.
-pub const MAX_XML_BYTES: usize = 2 << 20;
+/// Room for a batch delete of 1,000 keys of the greatest length, or for 10,000 parts with their checksums.
+pub const MAX_XML_BYTES: usize = 3 << 20;
 pub const MAX_PRESIGNED_SECONDS: u64 = 7 * 24 * 3600;
 
 /// The query parameters that make up a version 4 signature.
@@ -84,8 +83,8 @@ pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
         // Only the library can check such a body, or take it out of its framing.
         return Err(use_version_4());
     }
-    if let Some(limit_bytes) = chunked_limit_bytes(&head.headers)? {
-        body = Body::http_body(Limited::new(body, limit_bytes));
+    if let Some(decoded_bytes) = chunked_bytes(&head.headers)? {
+        body = chunks::keep_small(body, decoded_bytes);
     }
     lift_headers(&head.uri, &mut head.headers)?;
     if let Some(time) = text(&head.headers, "date").and_then(signing_time).filter(|_| !signature::is_v2(&head.uri)) {
@@ -148,14 +147,14 @@ fn check_coverage(headers: &HeaderMap, signed: &str) -> S3Result {
     Ok(())
 }
 
-/// The most that an `aws-chunked` body may take with its framing. The library buffers each chunk whole.
-fn chunked_limit_bytes(headers: &HeaderMap) -> S3Result<Option<usize>> {
+/// The size of an `aws-chunked` body without its framing.
+fn chunked_bytes(headers: &HeaderMap) -> S3Result<Option<u64>> {
     let chunked = text(headers, "x-amz-content-sha256").is_some_and(|payload| payload.starts_with("STREAMING-"));
-    let decoded_bytes = text(headers, "x-amz-decoded-content-length").map(str::parse::<usize>);
+    let decoded_bytes = text(headers, "x-amz-decoded-content-length").map(str::parse::<u64>);
     match (chunked, decoded_bytes) {
         (false, None) => Ok(None),
-        (true, Some(Ok(bytes))) if bytes > MAX_VALUE_BYTES => Err(error::too_large()),
-        (true, Some(Ok(bytes))) => Ok(Some(bytes + bytes / 8 + (64 << 10))),
+        (true, Some(Ok(bytes))) if bytes > MAX_PUT_BYTES => Err(error::too_large(MAX_PUT_BYTES)),
+        (true, Some(Ok(bytes))) => Ok(Some(bytes)),
         (true, _) => Err(s3_error!(MissingContentLength, "a chunked body needs x-amz-decoded-content-length")),
         // The framing would be stored as content.
         (false, Some(_)) => Err(s3_error!(InvalidRequest, "a chunked body needs x-amz-content-sha256: STREAMING-...")),

@@ -1,6 +1,6 @@
 //! The few kinds of request that this crate makes of the store.
 
-use crate::{catalog::Catalog, error::failed};
+use crate::{catalog::Catalog, error::failed, write::put};
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use oncekv_gate::{Caller, Gate, Start};
 use oncekv_types::{
@@ -47,13 +47,8 @@ impl Listing {
 
 impl Store {
     pub async fn head(&self, key: &Key) -> S3Result<Option<Item>> {
-        Ok(self.get(key, false).await?.map(|(item, _)| item))
-    }
-
-    /// The caller answers for the value's memory.
-    pub async fn get(&self, key: &Key, value: bool) -> S3Result<Option<(Item, Value)>> {
-        match self.service.call(Request::Get { key: key.clone(), value }).await.map_err(failed)? {
-            Response::Found { item, value } => Ok(Some((item, value.unwrap_or_default()))),
+        match self.service.call(Request::Get { key: key.clone(), value: false }).await.map_err(failed)? {
+            Response::Found { item, .. } => Ok(Some(item)),
             Response::Absent => Ok(None),
             other => panic!("a get was answered with {other:?}"),
         }
@@ -68,6 +63,15 @@ impl Store {
 
     pub async fn change(&self, key: Key, change: Change) -> S3Result<Outcome> {
         self.write(Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None }).await
+    }
+
+    /// Sets one attribute of an empty value. False if the key no longer holds `item`.
+    pub async fn annotate(&self, key: Key, mut item: Item, name: &str, text: String) -> S3Result<bool> {
+        item.attributes.insert(name.into(), text);
+        let (change, condition) =
+            (put(Value::new(Default::default()), item.attributes), Condition::version(item.version));
+        let outcome = self.write(Write { key, change, condition, idempotency_key: None, permit: None }).await?;
+        Ok(matches!(outcome, Outcome::Stored { .. }))
     }
 
     /// Every item of a span, from as many listings as it takes.

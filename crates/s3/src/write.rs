@@ -1,48 +1,58 @@
-//! Puts and copies. Each is one write to the store, of the bytes and all that is known about them.
+//! Puts and copies. Each takes effect with one write to the store, of the value and all that is known about it.
 
 use crate::{
     attributes::{self, ETAG, timestamp},
     call::{Call, Reply},
     conditions::{ATTEMPTS, Conditions, Verdict, conflict, precondition_failed},
-    digests::{self, Algorithm, Claims, Digested, with_checksum},
-    error::{bad_upload, failed, no_such_key},
+    digests::{Algorithm, Claims, Digests, with_checksum},
+    error::{self, bad_upload, failed, no_such_key},
+    store::Store,
 };
 use oncekv_access::Role;
-use oncekv_gate::Lease;
+use oncekv_gate::{Caller, Download};
+use oncekv_large::{Body, Content, Digest, Large, MAX_PUT_BYTES, Staged, is_large, size_bytes};
 use oncekv_types::{Attributes, Change, Item, Key, Value};
-use s3s::{Body, S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
+use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
+use std::ops::Range;
 
 /// An object that is being copied.
 pub struct Source {
     pub key: Key,
-    pub item: Item,
-    pub value: Value,
-    _lease: Lease,
+    pub found: Download,
+    large: Large,
 }
 
-impl Digested {
-    pub fn etag(&self) -> Option<ETag> {
-        self.digests.get(ETAG).cloned().map(ETag::Strong)
-    }
-
-    pub fn put(&self, mut attributes: Attributes) -> Change {
-        attributes.extend(self.digests.clone());
-        Change::Put { value: self.value.clone(), attributes, modified_unix_ms: None }
+impl Source {
+    pub async fn read(self, wanted: Range<u64>) -> S3Result<Content> {
+        self.large.read(&self.key, self.found, wanted).await.map_err(failed)
     }
 }
 
-pub fn declared_bytes(body: &Option<StreamingBlob>) -> Option<u64> {
-    body.as_ref()?.remaining_length().exact().map(|bytes| bytes as u64)
+pub fn etag(digests: &Attributes) -> Option<ETag> {
+    digests.get(ETAG).cloned().map(ETag::Strong)
+}
+
+pub fn put(value: Value, attributes: Attributes) -> Change {
+    Change::Put { value, attributes, modified_unix_ms: None }
+}
+
+pub fn body_of(blob: Option<StreamingBlob>) -> S3Result<Body<StreamingBlob>> {
+    let blob = blob.unwrap_or_else(|| s3s::Body::empty().into());
+    let declared_bytes = blob.remaining_length().exact().map(|bytes| bytes as u64);
+    Body::new(blob, declared_bytes, MAX_PUT_BYTES).map_err(bad_upload)
 }
 
 impl Call<'_> {
     pub async fn put_object(&self, input: PutObjectInput) -> Reply<PutObjectOutput> {
         let key = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
-        let (description, conditions) =
+        let (mut attributes, conditions) =
             (attributes::from_headers(&self.headers)?, Conditions::for_write(&self.headers)?);
-        let (body, _lease) = self.receive(input.body, Claims::of(&self.headers)?).await?;
-        self.write_if(key, body.put(description), &conditions).await?;
-        Ok(S3Response::new(with_checksum!(PutObjectOutput { e_tag: body.etag(), ..Default::default() }, body.digests)))
+        let (claims, body) = (Claims::of(&self.headers)?, body_of(input.body)?);
+        let (staged, digests) = self.large().receive(&key, body, claims.digests()).await.map_err(bad_upload)?;
+        let digests = claims.verify(self, digests)?;
+        attributes.extend(digests.clone());
+        self.commit(staged, attributes, |change| self.write_if(key, change, &conditions)).await?;
+        Ok(S3Response::new(with_checksum!(PutObjectOutput { e_tag: etag(&digests), ..Default::default() }, digests)))
     }
 
     pub async fn copy_object(&self, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
@@ -51,32 +61,54 @@ impl Call<'_> {
         let replace = self.header("x-amz-metadata-directive").is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
         for _ in 0..ATTEMPTS {
             let source = self.source(&input.copy_source).await?;
-            if source.key == key && !replace && asked.is_none() {
+            let (item, onto_itself) = (source.found.item.clone(), source.key == key);
+            if onto_itself && !replace && asked.is_none() {
                 return Err(s3_error!(InvalidRequest, "copying an object to itself must replace its metadata"));
             }
-            let description =
-                if replace { attributes::from_headers(&self.headers)? } else { attributes::from_item(&source.item)? };
-            let algorithm = asked.or(Algorithm::stored(&source.item.attributes));
-            let copy = digests::digest(source.value.bytes().clone(), algorithm).await;
-            // A copy onto itself only changes metadata, so it must not undo a put that came in between.
-            let written = match source.key == key {
-                true => self.write_over(&key, &source.item, copy.put(description), &conditions).await?,
-                false => Some(self.write_if(key.clone(), copy.put(description), &conditions).await?),
+            let mut attributes =
+                if replace { attributes::from_headers(&self.headers)? } else { attributes::from_item(&item)? };
+            let stored = Algorithm::stored(&item.attributes);
+            let keeps_digests = item.attributes.contains_key(ETAG) && asked.is_none_or(|asked| Some(asked) == stored);
+            let (staged, digests) = match onto_itself && is_large(&item) && keeps_digests {
+                true => (Staged::same_as(source.found), derived(&item)),
+                false => self.duplicate(source, &key, Digests::new(asked.or(stored))).await?,
             };
-            let Some(modified_unix_ms) = written else { continue };
-            let (e_tag, last_modified) = (copy.etag(), timestamp(modified_unix_ms));
-            let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, copy.digests);
+            attributes.extend(digests.clone());
+            let write = |change| async {
+                match onto_itself {
+                    // It only changes metadata, so it must not undo a put that came in between.
+                    true => self.write_over(&key, &item, change, &conditions).await,
+                    false => self.write_if(key.clone(), change, &conditions).await.map(Some),
+                }
+            };
+            let Some(modified_unix_ms) = self.commit(staged, attributes, write).await? else { continue };
+            let (e_tag, last_modified) = (etag(&digests), timestamp(modified_unix_ms));
+            let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
             return Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }));
         }
         Err(conflict())
     }
 
-    /// Reads and verifies a request's body. Keep the lease until the store has answered.
-    pub async fn receive(&self, body: Option<StreamingBlob>, claims: Claims) -> S3Result<(Digested, Lease)> {
-        let declared_bytes = declared_bytes(&body);
-        let chunks = body.unwrap_or_else(|| Body::empty().into());
-        let (bytes, lease) = self.store.gate.gather(&self.caller, chunks, declared_bytes).await.map_err(bad_upload)?;
-        Ok((claims.verify(self, bytes).await?, lease))
+    async fn duplicate(&self, source: Source, key: &Key, digests: Digests) -> S3Result<(Staged, Attributes)> {
+        let size_bytes = size_bytes(&source.found.item);
+        let (staged, digests) = match source.read(0..size_bytes).await? {
+            Content::Whole(bytes) => (Staged::whole(Value::new(bytes.clone())), digests.fed(bytes).await),
+            Content::Pieces(pieces) => {
+                let body = Body::new(pieces, Some(size_bytes), MAX_PUT_BYTES).map_err(error::bad_copy)?;
+                self.large().receive(key, body, digests).await.map_err(error::bad_copy)?
+            }
+        };
+        Ok((staged, digests.finish()))
+    }
+
+    pub async fn commit<T, F: Future<Output = S3Result<T>>>(
+        &self,
+        staged: Staged,
+        attributes: Attributes,
+        write: impl FnOnce(Change) -> F,
+    ) -> S3Result<T> {
+        let write = |value, attributes| write(put(value, attributes));
+        staged.commit(attributes, write, error::is_unknown).await.map_err(error::bad_commit)?
     }
 
     pub async fn source(&self, source: &CopySource) -> S3Result<Source> {
@@ -86,12 +118,16 @@ impl Call<'_> {
             }
             _ => return Err(s3_error!(NotImplemented, "a copy's source must be BUCKET/KEY, with no version")),
         };
-        let size_bytes = self.store.head(&key).await?.ok_or_else(no_such_key)?.size_bytes();
-        let lease = self.store.gate.reserve(size_bytes as usize).await.map_err(failed)?;
-        let (item, value) = self.store.get(&key, true).await?.ok_or_else(no_such_key)?;
-        match Conditions::for_source(&self.headers)?.judge(&item) {
-            Verdict::Holds => Ok(Source { key, item, value, _lease: lease }),
+        // These bytes don't go to the client, so it must not be blamed for how long they are held.
+        let (Store { service, gate, .. }, nobody) = (self.store, Caller::default());
+        let found = gate.get(&**service, &key, &nobody).await.map_err(failed)?.ok_or_else(no_such_key)?;
+        match Conditions::for_source(&self.headers)?.judge(&found.item) {
+            Verdict::Holds => Ok(Source { key, found, large: Large::new(service.clone(), gate.clone(), nobody) }),
             Verdict::Failed | Verdict::NotModified => Err(precondition_failed()),
         }
     }
+}
+
+fn derived(item: &Item) -> Attributes {
+    item.attributes.clone().into_iter().filter(|(name, _)| oncekv_api::is_derived(name)).collect()
 }

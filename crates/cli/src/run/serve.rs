@@ -44,6 +44,7 @@ impl Options {
             None => Access::open(host.service(), vec![config.http_address().host().into()]),
         };
         let gate = Gate::new(limits(&config), config.dir.clone());
+        oncekv_large::start_collecting(host.service(), config.info().id());
         let names =
             oncekv_s3::Names { domain: config.s3.domain.clone(), own: Some(config.http_address().host().into()) };
         let s3 = S3::start(host.service(), gate.clone(), access.clone(), names, config.s3.upload_lifetime);

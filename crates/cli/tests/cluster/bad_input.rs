@@ -37,11 +37,14 @@ fn bad_requests_are_refused() {
     assert_eq!(refusal("POST", &kv("k"), &[], b"x"), "405 method_not_allowed");
     assert_eq!(refusal("GET", "/v1/nothing", &[], b""), "404 no_such_path");
     assert_eq!(refusal("POST", "/v1/maintenance", &[], br#"{"Get":{"key":[0],"value":true}}"#), "400 bad_body");
-    assert_eq!(refusal("PUT", &kv("k"), &[], &vec![0; OVER_LIMIT]), "413 too_large");
+    assert_eq!(refusal("POST", "/v1/delete", &[], &vec![0; OVER_LIMIT]), "413 too_large");
 
     let put = |rest: &str| node.raw(format!("PUT /v1/kv/k HTTP/1.1\r\n{rest}"));
-    assert_eq!(put("Content-Length: 99999999999\r\nExpect: 100-continue\r\n\r\n"), 413);
-    assert_eq!(put(&format!("Transfer-Encoding: chunked\r\n\r\n{OVER_LIMIT:x}\r\n{}", "x".repeat(OVER_LIMIT))), 413);
+    assert_eq!(put(&format!("Content-Length: {}\r\nExpect: 100-continue\r\n\r\n", (5u64 << 30) + 1)), 413);
+    assert_eq!(put(&format!("Content-Length: {}\r\nOncekv-Restore: true\r\n\r\n", (1u64 << 40) + 1)), 413);
+    let chunked = format!("Transfer-Encoding: chunked\r\n\r\n{OVER_LIMIT:x}\r\n{}", "x".repeat(OVER_LIMIT));
+    assert_eq!(node.raw(format!("POST /v1/delete HTTP/1.1\r\n{chunked}")), 413);
+    assert_eq!(put(&chunked), 400);
     assert_eq!(put("Content-Length: 10\r\n\r\nshort"), 400);
     assert_eq!(put("Transfer-Encoding: chunked\r\n\r\n5\r\nshort\r\n"), 400);
     assert_eq!(put(&format!("Padding: {}\r\n\r\n", "x".repeat(200_000))), 431);

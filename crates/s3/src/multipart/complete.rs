@@ -1,6 +1,6 @@
-//! Joins an upload's parts into its object, with one write. A client that repeats the call gets the same answer.
+//! Makes an upload's parts its object, with one write. A client that repeats the call gets the same answer.
 
-use super::{MAX_PART_NUMBER, Upload, algorithm_of, no_such_upload};
+use super::{MAX_PART_NUMBER, Upload, algorithm_of, no_such_upload, part_bytes, run_of};
 use crate::{
     attributes::{self, ETAG, PART_SIZES, UPLOAD},
     call::{Call, Reply},
@@ -9,13 +9,18 @@ use crate::{
     error::{failed, too_large},
 };
 use base64::prelude::*;
-use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, future::ready};
 use oncekv_access::Role;
-use oncekv_types::{Attributes, Change, Item, Key, MAX_VALUE_BYTES, Value};
+use oncekv_gate::{Caller, Download};
+use oncekv_large::{MAX_LARGE_BYTES, Manifest, Staged};
+use oncekv_types::{Attributes, Item, Key, Value};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
+use std::time::Duration;
 
 /// For every part but the last, as in S3.
 const MIN_PART_BYTES: u64 = 5 << 20;
+/// The sweep removes whatever is left after this.
+const TIME_TO_TIDY: Duration = Duration::from_secs(2);
 
 type Parts = Vec<(Key, Item)>;
 
@@ -35,8 +40,8 @@ impl Call<'_> {
             }
             Err(error) => return Err(error),
         };
-        if let Err(error) = self.store.drop_upload(&upload).await {
-            tracing::warn!(%error, "a completed upload is left for the sweep");
+        if !matches!(tokio::time::timeout(TIME_TO_TIDY, self.store.drop_upload(&upload)).await, Ok(Ok(()))) {
+            tracing::warn!("a completed upload is left for the sweep");
         }
         let output = CompleteMultipartUploadOutput {
             location: Some(format!("/{}", oncekv_api::encode(&*object.name()))),
@@ -59,7 +64,11 @@ impl Call<'_> {
         let record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
         let named = input.multipart_upload.take().and_then(|list| list.parts).unwrap_or_default();
         let parts = self.find_parts(upload, named).await?;
-        let size_bytes = parts.iter().map(|(_, part)| part.size_bytes()).sum::<u64>() as usize;
+        let sizes: Vec<u64> = parts.iter().map(|(_, part)| part_bytes(part)).collect();
+        let size_bytes: u64 = sizes.iter().sum();
+        if size_bytes > MAX_LARGE_BYTES {
+            return Err(too_large(MAX_LARGE_BYTES));
+        }
         if input.mpu_object_size.is_some_and(|claimed| claimed != size_bytes as i64) {
             return Err(s3_error!(InvalidRequest, "the parts add up to {size_bytes} bytes"));
         }
@@ -70,18 +79,11 @@ impl Call<'_> {
         let claimed: Vec<_> =
             Algorithm::ALL.into_iter().filter_map(|it| Some((it, self.header(it.header())?))).collect();
         let algorithm = algorithm_of(&record)?.or(claimed.first().map(|(algorithm, _)| *algorithm));
-        let composite = kind == Some(COMPOSITE);
-
-        // All at once: completions that held some memory and waited for more could block each other.
-        let largest_bytes = parts.iter().map(|(_, part)| part.size_bytes()).max().unwrap_or(0) as usize;
-        let _lease = self.store.gate.reserve(size_bytes + largest_bytes).await.map_err(failed)?;
-        let bytes = self.join(&parts, size_bytes).await?;
-        let (value, whole) = digests::crunch(size_bytes, move || {
-            let whole = algorithm.filter(|_| !composite).map(|algorithm| algorithm.checksum(&bytes));
-            (Value::new(bytes), whole)
-        })
-        .await;
-        let checksum = algorithm.map(|it| (it, whole.unwrap_or_else(|| composite_checksum(it, &parts))));
+        let checksum = match algorithm {
+            Some(algorithm) if kind == Some(COMPOSITE) => Some((algorithm, composite_checksum(algorithm, &parts))),
+            Some(algorithm) => Some((algorithm, self.whole_checksum(algorithm, &parts).await?)),
+            None => None,
+        };
         for (algorithm, sum) in claimed {
             // Clients give a composite checksum with or without its count of parts.
             let agrees = |own: &str| own == sum || own.split_once('-').is_some_and(|(own, _)| own == sum);
@@ -91,18 +93,13 @@ impl Call<'_> {
         }
 
         let mut attributes = attributes::from_item(&record)?;
-        let sizes: Vec<_> = parts.iter().map(|(_, part)| part.size_bytes().to_string()).collect();
         attributes.insert(ETAG.into(), composite_etag(&parts));
         attributes.insert(UPLOAD.into(), input.upload_id.clone());
-        attributes.insert(PART_SIZES.into(), sizes.join(","));
+        attributes.extend(attributes::list_sizes(&sizes).map(|text| (PART_SIZES.into(), text)));
         attributes.extend(checksum.map(|(algorithm, sum)| (algorithm.header().into(), sum)));
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
-        self.write_if(
-            object.clone(),
-            Change::Put { value, attributes: attributes.clone(), modified_unix_ms: None },
-            &conditions,
-        )
-        .await?;
+        let staged = self.stage(upload, record, &parts).await?;
+        self.commit(staged, attributes.clone(), |change| self.write_if(object.clone(), change, &conditions)).await?;
         Ok(attributes)
     }
 
@@ -114,37 +111,68 @@ impl Call<'_> {
         if !named.is_sorted_by(|a, b| a.part_number < b.part_number) {
             return Err(s3_error!(InvalidPartOrder, "the parts must be named once each, in ascending order"));
         }
-        // The two limits on size end this loop within a few rounds.
-        let mut parts = Parts::new();
+        let (mut stored, mut parts) = (self.store.list_all(upload.parts()), Parts::new());
         for mut claim in named {
             let number = claim.part_number.filter(|n| (1..=MAX_PART_NUMBER).contains(n)).ok_or_else(invalid_part)?;
-            let part = self.store.head(&upload.part(number)).await?.ok_or_else(invalid_part)?;
+            let wanted = upload.part(number);
+            let mut from_there = stored.by_ref().try_skip_while(|(key, _)| ready(Ok(*key < wanted)));
+            let (key, part) =
+                from_there.try_next().await?.filter(|(key, _)| *key == wanted).ok_or_else(invalid_part)?;
             let sums_agree = checksum_fields!(claim)
                 .all(|(algorithm, sum)| sum.is_none() || sum.as_ref() == part.attributes.get(algorithm.header()));
             if !sums_agree || claim.e_tag != Some(attributes::etag(&part)) {
                 return Err(invalid_part());
             }
-            if parts.last().is_some_and(|(_, before)| before.size_bytes() < MIN_PART_BYTES) {
+            if parts.last().is_some_and(|(_, before)| part_bytes(before) < MIN_PART_BYTES) {
                 return Err(s3_error!(EntityTooSmall, "every part but the last needs {MIN_PART_BYTES} bytes or more"));
             }
-            parts.push((upload.part(number), part));
-            if parts.iter().map(|(_, part)| part.size_bytes()).sum::<u64>() > MAX_VALUE_BYTES as u64 {
-                return Err(too_large());
-            }
+            parts.push((key, part));
         }
         Ok(parts)
     }
 
-    async fn join(&self, parts: &Parts, size_bytes: usize) -> S3Result<Bytes> {
-        let mut bytes = Vec::with_capacity(size_bytes);
-        for (key, checked) in parts {
-            let part = self.store.get(key, true).await?;
-            // A late retry may have written the part again, which is harmless if its bytes are the same.
-            let same = part.filter(|(item, _)| item.fingerprint == checked.fingerprint);
-            let (_, value) = same.ok_or_else(invalid_part)?;
-            bytes.extend_from_slice(value.bytes());
+    /// Only a part that is the value of its own key is written again.
+    async fn stage(&self, upload: &Upload, record: Item, parts: &Parts) -> S3Result<Staged> {
+        if let [(key, only)] = &parts[..]
+            && run_of(only).is_none()
+        {
+            return Ok(Staged::whole(Value::new(self.read_part(key, only).await?.bytes)));
         }
-        Ok(bytes.into())
+        let (bundle, mut runs) = (self.bundle(upload, record).await?, Vec::new());
+        for (key, part) in parts {
+            runs.push(match run_of(part) {
+                Some(run) => run,
+                None => {
+                    let bytes = self.read_part(key, part).await?.bytes;
+                    let id = oncekv_types::checksum(part.attributes[ETAG].as_bytes());
+                    self.large().write_bytes(bundle, id, bytes).await.map_err(failed)?
+                }
+            });
+        }
+        Ok(self.large().stage(bundle, Manifest { runs }))
+    }
+
+    async fn read_part(&self, key: &Key, checked: &Item) -> S3Result<Download> {
+        let found = self.store.gate.get(&*self.store.service, key, &Caller::default()).await.map_err(failed)?;
+        // A late retry may have written the part again, which is harmless if its bytes are the same.
+        let is_same = |item: &Item| item.fingerprint == checked.fingerprint && run_of(item).is_none();
+        found.filter(|found| is_same(&found.item)).ok_or_else(invalid_part)
+    }
+
+    /// From the parts' own checksums, which only a CRC allows.
+    async fn whole_checksum(&self, algorithm: Algorithm, parts: &Parts) -> S3Result<String> {
+        let of_part = |(_, part): &(Key, Item)| {
+            let own = run_of(part).map_or(part.fingerprint.checksum, |run| run.checksum);
+            let sum = match algorithm {
+                Algorithm::Crc64Nvme => own.to_be_bytes().into(),
+                _ => BASE64_STANDARD.decode(part.attributes.get(algorithm.header())?).ok()?,
+            };
+            Some((sum, part_bytes(part)))
+        };
+        let sums: Option<Vec<_>> = parts.iter().map(of_part).collect();
+        let whole = tokio::task::spawn_blocking(move || algorithm.combine(sums?)).await.expect("checksums combine");
+        let name = algorithm.name();
+        whole.ok_or_else(|| s3_error!(InvalidRequest, "for a {name} checksum, name it when the upload is created"))
     }
 }
 

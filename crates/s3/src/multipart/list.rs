@@ -1,6 +1,6 @@
 //! Lists the uploads that are under way, and their parts.
 
-use super::{ALGORITHM, ID_DIGITS, MAX_PART_NUMBER, RECORDS, Upload, begun_unix_ms};
+use super::{ALGORITHM, ID_DIGITS, MAX_PART_NUMBER, RECORDS, Upload, begun_unix_ms, part_bytes};
 use crate::{
     attributes::{etag, timestamp},
     call::{Call, Reply},
@@ -32,7 +32,7 @@ impl Call<'_> {
             let part = Part {
                 part_number: Some(Upload::of_part(key).1),
                 e_tag: Some(etag(item)),
-                size: Some(item.size_bytes() as i64),
+                size: Some(part_bytes(item) as i64),
                 last_modified: timestamp(item.modified_unix_ms),
                 ..Default::default()
             };

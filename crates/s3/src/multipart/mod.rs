@@ -1,9 +1,9 @@
-//! Multipart uploads. Parts wait in [`Space::Internal`], and are joined into one value at the end.
+//! Multipart uploads. Each is a bundle of pieces, with a run for each part, so completing one copies no part.
 //!
-//! | Key | Value |
+//! | Key in [`Space::Internal`] | Value |
 //! |---|---|
-//! | `s3/upload/BUCKET/NAME\0ID` | Nothing. Its attributes are those of the object to be |
-//! | `s3/part/BUCKET/NAME\0ID/NUMBER` | The part. The number has five digits |
+//! | `s3/upload/BUCKET/NAME\0ID` | Nothing. Its attributes are those of the object to be, and the bundle's id |
+//! | `s3/part/BUCKET/NAME\0ID/NUMBER` | Nothing if an attribute names its run, and else the part. The number has five digits |
 //!
 //! Invariant: a record is written before its parts and deleted before them, and an id is never used again. So a part
 //! without a record is garbage, whatever crashed and whenever.
@@ -19,17 +19,21 @@ use crate::{
     attributes::{self, now_unix_ms},
     call::{Call, Reply},
     digests::{Algorithm, CHECKSUM_TYPE, COMPOSITE, FULL_OBJECT},
+    write::put,
 };
 use oncekv_access::Role;
-use oncekv_types::{Change, Item, Key, Space, Span, Value};
+use oncekv_large::{BundleId, Run};
+use oncekv_types::{Item, Key, Space, Span, Value};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 
 const RECORDS: &str = "s3/upload/";
 const PARTS: &str = "s3/part/";
 const ID_DIGITS: usize = 32;
 const TIME_DIGITS: usize = 12;
-const MAX_PART_NUMBER: PartNumber = 10_000;
+pub const MAX_PART_NUMBER: PartNumber = 10_000;
 const ALGORITHM: &str = "x-amz-checksum-algorithm";
+const BUNDLE: &str = "s3-bundle";
+const RUN: &str = "s3-run";
 
 /// An upload's place in the key space: `BUCKET/NAME\0ID`.
 #[derive(Clone, PartialEq)]
@@ -51,6 +55,10 @@ impl Upload {
         let name = key.name();
         let (upload, number) = name[PARTS.len()..].rsplit_once('/').expect("a part's key ends with its number");
         (Self(upload.into()), number.parse().expect("a part's key ends with its number"))
+    }
+
+    fn object(&self) -> Key {
+        Key::new(Space::User, &self.0[..self.0.len() - ID_DIGITS - 1])
     }
 
     fn record(&self) -> Key {
@@ -76,6 +84,18 @@ fn no_such_upload() -> S3Error {
     s3_error!(NoSuchUpload, "the upload does not exist: it may have been completed, aborted or left for too long")
 }
 
+fn bundle_of(record: &Item) -> Option<BundleId> {
+    record.attributes.get(BUNDLE)?.parse().ok()
+}
+
+fn run_of(part: &Item) -> Option<Run> {
+    Run::parse(part.attributes.get(RUN)?)
+}
+
+fn part_bytes(part: &Item) -> u64 {
+    run_of(part).map_or(part.size_bytes(), |run| run.size_bytes)
+}
+
 fn algorithm_of(record: &Item) -> S3Result<Option<Algorithm>> {
     record.attributes.get(ALGORITHM).map(|name| Algorithm::named(name)).transpose()
 }
@@ -90,6 +110,9 @@ impl Call<'_> {
         let algorithm = self.header(ALGORITHM).map(Algorithm::named).transpose()?;
         let kind = match (algorithm, self.header(CHECKSUM_TYPE)) {
             (None, None) => None,
+            (Some(Algorithm::Sha1 | Algorithm::Sha256), Some(FULL_OBJECT)) => {
+                return Err(s3_error!(InvalidRequest, "only a CRC can be of the type {FULL_OBJECT}"));
+            }
             (Some(Algorithm::Crc64Nvme), None) | (Some(_), Some(FULL_OBJECT)) => Some(FULL_OBJECT),
             (Some(_), None | Some(COMPOSITE)) => Some(COMPOSITE),
             _ => {
@@ -104,7 +127,7 @@ impl Call<'_> {
 
         // The time comes first, because S3 lists an object's uploads oldest first.
         let id = format!("{:0TIME_DIGITS$x}{}", now_unix_ms(), hex::encode(rand::random::<[u8; 10]>()));
-        let record = Change::Put { value: Value::new(Default::default()), attributes, modified_unix_ms: None };
+        let record = put(Value::new(Default::default()), attributes);
         self.store.change(Upload::new(&object, &id)?.record(), record).await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
@@ -117,8 +140,11 @@ impl Call<'_> {
     }
 
     pub async fn abort_multipart_upload(&self, input: AbortMultipartUploadInput) -> Reply<AbortMultipartUploadOutput> {
-        let (upload, _) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
+        let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
         self.store.drop_upload(&upload).await?;
+        if let Some(bundle) = bundle_of(&record) {
+            let _or_it_is_collected_later = self.large().discard(bundle).await;
+        }
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 

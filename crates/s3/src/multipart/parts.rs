@@ -1,62 +1,121 @@
-//! Stores parts. An upload that outgrows the value limit is refused at the part that shows it, not at the end.
+//! Stores parts. A small one is the value of its own key, and any other is a run of pieces that its key names.
 
-use super::{MAX_PART_NUMBER, Upload, algorithm_of, no_such_upload};
+use super::{BUNDLE, MAX_PART_NUMBER, RUN, Upload, algorithm_of, bundle_of, no_such_upload};
 use crate::{
     attributes::timestamp,
     call::{Call, Reply},
     conditions::applied,
-    digests::{self, Claims, Digested, with_checksum},
-    error::too_large,
-    list::MAX_ENTRIES,
-    write::declared_bytes,
+    digests::{Claims, Digests, with_checksum},
+    error::{bad_copy, bad_upload, failed},
+    write::{body_of, etag, put},
 };
 use bytes::Bytes;
+use futures_util::Stream;
 use oncekv_access::Role;
-use oncekv_types::{Attributes, Change, MAX_VALUE_BYTES};
-use s3s::{S3Response, S3Result, dto::*, s3_error};
+use oncekv_gate::Lease;
+use oncekv_large::{Body, BundleId, MAX_PUT_BYTES, PIECE_BYTES, ReceiveError, WrittenRun, size_bytes};
+use oncekv_types::{Attributes, Change, Item, Value};
+use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
+use std::ops;
+
+enum Part {
+    /// It can only be the last. Often it is the only one, and then the object needs no pieces.
+    Small {
+        value: Value,
+        _lease: Lease,
+    },
+    Run(WrittenRun),
+}
 
 impl Call<'_> {
     pub async fn upload_part(&self, input: UploadPartInput) -> Reply<UploadPartOutput> {
         let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
+        check_number(input.part_number)?;
         let mut claims = Claims::of(&self.headers)?;
         if let Some(algorithm) = algorithm_of(&record)?
             && *claims.algorithm.get_or_insert(algorithm) != algorithm
         {
             return Err(s3_error!(InvalidRequest, "this upload's parts take {} checksums", algorithm.name()));
         }
-        self.check_room(&upload, input.part_number, declared_bytes(&input.body).unwrap_or(0)).await?;
-        let (part, _lease) = self.receive(input.body, claims).await?;
-        self.store_part(&upload, input.part_number, &part).await?;
-        Ok(S3Response::new(with_checksum!(UploadPartOutput { e_tag: part.etag(), ..Default::default() }, part.digests)))
+        let body = body_of(input.body)?;
+        let (part, digests) = self.receive_part(&upload, record, body, claims.digests(), bad_upload).await?;
+        let digests = claims.verify(self, digests)?;
+        self.store_part(&upload, input.part_number, part, digests.clone()).await?;
+        Ok(S3Response::new(with_checksum!(UploadPartOutput { e_tag: etag(&digests), ..Default::default() }, digests)))
     }
 
     pub async fn upload_part_copy(&self, input: UploadPartCopyInput) -> Reply<UploadPartCopyOutput> {
         let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
+        check_number(input.part_number)?;
         let source = self.source(&input.copy_source).await?;
-        let bytes = cut(source.value.bytes(), self.header("x-amz-copy-source-range"))?;
-        self.check_room(&upload, input.part_number, bytes.len() as u64).await?;
-        let part = digests::digest(bytes, algorithm_of(&record)?).await;
-        let last_modified = self.store_part(&upload, input.part_number, &part).await?.and_then(timestamp);
-        let result = CopyPartResult { e_tag: part.etag(), last_modified, ..Default::default() };
-        let copy_part_result = Some(with_checksum!(result, part.digests));
+        let wanted = cut(size_bytes(&source.found.item), self.header("x-amz-copy-source-range"))?;
+        let chunks = source.read(wanted.clone()).await?.into_stream();
+        let body = Body::new(chunks, Some(wanted.end - wanted.start), MAX_PUT_BYTES).map_err(bad_copy)?;
+        let digests = Digests::new(algorithm_of(&record)?);
+        let (part, digests) = self.receive_part(&upload, record, body, digests, bad_copy).await?;
+        let digests = digests.finish();
+        let last_modified =
+            self.store_part(&upload, input.part_number, part, digests.clone()).await?.and_then(timestamp);
+        let result = CopyPartResult { e_tag: etag(&digests), last_modified, ..Default::default() };
+        let copy_part_result = Some(with_checksum!(result, digests));
         Ok(S3Response::new(UploadPartCopyOutput { copy_part_result, ..Default::default() }))
     }
 
-    /// Parts that are sent at once can all pass this. Completing the upload checks again.
-    async fn check_room(&self, upload: &Upload, number: PartNumber, size_bytes: u64) -> S3Result {
-        if !(1..=MAX_PART_NUMBER).contains(&number) {
-            return Err(s3_error!(InvalidArgument, "a part number is 1 to {MAX_PART_NUMBER}"));
+    async fn receive_part<E>(
+        &self,
+        upload: &Upload,
+        record: Item,
+        body: Body<impl Stream<Item = Result<Bytes, E>> + Unpin>,
+        digests: Digests,
+        refusal: fn(ReceiveError<E>) -> S3Error,
+    ) -> S3Result<(Part, Digests)> {
+        if body.declared_bytes().is_some_and(|bytes| bytes <= PIECE_BYTES as u64) {
+            let (bytes, _lease, digests) = self.large().gather(body, digests).await.map_err(refusal)?;
+            return Ok((Part::Small { value: Value::new(bytes), _lease }, digests));
         }
-        let (stored, replaced) = (self.store.list(upload.parts(), None, MAX_ENTRIES).await?, upload.part(number));
-        let others = stored.items().filter(|(key, _)| **key != replaced).map(|(_, part)| part.size_bytes());
-        if others.sum::<u64>().saturating_add(size_bytes) > MAX_VALUE_BYTES as u64 { Err(too_large()) } else { Ok(()) }
+        let bundle = self.bundle(upload, record).await?;
+        let (run, digests) = self.large().write_run(bundle, body, digests).await.map_err(refusal)?;
+        Ok((Part::Run(run), digests))
+    }
+
+    /// The upload's bundle, which is opened when a part first needs it.
+    pub(super) async fn bundle(&self, upload: &Upload, mut record: Item) -> S3Result<BundleId> {
+        if let Some(bundle) = bundle_of(&record) {
+            return Ok(bundle);
+        }
+        let own = self.large().open_bundle(&upload.object(), &upload.record()).await.map_err(failed)?;
+        loop {
+            if self.store.annotate(upload.record(), record, BUNDLE, own.to_string()).await? {
+                return Ok(own);
+            }
+            record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
+            if let Some(bundle) = bundle_of(&record) {
+                let _or_it_goes_with_the_upload = self.large().discard(own).await;
+                return Ok(bundle);
+            }
+        }
     }
 
     /// Returns the time of the write.
-    async fn store_part(&self, upload: &Upload, number: PartNumber, part: &Digested) -> S3Result<Option<u64>> {
-        let outcome = self.store.change(upload.part(number), part.put(Attributes::new())).await?;
-        // If the upload ended meanwhile, whoever ended it may have missed this part.
-        if self.store.head(&upload.record()).await?.is_none() {
+    async fn store_part(
+        &self,
+        upload: &Upload,
+        number: PartNumber,
+        part: Part,
+        mut attributes: Attributes,
+    ) -> S3Result<Option<u64>> {
+        let (value, _lease) = match part {
+            Part::Small { value, _lease } => (value, Some(_lease)),
+            Part::Run(run) => {
+                attributes.insert(RUN.into(), run.keep().to_string());
+                (Value::new(Bytes::new()), None)
+            }
+        };
+        let outcome = self.store.change(upload.part(number), put(value, attributes)).await?;
+        // If the upload ended meanwhile, whoever ended it may have missed this part. A failure here leaves the part.
+        let record =
+            self.store.head(&upload.record()).await.map_err(|_| failed(oncekv_types::Error::OutcomeUnknown))?;
+        if record.is_none() {
             self.store.change(upload.part(number), Change::Delete).await?;
             return Err(no_such_upload());
         }
@@ -64,12 +123,15 @@ impl Call<'_> {
     }
 }
 
-fn cut(bytes: &Bytes, range: Option<&str>) -> S3Result<Bytes> {
+fn check_number(number: PartNumber) -> S3Result {
+    let is_valid = (1..=MAX_PART_NUMBER).contains(&number);
+    is_valid.then_some(()).ok_or_else(|| s3_error!(InvalidArgument, "a part number is 1 to {MAX_PART_NUMBER}"))
+}
+
+fn cut(size_bytes: u64, range: Option<&str>) -> S3Result<ops::Range<u64>> {
     match range.map(Range::parse) {
-        None => Ok(bytes.clone()),
-        Some(Ok(Range::Int { first, last: Some(last) })) if last < bytes.len() as u64 => {
-            Ok(bytes.slice(first as usize..=last as usize))
-        }
+        None => Ok(0..size_bytes),
+        Some(Ok(Range::Int { first, last: Some(last) })) if last < size_bytes => Ok(first..last + 1),
         Some(Ok(Range::Int { last: Some(_), .. })) => Err(s3_error!(InvalidRange, "the range passes the source's end")),
         Some(_) => Err(s3_error!(InvalidArgument, "x-amz-copy-source-range must be bytes=FIRST-LAST")),
     }

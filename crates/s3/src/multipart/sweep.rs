@@ -6,7 +6,7 @@
 use super::{PARTS, RECORDS, Upload, begun_unix_ms};
 use crate::{attributes::now_unix_ms, store::Store};
 use futures_util::TryStreamExt;
-use oncekv_types::{Change, Condition, Item, Key, Space, Span, Value, Write};
+use oncekv_types::{Change, Key, Space, Span};
 use s3s::S3Result;
 use std::{collections::HashMap, sync::Weak, time::Duration};
 
@@ -75,25 +75,11 @@ impl Store {
                 continue;
             }
             if count > stored {
-                self.note_sweeps(key.clone(), record, count).await;
+                let _or_it_is_kept_in_memory = self.annotate(key.clone(), record, SWEEPS, count.to_string()).await;
             }
             counts.insert(key, count);
         }
         Ok(counts)
-    }
-
-    async fn note_sweeps(&self, key: Key, mut record: Item, count: u32) {
-        record.attributes.insert(SWEEPS.into(), count.to_string());
-        let change = Change::Put {
-            value: Value::new(Default::default()),
-            attributes: record.attributes,
-            modified_unix_ms: None,
-        };
-        let write =
-            Write { key, change, condition: Condition::version(record.version), idempotency_key: None, permit: None };
-        if let Err(error) = self.write(write).await {
-            tracing::debug!(%error, "an upload's count of sweeps is kept only in memory");
-        }
     }
 
     async fn drop_orphans(&self, span: Span) -> S3Result {

@@ -37,7 +37,7 @@ def bucket(cluster):
 @pytest.fixture
 def files(tmp_path):
     """A folder with awkward names, and a file large enough for clients to send in parts."""
-    sizes = {"empty": 0, "a b+c%2F.txt": 10, "née/文書.bin": 150_000, "x/y/z": 1, "large": 12 * MIB}
+    sizes = {"empty": 0, "a b+c%2F.txt": 10, "née/文書.bin": 150_000, "x/y/z": 1, "large": 20 * MIB}
     for name, size in sizes.items():
         path = tmp_path / "up" / name
         path.parent.mkdir(parents=True, exist_ok=True)

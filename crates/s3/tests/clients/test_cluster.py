@@ -1,5 +1,6 @@
 """Tests that need a cluster of their own."""
 
+import io
 import json
 import os
 import shutil
@@ -60,6 +61,26 @@ def test_an_abandoned_upload_gives_its_space_back(folder):
         assert any(node["live_bytes"] >= 5 * MIB for node in cluster.status()["nodes"])
         wait_until(lambda: "Uploads" not in s3.list_multipart_uploads(Bucket="docs"))
         wait_until(lambda: all(node["live_bytes"] < MIB for node in cluster.status()["nodes"]))
+
+
+def test_a_crash_an_overwrite_and_a_delete_leave_no_piece(folder):
+    with Cluster(folder, False, "range.max_size=8MiB") as cluster:
+        value, s3 = os.urandom(20 * MIB), cluster.s3()
+        s3.create_bucket(Bucket="docs")
+        for key in ("kept", "replaced", "deleted"):
+            s3.upload_fileobj(io.BytesIO(value), "docs", key)
+        s3.put_object(Bucket="docs", Key="replaced", Body=b"small")
+        s3.delete_object(Bucket="docs", Key="deleted")
+
+        def body():
+            yield bytes(40 * MIB)
+            os.kill(int((folder / "n3.pid").read_text()), signal.SIGKILL)
+            yield bytes(40 * MIB)
+
+        with pytest.raises(ConnectionError):
+            cluster.fetch("PUT", f"http://127.0.0.1:{cluster.port + 2}/v1/kv/docs/kept", body())
+        wait_until(lambda: len(value) <= cluster.status()["live_bytes"] < len(value) + 1000)
+        assert s3.get_object(Bucket="docs", Key="kept")["Body"].read() == value
 
 
 def test_at_most_one_creator_wins_while_the_leader_dies(folder):

@@ -20,24 +20,17 @@ def send(s3, upload, *bodies):
 
 
 @pytest.mark.parametrize("extra", [{}, {"ChecksumAlgorithm": "SHA256"}])
-def test_managed_transfers_up_to_the_limit(s3, bucket, extra):
-    body, got = os.urandom(16 * MIB), io.BytesIO()
+def test_managed_transfers(s3, bucket, extra):
+    body, got = os.urandom(24 * MIB + 1), io.BytesIO()
     s3.upload_fileobj(io.BytesIO(body), bucket, "a", {"Metadata": {"owner": "ann"}, **extra})
     s3.copy({"Bucket": bucket, "Key": "a"}, bucket, "b")
     s3.download_fileobj(bucket, "b", got)
     assert got.getvalue() == body
 
-    md5s = hashlib.md5(body[: 8 * MIB]).digest() + hashlib.md5(body[8 * MIB :]).digest()
+    md5s = b"".join(hashlib.md5(body[at : at + 8 * MIB]).digest() for at in range(0, len(body), 8 * MIB))
     second = s3.get_object(Bucket=bucket, Key="a", PartNumber=2)
-    assert (second["ETag"], second["Metadata"]) == (f'"{hashlib.md5(md5s).hexdigest()}-2"', {"owner": "ann"})
-    assert second["Body"].read() == body[8 * MIB :]
-
-
-def test_too_much_is_refused_and_leaves_nothing(s3, bucket):
-    with refused("EntityTooLarge"):
-        s3.upload_fileobj(io.BytesIO(bytes(16 * MIB + 1)), bucket, "a")
-    assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)
-    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+    assert (second["ETag"], second["Metadata"]) == (f'"{hashlib.md5(md5s).hexdigest()}-4"', {"owner": "ann"})
+    assert second["Body"].read() == body[8 * MIB : 16 * MIB]
 
 
 def test_a_refused_completion_can_be_corrected(s3, bucket):

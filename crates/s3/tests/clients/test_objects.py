@@ -31,9 +31,16 @@ def test_an_object_comes_back_from_any_node_with_its_md5(cluster, s3, bucket, si
     assert "ContentEncoding" not in got
 
 
-def test_limits(s3, bucket):
+def test_limits(cluster, s3, bucket):
+    def announce(request, **_):
+        name = "X-Amz-Decoded-Content-Length" if cluster.ca else "Content-Length"
+        del request.headers[name]
+        request.headers[name] = str(5 * 1024 * MIB + 1)
+
+    announcer = cluster.s3()
+    announcer.meta.events.register("before-sign", announce)
     with refused("EntityTooLarge"):
-        s3.put_object(Bucket=bucket, Key="a", Body=bytes(16 * MIB + 1))
+        announcer.put_object(Bucket=bucket, Key="a", Body=b"text")
     with refused("KeyTooLongError"):
         s3.put_object(Bucket=bucket, Key="k" * (1024 - len(bucket)))
     with refused("MetadataTooLarge"):

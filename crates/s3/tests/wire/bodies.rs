@@ -1,11 +1,12 @@
 //! A body is stored only if it arrives whole and as it was signed, and never with its framing.
 
 use crate::client::{Request, Server, sha256};
-use oncekv_types::{MAX_VALUE_BYTES, Space};
+use oncekv_large::MAX_PUT_BYTES;
+use oncekv_types::Space;
 
 const CRC32_OF_HELLO: &str = "NhCmhg==";
 
-fn with_trailer(server: &Server, decoded_bytes: usize, body: &str) -> Request {
+fn with_trailer(server: &Server, decoded_bytes: u64, body: &str) -> Request {
     (server.request("PUT", "/docs/a").header("content-encoding", "aws-chunked"))
         .header("x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
         .header("x-amz-decoded-content-length", decoded_bytes)
@@ -56,9 +57,9 @@ async fn a_damaged_body_stores_nothing() {
 #[tokio::test]
 async fn too_much_is_refused_before_it_has_arrived() {
     let server = Server::open().await;
-    let announce = |request: Request| request.unsigned_header("content-length", MAX_VALUE_BYTES + 1).send();
+    let announce = |request: Request| request.unsigned_header("content-length", MAX_PUT_BYTES + 1).send();
     assert_eq!(announce(server.request("PUT", "/docs/a")).await.outcome(), "400 EntityTooLarge");
-    assert_eq!(announce(with_trailer(&server, MAX_VALUE_BYTES + 1, "")).await.outcome(), "400 EntityTooLarge");
+    assert_eq!(announce(with_trailer(&server, MAX_PUT_BYTES + 1, "")).await.outcome(), "400 EntityTooLarge");
     assert_eq!(announce(server.request("POST", "/docs?delete=")).await.outcome(), "400 MaxMessageLengthExceeded");
     let form = server.request("POST", "/docs").header("content-type", "multipart/form-data; boundary=x");
     assert_eq!(announce(form).await.outcome(), "501 NotImplemented");

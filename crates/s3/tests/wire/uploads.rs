@@ -1,7 +1,8 @@
 //! However a multipart upload ends, nothing of it stays.
 
 use crate::client::Server;
-use oncekv_types::{Change, Condition, Key, Request, Service, Space, Span, Write};
+use oncekv_types::{Change, Condition, Key, Request, Service, Space, Span, Value, Write};
+use s3s::crypto::{Checksum, Md5};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -61,6 +62,45 @@ async fn an_abandoned_upload_expires() {
     let (target, parts) = begin(&server).await;
     until_swept(&server).await;
     assert_eq!(server.request("POST", &target).body(parts).send().await.outcome(), "404 NoSuchUpload");
+}
+
+/// An upload as format 1 kept it, with each part the value of its own key. It began in 1970, as if a clock had jumped.
+async fn plant(server: &Server, parts: &[String]) -> (String, String) {
+    let (id, mut list) = ("0".repeat(32), String::new());
+    let put = async |name: String, text: &str, attributes| {
+        let change = Change::Put { value: Value::new(text.to_owned().into()), attributes, modified_unix_ms: Some(0) };
+        let key = Key::new(Space::Internal, &name);
+        let write = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
+        server.store.call(Request::Write(write)).await.unwrap();
+    };
+    put(format!("s3/upload/docs/a\0{id}"), "", [("content-type".into(), "text/csv".into())].into()).await;
+    for (number, part) in (1..).zip(parts) {
+        let etag = hex::encode(Md5::checksum(part.as_bytes()));
+        put(format!("s3/part/docs/a\0{id}/{number:05}"), part, [("s3-etag".into(), etag.clone())].into()).await;
+        list += &format!("<Part><PartNumber>{number}</PartNumber><ETag>\"{etag}\"</ETag></Part>");
+    }
+    (format!("/docs/a?uploadId={id}"), format!("<CompleteMultipartUpload>{list}</CompleteMultipartUpload>"))
+}
+
+#[tokio::test]
+async fn an_upload_from_format_1_is_completed_however_old_a_clock_says_it_is() {
+    let server = Server::start(None, Some(Duration::from_secs(24))).await;
+    let parts = ["1".repeat(6 << 20), "2".repeat(3 << 20)];
+    let (target, list) = plant(&server, &parts).await;
+    sleep(Duration::from_millis(3500)).await;
+    assert_eq!(server.request("POST", &target).body(list).send().await.outcome(), "200");
+    let got = server.get("/docs/a").await;
+    assert_eq!((got.body == parts.concat(), got.header("content-type")), (true, Some("text/csv")));
+}
+
+#[tokio::test]
+async fn a_copy_that_takes_long_begins_its_answer_in_time() {
+    let server = Server::open().await;
+    server.put("/docs/a", &"1".repeat(17 << 20)).await;
+    server.store.delay(Duration::from_millis(1200));
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").send().await;
+    assert_eq!((&*copy.outcome(), copy.header("transfer-encoding")), ("200", Some("chunked")));
+    assert!(copy.element("ETag").is_some() && copy.body.matches("<?xml").count() == 1, "{}", copy.body);
 }
 
 #[tokio::test]

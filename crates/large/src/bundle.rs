@@ -1,0 +1,204 @@
+//! A bundle's life as its writer sees it: open it, write pieces, seal it, write the manifest, and settle it.
+//!
+//! Each step is conditional on the record's version. So a writer whose bundle was collected while it stalled fails to
+//! seal it, and never commits a manifest without its pieces.
+
+use crate::{
+    BundleId, Hold, Large, Manifest,
+    calls::{Store, not_applied, patiently},
+    layout::{self, Phase, Record, Summary},
+    write::PATIENCE,
+};
+use bytes::Bytes;
+use oncekv_gate::{Download, Lease};
+use oncekv_types::{Attributes, Condition, Error, Key, Span, Value, Version, format};
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
+use tokio::time::Instant;
+
+/// No manifest is handed to the store later than this after its seal. A collector waits many times as long.
+const SEAL_LASTS: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+pub enum CommitError {
+    /// Not applied.
+    #[error("the upload has ended, or stood still for too long; nothing changed")]
+    Ended,
+    #[error(transparent)]
+    Store(#[from] Error),
+}
+
+/// The bundle of a single put. It is discarded with this, unless it has been committed.
+pub(crate) struct Draft {
+    store: Store,
+    bundle: BundleId,
+    _keeper: Hold,
+}
+
+impl Draft {
+    pub fn bundle(&self) -> BundleId {
+        self.bundle
+    }
+
+    pub fn staged(self, manifest: Manifest) -> Staged {
+        let (store, bundle) = (self.store.clone(), self.bundle);
+        Staged(Stage::Pieces(Box::new(Pieces { store, bundle, manifest, draft: Some(self) })))
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let (store, bundle) = (self.store.clone(), self.bundle);
+        // If this fails, a collector notices that the keeper is gone.
+        tokio::spawn(async move { store.discard(bundle).await });
+    }
+}
+
+/// A value that has arrived whole, and that one write will commit.
+pub struct Staged(Stage);
+
+enum Stage {
+    Whole { value: Value, _lease: Option<Lease> },
+    Same(Download),
+    Pieces(Box<Pieces>),
+}
+
+struct Pieces {
+    store: Store,
+    bundle: BundleId,
+    manifest: Manifest,
+    draft: Option<Draft>,
+}
+
+impl Staged {
+    pub fn whole(value: Value) -> Self {
+        Self(Stage::Whole { value, _lease: None })
+    }
+
+    pub(crate) fn leased(bytes: Bytes, lease: Lease) -> Self {
+        Self(Stage::Whole { value: Value::new(bytes), _lease: Some(lease) })
+    }
+
+    /// A stored value, with no piece copied. It must go to the same key, on the condition of the same version.
+    pub fn same_as(found: Download) -> Self {
+        Self(Stage::Same(found))
+    }
+
+    /// Has `write` put the value at its key, and gives what that gave. `is_unknown` picks out the failures after which
+    /// the write may still take effect.
+    pub async fn commit<T, E, F: Future<Output = Result<T, E>>>(
+        self,
+        mut attributes: Attributes,
+        write: impl FnOnce(Value, Attributes) -> F,
+        is_unknown: impl FnOnce(&E) -> bool,
+    ) -> Result<Result<T, E>, CommitError> {
+        match self.0 {
+            Stage::Whole { value, _lease } => Ok(write(value, attributes).await),
+            Stage::Same(Download { item, bytes }) => {
+                Summary::of(&item).inspect(|summary| summary.add_to(&mut attributes));
+                Ok(write(Value::new(bytes), attributes).await)
+            }
+            Stage::Pieces(pieces) => Box::pin(pieces.commit(attributes, write, is_unknown)).await,
+        }
+    }
+}
+
+impl Pieces {
+    async fn commit<T, E, F: Future<Output = Result<T, E>>>(
+        self,
+        mut attributes: Attributes,
+        write: impl FnOnce(Value, Attributes) -> F,
+        is_unknown: impl FnOnce(&E) -> bool,
+    ) -> Result<Result<T, E>, CommitError> {
+        let Self { store, bundle, manifest, draft } = self;
+        let value = Value::new(format::encode(&manifest));
+        let summary = tokio::task::spawn_blocking(move || Summary::new(bundle, &manifest)).await;
+        summary.expect("checksums combine").add_to(&mut attributes);
+
+        let began = Instant::now();
+        let (record, sealed) = store.seal(bundle).await?;
+        let mut writing = pin!(write(value, attributes));
+        // The time is read before each step, because a timer may fire late in a process that was paused.
+        let result = poll_fn(|cx| match began.elapsed() < SEAL_LASTS {
+            true => writing.as_mut().poll(cx).map(Ok),
+            false => Poll::Ready(Err(Error::OutcomeUnknown)),
+        });
+        let result = result.await?;
+
+        // If we found it sealed, an earlier manifest may be on its way too, and only a collector waits long enough.
+        if record.phase == Phase::Open && !result.as_ref().err().is_some_and(is_unknown) {
+            let phase = if result.is_ok() { Phase::Settled } else { Phase::Open };
+            tokio::spawn(async move {
+                let _or_a_collector_will = store.set_phase(bundle, &record, sealed, phase).await;
+                drop(draft);
+            });
+        }
+        Ok(result)
+    }
+}
+
+impl Large {
+    /// A new bundle for `object`. It is collected once the key `keeper` is gone, unless it has been committed.
+    pub async fn open_bundle(&self, object: &Key, keeper: &Key) -> Result<BundleId, Error> {
+        let record = Record { object: object.clone(), keeper: keeper.clone(), phase: Phase::Open };
+        // Each attempt has an id of its own, as one that failed may still land, and must not bring a record back.
+        let put = || async {
+            let bundle = BundleId(rand::random());
+            self.store.put(&bundle.record(), Value::new(format::encode(&record)), Condition::default()).await?;
+            Ok(bundle)
+        };
+        patiently(PATIENCE, put).await
+    }
+
+    pub(crate) async fn draft(&self, object: &Key) -> Result<Draft, Error> {
+        let keeper = self.hold(Span { start: Key::END, end: Key::END });
+        let bundle = self.open_bundle(object, keeper.key()).await?;
+        Ok(Draft { store: self.store.clone(), bundle, _keeper: keeper })
+    }
+
+    /// The value that these runs of a bundle make up.
+    pub fn stage(&self, bundle: BundleId, manifest: Manifest) -> Staged {
+        Staged(Stage::Pieces(Box::new(Pieces { store: self.store.clone(), bundle, manifest, draft: None })))
+    }
+
+    /// Gives a bundle up, unless its manifest is written or may be on its way.
+    pub async fn discard(&self, bundle: BundleId) -> Result<(), Error> {
+        self.store.discard(bundle).await
+    }
+}
+
+impl Store {
+    pub(crate) async fn record(&self, bundle: BundleId) -> Result<Option<(Record, Version)>, Error> {
+        let found = self.get(&bundle.record()).await?;
+        found.map(|(item, value)| Ok((layout::decode(value.bytes())?, item.version))).transpose()
+    }
+
+    /// `None` if the record is no longer at `version`.
+    pub(crate) async fn set_phase(
+        &self,
+        bundle: BundleId,
+        record: &Record,
+        version: Version,
+        phase: Phase,
+    ) -> Result<Option<Version>, Error> {
+        let value = Value::new(format::encode(&Record { phase, ..record.clone() }));
+        self.put(&bundle.record(), value, Condition::version(version)).await
+    }
+
+    /// Gives the record as it was before, and its version now.
+    async fn seal(&self, bundle: BundleId) -> Result<(Record, Version), CommitError> {
+        loop {
+            let found = patiently(PATIENCE, || self.record(bundle)).await?;
+            let (record, version) = found.filter(|(it, _)| it.phase != Phase::Settled).ok_or(CommitError::Ended)?;
+            if let Some(sealed) = self.set_phase(bundle, &record, version, Phase::Sealed).await.map_err(not_applied)? {
+                return Ok((record, sealed));
+            }
+        }
+    }
+
+    async fn discard(&self, bundle: BundleId) -> Result<(), Error> {
+        if let Some((Record { phase: Phase::Open, .. }, version)) = self.record(bundle).await? {
+            self.delete(&bundle.record(), Condition::version(version)).await?;
+        }
+        Ok(())
+    }
+}

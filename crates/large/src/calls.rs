@@ -1,0 +1,130 @@
+//! The few kinds of request that this crate makes of the store.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use oncekv_types::{
+    Change, Condition, Error, Folders, Item, Key, Outcome, PageSize, Request, Response, Route, Scan, ScanEntry,
+    Service, Span, Value, Version, Versions, Write,
+};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const DELETES_AT_ONCE: usize = 128;
+
+#[derive(Clone)]
+pub struct Store(Arc<dyn Service>);
+
+impl Store {
+    pub fn new(service: Arc<dyn Service>) -> Self {
+        Self(service)
+    }
+
+    pub fn service(&self) -> &dyn Service {
+        &*self.0
+    }
+
+    pub async fn head(&self, key: &Key) -> Result<Option<Item>, Error> {
+        Ok(self.read(key, false).await?.map(|(item, _)| item))
+    }
+
+    /// Only for a value that is known to be small.
+    pub async fn get(&self, key: &Key) -> Result<Option<(Item, Value)>, Error> {
+        self.read(key, true).await
+    }
+
+    async fn read(&self, key: &Key, value: bool) -> Result<Option<(Item, Value)>, Error> {
+        match self.0.call(Request::Get { key: key.clone(), value }).await? {
+            Response::Found { item, value } => Ok(Some((item, value.unwrap_or_default()))),
+            Response::Absent => Ok(None),
+            other => panic!("a get was answered with {other:?}"),
+        }
+    }
+
+    /// `None` if the condition failed.
+    pub async fn put(&self, key: &Key, value: Value, condition: Condition) -> Result<Option<Version>, Error> {
+        let outcome = self
+            .write(key, Change::Put { value, attributes: Default::default(), modified_unix_ms: None }, condition)
+            .await?;
+        Ok(if let Outcome::Stored { version, .. } = outcome { Some(version) } else { None })
+    }
+
+    /// False if the condition failed.
+    pub async fn delete(&self, key: &Key, condition: Condition) -> Result<bool, Error> {
+        Ok(self.write(key, Change::Delete, condition).await? == Outcome::Deleted)
+    }
+
+    /// Changes nothing, and returns once every write to `key` that its leader had taken has been decided.
+    pub async fn flush(&self, key: &Key) -> Result<(), Error> {
+        self.delete(key, Condition { if_match: Some(Versions::OneOf(Vec::new())), if_none_match: None }).await.map(drop)
+    }
+
+    async fn write(&self, key: &Key, change: Change, condition: Condition) -> Result<Outcome, Error> {
+        let write = Write { key: key.clone(), change, condition, idempotency_key: None, permit: None };
+        match self.0.call(Request::Write(write)).await? {
+            Response::Written(outcome) => Ok(outcome),
+            other => panic!("a write was answered with {other:?}"),
+        }
+    }
+
+    /// The first entries of a span, and the rest of the span if there may be more.
+    pub async fn page(
+        &self,
+        span: Span,
+        folders: Option<Folders>,
+        values: bool,
+    ) -> Result<(Vec<ScanEntry>, Option<Span>), Error> {
+        let page = PageSize { entries: PageSize::MAX_ENTRIES, values, room_bytes: PageSize::VALUE_BYTES as u32 };
+        let page = match self.0.call(Request::Scan { scan: Scan { span: span.clone(), folders }, page }).await? {
+            Response::Page(page) => page,
+            other => panic!("a scan was answered with {other:?}"),
+        };
+        let Some(cursor) = page.cursor else { return Ok((page.entries, None)) };
+        let rest = span.from(&cursor.next);
+        self.0.call(Request::CloseScan(cursor)).await?;
+        Ok((page.entries, Some(rest).filter(|rest| !rest.is_empty())))
+    }
+
+    /// The ranges that this node knows within a span. A scan of one range holds up no writes, as one of several may.
+    pub async fn routes(&self, span: &Span) -> Result<Vec<Route>, Error> {
+        match self.0.call(Request::Routes(span.clone())).await? {
+            Response::Routes { routes, .. } => Ok(routes),
+            other => panic!("a request for routes was answered with {other:?}"),
+        }
+    }
+
+    pub async fn delete_span(&self, span: &Span) -> Result<(), Error> {
+        for route in self.routes(span).await? {
+            let mut rest = Some(route.range.span.intersection(span));
+            while let Some(span) = rest {
+                let entries;
+                (entries, rest) = self.page(span, None, false).await?;
+                let delete = |entry| async move {
+                    let (ScanEntry::Item { key, .. } | ScanEntry::Folder(key)) = entry;
+                    self.delete(&key, Condition::default()).await.map(drop)
+                };
+                stream::iter(entries).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Sits out an election or a burst of load, for a call that does no harm if it takes effect twice.
+pub async fn patiently<T, F>(patience: Duration, call: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let began = Instant::now();
+    loop {
+        match call().await {
+            Err(Error::Overloaded | Error::Unavailable | Error::OutcomeUnknown) if began.elapsed() < patience => {
+                sleep(Duration::from_millis(100)).await;
+            }
+            result => return result.map_err(not_applied),
+        }
+    }
+}
+
+/// Whatever became of one of our own writes, the client's has not been tried.
+pub fn not_applied(error: Error) -> Error {
+    if error == Error::OutcomeUnknown { Error::Unavailable } else { error }
+}

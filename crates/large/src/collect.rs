@@ -1,0 +1,246 @@
+//! Deletes the pieces that no manifest names, whatever replaced the manifest and whatever crashed.
+//!
+//! Each node walks the ranges that it leads, a bounded stretch in each round. It needs only reads and deletes, so it
+//! works on a full disk. Two nodes may meet the same bundle, and any step may be repeated or cut short.
+//!
+//! It reads no clock: it counts the rounds in which it has seen the same thing, so a clock's jump brings forward one.
+
+use crate::{
+    BundleId, Manifest,
+    calls::Store,
+    layout::{self, Phase, Record, Summary},
+    write::ONLY_RUN,
+};
+use futures_util::{StreamExt, stream};
+use oncekv_types::{Condition, Error, Item, Key, NodeId, Request, Response, ScanEntry, Service, Span, Version};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::OnceCell;
+
+const ROUND: Duration = Duration::from_secs(5);
+const PAGES_IN_A_ROUND: usize = 64;
+const ENTRIES_IN_A_ROUND: usize = 2000;
+const BUNDLES_AT_ONCE: usize = 16;
+/// A manifest is compared with its bundle's runs in one walk of this many, as that takes a read from disk.
+const WALKS_BETWEEN_PRUNINGS: u128 = 8;
+/// A hold that has not been renewed for this many rounds is that of a dead process.
+const HOLD_ROUNDS: u32 = 5;
+
+/// For how many rounds a bundle must have been unwanted.
+fn patience(phase: Phase) -> u32 {
+    match phase {
+        // Its last readers have written their holds by then.
+        Phase::Settled => 2,
+        // So has a writer that is alive, even through an election.
+        Phase::Open => 4,
+        // Its writer gave up 10 s after sealing it, and the store 9 s after that. This is five minutes.
+        Phase::Sealed => 60,
+    }
+}
+
+/// Works in the background, for as long as the current runtime does.
+pub fn start_collecting(service: Arc<dyn Service>, node: NodeId) {
+    tokio::spawn(async move {
+        let (store, mut collector) = (Store::new(service), Collector::default());
+        loop {
+            tokio::time::sleep(ROUND).await;
+            collector.round(&store, node).await;
+        }
+    });
+}
+
+#[derive(Default)]
+struct Collector {
+    /// Where the walk goes on.
+    next: Key,
+    walks: u128,
+    /// These are looked at in every round.
+    suspects: BTreeMap<BundleId, Suspect>,
+    /// Each hold's version, and for how many rounds it has had it.
+    holds: BTreeMap<Key, (Version, u32)>,
+}
+
+/// A bundle that has been unwanted, or sealed, in each of the last rounds.
+#[derive(Clone)]
+struct Suspect {
+    version: Version,
+    rounds: u32,
+    /// The holds that it waits for. Those that began later can't be for it.
+    holds: Option<Vec<Key>>,
+}
+
+/// What the walk met of one bundle.
+#[derive(Default)]
+struct Met {
+    record: bool,
+    runs: Vec<u64>,
+}
+
+impl Collector {
+    async fn round(&mut self, store: &Store, node: NodeId) {
+        let mut met = BTreeMap::<BundleId, Met>::new();
+        let walks = self.walks;
+        note(self.walk(store, node, &mut met).await);
+        for bundle in self.suspects.keys() {
+            met.entry(*bundle).or_default().record = true;
+        }
+        let round = Round { store, holds: OnceCell::new(), walks };
+        let (round, suspects) = (&round, &self.suspects);
+        let visit = |(bundle, met)| async move {
+            let before = suspects.get(&bundle).cloned();
+            // A round in which we could not look does not count.
+            Some((bundle, note(round.visit(bundle, met, before.clone()).await).unwrap_or(before)?))
+        };
+        let visited: Vec<_> = stream::iter(met).map(visit).buffer_unordered(BUNDLES_AT_ONCE).collect().await;
+        self.suspects = visited.into_iter().flatten().collect();
+        note(self.expire_holds(round, node).await);
+    }
+
+    async fn walk(&mut self, store: &Store, node: NodeId, met: &mut BTreeMap<BundleId, Met>) -> Result<(), Error> {
+        let ahead = layout::all_bundles().from(&self.next);
+        let routes = if ahead.is_empty() { Vec::new() } else { store.routes(&ahead).await? };
+        let (mut pages, mut entries) = (0, 0);
+        for route in routes.iter().filter(|route| route.leader == Some(node)) {
+            let mut rest = Some(route.range.span.intersection(&ahead));
+            while let Some(span) = rest.take() {
+                if pages >= PAGES_IN_A_ROUND || entries >= ENTRIES_IN_A_ROUND {
+                    self.next = span.start;
+                    return Ok(());
+                }
+                // A range that fails is left for the next walk.
+                self.next = span.end.clone();
+                let page;
+                (page, rest) = store.page(span, Some(layout::by_run()), false).await?;
+                (pages, entries) = (pages + 1, entries + page.len());
+                for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in &page {
+                    match BundleId::of_entry(key) {
+                        Some((bundle, Some(run))) => met.entry(bundle).or_default().runs.push(run),
+                        Some((bundle, None)) => met.entry(bundle).or_default().record = true,
+                        None => {}
+                    }
+                }
+            }
+        }
+        (self.next, self.walks) = (Key::default(), self.walks + 1);
+        Ok(())
+    }
+
+    async fn expire_holds(&mut self, round: &Round<'_>, node: NodeId) -> Result<(), Error> {
+        let routes = round.store.routes(&layout::all_holds()).await?;
+        if routes.first().is_none_or(|route| route.leader != Some(node)) {
+            self.holds.clear();
+            return Ok(());
+        }
+        let mut kept = BTreeMap::new();
+        for (key, (version, _)) in round.holds().await? {
+            let rounds = self.holds.get(key).filter(|(seen, _)| seen == version).map_or(0, |(_, rounds)| rounds + 1);
+            if rounds < HOLD_ROUNDS {
+                kept.insert(key.clone(), (*version, rounds));
+            } else {
+                round.store.delete(key, Condition::version(*version)).await?;
+            }
+        }
+        self.holds = kept;
+        Ok(())
+    }
+}
+
+fn note<T>(result: Result<T, Error>) -> Option<T> {
+    result.inspect_err(|error| tracing::debug!(%error, "unused pieces are left for a later round")).ok()
+}
+
+type Holds = BTreeMap<Key, (Version, Span)>;
+
+struct Round<'a> {
+    store: &'a Store,
+    holds: OnceCell<Holds>,
+    walks: u128,
+}
+
+impl Round<'_> {
+    /// Returns what to remember, if the bundle is a suspect.
+    async fn visit(&self, bundle: BundleId, met: Met, before: Option<Suspect>) -> Result<Option<Suspect>, Error> {
+        let Some((record, version)) = self.store.record(bundle).await? else {
+            for run in met.runs {
+                self.store.delete_span(&bundle.pieces_of(run)).await?;
+            }
+            return Ok(None);
+        };
+        let is_due = bundle.0.wrapping_add(self.walks).is_multiple_of(WALKS_BETWEEN_PRUNINGS);
+        if record.phase == Phase::Settled && is_due && met.runs.iter().any(|run| *run != ONLY_RUN) {
+            self.prune(bundle, &record, &met.runs).await?;
+        }
+        if !met.record {
+            return Ok(None);
+        }
+        let suspect = match before.filter(|before| before.version == version) {
+            Some(before) => Suspect { rounds: before.rounds + 1, ..before },
+            None => Suspect { version, rounds: 0, holds: None },
+        };
+        self.judge(bundle, &record, suspect).await
+    }
+
+    /// The record was read before this, so a settled bundle's manifest can't be written after the look at its key.
+    async fn judge(&self, bundle: BundleId, record: &Record, mut suspect: Suspect) -> Result<Option<Suspect>, Error> {
+        let (is_ripe, is_sealed) = (suspect.rounds >= patience(record.phase), record.phase == Phase::Sealed);
+        if record.phase != Phase::Settled && self.store.head(&record.keeper).await?.is_some() {
+            return Ok(None);
+        }
+        if is_sealed && is_ripe {
+            self.store.flush(&record.object).await?;
+        }
+        if self.store.head(&record.object).await?.is_some_and(|item| names(&item, bundle)) {
+            if is_sealed && is_ripe {
+                self.store.set_phase(bundle, record, suspect.version, Phase::Settled).await?;
+            }
+            return Ok(is_sealed.then_some(suspect));
+        }
+        if !is_ripe {
+            return Ok(Some(suspect));
+        }
+        let holds = self.holds().await?;
+        let covering =
+            || holds.iter().filter(|(_, (_, span))| span.contains(&record.object)).map(|(key, _)| key.clone());
+        if suspect.holds.get_or_insert_with(|| covering().collect()).iter().any(|key| holds.contains_key(key)) {
+            return Ok(Some(suspect));
+        }
+        if self.store.delete(&bundle.record(), Condition::version(suspect.version)).await? {
+            self.store.delete_span(&bundle.pieces()).await?;
+        }
+        Ok(None)
+    }
+
+    /// Deletes the runs that the manifest left out: parts that were sent twice, not named, or cut short.
+    async fn prune(&self, bundle: BundleId, record: &Record, runs: &[u64]) -> Result<(), Error> {
+        let get = Request::GetWithin { key: record.object.clone(), room_bytes: layout::PIECE_BYTES as u32 };
+        if let Response::Found { item, value: Some(value) } = self.store.service().call(get).await?
+            && names(&item, bundle)
+        {
+            let named: Vec<u64> = Manifest::decode(value.bytes())?.runs.iter().map(|run| run.id).collect();
+            for run in runs.iter().filter(|run| !named.contains(run)) {
+                self.store.delete_span(&bundle.pieces_of(*run)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn holds(&self) -> Result<&Holds, Error> {
+        let list = || async {
+            let (mut holds, mut rest) = (Holds::new(), Some(layout::all_holds()));
+            while let Some(span) = rest {
+                let page;
+                (page, rest) = self.store.page(span, None, true).await?;
+                for entry in page {
+                    if let ScanEntry::Item { key, item, value: Some(value) } = entry {
+                        holds.insert(key, (item.version, layout::decode(value.bytes())?));
+                    }
+                }
+            }
+            Ok(holds)
+        };
+        self.holds.get_or_try_init(list).await
+    }
+}
+
+fn names(item: &Item, bundle: BundleId) -> bool {
+    Summary::of(item).is_some_and(|summary| summary.bundle == bundle)
+}

@@ -1,0 +1,246 @@
+//! What is stored, and where.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | The client's | A [`Manifest`]. The attribute `oncekv-pieces` has the bundle's id, the size and the checksum |
+//! | `large/BUNDLE` | A [`Record`] |
+//! | `large/BUNDLE/RUN.NUMBER` | A piece |
+//! | `large-hold/ID` | The span of keys whose replaced values someone is still reading |
+//!
+//! Ids and numbers are hexadecimal, of fixed width. A bundle's id is never used again, nor a run's for other bytes.
+
+use crc_fast::CrcAlgorithm::Crc64Nvme;
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{Attributes, Error, Folders, Item, Key, Space, Span, format};
+use std::{fmt, num::ParseIntError, ops::Range, str::FromStr};
+
+/// A short range that straddles two pieces reads both, so this is what bounds its cost.
+pub const PIECE_BYTES: usize = 1 << 20;
+const PIECE: u64 = PIECE_BYTES as u64;
+
+const SUMMARY: &str = "oncekv-pieces";
+const BUNDLES: &str = "large/";
+const HOLDS: &str = "large-hold/";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BundleId(pub(crate) u128);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Run {
+    #[n(0)]
+    pub(crate) id: u64,
+    #[n(1)]
+    pub size_bytes: u64,
+    /// CRC-64/NVME.
+    #[n(2)]
+    pub checksum: u64,
+}
+
+/// It leaves out the bundle, so that a retried put has the same one, and matches its idempotency key.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Manifest {
+    #[n(0)]
+    pub runs: Vec<Run>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub(crate) struct Record {
+    /// The only key that may ever hold this bundle's manifest.
+    #[n(0)]
+    pub object: Key,
+    /// Its writer has not given up while this key exists.
+    #[n(1)]
+    pub keeper: Key,
+    #[n(2)]
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(index_only)]
+pub(crate) enum Phase {
+    /// No manifest has been written, and none is on its way.
+    #[n(0)]
+    Open,
+    /// A manifest may be on its way.
+    #[n(1)]
+    Sealed,
+    /// The manifest has been written. Once it is replaced, it never comes back.
+    #[n(2)]
+    Settled,
+}
+
+/// What a listing needs to know of a large value, without reading its manifest.
+pub(crate) struct Summary {
+    pub bundle: BundleId,
+    size_bytes: u64,
+    checksum: u64,
+}
+
+/// Whether clients may neither set nor see this attribute.
+pub fn is_reserved(attribute: &str) -> bool {
+    attribute == SUMMARY
+}
+
+pub fn is_large(item: &Item) -> bool {
+    Summary::of(item).is_some()
+}
+
+/// Of any value, as its clients see it.
+pub fn size_bytes(item: &Item) -> u64 {
+    Summary::of(item).map_or(item.size_bytes(), |summary| summary.size_bytes)
+}
+
+/// The CRC-64/NVME of any value, as its clients see it.
+pub fn checksum(item: &Item) -> u64 {
+    Summary::of(item).map_or(item.fingerprint.checksum, |summary| summary.checksum)
+}
+
+fn three_numbers(text: &str) -> Option<(u128, u64, u64)> {
+    let [id, size, checksum] = text.split('-').collect::<Vec<_>>()[..] else { return None };
+    Some((u128::from_str_radix(id, 16).ok()?, size.parse().ok()?, u64::from_str_radix(checksum, 16).ok()?))
+}
+
+impl Summary {
+    /// It takes a while, for thousands of runs.
+    pub fn new(bundle: BundleId, manifest: &Manifest) -> Self {
+        let combine = |sum, run: &Run| crc_fast::checksum_combine(Crc64Nvme, sum, run.checksum, run.size_bytes);
+        Self { bundle, size_bytes: manifest.size_bytes(), checksum: manifest.runs.iter().fold(0, combine) }
+    }
+
+    pub fn of(item: &Item) -> Option<Self> {
+        let (bundle, size_bytes, checksum) = three_numbers(item.attributes.get(SUMMARY)?)?;
+        Some(Self { bundle: BundleId(bundle), size_bytes, checksum })
+    }
+
+    pub fn add_to(&self, attributes: &mut Attributes) {
+        attributes.insert(SUMMARY.into(), format!("{}-{}-{:x}", self.bundle, self.size_bytes, self.checksum));
+    }
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:x}-{}-{:x}", self.id, self.size_bytes, self.checksum)
+    }
+}
+
+impl Run {
+    /// From what `to_string` gave.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (id, size_bytes, checksum) = three_numbers(text)?;
+        Some(Self { id: id.try_into().ok()?, size_bytes, checksum })
+    }
+}
+
+/// The part of one piece that a reader wants.
+pub(crate) struct Slice {
+    pub piece: Key,
+    pub piece_bytes: usize,
+    pub wanted: Range<usize>,
+}
+
+impl Manifest {
+    /// From the stored value of an item that [`is_large`].
+    pub fn decode(stored: &[u8]) -> Result<Self, Error> {
+        decode(stored)
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.size_bytes).sum()
+    }
+
+    pub(crate) fn slices(self, bundle: BundleId, wanted: Range<u64>) -> impl Iterator<Item = Slice> {
+        let starts =
+            self.runs.into_iter().scan(0, |end, run| Some((std::mem::replace(end, *end + run.size_bytes), run)));
+        starts.flat_map(move |(start, run)| {
+            let [first, end] = [wanted.start, wanted.end].map(|at| at.saturating_sub(start).min(run.size_bytes));
+            let numbers = if first < end { first / PIECE..end.div_ceil(PIECE) } else { 0..0 };
+            numbers.map(move |number| {
+                let within = |at: u64| at.saturating_sub(number * PIECE).min(PIECE) as usize;
+                let piece = bundle.piece(run.id, number);
+                Slice { piece, piece_bytes: within(run.size_bytes), wanted: within(first)..within(end) }
+            })
+        })
+    }
+}
+
+pub(crate) fn decode<T: format::Encoded>(stored: &[u8]) -> Result<T, Error> {
+    format::decode(stored).inspect_err(|error| tracing::error!(%error)).map_err(|_| Error::Unreadable)
+}
+
+fn internal(name: &str) -> Key {
+    Key::new(Space::Internal, name)
+}
+
+impl BundleId {
+    pub(crate) fn record(self) -> Key {
+        internal(&format!("{BUNDLES}{self}"))
+    }
+
+    pub(crate) fn piece(self, run: u64, number: u64) -> Key {
+        internal(&format!("{BUNDLES}{self}/{run:016x}.{number:06x}"))
+    }
+
+    pub(crate) fn pieces(self) -> Span {
+        Span::prefix(internal(&format!("{BUNDLES}{self}/")))
+    }
+
+    pub(crate) fn pieces_of(self, run: u64) -> Span {
+        Span::prefix(internal(&format!("{BUNDLES}{self}/{run:016x}.")))
+    }
+
+    /// From the key of a record, or the folder of a run, which also gives that.
+    pub(crate) fn of_entry(key: &Key) -> Option<(Self, Option<u64>)> {
+        let name = key.name();
+        let mut ids = name.strip_prefix(BUNDLES)?.trim_end_matches('.').split('/');
+        Some((ids.next()?.parse().ok()?, ids.next().map(|run| u64::from_str_radix(run, 16)).transpose().ok()?))
+    }
+}
+
+impl fmt::Display for BundleId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+impl FromStr for BundleId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        u128::from_str_radix(text, 16).map(Self)
+    }
+}
+
+pub(crate) fn all_bundles() -> Span {
+    Span::prefix(internal(BUNDLES))
+}
+
+/// Makes a scan give one entry for each run.
+pub(crate) fn by_run() -> Folders {
+    Folders { prefix_bytes: BUNDLES.len() as u32, delimiter: ".".into() }
+}
+
+pub(crate) fn all_holds() -> Span {
+    Span::prefix(internal(HOLDS))
+}
+
+pub(crate) fn new_hold() -> Key {
+    internal(&format!("{HOLDS}{:032x}", rand::random::<u128>()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_golden::Golden;
+
+    #[test]
+    fn the_stored_bytes_are_pinned() {
+        let (bundle, run) = (BundleId(0xb), Run { id: 0xa, size_bytes: 300, checksum: 0xc });
+        let (manifest, mut attributes) = (Manifest { runs: vec![run] }, Attributes::new());
+        Summary::new(bundle, &manifest).add_to(&mut attributes);
+        let mut golden = Golden::default();
+        golden.record(manifest).variants([Phase::Open, Phase::Sealed, Phase::Settled]);
+        golden.record(Record { object: Key::user("a").unwrap(), keeper: internal("b"), phase: Phase::Sealed });
+        let keys = [bundle.record(), bundle.piece(run.id, 17), all_holds().start];
+        insta::assert_snapshot!(format!("{golden}\n{attributes:?}\n{run}\n{keys:#?}"));
+    }
+}

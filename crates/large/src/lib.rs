@@ -1,0 +1,52 @@
+//! Values that are too large for one write, for both front ends. The store below knows nothing of them.
+//!
+//! A body is cut into *pieces* of 1 MiB, each a value in [`Space::Internal`](oncekv_types::Space). One body's pieces
+//! are a *run*, and all the runs of one value are its *bundle*. The client's key then gets a *manifest*, which lists
+//! the runs. That last write alone makes the value appear, so conditions, idempotency keys and scans work as ever.
+//!
+//! | Invariant | Kept by |
+//! |---|---|
+//! | A piece never changes, so a reader gets one whole version or fails | `layout.rs` |
+//! | A bundle's record is written before its pieces, and deleted before them | `bundle.rs`, `collect.rs` |
+//! | A record is deleted only once no manifest names it, and none still can | `bundle.rs`, `collect.rs` |
+//! | A replaced value stays while those who began to read it go on | `hold.rs` |
+
+mod body;
+mod bundle;
+mod calls;
+mod collect;
+mod hold;
+mod layout;
+mod read;
+mod write;
+
+pub use body::{Body, Digest, ReceiveError};
+pub use bundle::{CommitError, Staged};
+pub use collect::start_collecting;
+pub use hold::Hold;
+pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};
+pub use read::Content;
+pub use write::WrittenRun;
+
+use calls::Store;
+use oncekv_gate::{Caller, Gate};
+use oncekv_types::Service;
+use std::sync::Arc;
+
+/// The most that one request's body may have.
+pub const MAX_PUT_BYTES: u64 = 5 << 30;
+pub const MAX_LARGE_BYTES: u64 = 1 << 40;
+
+/// One request's way to values of any size.
+#[derive(Clone)]
+pub struct Large {
+    store: Store,
+    gate: Arc<Gate>,
+    caller: Caller,
+}
+
+impl Large {
+    pub fn new(service: Arc<dyn Service>, gate: Arc<Gate>, caller: Caller) -> Self {
+        Self { store: Store::new(service), gate, caller }
+    }
+}

@@ -1,0 +1,81 @@
+//! Reads only the pieces that a range touches, a few ahead of the client.
+
+use crate::{
+    Hold, Large, Manifest, PIECE_BYTES,
+    calls::patiently,
+    layout::{Slice, Summary},
+};
+use bytes::Bytes;
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use oncekv_gate::Download;
+use oncekv_types::{Error, Key, Span};
+use std::{collections::VecDeque, ops::Range, time::Duration};
+use tokio_util::task::AbortOnDropHandle;
+
+const PIECES_AHEAD: usize = 8;
+/// Once an answer has begun, it can no longer ask its client to try again.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// Some or all of one version's bytes.
+pub enum Content {
+    Whole(Bytes),
+    /// It ends with an error if a piece can't be had.
+    Pieces(BoxStream<'static, Result<Bytes, Error>>),
+}
+
+impl Content {
+    pub fn into_stream(self) -> BoxStream<'static, Result<Bytes, Error>> {
+        match self {
+            Self::Whole(bytes) => stream::iter([Ok(bytes)]).boxed(),
+            Self::Pieces(pieces) => pieces,
+        }
+    }
+}
+
+struct Reader<I> {
+    large: Large,
+    slices: I,
+    coming: VecDeque<AbortOnDropHandle<Result<Bytes, Error>>>,
+    _hold: Hold,
+}
+
+impl<I: Iterator<Item = Slice>> Reader<I> {
+    async fn next(mut self) -> Result<Option<(Bytes, Self)>, Error> {
+        let ahead = (self.large.gate.spare_bytes() / PIECE_BYTES / PIECES_AHEAD).clamp(1, PIECES_AHEAD);
+        for slice in self.slices.by_ref().take(ahead.saturating_sub(self.coming.len())) {
+            self.coming.push_back(AbortOnDropHandle::new(tokio::spawn(self.large.clone().read_slice(slice))));
+        }
+        let Some(first) = self.coming.pop_front() else { return Ok(None) };
+        Ok(Some((first.await.expect("a read does not panic")?, self)))
+    }
+}
+
+impl Large {
+    /// The `wanted` bytes of what was just found at `key`. The first have been read, so that most failures come now.
+    pub async fn read(&self, key: &Key, found: Download, wanted: Range<u64>) -> Result<Content, Error> {
+        let Some(Summary { bundle, .. }) = Summary::of(&found.item) else {
+            return Ok(Content::Whole(found.bytes.slice(wanted.start as usize..wanted.end as usize)));
+        };
+        let slices = Manifest::decode(&found.bytes)?.slices(bundle, wanted);
+        drop(found);
+        let hold = self.hold(Span { start: key.clone(), end: key.successor() });
+        let reader = Reader { large: self.clone(), slices, coming: VecDeque::new(), _hold: hold };
+        let Some((first, reader)) = reader.next().await? else { return Ok(Content::Whole(Bytes::new())) };
+        Ok(Content::Pieces(stream::iter([Ok(first)]).chain(stream::try_unfold(reader, Reader::next)).boxed()))
+    }
+
+    async fn read_slice(self, Slice { piece, piece_bytes, wanted }: Slice) -> Result<Bytes, Error> {
+        let get = || self.gate.get_sized(self.store.service(), &piece, piece_bytes, &self.caller);
+        let found = patiently(PATIENCE, get).await.inspect_err(|error| tracing::warn!(?piece, %error, "a read failed"));
+        match found? {
+            Some(found) if found.bytes.len() == piece_bytes => Ok(found.bytes.slice(wanted)),
+            _ => {
+                tracing::warn!(?piece, "a piece is gone: its value was replaced during a read, or its range was lost");
+                Err(Error::Unreadable)
+            }
+        }
+    }
+}

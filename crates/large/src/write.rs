@@ -1,0 +1,189 @@
+//! Writes a body's pieces as they arrive, a few at a time. Nobody can read them until a manifest is committed.
+
+use crate::{
+    Body, BundleId, Digest, Large, Manifest, PIECE_BYTES, ReceiveError, Run, Staged,
+    calls::{Store, patiently},
+};
+use bytes::Bytes;
+use futures_util::Stream;
+use oncekv_gate::Lease;
+use oncekv_types::{Condition, Error, Key, MAX_VALUE_BYTES, Value};
+use std::{sync::Arc, time::Duration};
+use tokio::task::JoinSet;
+
+/// Enough to keep the disks busy during a round of syncs.
+const PIECES_AT_ONCE: usize = 16;
+/// Leaves the request time for an answer that says what went wrong.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(7);
+/// That of a value that came in one body.
+pub(crate) const ONLY_RUN: u64 = 0;
+
+struct RunWriter<'a> {
+    large: &'a Large,
+    bundle: BundleId,
+    id: u64,
+    size_bytes: u64,
+    checksum: crc_fast::Digest,
+    under_way: JoinSet<Result<(), Error>>,
+}
+
+impl<'a> RunWriter<'a> {
+    fn new(large: &'a Large, bundle: BundleId, id: u64) -> Self {
+        let checksum = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+        Self { large, bundle, id, size_bytes: 0, checksum, under_way: JoinSet::new() }
+    }
+
+    /// Only the last call may bring less than whole pieces. `lease` is kept until they are stored.
+    async fn push(&mut self, mut bytes: Bytes, lease: impl Send + Sync + 'static) -> Result<(), Error> {
+        let lease = Arc::new(lease);
+        while !bytes.is_empty() {
+            let piece = Value::new(bytes.split_to(bytes.len().min(PIECE_BYTES)));
+            let key = self.bundle.piece(self.id, self.size_bytes / PIECE_BYTES as u64);
+            self.checksum.update(piece.bytes());
+            self.size_bytes += piece.size_bytes();
+            let (store, lease) = (self.large.store.clone(), lease.clone());
+            self.under_way.spawn(async move {
+                let _lease = lease;
+                patiently(PATIENCE, || store.put(&key, piece.clone(), Condition::default())).await.map(drop)
+            });
+            self.wait_for_all_but(PIECES_AT_ONCE - 1).await?;
+            self.large.caller.renew_time();
+        }
+        Ok(())
+    }
+
+    async fn push_rest<E, S, D>(&mut self, body: &mut Body<S>, mut digest: D) -> Result<D, ReceiveError<E>>
+    where
+        S: Stream<Item = Result<Bytes, E>> + Unpin,
+        D: Digest,
+    {
+        while body.has_more().await? {
+            let (bytes, lease) = body.take(self.large, PIECE_BYTES).await?;
+            self.push(bytes.clone(), lease).await?;
+            digest = digest.fed(bytes).await;
+        }
+        Ok(digest)
+    }
+
+    async fn wait_for_all_but(&mut self, count: usize) -> Result<(), Error> {
+        while self.under_way.len() > count {
+            self.under_way.join_next().await.expect("some are under way").expect("a put does not panic")?;
+        }
+        Ok(())
+    }
+
+    async fn finish(mut self) -> Result<Run, Error> {
+        self.wait_for_all_but(0).await?;
+        Ok(Run { id: self.id, size_bytes: self.size_bytes, checksum: self.checksum.finalize() })
+    }
+}
+
+/// A run that is deleted again unless it is kept.
+pub struct WrittenRun {
+    store: Store,
+    bundle: BundleId,
+    run: Run,
+    is_kept: bool,
+}
+
+impl WrittenRun {
+    pub fn keep(mut self) -> Run {
+        self.is_kept = true;
+        self.run
+    }
+}
+
+impl Drop for WrittenRun {
+    fn drop(&mut self) {
+        if !self.is_kept {
+            let (store, pieces) = (self.store.clone(), self.bundle.pieces_of(self.run.id));
+            // What this misses is collected once the bundle is settled or gone.
+            tokio::spawn(async move { store.delete_span(&pieces).await });
+        }
+    }
+}
+
+impl Large {
+    /// Takes in a body that one write can hold. Keep the lease until the store has answered.
+    pub async fn gather<E, S, D>(&self, mut body: Body<S>, digest: D) -> Result<(Bytes, Lease, D), ReceiveError<E>>
+    where
+        S: Stream<Item = Result<Bytes, E>> + Unpin,
+        D: Digest,
+    {
+        if body.declared_bytes().is_none_or(|bytes| bytes <= MAX_VALUE_BYTES as u64) {
+            let (bytes, lease) = body.take(self, MAX_VALUE_BYTES).await?;
+            if !body.has_more().await? {
+                return Ok((bytes.clone(), lease, digest.fed(bytes).await));
+            }
+        }
+        Err(ReceiveError::TooLarge(MAX_VALUE_BYTES as u64))
+    }
+
+    /// Takes in the value for `object`: into memory if one write can hold it, and else into pieces.
+    pub async fn receive<E, S, D>(
+        &self,
+        object: &Key,
+        mut body: Body<S>,
+        digest: D,
+    ) -> Result<(Staged, D), ReceiveError<E>>
+    where
+        S: Stream<Item = Result<Bytes, E>> + Unpin,
+        D: Digest,
+    {
+        if body.declared_bytes().is_some_and(|bytes| bytes > MAX_VALUE_BYTES as u64) {
+            return Box::pin(self.receive_pieces(object, Bytes::new(), (), body, digest)).await;
+        }
+        let (bytes, lease) = body.take(self, MAX_VALUE_BYTES).await?;
+        let has_more = body.has_more().await?;
+        let digest = digest.fed(bytes.clone()).await;
+        match has_more {
+            false => Ok((Staged::leased(bytes, lease), digest)),
+            true => Box::pin(self.receive_pieces(object, bytes, lease, body, digest)).await,
+        }
+    }
+
+    async fn receive_pieces<E, S, D>(
+        &self,
+        object: &Key,
+        first: Bytes,
+        lease: impl Send + Sync + 'static,
+        mut body: Body<S>,
+        digest: D,
+    ) -> Result<(Staged, D), ReceiveError<E>>
+    where
+        S: Stream<Item = Result<Bytes, E>> + Unpin,
+        D: Digest,
+    {
+        let draft = self.draft(object).await?;
+        let mut writer = RunWriter::new(self, draft.bundle(), ONLY_RUN);
+        writer.push(first, lease).await?;
+        let digest = writer.push_rest(&mut body, digest).await?;
+        Ok((draft.staged(Manifest { runs: vec![writer.finish().await?] }), digest))
+    }
+
+    /// Writes a body as a new run of an open bundle.
+    pub async fn write_run<E, S, D>(
+        &self,
+        bundle: BundleId,
+        mut body: Body<S>,
+        digest: D,
+    ) -> Result<(WrittenRun, D), ReceiveError<E>>
+    where
+        S: Stream<Item = Result<Bytes, E>> + Unpin,
+        D: Digest,
+    {
+        let run = Run { id: rand::random(), size_bytes: 0, checksum: 0 };
+        let mut written = WrittenRun { store: self.store.clone(), bundle, run, is_kept: false };
+        let mut writer = RunWriter::new(self, bundle, run.id);
+        let digest = writer.push_rest(&mut body, digest).await?;
+        written.run = writer.finish().await?;
+        Ok((written, digest))
+    }
+
+    /// Writes bytes that are in memory as a run. The same `id` must always come with the same bytes.
+    pub async fn write_bytes(&self, bundle: BundleId, id: u64, bytes: Bytes) -> Result<Run, Error> {
+        let mut writer = RunWriter::new(self, bundle, id);
+        writer.push(bytes, ()).await?;
+        writer.finish().await
+    }
+}

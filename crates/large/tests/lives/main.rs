@@ -1,0 +1,190 @@
+//! However a large value's life goes, it is read whole or not at all, and nothing of it stays. The clock is paused.
+
+mod world;
+
+use oncekv_large::{Body, CommitError, Manifest, ReceiveError, checksum, is_large};
+use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Space, Value};
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+use world::*;
+
+const SIZE: usize = 17 * MIB + 5;
+/// The pieces of a value of that size, and its record.
+const KEYS: usize = 19;
+
+#[tokio::test(start_paused = true)]
+async fn a_value_comes_back_whether_or_not_its_length_was_declared() {
+    let node = Process::start();
+    for (size, is_declared) in
+        [0, MAX_VALUE_BYTES, MAX_VALUE_BYTES + 1, 18 * MIB].into_iter().flat_map(|size| [(size, true), (size, false)])
+    {
+        let value = bytes(size as u64, size);
+        let (staged, _) = node.large.receive(&key(), body(&value, is_declared), NoDigest).await.unwrap();
+        node.commit(staged, Condition::default(), None).await.unwrap();
+        let item = node.item().await;
+        assert_eq!((is_large(&item), checksum(&item)), (size > MAX_VALUE_BYTES, oncekv_types::checksum(&value)));
+        assert!(node.get().await == value, "{size} {is_declared}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_is_too_long_or_too_short_leaves_nothing() {
+    let node = Process::start();
+    let receive = async |declared: Option<usize>, limit: usize| {
+        let chunks = futures_util::stream::iter([Ok::<_, Error>(bytes(1, SIZE))]);
+        let body = Body::new(chunks, declared.map(|bytes| bytes as u64), limit as u64)?;
+        node.large.receive(&key(), body, NoDigest).await.map(drop)
+    };
+    assert!(matches!(receive(None, 17 * MIB).await, Err(ReceiveError::TooLarge(_))));
+    assert!(matches!(receive(Some(SIZE), 17 * MIB).await, Err(ReceiveError::TooLarge(_))));
+    for declared in [5, 17 * MIB, SIZE + 1] {
+        assert!(matches!(receive(Some(declared), 32 * MIB).await, Err(ReceiveError::Body(_))));
+    }
+    pass(11).await;
+    assert_eq!(node.internal_keys(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_reads_only_its_pieces_and_runs_that_are_not_named_go() {
+    let (node, keeper) = (Process::start(), Key::new(Space::Internal, "upload"));
+    let empty = Change::Put { value: Value::default(), attributes: Default::default(), modified_unix_ms: None };
+    node.write(keeper.clone(), empty, Condition::default(), None).await;
+    let (bundle, mut runs) = (node.large.open_bundle(&key(), &keeper).await.unwrap(), Vec::new());
+    let parts = [bytes(1, 2 * MIB + 3), bytes(2, 0), bytes(3, MIB), bytes(4, 7), bytes(5, 3 * MIB)];
+    for part in &parts {
+        runs.push(node.large.write_run(bundle, body(part, true), NoDigest).await.unwrap().0.keep());
+    }
+    pass(3600).await;
+    runs.pop();
+    node.commit(node.large.stage(bundle, Manifest { runs }), Condition::default(), None).await.unwrap();
+    node.delete(keeper).await;
+    pass(60).await;
+    assert_eq!(node.internal_keys(), 1 + 3 + 1 + 1);
+
+    let (value, reader) = (parts[..4].concat(), node.another());
+    assert_eq!(checksum(&node.item().await), oncekv_types::checksum(&value));
+    let cases =
+        [(0..0, 0), (0..MIB, 1), (MIB - 1..MIB + 1, 2), (2 * MIB + 3..3 * MIB + 3, 1), (2 * MIB..value.len(), 3)];
+    for (wanted, pieces) in cases {
+        let before = reader.link.calls_left.load(SeqCst);
+        assert!(drain(reader.open(Some(wanted.clone())).await).await.unwrap() == value[wanted.clone()], "{wanted:?}");
+        assert_eq!(before - reader.link.calls_left.load(SeqCst), 1 + pieces, "{wanted:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_at_any_call_leaves_one_whole_value_and_no_other_piece() {
+    let (node, mut current) = (Process::start(), bytes(0, SIZE));
+    node.put(&current).await.unwrap();
+    let mut replaced = 0;
+    for calls in 0..30 {
+        let (writer, value) = (node.another(), bytes(calls + 1, SIZE));
+        writer.link.calls_left.store(calls as i64, SeqCst);
+        let _or_it_hangs = tokio::time::timeout(Duration::from_secs(3), async {
+            writer.put(&value).await.unwrap();
+            (current, replaced) = (value, replaced + 1);
+            std::future::pending::<()>().await
+        })
+        .await;
+        writer.link.calls_left.store(0, SeqCst);
+        pass(400).await;
+        assert!(node.get().await == current, "after {calls} calls");
+        assert_eq!(node.internal_keys(), KEYS, "after {calls} calls");
+    }
+    assert!((3..27).contains(&replaced), "the crashes came before and after the commit");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_or_a_small_put_frees_the_pieces_even_on_a_full_disk() {
+    let node = Process::start();
+    for is_deleted in [true, false] {
+        node.link.is_full.store(false, SeqCst);
+        node.put(&bytes(1, SIZE)).await.unwrap();
+        pass(600).await;
+        assert_eq!(node.internal_keys(), KEYS);
+        match is_deleted {
+            true => node.delete(key()).await,
+            false => drop(node.put(&bytes(2, 10)).await.unwrap()),
+        }
+        node.link.is_full.store(true, SeqCst);
+        pass(16).await;
+        assert_eq!(node.internal_keys(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_keeps_its_own_version_and_no_other() {
+    let (node, first) = (Process::start(), bytes(1, SIZE));
+    node.put(&first).await.unwrap();
+    let slow = node.open(None).await;
+    node.put(&bytes(2, SIZE)).await.unwrap();
+    pass(600).await;
+    let later = node.open(None).await;
+    assert!(drain(slow).await.unwrap() == first);
+    pass(16).await;
+    assert_eq!(node.internal_keys(), KEYS + 1, "the second value, and its reader's hold");
+    drop(later);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_was_frozen_for_long_fails() {
+    let node = Process::start();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let frozen = node.another();
+    let content = frozen.open(None).await;
+    pass(3).await;
+    frozen.link.calls_left.store(0, SeqCst);
+    node.put(&bytes(2, SIZE)).await.unwrap();
+    pass(60).await;
+    assert_eq!(node.internal_keys(), KEYS);
+    frozen.link.calls_left.store(i64::MAX, SeqCst);
+    assert_eq!(drain(content).await.err(), Some(Error::Unreadable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_writer_commits_whatever_the_clock_does_and_a_frozen_one_does_not() {
+    let (node, value) = (Process::start(), bytes(1, SIZE));
+    let slow = node.stage(&value).await;
+    tokio::time::advance(Duration::from_secs(365 * 24 * 3600)).await;
+    pass(3600).await;
+    node.commit(slow, Condition::default(), None).await.unwrap();
+
+    let frozen = node.another();
+    let staged = frozen.stage(&bytes(2, SIZE)).await;
+    pass(3).await;
+    frozen.link.calls_left.store(0, SeqCst);
+    pass(70).await;
+    assert_eq!(node.internal_keys(), KEYS);
+    frozen.link.calls_left.store(i64::MAX, SeqCst);
+    assert!(matches!(frozen.commit(staged, Condition::default(), None).await, Err(CommitError::Ended)));
+    assert!(node.get().await == value);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_was_frozen_after_sealing_never_writes_its_manifest() {
+    let (node, value) = (Process::start(), bytes(1, SIZE));
+    node.put(&value).await.unwrap();
+    let frozen = node.another();
+    let staged = frozen.stage(&bytes(2, SIZE)).await;
+    frozen.link.calls_left.store(2, SeqCst);
+    let thaw = async {
+        pass(400).await;
+        frozen.link.calls_left.store(i64::MAX, SeqCst);
+    };
+    let (outcome, ()) = tokio::join!(frozen.commit(staged, Condition::default(), None), thaw);
+    assert!(matches!(outcome, Err(CommitError::Store(Error::OutcomeUnknown))));
+    assert!(node.get().await == value);
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditions_and_idempotency_keys_work_and_their_losers_leave_nothing() {
+    let (node, value, other) = (Process::start(), bytes(1, SIZE), bytes(2, SIZE));
+    let put = async |value, once| node.commit(node.stage(value).await, Condition::absent(), once).await.unwrap();
+    let first = put(&value, Some("once")).await;
+    assert!(matches!(first, Outcome::Stored { .. }));
+    assert_eq!(put(&value, Some("once")).await, first);
+    assert_eq!(put(&other, Some("once")).await, Outcome::IdempotencyMismatch);
+    assert!(matches!(put(&other, None).await, Outcome::ConditionFailed { .. }));
+    pass(16).await;
+    assert_eq!(node.internal_keys(), KEYS);
+    assert!(node.get().await == value);
+}

@@ -1,0 +1,169 @@
+//! A store in memory with a collector, and processes that use it and can be frozen at any call.
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt, stream};
+use oncekv_gate::{Caller, Gate, Limits};
+use oncekv_large::{Body, CommitError, Content, Digest, Large, MAX_PUT_BYTES, Staged, size_bytes, start_collecting};
+use oncekv_memstore::MemStore;
+use oncekv_types::*;
+use std::{
+    convert::Infallible,
+    ops::Range,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicI64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+pub const MIB: usize = 1 << 20;
+const NODE: NodeId = NodeId(1);
+
+pub struct NoDigest;
+
+impl Digest for NoDigest {
+    fn update(&mut self, _: &[u8]) {}
+
+    fn is_idle(&self) -> bool {
+        true
+    }
+}
+
+/// No two pieces are alike, nor those of two seeds.
+pub fn bytes(seed: u64, size_bytes: usize) -> Bytes {
+    let words = (0..size_bytes.div_ceil(8) as u64).flat_map(|number| (seed << 40 | number).to_le_bytes());
+    words.take(size_bytes).collect()
+}
+
+pub fn body(bytes: &Bytes, is_declared: bool) -> Body<impl Stream<Item = Result<Bytes, Infallible>> + Unpin + use<>> {
+    let chunks: Vec<_> = bytes.chunks(300_001).map(|chunk| Ok(bytes.slice_ref(chunk))).collect();
+    Body::new(stream::iter(chunks), is_declared.then_some(bytes.len() as u64), MAX_PUT_BYTES).unwrap()
+}
+
+pub fn key() -> Key {
+    Key::user("film").unwrap()
+}
+
+pub async fn pass(seconds: u64) {
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+}
+
+/// One process's link to the store.
+pub struct Link {
+    store: Arc<MemStore>,
+    /// Calls past this many wait until it is raised.
+    pub calls_left: Arc<AtomicI64>,
+    pub is_full: AtomicBool,
+}
+
+impl Service for Link {
+    fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+        let (store, calls_left, is_full) = (self.store.clone(), self.calls_left.clone(), self.is_full.load(SeqCst));
+        Box::pin(async move {
+            while calls_left.load(SeqCst) <= 0 {
+                pass(1).await;
+            }
+            calls_left.fetch_sub(1, SeqCst);
+            match request {
+                Request::Routes(span) => Ok(Response::Routes { routes: routes(&store, &span), nodes: Vec::new() }),
+                Request::Write(Write { change: Change::Put { .. }, .. }) if is_full => Err(Error::NoSpace),
+                request => store.call(request).await,
+            }
+        })
+    }
+}
+
+/// A range for every five keys, so that bundles and runs are split.
+fn routes(store: &MemStore, within: &Span) -> Vec<Route> {
+    let cuts = store.keys(&Span::all()).into_iter().skip(2).step_by(5);
+    let bounds: Vec<Key> = [Key::default()].into_iter().chain(cuts).chain([Key::END]).collect();
+    let spans = bounds.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() });
+    let range = |span| Descriptor { id: RangeId(2), span, generation: 1, members: Vec::new() };
+    spans
+        .filter(|span| span.overlaps(within))
+        .map(|span| Route { range: range(span), term: 1, leader: Some(NODE) })
+        .collect()
+}
+
+#[derive(Clone)]
+pub struct Process {
+    pub link: Arc<Link>,
+    pub large: Large,
+    gate: Arc<Gate>,
+}
+
+impl Process {
+    /// A new store, and the process that collects in it.
+    pub fn start() -> Self {
+        let process = Self::on(MemStore::new());
+        start_collecting(process.link.clone(), NODE);
+        process
+    }
+
+    pub fn another(&self) -> Self {
+        Self::on(self.link.store.clone())
+    }
+
+    fn on(store: Arc<MemStore>) -> Self {
+        let link = Arc::new(Link { store, calls_left: Arc::new(i64::MAX.into()), is_full: false.into() });
+        let gate = Gate::new(Limits::default(), std::env::temp_dir());
+        Self { large: Large::new(link.clone(), gate.clone(), Caller::default()), link, gate }
+    }
+
+    pub fn internal_keys(&self) -> usize {
+        self.link.store.keys(&Span::prefix(Key::new(Space::Internal, ""))).len()
+    }
+
+    pub async fn stage(&self, bytes: &Bytes) -> Staged {
+        self.large.receive(&key(), body(bytes, true), NoDigest).await.unwrap().0
+    }
+
+    pub async fn put(&self, bytes: &Bytes) -> Result<Outcome, CommitError> {
+        self.commit(self.stage(bytes).await, Condition::default(), None).await
+    }
+
+    pub async fn commit(
+        &self,
+        staged: Staged,
+        condition: Condition,
+        once: Option<&str>,
+    ) -> Result<Outcome, CommitError> {
+        let write = async |value, attributes| match self
+            .write(key(), Change::Put { value, attributes, modified_unix_ms: None }, condition, once)
+            .await
+        {
+            stored @ Outcome::Stored { .. } => Ok(stored),
+            refusal => Err(refusal),
+        };
+        staged.commit(Attributes::new(), write, |_| false).await.map(|(Ok(outcome) | Err(outcome))| outcome)
+    }
+
+    pub async fn write(&self, key: Key, change: Change, condition: Condition, once: Option<&str>) -> Outcome {
+        let write = Write { key, change, condition, idempotency_key: once.map(String::from), permit: None };
+        let Ok(Response::Written(outcome)) = self.link.call(Request::Write(write)).await else { panic!("it failed") };
+        outcome
+    }
+
+    pub async fn delete(&self, key: Key) {
+        self.write(key, Change::Delete, Condition::default(), None).await;
+    }
+
+    pub async fn item(&self) -> Item {
+        self.gate.get(&*self.link, &key(), &Caller::default()).await.unwrap().unwrap().item
+    }
+
+    pub async fn open(&self, wanted: Option<Range<usize>>) -> Content {
+        let found = self.gate.get(&*self.link, &key(), &Caller::default()).await.unwrap().unwrap();
+        let wanted = wanted.map_or(0..size_bytes(&found.item), |wanted| wanted.start as u64..wanted.end as u64);
+        self.large.read(&key(), found, wanted).await.unwrap()
+    }
+
+    pub async fn get(&self) -> Bytes {
+        drain(self.open(None).await).await.unwrap()
+    }
+}
+
+pub async fn drain(content: Content) -> Result<Bytes, Error> {
+    Ok(content.into_stream().map_ok(Vec::from).try_concat().await?.into())
+}
