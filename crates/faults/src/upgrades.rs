@@ -127,7 +127,8 @@ impl Bench {
         })
     }
 
-    /// From release 0.1.0, which is killed under load while it is moving, splitting and catching up.
+    /// From release 0.1.0, which is killed under load while it is moving, splitting and catching up. With an
+    /// even seed, the conversion is cut short too, by `kill -9` or, on disks that can, by loss of power.
     pub fn migrate(&self, earlier: &Path) -> Result<()> {
         Bench { binary: earlier.into(), ..self.clone() }.trial(Shape::small(4), |trial| {
             trial.binary.clone_from(&self.binary);
@@ -140,16 +141,17 @@ impl Bench {
             trial.cluster.install(0, &self.binary);
             says(&trial.cluster.start_in_vain(0)?, "Stop every node")?;
             trial.cluster.install(0, earlier);
-            trial.client.must_write_all(&puts("faults/http/doc/", 300, 20_000))?;
+            trial.client.at(1).must_write_all(&puts("faults/http/doc/", 300, 20_000))?;
             trial.cluster.start(0)?;
             let catching_up = Duration::from_millis(trial.rng.random_range(100..1500));
             trial.wait(catching_up)?;
 
+            let interrupts = self.seed.is_multiple_of(2);
             trial.say("killing every node");
             trial.cluster.kill(trial.cluster.all())?;
             for node in trial.cluster.all() {
                 trial.cluster.install(node, &self.binary);
-                for _ in 0..trial.rng.random_range(0..6) {
+                for _ in 0..if interrupts { trial.rng.random_range(0..6) } else { 0 } {
                     trial.cluster.start(node)?;
                     let time = Duration::from_micros(trial.rng.random_range(0..60_000));
                     trial.wait(time)?;
@@ -158,6 +160,12 @@ impl Bench {
                         None => trial.cluster.kill([node])?,
                     }
                 }
+            }
+            if !interrupts {
+                // That takes the old witnesses: after a reboot, a range would wait for all its members.
+                trial.say("serving without n2");
+                trial.cluster.others(1).into_iter().try_for_each(|node| trial.cluster.start(node))?;
+                trial.client.must_scan("faults/http/")?;
             }
             trial.cluster.start_all()?;
             trial.settle()?;

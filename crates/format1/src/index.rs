@@ -30,7 +30,7 @@ pub enum Row {
 
 impl Row {
     /// `None` for a row that follows from the items: a damaged key's mark, a segment's account, or an extent.
-    pub(crate) fn parse(key: &[u8], value: &[u8]) -> Result<Option<Self>, Error> {
+    pub fn parse(key: &[u8], value: &[u8]) -> Result<Option<Self>, Error> {
         let number = |bytes: &[u8]| bytes.try_into().map(u64::from_be_bytes).map_err(|_| Error::DeserializeBadEncoding);
         Ok(Some(match key {
             [b'c'] => Self::Checkpoint(decode(value)?),
@@ -81,7 +81,7 @@ pub struct Extent {
     pub blocks: u32,
 }
 
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 pub struct Replica {
     pub replica: u64,
     #[serde(deserialize_with = "via::<RangeState, _, _>")]
@@ -90,14 +90,14 @@ pub struct Replica {
     pub count: Count,
 }
 
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 pub enum Holding {
     Nothing,
     Partial,
     Whole,
 }
 
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 pub struct Count {
     pub keys: i64,
     pub bytes: i64,

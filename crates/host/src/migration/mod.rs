@@ -7,6 +7,8 @@
 //! 3. The new index takes the old one's place. A second attempt goes on from where the first got to.
 
 mod convert;
+#[cfg(test)]
+mod tests;
 
 use crate::{
     Config,
