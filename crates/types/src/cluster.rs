@@ -56,6 +56,7 @@ pub enum Health {
 
 /// Byte counts of the cluster are logical: they count one copy.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[serde(default)]
 pub struct ClusterStatus {
     #[n(0)]
     pub health: Health,
@@ -100,6 +101,7 @@ pub struct ClusterStatus {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[serde(default)]
 pub struct NodeStatus {
     #[n(0)]
     pub name: String,

@@ -94,3 +94,10 @@ fn a_sample_of_the_current_format_opens_whole() {
     }
     check_sample(&archive);
 }
+
+/// An operator's commands may be upgraded before the nodes are.
+#[test]
+fn the_status_of_release_0_1_0_can_still_be_read() {
+    let status: oncekv_types::ClusterStatus = serde_json::from_str(include_str!("../formats/1-status.json")).unwrap();
+    assert_eq!((status.health, status.nodes[0].metrics.replicas), (oncekv_types::Health::Healthy, 2));
+}
