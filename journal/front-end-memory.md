@@ -39,8 +39,10 @@ nodes led 3, 59 and 28 ranges. That is the likely cause of the tail that is left
   the store wait longer would have left too little time to commit, and turned some 429s into 504s.
 - **Going out of turn is not free.** With 16 MiB for it, such uploads can make up nearly half of the disks' queue. Put p50
   fell to 1.0 s, and those in line paid for it.
-- **A wait may be long.** With 128 clients the line is 15 s long. Allowing 5 s a MB failed 6 puts of 922, and 10 s a MB
-  none of 947 (p99 14.9 s). So this wait is outside the 10 s in which an answer begins: the body has not been read yet.
+- **A wait was allowed to be long, and that was wrong.** With 128 clients the line is 15 s long. Allowing 5 s a MB failed 6
+  puts of 922, and 10 s a MB none of 947 (p99 14.9 s), so the first release put this wait outside the 10 s in which an
+  answer begins. But a body that we have not read may lie whole in the socket buffers, and its client is then already
+  waiting. The wait is now 5 s at most, and counts. A line longer than that gets 429s.
 - **A strict line lets slow clients cost time.** Behind 300 stalled uploads of 16 MiB, an honest one waited 26 s while
   each was found out. Now the newest waiter gets a turn after each cut, and it waited 0.3 s.
 
@@ -48,6 +50,27 @@ What it costs: beside 500 stalled uploads of 2 MB, an honest one waits up to 0.3
 Before, it waited up to 0.8 s, but they were all refused within one second. With data in memory and no caps, three runs
 each, 1,000 clients put documents at 609 to 658 MB/s (before: 463 to 724), and 16 clients put 16 MiB values at 737 to 855
 (before: 710 to 1,079). That is too noisy to rule out a loss of a tenth.
+
+## Slow uploads
+
+200 phones that each take 8 s for 2 MB ask for 400 MB at once. The first release stored 53, and cut off or refused the rest.
+
+| Option | Why not, or why |
+|---|---|
+| Let them wait in line | 56 fit at a time, so the last would wait 24 s. We can't see whether a waiting client has sent its last byte, so that breaks the 10 s |
+| Charge only what has arrived | They all still reach 2 MB together |
+| A larger budget | 400 MB leaves nothing of 512 MiB, and 300 phones would fail again |
+| Have the kernel buffer whole bodies | The same memory, where it is not counted |
+| **A temporary file, only while slow clients make memory short** | Chosen, as in nginx. The file is never synced and lives for seconds, so it mostly stays in the page cache, which the kernel can write out and reclaim |
+
+Only the last was built. Uploads that wait because the disks are behind are not spooled: that would add writes to a disk
+that is already the limit. With one node, all 200 are stored through each API, and it peaks at 267 MiB.
+
+## Idle connections
+
+4,000 of them, each after one put, took 715 MiB: hyper keeps its read buffer at the size that the put grew it to. A smaller
+buffer would cost system calls for every large body, and would lower the limit on a request's head. So while over 256
+connections are open, each is taken away from hyper between requests. With puts of 200 KB the node now peaks at 170 MiB.
 
 ## A wrong guess: counting a value once it has arrived
 

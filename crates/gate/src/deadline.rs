@@ -5,14 +5,17 @@
 use crate::{Caller, Upload};
 use http::Request;
 use oncekv_types::Error;
-use std::time::Duration;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep_until},
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
+use tokio::time::{Instant, sleep};
 
 /// Just over what one call to the store may take, and short of the 10 s that are promised.
 const ANSWER_WITHIN: Duration = Duration::from_millis(9300);
+
+/// How often a paused clock with almost no time left is looked at.
+const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
 /// When a request's time is up.
 #[derive(Clone, Copy)]
@@ -24,17 +27,17 @@ enum Due {
 
 /// One request's time. It runs from when it is made.
 #[derive(Clone)]
-pub(crate) struct Clock(watch::Sender<Due>);
+pub(crate) struct Clock(Arc<Mutex<Due>>);
 
 impl Default for Clock {
     fn default() -> Self {
-        Self(watch::Sender::new(Due::At(Instant::now() + ANSWER_WITHIN)))
+        Self(Arc::new(Mutex::new(Due::At(Instant::now() + ANSWER_WITHIN))))
     }
 }
 
 impl Clock {
     pub fn left(&self) -> Duration {
-        match *self.0.borrow() {
+        match *self.due() {
             Due::At(at) => at.saturating_duration_since(Instant::now()),
             Due::Paused(left) => left,
         }
@@ -45,22 +48,30 @@ impl Clock {
     }
 
     pub fn set_paused(&self, paused: bool) {
-        self.0.send_if_modified(|due| {
-            *due = match (*due, paused) {
-                (Due::At(at), true) => Due::Paused(at.saturating_duration_since(Instant::now())),
-                (Due::Paused(left), false) => Due::At(Instant::now() + left),
-                _ => return false,
-            };
-            // The timer need only be woken when the clock starts again.
-            !paused
-        });
+        let mut due = self.due();
+        *due = match (*due, paused) {
+            (Due::At(at), true) => Due::Paused(at.saturating_duration_since(Instant::now())),
+            (Due::Paused(left), false) => Due::At(Instant::now() + left),
+            (same, _) => same,
+        };
+    }
+
+    /// A pause only puts the end off, so nothing needs to wake this sooner.
+    async fn run_out(&self) {
+        while !matches!(*self.due(), Due::At(at) if at <= Instant::now()) {
+            sleep(self.left().max(LOOK_AGAIN)).await;
+        }
+    }
+
+    fn due(&self) -> MutexGuard<'_, Due> {
+        self.0.lock().expect("nothing panics under this lock")
     }
 }
 
 impl Caller {
     /// Starts the request's time afresh, for a body that is stored bit by bit and has just made progress.
     pub fn renew_time(&self) {
-        self.clock.0.send_replace(Due::At(Instant::now() + ANSWER_WITHIN));
+        *self.clock.due() = Due::At(Instant::now() + ANSWER_WITHIN);
     }
 }
 
@@ -70,21 +81,10 @@ pub async fn in_time<F: Future>(
     answer: impl FnOnce(Request<Upload>) -> F,
 ) -> Result<F::Output, Error> {
     let late = if request.method().is_safe() { Error::Unavailable } else { Error::OutcomeUnknown };
-    let Clock(due) = request.extensions().get::<Caller>().expect("the gate names the caller").clock.clone();
-    let overdue = async {
-        let mut changes = due.subscribe();
-        loop {
-            let now = *changes.borrow_and_update();
-            match now {
-                Due::At(at) if at <= Instant::now() => return,
-                Due::At(at) => sleep_until(at).await,
-                Due::Paused(_) => _ = changes.changed().await,
-            }
-        }
-    };
+    let clock = request.extensions().get::<Caller>().expect("the gate names the caller").clock.clone();
     tokio::select! {
         biased;
         answer = answer(request) => Ok(answer),
-        () = overdue => Err(late),
+        () = clock.run_out() => Err(late),
     }
 }

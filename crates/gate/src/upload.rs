@@ -13,13 +13,15 @@ use std::{
     task::{Context, Poll, ready},
     time::Duration,
 };
-use tokio::time::Sleep;
+use tokio::time::{Instant, Sleep, sleep_until};
 
 /// A request's body. It fails with `TimedOut` if its client falls silent.
 pub struct Upload {
     body: Incoming,
     idle: Duration,
-    silence: Option<Pin<Box<Sleep>>>,
+    silent_since: Option<Instant>,
+    /// Moved only when it rings, and not for each chunk.
+    alarm: Option<Pin<Box<Sleep>>>,
     read_whole: Arc<AtomicBool>,
     clock: Clock,
 }
@@ -28,7 +30,19 @@ impl Upload {
     /// The flag is set once nothing of the body is left on the connection.
     pub(crate) fn new(body: Incoming, idle: Duration, clock: Clock) -> (Self, Arc<AtomicBool>) {
         let read_whole = Arc::new(AtomicBool::new(body.is_end_stream()));
-        (Self { body, idle, silence: None, read_whole: read_whole.clone(), clock }, read_whole)
+        (Self { body, idle, silent_since: None, alarm: None, read_whole: read_whole.clone(), clock }, read_whole)
+    }
+
+    fn poll_silence(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let end = *self.silent_since.get_or_insert_with(Instant::now) + self.idle;
+        let alarm = self.alarm.get_or_insert_with(|| Box::pin(sleep_until(end)));
+        loop {
+            ready!(alarm.as_mut().poll(cx));
+            if alarm.deadline() >= end {
+                return Poll::Ready(());
+            }
+            alarm.as_mut().reset(end);
+        }
     }
 }
 
@@ -40,11 +54,10 @@ impl Body for Upload {
         let polled = Pin::new(&mut self.body).poll_frame(cx);
         self.clock.set_paused(polled.is_pending());
         let Poll::Ready(frame) = polled else {
-            let idle = self.idle;
-            ready!(self.silence.get_or_insert_with(|| Box::pin(tokio::time::sleep(idle))).as_mut().poll(cx));
+            ready!(self.poll_silence(cx));
             return Poll::Ready(Some(Err(io::ErrorKind::TimedOut.into())));
         };
-        self.silence = None;
+        self.silent_since = None;
         if frame.is_none() || self.body.is_end_stream() {
             self.read_whole.store(true, Ordering::Relaxed);
         }

@@ -200,6 +200,17 @@ async fn silent_clients_are_dropped() {
 }
 
 #[tokio::test]
+async fn an_upload_may_take_longer_than_a_client_may_be_silent() {
+    let server = Server::start(Limits { idle: Duration::from_secs(2), ..Limits::default() }).await;
+    let mut socket = server.begin("PUT /v1/kv/a", 15).await;
+    for _ in 0..15 {
+        sleep(Duration::from_millis(200)).await;
+        socket.write_all(b"x").await.unwrap();
+    }
+    assert_eq!(status(&answer(socket).await), "200");
+}
+
+#[tokio::test]
 async fn a_head_just_over_its_limit_is_refused() {
     let server = Server::start(Limits::default()).await;
     assert_eq!(status(&server.ask(&format!("GET /healthz?{}", "a".repeat(MAX_HEAD_BYTES - 300)), b"").await), "200");
