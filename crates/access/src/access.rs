@@ -77,12 +77,18 @@ pub struct Access {
     /// `None` if credentials are required.
     open_to_names: Option<Arc<[String]>>,
     pub(crate) keys: Arc<Registry<Record>>,
+    pub(crate) service: Arc<dyn Service>,
 }
 
 impl Access {
     /// Every request needs a key. `first` is an admin key, and works even if the system range has never been read.
     pub fn required(service: Arc<dyn Service>, first: Credentials) -> Self {
-        Self { first: Arc::new(first), open_to_names: None, keys: Registry::start(service, "access-keys") }
+        Self {
+            first: Arc::new(first),
+            open_to_names: None,
+            keys: Registry::start(service.clone(), "access-keys"),
+            service,
+        }
     }
 
     /// Anyone but a web page may do anything. `own_names` are the DNS names, without ports, that clients may use.
@@ -136,14 +142,13 @@ impl Access {
             KeyInfo { id: credentials.id.clone(), name, role, prefix, created_unix_ms: Some(now.as_millis() as u64) };
         let record = Record { info: info.clone(), secret: credentials.secret.clone() };
         let insert = |keys: &mut crate::Records<Record>| {
-            caller.confirm_in(keys)?;
             if keys.len() >= MAX_ACCESS_KEYS {
                 return Err(AccessError::Invalid("a cluster holds at most 1,000 access keys; revoke one first"));
             }
             keys.insert(info.id.clone(), record.clone());
             Ok(())
         };
-        self.keys.change(insert).await?;
+        self.keys.change(&*caller.guard(&self.service), insert).await?;
         tracing::info!(id = info.id, role = %info.role, prefix = ?info.prefix, "access key created");
         Ok((info, credentials))
     }
@@ -167,11 +172,8 @@ impl Access {
         if id == self.first.id {
             return Err(AccessError::Invalid("this key comes from a file; replace that on each node, and restart it"));
         }
-        let remove = |keys: &mut crate::Records<Record>| {
-            caller.confirm_in(keys)?;
-            keys.remove(id).map(drop).ok_or(AccessError::NoSuchKey)
-        };
-        let removed = self.keys.change(remove).await;
+        let remove = |keys: &mut crate::Records<Record>| keys.remove(id).map(drop).ok_or(AccessError::NoSuchKey);
+        let removed = self.keys.change(&*caller.guard(&self.service), remove).await;
         if matches!(removed, Ok(()) | Err(AccessError::NoSuchKey)) {
             self.keys.settle().await?;
         }

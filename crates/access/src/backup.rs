@@ -1,9 +1,10 @@
 //! Takes registries into a backup and back. A restore only adds records: it replaces and removes none.
 
 use crate::{Access, AccessError, Credentials, Grant, Records, Registry, Role, access::Record, sealed};
+use oncekv_types::Service;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
-use std::pin::Pin;
+use std::{pin::Pin, sync::Arc};
 
 type Answer<'a, T> = Pin<Box<dyn Future<Output = Result<T, AccessError>> + Send + 'a>>;
 
@@ -11,7 +12,7 @@ type Answer<'a, T> = Pin<Box<dyn Future<Output = Result<T, AccessError>> + Send 
 pub trait Exported: Send + Sync {
     fn export(&self) -> Answer<'_, Records<Value>>;
     /// Adds none unless all are valid, and no more than `most` records result.
-    fn import(&self, records: Records<Value>, most: usize) -> Answer<'_, ()>;
+    fn import(&self, through: Arc<dyn Service>, records: Records<Value>, most: usize) -> Answer<'_, ()>;
 }
 
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Exported for Registry<T> {
@@ -20,10 +21,10 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Exported f
         Box::pin(async move { Ok(self.all().await?.into_iter().map(to_json).collect()) })
     }
 
-    fn import(&self, records: Records<Value>, most: usize) -> Answer<'_, ()> {
+    fn import(&self, through: Arc<dyn Service>, records: Records<Value>, most: usize) -> Answer<'_, ()> {
         Box::pin(async move {
             let records = serde_json::from_value(Value::from_iter(records)).map_err(|_| MALFORMED)?;
-            self.change(|present| add_missing(present, &records, most)).await
+            self.change(&*through, |present| add_missing(present, &records, most)).await
         })
     }
 }
@@ -77,11 +78,8 @@ impl Access {
         }
         let locked = "the access keys open only with the first admin key of the cluster that was backed up";
         let keys = keys.ok_or(AccessError::Invalid(locked))?;
-        let add = |present: &mut Records<Record>| {
-            caller.confirm_in(present)?;
-            add_missing(present, &keys, crate::MAX_ACCESS_KEYS)
-        };
-        self.keys.change(add).await?;
+        let add = |present: &mut Records<Record>| add_missing(present, &keys, crate::MAX_ACCESS_KEYS);
+        self.keys.change(&*caller.guard(&self.service), add).await?;
         tracing::info!(count = keys.len(), "access keys restored");
         Ok(keys.len() as u64)
     }

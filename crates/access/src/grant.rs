@@ -1,10 +1,10 @@
 //! What the holder of a key may do.
 
 use crate::{
-    AccessError, Records,
+    AccessError,
     holder::{Guarded, Holder},
 };
-use oncekv_types::{Error, Key, NameHash, Service, Space, Span};
+use oncekv_types::{Error, Key, Service, Space, Span};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr, sync::Arc};
 
@@ -65,12 +65,6 @@ impl Grant {
     pub async fn confirm(&self) -> Result<(), Error> {
         let Some(holder) = &self.holder else { return Ok(()) };
         holder.permit().await.map(drop)
-    }
-
-    /// The same, by a table that is about to be changed on the condition that it is still current.
-    pub(crate) fn confirm_in<T>(&self, keys: &Records<T>) -> Result<(), Error> {
-        let is_there = |holder: &Holder| keys.keys().any(|id| NameHash::of(id) == holder.key);
-        self.holder.as_ref().is_none_or(is_there).then_some(()).ok_or(Error::Revoked)
     }
 
     /// For a request that names no key.

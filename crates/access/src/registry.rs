@@ -102,15 +102,20 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         Ok(matches!(found, Response::Found { .. }))
     }
 
-    /// Applies `edit` atomically. It may run more than once, and nothing is written if it fails.
-    pub async fn change<E: From<Error>>(&self, edit: impl Fn(&mut Records<T>) -> Result<(), E>) -> Result<(), E> {
+    /// Applies `edit` atomically. It may run more than once, and nothing is written if it fails. The write goes
+    /// `through` the caller's [guarded](crate::Grant::guard) service.
+    pub async fn change<E: From<Error>>(
+        &self,
+        through: &dyn Service,
+        edit: impl Fn(&mut Records<T>) -> Result<(), E>,
+    ) -> Result<(), E> {
         let deadline = Instant::now() + PATIENCE;
         let _turn = timeout_at(deadline, self.changing.lock()).await.map_err(|_| Error::Overloaded)?;
         loop {
             let table = self.fresh().await?;
             let mut records = table.records.clone();
             edit(&mut records)?;
-            if self.replace(&table.raw, &records).await? {
+            if self.replace(through, &table.raw, &records).await? {
                 // The change stands even if this read fails. The background refresh then picks it up.
                 let _ = self.refresh().await;
                 return Ok(());
@@ -226,7 +231,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     }
 
     /// False if the table is no longer `old`.
-    async fn replace(&self, old: &TableCopy, records: &Records<T>) -> Result<bool, Error> {
+    async fn replace(&self, through: &dyn Service, old: &TableCopy, records: &Records<T>) -> Result<bool, Error> {
         let value = Value::new(serde_json::to_vec(records).expect("records have text keys").into());
         let write = Write {
             key: self.key.clone(),
@@ -239,6 +244,6 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             idempotency_key: None,
             permit: None,
         };
-        Ok(matches!(self.service.call(Request::Write(write)).await?, Response::Written(Outcome::Stored { .. })))
+        Ok(matches!(through.call(Request::Write(write)).await?, Response::Written(Outcome::Stored { .. })))
     }
 }

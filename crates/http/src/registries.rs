@@ -37,7 +37,7 @@ impl Api {
             restored.access_keys_left_out = count.saturating_sub(restored.access_keys);
         }
         if !buckets.is_empty() {
-            self.buckets.import(buckets, MAX_BUCKETS).await?;
+            self.buckets.import(call.service.clone(), buckets, MAX_BUCKETS).await?;
         }
         Ok(body::json(&restored))
     }

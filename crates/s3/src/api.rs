@@ -12,7 +12,8 @@ impl Api {
     async fn store_for<T>(&self, request: &S3Request<T>) -> S3Result<Store> {
         let grant: &Grant = request.extensions.get().expect("admission leaves a grant");
         grant.confirm().await.map_err(failed)?;
-        Ok(Store { service: grant.guard(&self.0.service), ..Store::clone(&self.0) })
+        let service = grant.guard(&self.0.service);
+        Ok(Store { buckets: self.0.buckets.through(service.clone()), service, ..Store::clone(&self.0) })
     }
 }
 

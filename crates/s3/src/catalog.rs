@@ -45,33 +45,41 @@ fn not_empty() -> S3Error {
 }
 
 #[derive(Clone)]
-pub struct Catalog(Arc<Registry<BucketRecord>>);
+pub struct Catalog {
+    registry: Arc<Registry<BucketRecord>>,
+    writer: Arc<dyn Service>,
+}
 
 impl Catalog {
     pub fn start(service: Arc<dyn Service>) -> Self {
-        Self(Registry::start(service, "s3-buckets"))
+        Self { registry: Registry::start(service.clone(), "s3-buckets"), writer: service }
+    }
+
+    /// The same list, which makes its changes through `writer`.
+    pub fn through(&self, writer: Arc<dyn Service>) -> Self {
+        Self { registry: self.registry.clone(), writer }
     }
 
     pub fn exported(&self) -> Arc<dyn oncekv_access::Exported> {
-        self.0.clone()
+        self.registry.clone()
     }
 
     pub async fn find(&self, name: &str) -> S3Result<Option<BucketRecord>> {
-        let record = self.0.get(name).await.map_err(failed)?;
+        let record = self.registry.get(name).await.map_err(failed)?;
         if record.as_ref().is_none_or(|record| record.mark.is_none()) {
             return Ok(record);
         }
-        self.0.refresh().await.map_err(failed)?;
-        Ok(self.0.cached(name))
+        self.registry.refresh().await.map_err(failed)?;
+        Ok(self.registry.cached(name))
     }
 
     /// From this node's copy alone.
     pub fn cached(&self, name: &str) -> Option<BucketRecord> {
-        self.0.cached(name)
+        self.registry.cached(name)
     }
 
     pub async fn all(&self) -> S3Result<Records<BucketRecord>> {
-        self.0.all().await.map_err(failed)
+        self.registry.all().await.map_err(failed)
     }
 
     /// Makes any deletion that is under way fail. False if the bucket is gone.
@@ -113,7 +121,7 @@ impl Catalog {
         self.change(|buckets| Ok(_ = buckets.get_mut(name).ok_or_else(no_such_bucket)?.mark.get_or_insert(own)))
             .await?;
         let mark = self.cached(name).ok_or_else(no_such_bucket)?.mark.ok_or_else(not_empty)?;
-        self.0.settle().await.map_err(failed)?;
+        self.registry.settle().await.map_err(failed)?;
         if !is_empty().await? {
             self.keep(name).await?;
             return Err(not_empty());
@@ -136,10 +144,13 @@ impl Catalog {
             Ok(())
         })
         .await?;
-        self.0.settle().await.map_err(failed)
+        self.registry.settle().await.map_err(failed)
     }
 
     async fn change(&self, edit: impl Fn(&mut Records<BucketRecord>) -> S3Result) -> S3Result {
-        self.0.change(|buckets| edit(buckets).map_err(Refusal)).await.map_err(|Refusal(error)| error)
+        self.registry
+            .change(&*self.writer, |buckets| edit(buckets).map_err(Refusal))
+            .await
+            .map_err(|Refusal(error)| error)
     }
 }

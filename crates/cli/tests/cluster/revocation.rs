@@ -83,6 +83,8 @@ fn uploads_and_streams_that_began_before_go_no_further() {
     assert_eq!(secured.ask("PUT", &kv("docs/large"), &vec![7; LARGE_BYTES]).status, 200);
     let mut uploads = key.begin(node, "PUT", "docs/kept", 4);
     uploads.iter_mut().for_each(|socket| socket.write_all(b"lo").unwrap());
+    let restore = br#"{"registries":{"buckets":{"late":{"created_unix_ms":1}}}}"#;
+    let mut late_bucket = key.http(node, "PUT", "/v1/registries", restore.len());
     let [get, s3_get] = key.begin(node, "GET", "docs/large", 0);
     let streams = [get, s3_get, key.http(node, "GET", "/v1/scan?values=true", 0)];
     assert_eq!(streams.each_ref().map(status), [200; 3]);
@@ -90,6 +92,8 @@ fn uploads_and_streams_that_began_before_go_no_further() {
     secured.revoke(&key);
     uploads.iter_mut().for_each(|socket| socket.write_all(b"st").unwrap());
     assert_eq!(uploads.each_ref().map(status), [401, 403]);
+    late_bucket.write_all(restore).unwrap();
+    assert_eq!(status(&late_bucket), 401);
     for mut stream in streams {
         assert!(stream.read_to_end(&mut Vec::new()).unwrap() < LARGE_BYTES, "more came than the kernel could hold");
     }
