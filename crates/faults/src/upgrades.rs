@@ -8,7 +8,7 @@ use crate::{
     scenarios::puts,
     trial::Trial,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use oncekv_history::Outcome;
 use rand::RngExt;
 use std::{
@@ -166,6 +166,9 @@ impl Bench {
                 trial.say("serving without n2");
                 trial.cluster.others(1).into_iter().try_for_each(|node| trial.cluster.start(node))?;
                 trial.client.must_scan("faults/http/")?;
+                let status =
+                    trial.until(|client| client.status().ok().filter(|it| it.complete).context("no placement"))?;
+                ensure!(status.nodes.len() == 4, "a node's record of format 1 was not read: {status:?}");
             }
             trial.cluster.start_all()?;
             trial.settle()?;

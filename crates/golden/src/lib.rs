@@ -4,6 +4,8 @@
 //! `INSTA_UPDATE=always` rewrites the snapshots. Once a format is released, its lines never change: a new field or
 //! variant gets a new sample. Give the fields of a sample different values, so that swapping two numbers shows.
 
+pub mod samples;
+
 use minicbor::{Decoder, data::Type};
 use oncekv_types::format::{self, Encoded};
 use std::{any::type_name, collections::BTreeSet, fmt, ops::Range};

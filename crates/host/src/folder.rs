@@ -30,7 +30,7 @@ const EXIT_TIME: Duration = Duration::from_secs(1);
 #[cbor(transparent)]
 pub struct ClusterId(#[n(0)] pub u128);
 
-#[derive(Clone, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
 pub struct Charter {
     #[n(0)]
     pub id: ClusterId,
@@ -39,7 +39,7 @@ pub struct Charter {
     pub genesis: Genesis,
 }
 
-#[derive(Clone, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
 pub struct Identity {
     #[n(0)]
     pub cluster: String,

@@ -35,7 +35,7 @@ impl Tag {
     }
 }
 
-#[derive(Encode, Decode, CborLen)]
+#[derive(Debug, Encode, Decode, CborLen)]
 struct SavedPeer {
     #[n(0)]
     info: NodeInfo,
@@ -43,7 +43,7 @@ struct SavedPeer {
     epoch: Epoch,
 }
 
-#[derive(Encode, Decode, CborLen)]
+#[derive(Debug, Encode, Decode, CborLen)]
 pub struct SavedReplica {
     #[n(0)]
     pub id: ReplicaId,
@@ -163,4 +163,28 @@ pub fn page<K, V>(rows: impl Iterator<Item = Result<(K, V)>>, limit: usize) -> R
     let mut rows = rows.take(limit + 1).collect::<Result<Vec<_>>>()?;
     let next = rows.drain(limit.min(rows.len())..).next().map(|(key, _)| key);
     Ok((rows, next))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_golden::{Golden, samples::*};
+
+    #[test]
+    fn the_records_keep_their_bytes() {
+        let state = RangeState { range: descriptor(), applied: POSITION, merge: oncekv_wire::Merge::None };
+        let mut golden = Golden::default();
+        golden.record(SavedPeer { info: node_info(), epoch: Epoch(1) }).record(ReplicaId(2));
+        golden.record(SavedReplica {
+            id: ReplicaId(1),
+            state,
+            complete: true,
+            keys: -2,
+            bytes: 3,
+            estimated: false,
+            stored_bytes: 4,
+        });
+        let keys = [Tag::Peer, Tag::Replica, Tag::Tombstone].map(|tag| tag.key(1).escape_ascii().to_string());
+        insta::assert_snapshot!(format!("{golden}\n{}", keys.join("\n")));
+    }
 }

@@ -3,9 +3,8 @@
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{Epoch, Position, ReplicaId};
 use oncekv_wire::{Incarnation, Incarnations};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Ballot {
     #[n(0)]
     pub replica: ReplicaId,
@@ -29,7 +28,7 @@ pub struct Ballot {
 }
 
 /// Left by a replica that stopped cleanly while a voter was down. It lets one other voter vouch for the disk, once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Parked {
     /// The voter that may vouch.
     #[n(0)]

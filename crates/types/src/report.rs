@@ -2,10 +2,9 @@
 
 use crate::{BootId, Descriptor, Epoch, Formats, NodeId, NodeInfo, NodeMetrics, RangeId, Route, Tally, Unique};
 use minicbor::{CborLen, Decode, Encode};
-use serde::{Deserialize, Serialize};
 
 /// A range as its leader sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct RangeReport {
     #[n(0)]
     pub route: Route,
@@ -28,7 +27,7 @@ pub struct RangeReport {
 }
 
 /// For a range's leader, which ignores it if the generation is stale or a change is under way.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Order {
     /// The leader drives every step, and hands over first if it is `remove`. If `remove` is down, it goes first.
@@ -90,7 +89,7 @@ impl Order {
 }
 
 /// How far a node has read one coordinator's numbered list of routes and nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct FeedCursor {
     #[n(0)]
     pub coordinator: Unique,
@@ -103,7 +102,7 @@ pub struct FeedCursor {
 }
 
 /// What has changed on a node since a report that placement has acknowledged.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
 pub struct Report {
     #[n(0)]
     pub info: NodeInfo,
@@ -132,7 +131,7 @@ pub struct Report {
 }
 
 /// Placement's answer to one [`Report`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
 pub struct Update {
     #[n(0)]
     pub routes: Vec<Route>,

@@ -7,10 +7,9 @@ use oncekv_types::{
     BootId, Descriptor, Error, Fingerprint, Folders, Item, Key, Outcome, PageSize, Position, RangeId, ReplicaId,
     Report, Request, Response, Route, ScanEntry, Span, Unique, Update, Value, Version, Write,
 };
-use serde::{Deserialize, Serialize};
 
 /// Each variant names its [`Reply`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Op {
     /// `Client`. Served by the callee itself, or refused.
@@ -134,7 +133,7 @@ pub enum Op {
     ListRemains(#[n(0)] Span),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Reply {
     #[n(0)]
@@ -177,7 +176,7 @@ pub enum Reply {
     Report(#[n(0)] Box<Report>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Refusal {
     /// Nothing was done, and another node or a later try may do better.
@@ -188,7 +187,7 @@ pub enum Refusal {
 }
 
 /// What a replica that may vote knew at some moment after a read began.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct ReadState {
     #[n(0)]
     pub replica: ReplicaId,
@@ -204,7 +203,7 @@ pub struct ReadState {
 }
 
 /// A range's replicated state, apart from its keys and receipts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct RangeState {
     #[n(0)]
     pub range: Descriptor,
@@ -214,7 +213,7 @@ pub struct RangeState {
     pub merge: Merge,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Merge {
     #[default]
@@ -229,7 +228,7 @@ pub enum Merge {
 }
 
 /// The first committed outcome under an idempotency key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Receipt {
     /// `None` for a delete.
     #[n(0)]

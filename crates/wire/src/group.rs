@@ -5,9 +5,8 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use oncekv_types::{Descriptor, Position, RangeId, ReplicaId, Unique, Value};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct GroupMessage {
     #[n(0)]
     pub range: RangeId,
@@ -27,7 +26,7 @@ pub struct GroupMessage {
     pub incarnations: Incarnations,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Entry {
     #[n(0)]
     pub term: u64,
@@ -42,7 +41,7 @@ pub struct Entry {
 }
 
 /// How far a follower can be relied on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(index_only)]
 pub enum FollowerState {
     /// Its disk may have gone back in time, and it has not yet heard what it may have forgotten.
@@ -58,7 +57,7 @@ pub enum FollowerState {
     Sound,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Body {
     #[n(0)]
@@ -145,7 +144,7 @@ pub enum Body {
 }
 
 /// What a member tells a replica in doubt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct LogState {
     #[n(0)]
     pub last: Position,

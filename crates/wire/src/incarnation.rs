@@ -2,11 +2,10 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{Epoch, ReplicaId};
-use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 
 /// A stretch of a replica's life in which it has forgotten nothing. The default is before any.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode, CborLen)]
 pub struct Incarnation {
     #[n(0)]
     number: u64,
@@ -37,7 +36,7 @@ impl Incarnation {
 }
 
 /// The latest known incarnation of each replica of a range, in the order of their ids.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode, CborLen)]
 #[cbor(transparent)]
 pub struct Incarnations(Vec<(ReplicaId, Incarnation)>);
 

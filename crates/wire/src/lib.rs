@@ -14,10 +14,9 @@ pub use group::*;
 pub use incarnation::*;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{BootId, Change, Epoch, Request, Response, Route, ScanEntry, Unique, Value};
-use serde::{Deserialize, Serialize};
 
 /// Each pair of nodes has one ordered connection for each lane, each way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
 #[cbor(index_only)]
 pub enum Lane {
     /// Small messages that never wait behind a value.
@@ -36,7 +35,7 @@ impl Lane {
 }
 
 /// What a node says of itself when it is pinged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Vitals {
     #[n(0)]
     pub boot: BootId,
@@ -57,7 +56,7 @@ pub struct Vitals {
     pub leaving: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Message {
     #[n(0)]

@@ -32,7 +32,7 @@ const VERSION: u16 = 2;
 const MAX_RECORD_BYTES: usize = 1 << 20;
 
 /// One running process.
-#[derive(Clone, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
 pub struct Card {
     #[n(0)]
     pub info: NodeInfo,
@@ -75,7 +75,7 @@ impl Card {
     }
 }
 
-#[derive(Encode, Decode, CborLen)]
+#[derive(Debug, Encode, Decode, CborLen)]
 pub struct Hello {
     #[n(0)]
     pub cluster: String,
@@ -87,7 +87,7 @@ pub struct Hello {
     pub purpose: Purpose,
 }
 
-#[derive(Clone, Copy, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Purpose {
     /// Who is at this address?
@@ -108,7 +108,7 @@ pub enum Purpose {
 
 pub type Reply = Result<Welcome, Refusal>;
 
-#[derive(Encode, Decode, CborLen)]
+#[derive(Debug, Encode, Decode, CborLen)]
 pub struct Welcome {
     #[n(0)]
     pub from: Card,
@@ -120,7 +120,7 @@ pub struct Welcome {
     pub accepts: bool,
 }
 
-#[derive(Clone, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
 #[cbor(flat)]
 pub enum Standing {
     /// It has never run, and would found a cluster with these, in sorted order.
@@ -221,4 +221,59 @@ async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> Result<(u16, Bytes)> 
     );
     let version = stream.read_u16_le().await?;
     Ok((version, read_sealed(stream, MAX_RECORD_BYTES).await?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{disk::DiskId, folder::Identity};
+    use oncekv_golden::{Golden, samples::*};
+    use oncekv_node::Genesis;
+    use oncekv_types::Format;
+
+    fn card() -> Card {
+        let uptime = Duration::new(2, 3);
+        Card { info: node_info(), boot: BootId(1), uptime, release: release(), formats: FORMATS, accepted: true }
+    }
+
+    #[test]
+    fn the_greeting_and_the_identity_keep_their_bytes() {
+        let (mut golden, id) = (Golden::default(), ClusterId(1 << 100));
+        let charter = Charter { id, genesis: Genesis { founders: vec![(node_info(), BootId(4))] } };
+        golden.record(Hello { cluster: "c".into(), cluster_id: Some(id), from: card(), purpose: Purpose::Ask });
+        golden.variants([Purpose::Probe, Purpose::Ask, Purpose::Link { to: NodeId(5), lane: Lane::Log }]);
+        golden.record(Reply::Ok(Welcome { from: card(), standing: Some(Standing::Opening), accepts: true }));
+        golden.variants([
+            Standing::Fresh { founders: vec!["h:1".parse().unwrap()] },
+            Standing::Opening,
+            Standing::Running { charter: charter.clone(), members: vec![node_info()] },
+        ]);
+        golden.variants([
+            Refusal::OtherCluster("c".into()),
+            Refusal::OtherNode("n".into()),
+            Refusal::NameTaken(node_info()),
+            Refusal::NotReady,
+            Refusal::Release { node: "n".into(), reason: "r".into() },
+        ]);
+        let (cluster, name, disk) = ("c".into(), "n".into(), DiskId(1 << 101));
+        let identity = Identity { cluster, name, disk, charter: Some(charter), offered_bytes: 6, formats: FORMATS };
+        assert_eq!(identity.to_bytes(), [&[3], &format::encode(&identity)[..]].concat());
+        insta::assert_snapshot!(golden.record(identity).to_string());
+    }
+
+    #[test]
+    fn whichever_side_lacks_the_cluster_s_formats_is_named() {
+        let with = |oldest, newest| Card {
+            info: NodeInfo { name: "other".into(), ..node_info() },
+            release: Release { oldest_format: Format(oldest), newest_format: Format(newest), ..release() },
+            formats: Formats::default(),
+            ..card()
+        };
+        assert!(card().agree(&with(2, 3)).is_ok() && with(2, 2).agree(&with(3, 3)).is_ok());
+        for unfit in [with(2, 2), with(3, 4)] {
+            for refusal in [card().agree(&unfit), unfit.agree(&card())].map(Result::unwrap_err) {
+                assert!(refusal.ousts("other") && !refusal.ousts("n"), "{refusal}");
+            }
+        }
+    }
 }

@@ -1,0 +1,62 @@
+//! Pins the bytes of what a log holds. `oncekv_golden` has the rules.
+
+use oncekv_golden::{Golden, samples::*};
+use oncekv_replication::{Ballot, Command, Parked, Proposal, Put, WriteCommand};
+use oncekv_types::{Condition, Epoch, Form, Format, NodeId, Position, RangeId, ReplicaId};
+use oncekv_wire::{Incarnation, Incarnations};
+
+fn put(form: Form) -> Option<Put> {
+    Some(Put { fingerprint: FINGERPRINT, unix_ms: 1, attributes: attributes(), form })
+}
+
+#[test]
+fn commands() {
+    let (mut golden, generation) = (Golden::default(), 1);
+    let write =
+        |put, condition, idempotency_key| Command::Write(WriteCommand { key: key(), put, condition, idempotency_key });
+    golden.variants([
+        Command::Reconfigure { generation, members: vec![MEMBER] },
+        write(put(COMPRESSED), condition(), Some("i".into())),
+        write(put(Form::Plain), Condition::default(), None),
+        write(None, Condition::default(), None),
+        Command::Barrier,
+        Command::Split { generation, at: key(), right: RangeId(2), epochs: vec![(NodeId(3), Epoch(4))] },
+        Command::Intend { generation, right: descriptor() },
+        Command::Freeze { generation },
+        Command::Absorb { generation, frozen: POSITION },
+        Command::Abandon { generation },
+        Command::Age { generation, from: "r".into() },
+        Command::Check(span()),
+    ]);
+    golden.record(Proposal { command: Command::Barrier, id: UNIQUE });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_ballot() {
+    let (mut incarnations, incarnation) = (Incarnations::default(), Incarnation::first(Epoch(9)));
+    incarnations.learn(ReplicaId(8), incarnation);
+    let mut golden = Golden::default();
+    golden.record(Ballot {
+        replica: ReplicaId(1),
+        term: 2,
+        vote: 3,
+        floor: Position { term: 4, index: 5 },
+        proven: POSITION,
+        cleared: Epoch(6),
+        incarnations,
+        parked: Some(Parked { trustee: ReplicaId(7), incarnation, generation: 10, last: POSITION }),
+    });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn an_entry_with_a_later_field_or_command_is_refused() {
+    let known = Proposal { command: Command::Barrier, id: UNIQUE }.encode(Format(2));
+    assert!(Proposal::check(&known).is_ok());
+    let later_field = oncekv_types::format::encode(&(Command::Barrier, UNIQUE, 1));
+    let later_command = oncekv_types::format::encode(&([99], UNIQUE));
+    for (bytes, words) in [(later_field, "field from a later format"), (later_command, "unknown enum variant 99")] {
+        assert!(Proposal::check(&bytes).unwrap_err().to_string().contains(words));
+    }
+}

@@ -1,0 +1,5 @@
+//! Pins the bytes of every message, and of all the vocabulary that messages hold. `oncekv_golden` has the rules.
+
+mod messages;
+mod placement;
+mod requests;

@@ -1,0 +1,119 @@
+//! The messages themselves.
+
+use crate::{
+    placement::{report, update},
+    requests::{PAGE_SIZE, folders, item, route, value, write},
+};
+use oncekv_golden::{Golden, samples::*};
+use oncekv_types::{BootId, Epoch, Error, Outcome, Position, RangeId, ReplicaId, Request, Response, ScanEntry, Unique};
+use oncekv_wire::*;
+
+const OTHER_POSITION: Position = Position { term: 1, index: 2 };
+
+fn incarnations() -> Incarnations {
+    let mut incarnations = Incarnations::default();
+    incarnations.learn(ReplicaId(7), Incarnation::first(Epoch(8)));
+    incarnations
+}
+
+#[test]
+fn envelopes() {
+    let (mut golden, id) = (Golden::default(), UNIQUE);
+    let (boot, epoch) = (BootId(1), Epoch(2));
+    let vitals =
+        Vitals { boot, epoch, spare_bytes: 3, stalled: true, backlogged: false, stopping: true, leaving: false };
+    golden.variants([
+        Message::Ping { id },
+        Message::Pong { id, vitals },
+        Message::Group(GroupMessage {
+            range: RangeId(1),
+            from: ReplicaId(2),
+            to: ReplicaId(3),
+            term: 4,
+            descriptor: Some(descriptor().into()),
+            body: Body::Resign,
+            incarnations: incarnations(),
+        }),
+        Message::Call { id, op: Op::ReportNow },
+        Message::Return { id, result: Ok(Reply::Client(Response::Done)) },
+        Message::Return { id, result: Err(Refusal::Elsewhere(None)) },
+        Message::Route(route()),
+    ]);
+    golden.record(Vitals { backlogged: true, stopping: false, ..vitals }).variants(Lane::ALL);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn groups() {
+    use FollowerState::*;
+    let (mut golden, commit, last) = (Golden::default(), POSITION, OTHER_POSITION);
+    let entries = vec![Entry { term: 1, command: "c".into(), value: Some(value()), kept: true }];
+    let log = LogState { last, commit, generation_in_change: Some(3), asker_was: Incarnation::first(Epoch(4)) };
+    golden.variants([InDoubt, CatchingUp, Repairing, Sound]).variants([
+        Body::Append { after: last, commit: 3, entries },
+        Body::Appended { index: 3, rejected: Some(last) },
+        Body::Heartbeat { commit, trimmed: last },
+        Body::HeartbeatReply { state: Repairing, applied: 3, lacks: Some(4), commit },
+        Body::Vote { pre: true, handover: false, last, commit },
+        Body::Voted { pre: true, granted: false, commit },
+        Body::TakeOver,
+        Body::Resign,
+        Body::Inquire { round: UNIQUE },
+        Body::InquireReply { round: UNIQUE, log },
+        Body::Gone,
+        Body::Fenced,
+    ]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn calls() {
+    let (mut golden, range, generation, id) = (Golden::default(), RangeId(1), 2, UNIQUE);
+    golden.variants([
+        Op::Client(Request::Status),
+        Op::Write { callee: BootId(3), range, term: 4, version: id, write: write(), kept: true },
+        Op::Locate(key()),
+        Op::ReadState(range),
+        Op::Fetch(vec![(key(), id)]),
+        Op::OpenPart { part: id, span: span(), hold: true },
+        Op::ConfirmPart(id),
+        Op::ReadPart { part: id, from: key(), folders: folders(), size: PAGE_SIZE },
+        Op::KeepParts(vec![id]),
+        Op::CloseParts(vec![Unique::default()]),
+        Op::OpenSource { range, replica: ReplicaId(3), least_index: 4 },
+        Op::ListItems { source: id, from: key() },
+        Op::ListReceipts { source: id, from: "r".into() },
+        Op::Freeze { range, generation },
+        Op::Report(report()),
+        Op::ReportNow,
+        Op::Vouch { span: span(), generation },
+        Op::LaterRoutes(vec![(key(), generation)]),
+        Op::Describe,
+        Op::ListRemains(span()),
+    ]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn replies() {
+    let mut golden = Golden::default();
+    let (replica, commit) = (ReplicaId(1), Some(POSITION));
+    let state = RangeState { range: descriptor(), applied: POSITION, merge: Merge::None };
+    let receipt = Receipt { body: Some(FINGERPRINT), outcome: Outcome::Deleted, aged: true };
+    golden.variants([
+        Reply::Client(Response::Done),
+        Reply::ReadState(ReadState { replica, term: 2, generation: 3, commit, incarnations: incarnations() }),
+        Reply::Values(vec![Some(value()), None]),
+        Reply::Part(span()),
+        Reply::PartPage { entries: vec![ScanEntry::Folder(key())], next: Some(key()) },
+        Reply::Source(UNIQUE, state.into()),
+        Reply::Items { items: vec![(key(), item())], next: Some(key()) },
+        Reply::Receipts { receipts: vec![("r".into(), receipt)], next: Some("s".into()) },
+        Reply::Update(update()),
+        Reply::Routes(vec![route()]),
+        Reply::Report(report()),
+    ]);
+    golden.variants([Merge::None, Merge::Absorbing(descriptor()), Merge::Frozen(POSITION)]);
+    golden.variants([Refusal::Elsewhere(Some(route().into())), Refusal::Failed(Error::NoSpace)]);
+    insta::assert_snapshot!(golden);
+}

@@ -1,0 +1,148 @@
+//! Reports, orders and the status.
+
+use crate::requests::{TALLY, route};
+use oncekv_golden::{Golden, samples::*};
+use oncekv_types::*;
+
+const CURSOR: FeedCursor = FeedCursor { coordinator: UNIQUE, news: 1, backlog: 2 };
+
+pub fn metrics() -> NodeMetrics {
+    let requests = RecentRequests { window_ms: 1, by_latency: vec![2], failed: 3, out_of_space: 4 };
+    NodeMetrics {
+        ready: true,
+        backlogged: false,
+        replicas: 1,
+        replicas_recovering: 2,
+        leaders: 3,
+        elections_total: 4,
+        failovers_total: 5,
+        catch_up_bytes_total: 6,
+        open_scans: 7,
+        disk: DiskMetrics {
+            capacity_bytes: 1,
+            used_bytes: 2,
+            available_bytes: 3,
+            full: true,
+            stalled: false,
+            files: 4,
+            sorted_files: 5,
+            index_bytes: 6,
+            missing_values: 7,
+            damaged_values_total: 8,
+            saved_bytes_total: 9,
+            written_bytes_total: 10,
+            rewritten_bytes_total: 11,
+            scrubbed_bytes_total: 12,
+            freed_bytes_total: 13,
+            freed_pieces_total: 14,
+            batches_total: 15,
+            checkpoints_total: 16,
+        },
+        release: release(),
+        formats: FORMATS,
+        front_ends: FrontEndMetrics { requests, certificate_seconds_left: Some(-1) },
+    }
+}
+
+pub fn status() -> ClusterStatus {
+    let [name, host, zone, http_url] = ["n", "h", "z", "u"].map(String::from);
+    let node = NodeStatus {
+        name,
+        host,
+        zone,
+        http_url,
+        up: true,
+        silent_seconds: 1,
+        draining: false,
+        safe_to_stop: true,
+        replicas: 2,
+        leaders: 3,
+        live_bytes: 4,
+        used_bytes: 5,
+        metrics: metrics(),
+    };
+    ClusterStatus {
+        health: Health::Degraded,
+        complete: true,
+        ranges: 1,
+        ranges_at_risk: 2,
+        ranges_unavailable: 3,
+        ranges_moving: 4,
+        keys: 5,
+        live_bytes: 6,
+        repair_bytes: 7,
+        repair_seconds_left: Some(8),
+        nodes: vec![node],
+        ranges_refusing_puts: 9,
+        unavailable: vec![Outage {
+            of: Affected::Keys,
+            start: "a".into(),
+            end: Some("z".into()),
+            waits_for: vec!["n".into()],
+        }],
+        repair_starts_in_seconds: Some(10),
+        history: vec![RequestSample {
+            age_seconds: 1.0,
+            per_second: 2.0,
+            failed_per_second: 3.0,
+            median_seconds: Some(4.0),
+            p99_seconds: Some(5.0),
+        }],
+    }
+}
+
+pub fn report() -> Box<Report> {
+    let range = RangeReport {
+        route: route(),
+        tally: TALLY,
+        write_bytes_per_s: 1,
+        writes_per_s: 2,
+        reads_per_s: 3,
+        lagging: vec![NodeId(4)],
+        splittable: true,
+        merging: false,
+    };
+    Box::new(Report {
+        info: node_info(),
+        boot: BootId(1),
+        epoch: Epoch(2),
+        serial: 3,
+        base: Some((UNIQUE, 4)),
+        cursor: Some(CURSOR),
+        metrics: metrics(),
+        ranges: vec![range],
+        tallies: vec![(RangeId(5), TALLY)],
+        dropped: vec![RangeId(6)],
+    })
+}
+
+pub fn update() -> Box<Update> {
+    Box::new(Update {
+        routes: vec![route()],
+        nodes: vec![node_info()],
+        forgotten: vec![NodeId(1)],
+        orders: vec![Order::Lead { range: RangeId(2), to: NodeId(3) }],
+        hurry: true,
+        answers: UNIQUE,
+        accepted: false,
+        cursor: CURSOR,
+        formats: FORMATS,
+        more: true,
+        given_up: vec![NodeId(4)],
+    })
+}
+
+#[test]
+fn orders_and_verdicts() {
+    let (mut golden, range, generation) = (Golden::default(), RangeId(1), 2);
+    golden.variants([
+        Order::Move { range, generation, add: Some((NodeId(3), Epoch(4))), remove: Some(NodeId(5)) },
+        Order::Lead { range, to: NodeId(3) },
+        Order::Split { range, generation },
+        Order::Merge { range, generation, right: descriptor() },
+        Order::Halve { range, generation },
+    ]);
+    golden.variants([Health::Healthy, Health::Degraded, Health::Unavailable]);
+    golden.variants([Affected::ClusterRecords, Affected::Pieces, Affected::Keys]);
+    insta::assert_snapshot!(golden);
+}

@@ -1,0 +1,120 @@
+//! Items, ranges, and what clients ask and are told.
+
+use crate::placement;
+use oncekv_golden::{Golden, samples::*};
+use oncekv_types::*;
+
+pub const PAGE_SIZE: PageSize = PageSize { entries: 1, values: true, room_bytes: 2 };
+pub const TALLY: Tally = Tally { keys: 1, bytes: 2, stored_bytes: 3 };
+
+pub fn value() -> Value {
+    Value::new("v".into())
+}
+
+pub fn item() -> Item {
+    Item { version: UNIQUE, fingerprint: FINGERPRINT, modified_unix_ms: 1, attributes: attributes(), form: COMPRESSED }
+}
+
+pub fn route() -> Route {
+    Route { range: descriptor(), term: 1, leader: Some(NodeId(2)) }
+}
+
+pub fn folders() -> Option<Folders> {
+    Some(Folders { prefix_bytes: 1, delimiter: "/".into() })
+}
+
+pub fn write() -> Write {
+    let permit = Some(Permit { table: NameHash::of("t"), serial: 1, record: NameHash::of("r") });
+    Write { key: key(), change: Change::Delete, condition: condition(), idempotency_key: Some("i".into()), permit }
+}
+
+fn cursor() -> Cursor {
+    Cursor { node: NodeId(1), scan: UNIQUE, next: key() }
+}
+
+fn table() -> Box<TableCopy> {
+    let records = [NameHash::of("r")].into();
+    Box::new(TableCopy { table: NameHash::of("t"), serial: 1, version: Some(UNIQUE), records, bytes: "b".into() })
+}
+
+#[test]
+fn items_and_ranges() {
+    let mut golden = Golden::default();
+    let base = Base { blob: Blob { version: UNIQUE, fingerprint: value().fingerprint() }, expanded_bytes: Some(1) };
+    golden.variants([Form::Plain, COMPRESSED, Form::Delta { stored: FINGERPRINT, base, spent_bytes: 2 }]);
+    golden.record(item()).record(Item { form: Form::Plain, ..item() }).record(value()).record(route());
+    golden.variants([
+        Role::Voter,
+        Role::Learner { replaces: Some(NodeId(1)) },
+        Role::Incoming,
+        Role::Outgoing,
+        Role::Retired,
+        Role::Suspended,
+    ]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn requests() {
+    let (mut golden, node) = (Golden::default(), NodeId(3));
+    golden.variants([Versions::Any, Versions::OneOf(vec![UNIQUE])]);
+    golden.variants([
+        Change::Put { value: value(), attributes: attributes(), modified_unix_ms: Some(1) },
+        Change::Delete,
+    ]);
+    golden.variants([
+        Request::Write(write()),
+        Request::Get { key: key(), value: true },
+        Request::Scan { scan: Scan { span: span(), folders: folders() }, page: PAGE_SIZE },
+        Request::NextPage { cursor: cursor(), page: PAGE_SIZE },
+        Request::CloseScan(cursor()),
+        Request::Status,
+        Request::Routes(span()),
+        Request::Metrics,
+        Request::StartCheck(span()),
+        Request::PollCheck { node, check: UNIQUE },
+        Request::Replicas { node },
+        Request::ForceRange { node, range: descriptor() },
+        Request::GetWithin { key: key(), room_bytes: 1 },
+        Request::RequireFormat(Format(3)),
+        Request::ShareTable(table()),
+        Request::Table { node, table: NameHash::of("t"), own: Some(1) },
+    ]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn answers() {
+    let mut golden = Golden::default();
+    golden.variants([
+        Outcome::Stored { version: UNIQUE, modified_unix_ms: 1 },
+        Outcome::Deleted,
+        Outcome::ConditionFailed { current: Some(UNIQUE) },
+        Outcome::IdempotencyMismatch,
+    ]);
+    golden.variants([ScanEntry::Item { key: key(), item: item(), value: Some(value()) }, ScanEntry::Folder(key())]);
+    golden.variants([
+        Response::Done,
+        Response::Written(Outcome::Deleted),
+        Response::Found { item: item(), value: Some(value()) },
+        Response::Absent,
+        Response::Page(Page { entries: vec![ScanEntry::Folder(key())], cursor: Some(cursor()) }),
+        Response::Status(placement::status().into()),
+        Response::Routes { routes: vec![route()], nodes: vec![node_info()] },
+        Response::Metrics(placement::metrics().into()),
+        Response::CheckStarted { check: UNIQUE, range: descriptor() },
+        Response::Check(CheckProgress { finished: true, read: TALLY, digest: 4, damaged: 5 }),
+        Response::Replicas(vec![ReplicaState { range: descriptor(), last: POSITION, whole: true, tally: TALLY }]),
+        Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()) }),
+    ]);
+    golden.variants([
+        Error::Overloaded,
+        Error::Unavailable,
+        Error::OutcomeUnknown,
+        Error::NoSpace,
+        Error::ScanGone,
+        Error::Unreadable,
+        Error::Revoked,
+    ]);
+    insta::assert_snapshot!(golden);
+}
