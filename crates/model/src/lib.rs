@@ -1,0 +1,87 @@
+//! Checks, in every order of events within some bounds, the rules that `oncekv-replication` adds to Raft: doubt, the
+//! fence, suspension and parking. It is a second, much smaller statement of those rules, and shares no code with them.
+//!
+//! One range has replicas 0, 1 and 2, and perhaps 3. A *disk* is anything that can act as a replica. The one fault is
+//! a fork: a second disk of a replica appears, empty or copied, and both may then act at any time or never again. That
+//! covers a lost disk, an old image, a disk that returns, and two processes under one name. Only one replica forks,
+//! as the fault model says, but any may reboot.
+//!
+//! Left out: pre-votes and timing, which only delay; splits, merges and snapshots; damaged entries.
+
+mod disk;
+mod members;
+mod world;
+
+pub use members::Changes;
+use stateright::{Checker, HasDiscoveries, Model};
+use std::collections::BTreeSet;
+pub use world::{PROMISES, sometimes};
+
+/// How much may happen in one history.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Bounds {
+    #[arg(long, value_enum, default_value_t)]
+    pub changes: Changes,
+    /// How many steps of those changes may be proposed
+    #[arg(long, default_value_t = 4)]
+    pub steps: u8,
+    /// How many terms may follow the first
+    #[arg(long, default_value_t = 1)]
+    pub elections: u8,
+    /// Besides the entry that each new leader appends
+    #[arg(long, default_value_t = 1)]
+    pub writes: u8,
+    #[arg(long, default_value_t = 1)]
+    pub forks: u8,
+    #[arg(long, default_value_t = 0)]
+    pub reboots: u8,
+    /// Clean stops in which a replica parks
+    #[arg(long, default_value_t = 0)]
+    pub parkings: u8,
+    /// Messages that arrive at any later time, and at any disk of their receiver
+    #[arg(long, default_value_t = 0)]
+    pub late: u8,
+    /// Only this replica forks or parks [default: any]
+    #[arg(long)]
+    pub replica: Option<usize>,
+    /// Breaks a rule, to show that the model can tell
+    #[arg(long, value_enum)]
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Flaw {
+    /// A replica in doubt takes no new incarnation
+    NoFence,
+    /// It never waits for a non-voter
+    IgnoreNonVoters,
+    /// A voter is suspended without a joint configuration
+    SuspendInOneStep,
+    /// A trustee vouches for a parked disk more than once
+    VouchAgain,
+    /// A trustee vouches though the members are changing
+    VouchDuringChange,
+}
+
+pub struct Verdict {
+    pub states: usize,
+    /// A promise that can be broken, and the events that break it.
+    pub counterexample: Option<(&'static str, Vec<String>)>,
+    /// Those of [`sometimes`] that some history reaches.
+    pub reached: BTreeSet<&'static str>,
+}
+
+impl Bounds {
+    pub fn check(self, threads: usize) -> Verdict {
+        let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let found = checker.discoveries();
+        let tell =
+            |name| Some((name, found.get(name)?.clone().into_actions().iter().map(|it| format!("{it:?}")).collect()));
+        let counterexample = PROMISES.into_iter().find_map(tell);
+        Verdict {
+            states: checker.unique_state_count(),
+            counterexample,
+            reached: found.into_keys().filter(|name| !PROMISES.contains(name)).collect(),
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! All the disks, what may happen to them next, and what must always hold.
+
+use crate::{
+    Bounds, Flaw,
+    disk::{Disk, Entry, Feat, Log, Message, Role},
+    members::{self, Members, REPLICAS, each, only},
+};
+use stateright::{Model, Property};
+
+pub const PROMISES: [&str; 2] = ["no committed entry is lost", "no read is stale"];
+
+/// What the bounds should leave room for, or the promises would hold for lack of a test.
+pub mod sometimes {
+    pub const FENCED: &str = "a predecessor is fenced";
+    pub const WITHOUT_NON_VOTER: &str = "doubt ends without a non-voter";
+    pub const BY_TRUSTEE: &str = "doubt ends on a trustee's word";
+    pub const LAST_CHANGE: &str = "the last change of members commits";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    /// Each replica's first disk, and then the forks.
+    disks: Vec<Disk>,
+    /// The longest log that any disk has known to be committed.
+    committed: Log,
+    late: Vec<Message>,
+    /// How many of each have happened.
+    writes: u8,
+    forks: u8,
+    reboots: u8,
+    parkings: u8,
+    delayed: u8,
+    epochs: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Answered,
+    ReplyLost,
+    ReplyLate,
+    RequestLate,
+}
+
+/// The numbers are those of disks. Below the number of replicas, they are the replica's too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Exchange { from: usize, to: usize, fate: Fate },
+    Deliver { message: usize, to: usize },
+    Stand(usize),
+    Write(usize),
+    Change(usize),
+    Fork { of: usize, empty: bool },
+    Reboot(usize),
+    Park { disk: usize, trustee: usize },
+}
+
+impl Bounds {
+    pub(crate) fn generations(&self) -> &'static [Members] {
+        if self.flaw == Some(Flaw::SuspendInOneStep) { members::WITHOUT_JOINT } else { self.changes.generations() }
+    }
+}
+
+impl World {
+    fn reboot(&mut self, disk: usize, bounds: &Bounds) {
+        self.epochs += 1;
+        self.disks[disk].reboot(self.epochs, bounds);
+    }
+
+    fn exchange(&mut self, from: usize, to: usize, fate: Fate, bounds: &Bounds) -> Option<()> {
+        let request =
+            self.disks[from].request(self.disks[to].replica, bounds).filter(|_| self.disks[to].role != Role::Ended)?;
+        self.delayed += u8::from(matches!(fate, Fate::ReplyLate | Fate::RequestLate));
+        match fate {
+            Fate::RequestLate => self.late.push(request),
+            Fate::ReplyLost => _ = self.disks[to].receive(&request, bounds),
+            Fate::ReplyLate => self.late.push(self.disks[to].receive(&request, bounds)?),
+            Fate::Answered => {
+                let reply = self.disks[to].receive(&request, bounds)?;
+                self.disks[from].receive(&reply, bounds);
+            }
+        }
+        Some(())
+    }
+
+    fn is_consistent(&self) -> bool {
+        self.disks.iter().all(|disk| self.committed.starts_with(&disk.log[..disk.commit]))
+    }
+
+    /// Whether some leader that is behind could find a majority to confirm a read now.
+    fn allows_stale_read(&self, bounds: &Bounds) -> bool {
+        let is_behind = |disk: &&Disk| disk.has_current_commit() && disk.commit < self.committed.len();
+        self.disks.iter().filter(is_behind).any(|leader| {
+            (0..1_u32 << self.disks.len()).any(|chosen| {
+                let asked = self.disks.iter().enumerate().filter(|(at, _)| chosen & (1 << at) != 0);
+                let asked = asked.map(|(_, disk)| disk).filter(|disk| disk.takes_part()).chain([leader]);
+                let is_valid = |disk: &Disk| {
+                    let own = disk.incarnations[disk.replica];
+                    asked.clone().all(|other| own.join(other.incarnations[disk.replica]) == own)
+                };
+                let agreeing = asked.clone().filter(|disk| is_valid(disk) && disk.term <= leader.term);
+                let agreeing = agreeing.fold(0, |set, disk| set | only(disk.replica));
+                is_valid(leader) && leader.members(bounds).has_quorum(agreeing)
+            })
+        })
+    }
+
+    fn shows(&self, feat: Feat) -> bool {
+        self.disks.iter().any(|disk| disk.feat == Some(feat))
+    }
+}
+
+impl Model for Bounds {
+    type State = World;
+    type Action = Event;
+
+    fn init_states(&self) -> Vec<World> {
+        let (first, ever) = (self.generations()[0].all, self.generations().iter().fold(0, |ever, it| ever | it.all));
+        let disks = each(ever).map(|replica| Disk::new(replica, if first & only(replica) != 0 { first } else { 0 }));
+        let (committed, late, [writes, forks, reboots, parkings, delayed]) = Default::default();
+        vec![World { disks: disks.collect(), committed, late, writes, forks, reboots, parkings, delayed, epochs: 1 }]
+    }
+
+    fn actions(&self, world: &World, events: &mut Vec<Event>) {
+        let victim = world.disks.last().map(|disk| disk.replica).filter(|_| world.forks > 0);
+        let fates = [Fate::Answered, Fate::ReplyLost, Fate::ReplyLate, Fate::RequestLate];
+        let fates = &fates[..if world.delayed < self.late { 4 } else { 2 }];
+        for (at, disk) in world.disks.iter().enumerate() {
+            for (to, other) in world.disks.iter().enumerate() {
+                if disk.request(other.replica, self).is_some() {
+                    events.extend(fates.iter().map(|&fate| Event::Exchange { from: at, to, fate }));
+                }
+            }
+            let arriving = (0..world.late.len()).filter(|&message| world.late[message].to == disk.replica);
+            events.extend(arriving.map(|message| Event::Deliver { message, to: at }));
+            events.extend(disk.may_stand(self).then_some(Event::Stand(at)));
+            events.extend((disk.is_leader() && world.writes < self.writes).then_some(Event::Write(at)));
+            events.extend(disk.may_change(self).then_some(Event::Change(at)));
+            events.extend((world.reboots < self.reboots || disk.is_stopping()).then_some(Event::Reboot(at)));
+            if self.replica.is_some_and(|chosen| chosen != disk.replica) {
+                continue;
+            }
+            if world.forks < self.forks && victim.is_none_or(|victim| victim == disk.replica) {
+                events.extend([false, true].map(|empty| Event::Fork { of: at, empty }));
+            }
+            let trustees = (0..REPLICAS).filter(|&it| world.parkings < self.parkings && disk.may_park(it, self));
+            events.extend(trustees.map(|trustee| Event::Park { disk: at, trustee }));
+        }
+    }
+
+    fn next_state(&self, before: &World, event: Event) -> Option<World> {
+        let mut world = before.clone();
+        world.disks.iter_mut().for_each(|disk| disk.feat = None);
+        match event {
+            Event::Exchange { from, to, fate } => world.exchange(from, to, fate, self)?,
+            Event::Deliver { message, to } => {
+                let message = world.late.remove(message);
+                // The reply to a late request is late too.
+                world.late.extend(world.disks[to].receive(&message, self));
+            }
+            Event::Stand(disk) => world.disks[disk].stand(),
+            Event::Write(at) | Event::Change(at) => {
+                world.writes += u8::from(event == Event::Write(at));
+                let entry = if event == Event::Write(at) { Entry::Write(world.writes) } else { Entry::Change };
+                let leader = &mut world.disks[at];
+                leader.log.push((leader.term, entry));
+            }
+            Event::Fork { of, empty } => {
+                world.forks += 1;
+                world.disks.push(if empty { world.disks[of].emptied() } else { world.disks[of].clone() });
+                world.reboot(world.disks.len() - 1, self);
+            }
+            Event::Reboot(disk) => {
+                world.reboots += u8::from(!world.disks[disk].is_stopping());
+                world.reboot(disk, self);
+            }
+            Event::Park { disk, trustee } => {
+                world.parkings += 1;
+                world.disks[disk].park(trustee, self);
+            }
+        }
+        let furthest = world.disks.iter().max_by_key(|disk| disk.commit).expect("there are disks");
+        if furthest.log[..furthest.commit].starts_with(&world.committed) {
+            world.committed = furthest.log[..furthest.commit].to_vec();
+        }
+        let may_return = world.reboots < self.reboots || world.forks < self.forks;
+        world.disks.iter_mut().for_each(|disk| disk.tidy(may_return));
+        Some(world)
+    }
+
+    /// Two disks in doubt can outbid each other for ever.
+    fn within_boundary(&self, world: &World) -> bool {
+        let most = 1 + (2 * self.forks).saturating_sub(1) + self.reboots + 2 * self.parkings;
+        world.disks.iter().all(|disk| disk.incarnations[disk.replica].number <= most)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(PROMISES[0], |_, world: &World| world.is_consistent()),
+            Property::always(PROMISES[1], |bounds, world: &World| !world.allows_stale_read(bounds)),
+            Property::sometimes(sometimes::FENCED, |_, world: &World| {
+                world.disks.iter().any(|disk| disk.role == Role::Ended)
+            }),
+            Property::sometimes(sometimes::BY_TRUSTEE, |_, world: &World| world.shows(Feat::ClearedByTrustee)),
+            Property::sometimes(sometimes::WITHOUT_NON_VOTER, |_, world: &World| {
+                world.shows(Feat::ClearedWithoutNonVoter)
+            }),
+            Property::sometimes(sometimes::LAST_CHANGE, |bounds: &Self, world: &World| {
+                let last = bounds.steps.min(bounds.generations().len() as u8 - 1);
+                last > 0 && world.disks.iter().any(|disk| disk.generation() == last)
+            }),
+        ]
+    }
+}
