@@ -1,0 +1,50 @@
+//! The protocol, as transcripts. In each `.txt` file here a line that starts with `>` is a command, one that starts
+//! with `#` is a comment, and the others are what follows from the command. `UPDATE_EXPECT=1` writes those anew; read
+//! the difference.
+//!
+//! A transcript begins with n1 leading n2 and n3 in term 2. Messages arrive at once, and disks sync at once.
+//!
+//! | Command | Effect |
+//! |---|---|
+//! | `put N`, `read N`, `stand N`, `park N`, `hand-over N M`, `move N ADD REMOVE` | Asks that of the node |
+//! | `tick COUNT` | Tenths of a second pass |
+//! | `cut N`, `heal` | Cuts a node off; ends all cuts |
+//! | `stall N`, `sync N` | Its disk stops syncing; goes on |
+//! | `kill N`, `start N`, `reboot N` | `reboot` starts it without its witness |
+//! | `save N` | Keeps an image of its disk |
+//! | `wipe N`, `roll-back N`, `put-back N` | Starts it empty; on that image; on that image with the witness of that time |
+//! | `status` | Shows each replica |
+//! | `quietly COMMAND` | Leaves out the messages |
+
+mod cluster;
+mod node;
+mod show;
+
+use cluster::Cluster;
+use std::{fs, path::Path};
+
+fn replay(name: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/protocol").join(name).with_extension("txt");
+    let (mut cluster, mut transcript) = (Cluster::new(), String::new());
+    for line in fs::read_to_string(&path).unwrap().lines() {
+        if line.is_empty() || line.starts_with(['#', '>']) {
+            transcript += &format!("{line}\n");
+        }
+        if let Some(command) = line.strip_prefix('>') {
+            let words: Vec<_> = command.split_whitespace().collect();
+            transcript.extend(cluster.run(&words).iter().map(|line| format!("  {line}\n")));
+        }
+    }
+    expect_test::expect_file![path].assert_eq(&transcript);
+}
+
+macro_rules! transcripts {
+    ($($name:ident),* $(,)?) => {$(
+        #[test]
+        fn $name() {
+            replay(stringify!($name));
+        }
+    )*};
+}
+
+transcripts![sync_before_send, failover, cut_off_leader, hand_over, move_replica, old_disk, fence, suspension, parking];
