@@ -22,6 +22,8 @@ scenarios! {
     a_replaced_disk_makes_no_majority: ReplacedDisk,
     a_hung_node_gives_way_to_its_successor: HungNode,
     an_empty_node_frees_one_that_rebooted_beside_a_dead_one: RebootBesideDead,
+    a_clean_reboot_waits_for_no_dead_node: CleanReboot,
+    disks_that_were_given_up_serve_nothing_stale: GivenUp,
     a_lagging_node_gets_only_the_difference: CatchUp,
     a_dead_node_is_replaced_and_returns_harmless: LostNode,
     damage_is_found_and_repaired: Damage,

@@ -90,9 +90,7 @@ impl Client {
 
     /// Runs `oncekv verify` once.
     pub fn verify(&self, binary: &Path) -> Result<String> {
-        let mut command = Command::new(binary);
-        self.access.grant(&mut command);
-        let output = command.args(["verify", "--endpoint", &self.endpoint().http]).output()?;
+        let output = self.command(binary, &["verify"]).output()?;
         let told = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim().to_string();
         // Damage is repaired and may be asked about again. Replicas that differ are never acceptable.
         if told.contains("DISAGREE") {
@@ -100,6 +98,14 @@ impl Client {
         }
         ensure!(output.status.success(), "verify failed: {told}");
         Ok(told)
+    }
+
+    /// An `oncekv` command for this client's node.
+    pub fn command(&self, binary: &Path, arguments: &[&str]) -> Command {
+        let mut command = Command::new(binary);
+        self.access.grant(&mut command);
+        command.args(arguments).args(["--endpoint", &self.endpoint().http]);
+        command
     }
 }
 

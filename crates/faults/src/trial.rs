@@ -7,7 +7,7 @@ use crate::{
     eventually, output_of,
     record::Record,
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use oncekv_types::ClusterStatus;
 use rand::{SeedableRng, rngs::SmallRng};
 use std::{fmt::Display, path::PathBuf, process::Command, sync::Arc, thread, time::Duration};
@@ -120,6 +120,19 @@ impl Trial {
         let mut command = Command::new(&self.binary);
         self.client.access.grant(&mut command);
         output_of(command.args([name, "--endpoint", &self.client.endpoint().http]))
+    }
+
+    /// Previews `oncekv recover` at the first node, and carries it out.
+    pub fn recover(&mut self) -> Result<()> {
+        let (binary, client) = (self.binary.clone(), self.client.at(0));
+        let recover = |arguments: &[&str]| {
+            let arguments = [&["recover", "--json", "--timeout", "1s"], arguments].concat();
+            let output = client.command(&binary, &arguments).output()?;
+            ensure!(output.status.success(), "recover failed: {}", String::from_utf8_lossy(&output.stderr));
+            Ok(serde_json::from_slice::<serde_json::Value>(&output.stdout)?)
+        };
+        let preview = recover(&[])?;
+        recover(&["--accept-data-loss", preview["code"].as_str().context("there is nothing to recover")?]).map(drop)
     }
 
     /// The node that leads the most ranges.

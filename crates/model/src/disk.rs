@@ -40,7 +40,7 @@ impl Incarnation {
 pub struct Reply {
     term: u8,
     last: Position,
-    generation_in_change: Option<u8>,
+    changing: Set,
     asker_was: Incarnation,
 }
 
@@ -48,7 +48,6 @@ pub struct Reply {
 pub struct Parked {
     trustee: usize,
     incarnation: Incarnation,
-    generation: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -221,14 +220,16 @@ impl Disk {
 
     pub fn may_park(&self, trustee: usize, bounds: &Bounds) -> bool {
         let members = self.members(bounds);
-        let three = members.old == members.new && members.voters().count_ones() == 3;
-        self.takes_part() && three && trustee != self.replica && members.votes(self.replica) && members.votes(trustee)
+        self.takes_part()
+            && trustee != self.replica
+            && members.votes(self.replica)
+            && members.may_vouch(self.replica, trustee)
     }
 
     pub fn park(&mut self, trustee: usize, bounds: &Bounds) {
         self.doubt(None, bounds);
         let (incarnation, generation) = (self.incarnations[self.replica], self.generation());
-        let parked = Some(Parked { trustee, incarnation, generation });
+        let parked = Some(Parked { trustee, incarnation });
         self.role = Role::InDoubt { generation, replies: Default::default(), parked, stopping: true };
     }
 
@@ -340,32 +341,30 @@ impl Disk {
 
     fn reply(&self, asker: usize, bounds: &Bounds) -> Reply {
         let votes = bounds.generations()[self.generation() as usize].votes(self.replica);
+        let unapplied = &bounds.generations()[self.generation() as usize + 1..changes(&self.log) as usize + 1];
         Reply {
             term: self.term,
             last: if votes { self.last() } else { self.position(self.commit) },
-            generation_in_change: (changes(&self.log) > self.generation()).then(|| changes(&self.log) - 1),
+            changing: unapplied.iter().fold(0, |set, members| set | (members.old ^ members.new)),
             asker_was: self.previous[asker],
         }
     }
 
     fn hear(&mut self, from: usize, reply: Reply, bounds: &Bounds) {
         let (me, members) = (self.replica, self.members(bounds));
-        let Role::InDoubt { generation, replies, parked, stopping } = &mut self.role else { return };
+        let Role::InDoubt { replies, parked, stopping, .. } = &mut self.role else { return };
         replies[from] = Some(reply);
-        let (generation, replies, parked) = (*generation, *replies, *parked);
-        let is_changing = |reply: &Reply| reply.generation_in_change >= Some(generation);
+        let (replies, parked) = (*replies, *parked);
+        let changing = replies.iter().flatten().fold(0, |set, reply| set | reply.changing);
         let unheard = those(|replica| replica != me && replies[replica].is_none()) & members.all;
-        let may_have_promoted = replies.iter().flatten().any(is_changing) && bounds.flaw != Some(Flaw::IgnoreNonVoters);
-        let vouches = |parked: Parked| {
-            replies[parked.trustee].is_some_and(|reply| {
-                (reply.asker_was == parked.incarnation || bounds.flaw == Some(Flaw::VouchAgain))
-                    && (generation == parked.generation && !is_changing(&reply)
-                        || bounds.flaw == Some(Flaw::VouchDuringChange))
-            })
+        let vouches = |Parked { trustee, incarnation }| {
+            let stays = members.may_vouch(me, trustee) && changing & only(trustee) == 0;
+            replies[trustee].is_some_and(|it| it.asker_was == incarnation || bounds.flaw == Some(Flaw::VouchAgain))
+                && (stays || bounds.flaw == Some(Flaw::VouchThoughLeaving))
         };
         if *stopping {
             return;
-        } else if unheard & members.voters() == 0 && (unheard == 0 || !may_have_promoted) {
+        } else if unheard & (members.voters() | changing) == 0 {
             self.floor = replies.iter().flatten().map(|reply| reply.last).max().expect("it has just heard one");
             self.feat = (unheard != 0).then_some(Feat::ClearedWithoutNonVoter);
         } else if parked.is_some_and(vouches) {

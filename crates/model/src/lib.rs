@@ -53,14 +53,12 @@ pub struct Bounds {
 pub enum Flaw {
     /// A replica in doubt takes no new incarnation
     NoFence,
-    /// It never waits for a non-voter
-    IgnoreNonVoters,
     /// A voter is suspended without a joint configuration
     SuspendInOneStep,
     /// A trustee vouches for a parked disk more than once
     VouchAgain,
-    /// A trustee vouches though the members are changing
-    VouchDuringChange,
+    /// A trustee vouches though it is losing its vote
+    VouchThoughLeaving,
 }
 
 pub struct Verdict {

@@ -75,6 +75,10 @@ impl Members {
         self.voters() & only(replica) != 0
     }
 
+    pub fn may_vouch(self, parked: usize, trustee: usize) -> bool {
+        self.new & only(trustee) != 0 && !self.has_quorum(!only(parked) & !only(trustee))
+    }
+
     pub fn has_quorum(self, set: Set) -> bool {
         [self.old, self.new].into_iter().all(|half| (half & set).count_ones() * 2 > half.count_ones())
     }

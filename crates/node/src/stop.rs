@@ -7,14 +7,14 @@ use crate::{
     replicas::{Replicas, steer},
 };
 use oncekv_types::Moment;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 const STOP_WITHIN: Duration = Duration::from_secs(5);
-/// The last part of that time, kept for the replicas to park in.
-const PARK_WITHIN: Duration = Duration::from_secs(1);
+/// Replicas park once the peers have heard of the stop, and while there is still time.
+const PARKING: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(4);
 
 pub struct Stop {
-    deadline: Moment,
+    began: Moment,
     has_parked: bool,
     last_checkpoint: Option<u64>,
 }
@@ -22,19 +22,21 @@ pub struct Stop {
 impl Stop {
     pub fn begin(env: &mut Env) -> Self {
         env.peers.begin_stop();
-        Self { deadline: env.now.moment + STOP_WITHIN, has_parked: false, last_checkpoint: None }
+        Self { began: env.now.moment, has_parked: false, last_checkpoint: None }
     }
 
     /// Call each tick.
     pub fn is_finished(&mut self, replicas: &mut Replicas, env: &mut Env, has_requests: bool) -> bool {
         let leading = replicas.iter().any(|it| it.group().is_leader() && steer::successor(it, env).is_some());
         let is_idle = !leading && env.peers.leave() && !has_requests;
-        if !self.has_parked && (is_idle || env.now.moment + PARK_WITHIN >= self.deadline) {
-            self.has_parked = true;
-            steer::park(replicas, env);
-        }
-        let checkpointed = is_idle
+        let elapsed = env.now.moment - self.began;
+        let is_time = elapsed >= PARKING.start && (is_idle || elapsed >= PARKING.end);
+        let is_parking = steer::park(replicas, env, is_time);
+        // From now on requests for those ranges can only wait.
+        self.has_parked |= is_time && is_parking;
+        let checkpointed = (is_idle || self.has_parked)
+            && !is_parking
             && *self.last_checkpoint.get_or_insert_with(|| env.store.request_checkpoint()) <= env.store.checkpointed();
-        (checkpointed && !replicas.iter().any(|it| it.group().is_parking())) || env.now.moment >= self.deadline
+        checkpointed || elapsed >= STOP_WITHIN
     }
 }

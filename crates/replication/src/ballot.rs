@@ -36,9 +36,7 @@ pub struct Parked {
     /// Taken as the replica stopped, and never used to act.
     #[n(1)]
     pub incarnation: Incarnation,
-    /// The descriptor's generation, and the end of the log, at that time.
+    /// The end of the log at that time.
     #[n(2)]
-    pub generation: u64,
-    #[n(3)]
     pub last: Position,
 }

@@ -1,9 +1,9 @@
 //! One round of asking the other members what this replica may have forgotten, and the rule for whom to wait for.
 //!
 //! Whatever a replica once did took effect only along with a majority, so another voter knows of it. It therefore
-//! waits for every other voter of the latest descriptor that anyone has shown it. It waits for the non-voters too if
-//! one of them may have been promoted already: if a voter's log holds a change of members that is not applied, or if
-//! this replica could have made such a change alone.
+//! waits for every other voter of the latest descriptor that anyone has shown it. It waits for a non-voter only if
+//! that may have been promoted already: if someone's log holds an entry to that end, or if this replica could have
+//! committed one alone.
 
 use crate::{Parked, Surroundings, consensus::Consensus};
 use oncekv_types::{Descriptor, Member, ReplicaId, Unique};
@@ -72,26 +72,25 @@ impl Inquiry {
         self.range.members.iter().copied().filter(|member| member.replica != self.me && !self.has_heard(member.replica))
     }
 
-    fn is_changing(&self, log: &LogState) -> bool {
-        log.generation_in_change >= Some(self.range.generation)
+    fn is_changing(&self, replica: ReplicaId) -> bool {
+        self.replies().any(|(_, log)| log.changing.contains(&replica))
     }
 
     /// The round is over once there are none.
     pub fn awaited(&self) -> Vec<Member> {
         let is_me = |node| self.range.member(node).is_some_and(|member| member.replica == self.me);
-        let may_have_promoted = self.range.has_quorum(is_me) || self.replies().any(|(_, log)| self.is_changing(log));
         // A non-voter that has dropped its replica was removed, and never promoted. If a voter has, the descriptor is
         // out of date, and a later one will come.
-        let matters =
-            |member: &Member| member.role.votes() || (may_have_promoted && !self.gone.contains(&member.replica));
-        self.unheard().filter(matters).collect()
+        let may_be_promoted =
+            |replica| (self.range.has_quorum(is_me) || self.is_changing(replica)) && !self.gone.contains(&replica);
+        self.unheard().filter(|member| member.role.votes() || may_be_promoted(member.replica)).collect()
     }
 
-    /// Whether the trustee has said that nobody has acted as this replica since it parked. Anyone who had would have
-    /// asked the trustee, unless the members had changed, and that too would have needed the trustee.
+    /// Whether the trustee has said that nobody has acted as this replica since it parked.
     pub fn is_vouched_for(&self, parked: &Parked) -> bool {
-        let vouches = |(_, log): &(u64, LogState)| log.asker_was == parked.incarnation && !self.is_changing(log);
-        self.range.generation == parked.generation && self.replies.get(&parked.trustee).is_some_and(vouches)
+        self.replies.get(&parked.trustee).is_some_and(|(_, log)| log.asker_was == parked.incarnation)
+            && may_vouch(&self.range, self.me, parked.trustee)
+            && !self.is_changing(parked.trustee)
     }
 
     /// Asks those that have not replied, if it is time to.
@@ -104,4 +103,11 @@ impl Inquiry {
             }
         }
     }
+}
+
+/// Anyone else who acts as the parked replica must first ask the trustee, as long as that is a voter. And it can't stop
+/// being one unawares, as long as nothing commits without it or the parked replica.
+pub fn may_vouch(range: &Descriptor, parked: ReplicaId, trustee: ReplicaId) -> bool {
+    let is_third = |node| range.member(node).is_some_and(|it| it.replica != parked && it.replica != trustee);
+    range.members.iter().any(|it| it.replica == trustee && it.role.stays()) && !range.has_quorum(is_third)
 }

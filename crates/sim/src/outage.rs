@@ -1,6 +1,7 @@
 //! Random runs in which one node at a time is lost, and stays lost until the others have shown that they serve.
 //!
 //! Runs that end all faults before they ask for progress can't see a range that waits for one particular node.
+//! Meanwhile a second node may reboot, cleanly or once the first has been suspended, and must serve again too.
 
 use crate::{Cluster, Cut, Load, secs};
 use std::time::Duration;
@@ -19,7 +20,8 @@ impl Cluster {
             self.sleep(calm);
             let lost = self.lurk(secs(2));
             self.meddling_until = self.now;
-            match self.dice.within(0..5) {
+            let how = self.dice.within(0..5);
+            match how {
                 0 => self.kill(lost),
                 1 => self.cut_power(lost),
                 2 => self.isolate(lost, Cut::Hold),
@@ -27,9 +29,28 @@ impl Cluster {
                 _ => self.machines[lost].stalled_until = self.now + secs(3600),
             }
             self.require_service(lost);
+            // A node whose disk has stalled still answers pings.
+            if how < 4 && self.dice.chance(60) {
+                self.reboot_beside(lost);
+                self.require_service(lost);
+            }
             self.set_load(None);
             self.end_faults();
         }
+    }
+
+    fn reboot_beside(&mut self, lost: usize) {
+        let node = self.dice.pick_any(self.nodes().filter(|&node| node != lost)).expect("there are three or more");
+        if self.shape.settings.suspend_after < SERVE_WITHIN {
+            self.coverage.hit("outage: a power cut beside a suspended node");
+            self.sleep(self.shape.settings.suspend_after + SERVE_WITHIN / 2);
+        } else {
+            self.coverage.hit("outage: a clean reboot beside a lost node");
+            self.stop(node);
+            self.run_until(SERVE_WITHIN, |cluster| !cluster.machines[node].is_up());
+        }
+        self.cut_power(node);
+        self.start(node);
     }
 
     /// Deletes stand in for writes, as a disk may be full.

@@ -5,8 +5,8 @@
 use bytes::Bytes;
 use oncekv_sim::{Cluster, Load, Shape, secs};
 use oncekv_storage::log::Batch;
-use oncekv_types::checksum;
-use oncekv_wire::{MAX_VALUES_BYTES, Partial, WireError};
+use oncekv_types::{checksum, format};
+use oncekv_wire::{MAX_VALUES_BYTES, Message, Partial, WireError};
 use proptest::{
     prelude::*,
     sample::Index,
@@ -84,10 +84,23 @@ proptest! {
     #![proptest_config(config())]
 
     #[test]
-    fn a_message_survives_decoding_and_a_later_release_s_extra_fields(which: Index, extra: Vec<u8>) {
+    fn a_field_that_a_later_release_adds_to_a_message_is_skipped(which: Index, field: (u64, Vec<String>)) {
         let (head, values) = which.get(&CORPUS.messages);
-        let message = Partial::decode(&[&head[..], &extra].concat()).unwrap().finish(values.clone()).unwrap();
+        // A message is a CBOR array of its kind and its fields. A group's has one field, which is such an array too.
+        let is_group = matches!(format::decode(head), Ok(Message::Group(_)));
+        let mut later = [&head[..], &format::encode(&field)].concat();
+        later[if is_group { 2 } else { 0 }] += 1;
+        let message = Partial::decode(&later).unwrap().finish(values.clone()).unwrap();
         prop_assert_eq!(&message.encode(), &(head.clone(), values.clone()));
+        // The field really is inside the message: without it the message is cut short.
+        prop_assert!(Partial::decode(&later[..head.len()]).is_err());
+    }
+
+    #[test]
+    fn a_kind_of_message_from_a_later_release_is_refused(which: Index) {
+        let mut later = which.get(&CORPUS.messages).0.clone();
+        later[1] = 23;
+        prop_assert!(Partial::decode(&later).is_err());
     }
 
     #[test]

@@ -13,6 +13,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "range: move",
         "range: copy, for lack of a log",
         "disk: write into dead blocks",
+        "range: a voter suspended",
         "disk: checkpoint",
         "disk: punch",
         "disk: remove a file",

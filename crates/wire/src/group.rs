@@ -144,15 +144,15 @@ pub enum Body {
 }
 
 /// What a member tells a replica in doubt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct LogState {
     #[n(0)]
     pub last: Position,
     #[n(1)]
     pub commit: Position,
-    /// The latest generation whose members an entry would change that is in the log, but not applied.
+    /// The replicas that would gain or lose their vote by an entry that is in the log, but not applied.
     #[n(2)]
-    pub generation_in_change: Option<u64>,
+    pub changing: Vec<ReplicaId>,
     /// The asker's incarnation before its present one, if the member remembers that.
     #[n(3)]
     pub asker_was: Incarnation,

@@ -34,8 +34,14 @@ pub enum Scenario {
     ReplacedDisk,
     /// Nor does a hung node that wakes after another has taken its name. If that one still runs, it keeps the name
     HungNode,
-    /// A node that reboots while another is dead waits, and an empty node in the dead one's place loses nothing
+    /// A node that loses power just after another has died waits, and an empty node in the dead one's place loses nothing
     RebootBesideDead,
+    /// A clean reboot just after another node has died waits for nobody
+    CleanReboot,
+    /// Nor does any reboot once that node has been silent for a minute. Takes that long
+    LateReboot,
+    /// Two disks that `recover` gave up start again, and serve nothing stale
+    GivenUp,
     /// A node that missed changes to 1% of the data receives little more than those
     CatchUp,
     /// A dead node's replicas are rebuilt elsewhere, and it serves nothing stale when it returns
@@ -77,6 +83,9 @@ impl Scenario {
             Self::ReplacedDisk => [true, false].into_iter().try_for_each(|empty| replaced::replaced_disk(bench, empty)),
             Self::HungNode => [true, false].into_iter().try_for_each(|lives| replaced::hung_node(bench, lives)),
             Self::RebootBesideDead => quorum::reboot_beside_dead(bench),
+            Self::CleanReboot => quorum::reboot_unaided(bench, true),
+            Self::LateReboot => quorum::reboot_unaided(bench, false),
+            Self::GivenUp => replaced::given_up(bench),
             Self::CatchUp => repair::catch_up(bench),
             Self::LostNode => repair::lost_node(bench),
             Self::Damage => repair::damage(bench),

@@ -8,7 +8,7 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use oncekv_history::Outcome;
-use std::thread;
+use std::{thread, time::Duration};
 
 /// Enough for several ranges.
 pub(super) fn documents() -> Vec<Change> {
@@ -92,6 +92,28 @@ pub fn reboot_beside_dead(bench: &Bench) -> Result<()> {
         trial.cluster.lose_witness(b);
         trial.cluster.start(b)?;
         trial.cluster.all().try_for_each(|node| trial.client.at(node).must_scan("doc/").map(drop))
+    })
+}
+
+/// One node dies for good, and each of two others reboots: cleanly at once, or by a crash after a minute.
+pub fn reboot_unaided(bench: &Bench, cleanly: bool) -> Result<()> {
+    let mut shape = Shape::small(if cleanly { 3 } else { 5 });
+    shape.settings.retain(|line| !line.starts_with("repair.after"));
+    bench.trial(shape, |trial| {
+        trial.client.must_write_all(&documents())?;
+        trial.settle()?;
+        trial.cluster.kill([2])?;
+        trial.wait(Duration::from_secs(if cleanly { 2 } else { 60 }))?;
+        for node in [0, 1] {
+            trial.client.at(node).must_write_all(&documents())?;
+            if cleanly { trial.cluster.stop(node) } else { trial.cluster.kill([node]) }?;
+            ensure!(trial.cluster.lose_witness(node), "the node kept no witness");
+            trial.say(format_args!("n3 is dead, and {} has rebooted", name(node)));
+            trial.cluster.start(node)?;
+            trial.client.at(node).must_scan("doc/")?;
+            trial.say("all keys are served");
+        }
+        Ok(())
     })
 }
 

@@ -7,11 +7,13 @@ use crate::{
     trial::Trial,
 };
 use anyhow::{Result, ensure};
+use std::thread;
 
 /// B is the one that is replaced.
 const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;
+const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(10);
 
 impl Trial {
     /// Once B's successor has everything, it and A take writes that C lacks. Then A is killed too.
@@ -48,6 +50,39 @@ pub fn replaced_disk(bench: &Bench, empty: bool) -> Result<()> {
         trial.say("n1 is dead, n2 has its first disk back, and n3 missed the last writes");
         [B, C].into_iter().try_for_each(|node| trial.cluster.start(node))?;
         trial.refuse_until_a_returns()
+    })
+}
+
+/// B and C are given up, and later start again on their disks. They are a majority of the old ranges.
+pub fn given_up(bench: &Bench) -> Result<()> {
+    bench.trial(Shape::small(3), |trial| {
+        trial.client.must_write_all(&documents())?;
+        trial.mend()?;
+        trial.cluster.kill([B, C])?;
+        trial.recover()?;
+        trial.client.at(A).must_write_all(&documents())?;
+
+        // Their own link is the quicker.
+        [B, C].into_iter().for_each(|node| trial.cluster.network.slow(A, node, 100_000));
+        [B, C].into_iter().try_for_each(|node| trial.cluster.start(node))?;
+        let client = &trial.client;
+        thread::scope(|scope| {
+            for (node, number) in [B, C].into_iter().flat_map(|node| (0..48).step_by(6).map(move |it| (node, it))) {
+                // The record's check finds any stale answer.
+                let get = move || client.at(node).get(&format!("doc/{number:04}"));
+                scope.spawn(move || {
+                    (0..100).find_map(|_| {
+                        get().or_else(|| {
+                            thread::sleep(RETRY_PAUSE);
+                            None
+                        })
+                    })
+                });
+            }
+            thread::sleep(100 * RETRY_PAUSE);
+            trial.cluster.network.heal();
+        });
+        trial.client.at(B).must_scan("doc/").map(drop)
     })
 }
 

@@ -95,13 +95,29 @@ pub fn may_reshape(replica: &Replica, env: &Env) -> bool {
         && replica.group.has_working_quorum(&env.peers)
 }
 
-/// The last step of a clean stop. See [`oncekv_replication::Group::park`].
-pub fn park(replicas: &mut Replicas, env: &Env) {
-    let ranges: Vec<_> = replicas.iter().map(|replica| replica.range().id).collect();
-    for range in ranges {
-        replicas.at(range).group.park(&env.peers, |node| env.peers.was_stopping(node));
-        replicas.touch(range);
+/// The last step of a clean stop: see [`oncekv_replication::Group::trustee`]. Returns whether any replica has yet to
+/// finish parking. None begins unless it `is_time`.
+pub fn park(replicas: &mut Replicas, env: &Env, is_time: bool) -> bool {
+    let (mut parked, mut unfinished) = (Vec::new(), false);
+    for replica in replicas.iter_mut() {
+        let group = &mut replica.group;
+        if let Some(trustee) = group.trustee(&env.peers, |node| env.peers.was_stopping(node)) {
+            unfinished = true;
+            // The new range of a split has to exist first, so that it parks too.
+            let splits = |command: &[u8]| {
+                matches!(Proposal::decode(command), Some(Proposal { command: Command::Split { .. }, .. }))
+            };
+            let will_split =
+                group.unapplied(group.committed()).chain(group.uncommitted().map(|(_, it)| it)).any(|it| splits(it));
+            if is_time && !will_split {
+                group.park(trustee, &env.peers);
+                parked.push(group.range().id);
+            }
+        }
+        unfinished |= group.is_parking();
     }
+    parked.into_iter().for_each(|range| replicas.touch(range));
+    unfinished
 }
 
 /// The member that would best take over from this node.
@@ -125,6 +141,10 @@ pub fn propose_split(replicas: &mut Replicas, env: &mut Env, range: RangeId, at:
     let Some(replica) = replicas.get(range).filter(|own| range != RangeId::SYSTEM && may_reshape(own, env)) else {
         return;
     };
+    // A member that is stopping may reboot before it hears of the split, and would then doubt the new range.
+    if replica.range().nodes().any(|node| env.peers.vitals(node).is_some_and(|vitals| vitals.stopping)) {
+        return;
+    }
     let epochs = replica.range().nodes().map(|node| (node, env.peers.last_epoch(node))).collect();
     let (generation, right) = (replica.range().generation, RangeId(env.rng.random()));
     take_step(replicas, env, range, Step::Propose(Command::Split { generation, at, right, epochs }));

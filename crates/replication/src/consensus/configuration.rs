@@ -2,10 +2,10 @@
 
 use super::Consensus;
 use crate::{Command, Proposal};
-use oncekv_types::{Descriptor, Member, Role};
+use oncekv_types::{Descriptor, Member, ReplicaId, Role};
 use raft::{
     GetEntriesContext,
-    eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState},
+    eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, Entry},
 };
 
 pub fn conf_state(range: &Descriptor) -> ConfState {
@@ -50,13 +50,14 @@ impl Consensus {
         self.raft.has_pending_conf()
     }
 
-    /// The latest generation whose members an entry would change that is in the log, but not applied.
-    pub fn generation_in_change(&self) -> Option<u64> {
+    /// The replicas that would gain or lose their vote by an entry that is in the log, but not applied.
+    pub fn changing_voters(&self) -> Vec<ReplicaId> {
         let unapplied = self.raft.raft_log.entries(self.applied.index + 1, None, GetEntriesContext::empty(false));
-        let generation = |command: &[u8]| match Proposal::decode(command)?.command {
-            Command::Reconfigure { generation, .. } => Some(generation),
+        let members = |entry: Entry| match Proposal::decode(&entry.data)?.command {
+            Command::Reconfigure { members, .. } => Some(members),
             _ => None,
         };
-        unapplied.expect("only applied entries are trimmed").iter().filter_map(|entry| generation(&entry.data)).max()
+        let members = unapplied.expect("only applied entries are trimmed").into_iter().filter_map(members).flatten();
+        members.filter(|it| matches!(it.role, Role::Incoming | Role::Outgoing)).map(|it| it.replica).collect()
     }
 }

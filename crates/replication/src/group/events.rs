@@ -1,7 +1,7 @@
 //! Takes each message, tick and change among the nodes to the owners that it concerns.
 
 use super::Group;
-use crate::{Parked, Proposal, Surroundings};
+use crate::{Parked, Proposal, Surroundings, inquiry::may_vouch};
 use oncekv_types::{NodeId, Position, ReplicaId};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState};
 use rand::Rng;
@@ -136,24 +136,28 @@ impl Group {
         self.raft.take_messages();
         self.resign();
         self.fence.renew(around.epoch());
-        let (incarnation, generation, last) = (self.fence.own(), self.range().generation, self.last());
-        let parked = trustee.map(|trustee| Parked { trustee, incarnation, generation, last });
+        let parked = trustee.map(|trustee| Parked { trustee, incarnation: self.fence.own(), last: self.last() });
         self.trust.doubt(&self.raft, around.tick(), parked);
         self.inquire(around);
     }
 
-    /// The last thing that a node does with the group in a clean stop. If a voter has crashed, this spares the replica
-    /// the wait for it after a reboot. In return it has to hear from the third voter after any restart.
+    /// The voter that it should park with in a clean stop, if another has crashed. Parking spares it the wait for that
+    /// one after a reboot. In return it has to hear from the trustee after any restart.
     ///
     /// `is_stopping` says that a node has begun a clean stop of its own, or has finished one.
-    pub fn park(&mut self, around: &impl Surroundings, is_stopping: impl Fn(NodeId) -> bool) {
-        let voters = self.raft.others().into_iter().filter(|member| member.role.votes());
-        let (up, down): (Vec<_>, Vec<_>) = voters.partition(|member| around.is_up(member.node));
-        let (&[trustee], &[absent]) = (&up[..], &down[..]) else { return };
-        let is_sound = self.raft.votes() && self.whole && !self.is_in_doubt() && !self.range().is_joint();
-        if is_sound && around.is_able(trustee.node) && !is_stopping(trustee.node) && !is_stopping(absent.node) {
-            self.doubt(Some(trustee.replica), around);
+    pub fn trustee(&self, around: &impl Surroundings, is_stopping: impl Fn(NodeId) -> bool) -> Option<ReplicaId> {
+        let range = self.range();
+        let has_crashed = |node| !around.is_up(node) && !is_stopping(node);
+        if !self.raft.votes() || !self.whole || self.is_in_doubt() || !range.voters().any(has_crashed) {
+            return None;
         }
+        let staying = self.raft.others().into_iter().filter(|it| around.is_able(it.node) && !is_stopping(it.node));
+        staying.map(|member| member.replica).find(|&trustee| may_vouch(range, self.replica(), trustee))
+    }
+
+    /// It takes no further part until its node has restarted.
+    pub fn park(&mut self, trustee: ReplicaId, around: &impl Surroundings) {
+        self.doubt(Some(trustee), around);
     }
 
     /// Whether it has parked, and its trustee has yet to store that.
@@ -191,7 +195,7 @@ impl Group {
         LogState {
             last: if may_vote { self.unreadable.last_readable(&self.raft).max(commit) } else { commit },
             commit,
-            generation_in_change: self.raft.generation_in_change(),
+            changing: self.raft.changing_voters(),
             asker_was: self.fence.previous(asker),
         }
     }

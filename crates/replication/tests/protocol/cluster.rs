@@ -96,7 +96,10 @@ impl Cluster {
             ("put", []) => self.take_step(id, Some(Step::Propose(Command::Barrier))),
             ("read", []) => self.read(id),
             ("stand", []) => _ = self.group(id).stand(&view),
-            ("park", []) => self.group(id).park(&view, |_| false),
+            ("park", []) => {
+                let trustee = self.group(id).trustee(&view, |_| false).expect("it has reason to park");
+                self.group(id).park(trustee, &view);
+            }
             ("hand-over", &[to]) => self.group(id).hand_over(to, &view),
             ("move", &[add, remove]) => {
                 let step = self.group(id).begin_move(Some((add, Epoch(1))), Some(remove), &view);

@@ -2,27 +2,42 @@
 
 use crate::{fill, members, route, spoil, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
-use oncekv_types::{Error, Key, Request, Space};
+use oncekv_types::{Change, Error, Key, Request, Response, Space, Value};
 use oncekv_wire::{Body, GroupMessage, Message};
 
 /// Leaves a put in the leader's log alone, and reboots the followers, which will then take that log as their floor.
-fn strand_a_put(cluster: &mut Cluster) -> [usize; 3] {
+fn strand_a_put(cluster: &mut Cluster) -> ([usize; 3], Value) {
     let nodes @ [leader, one, other] = members(cluster, "k");
     cluster.isolate(leader, Cut::Drop);
     let write = cluster.write("k", Some(1 << 20));
+    let Change::Put { value, .. } = write.change.clone() else { unreachable!("it has a size") };
     cluster.submit(leader, Request::Write(write));
     cluster.sleep(ms(100));
     for follower in [one, other] {
         cluster.cut_power(follower);
         cluster.start(follower);
     }
+    (nodes, value)
+}
+
+/// The same, and the leader is killed with that put's value damaged.
+fn strand_a_damaged_put(cluster: &mut Cluster) -> [usize; 3] {
+    let (nodes @ [leader, ..], value) = strand_a_put(cluster);
+    cluster.kill(leader);
+    assert_eq!(cluster.machines[leader].media().damage_value(&mut cluster.dice, value.bytes()), 1);
     nodes
+}
+
+/// Had its value been intact, the put would have committed, since it is the followers' floor.
+fn write_past_the_damage(cluster: &mut Cluster, [_, one, _]: [usize; 3]) {
+    time_to_write(cluster, one, "other");
+    assert_eq!(cluster.get(one, "k"), Ok(Response::Absent));
 }
 
 #[test]
 fn nobody_waits_for_an_uncommitted_entry_that_is_lost_with_its_disk() {
     tell(Shape::default(), |cluster| {
-        let [leader, one, other] = strand_a_put(cluster);
+        let ([leader, one, other], _) = strand_a_put(cluster);
         cluster.heal_network();
         [one, other].into_iter().for_each(|to| cluster.conditions(leader, to).bytes_per_s = 50_000);
         cluster.sleep(secs(2));
@@ -36,13 +51,9 @@ fn nobody_waits_for_an_uncommitted_entry_that_is_lost_with_its_disk() {
 #[test]
 fn nobody_waits_for_an_uncommitted_entry_that_is_damaged() {
     tell(Shape::default(), |cluster| {
-        let [leader, one, _] = strand_a_put(cluster);
-        cluster.kill(leader);
-        for _ in 0..20 {
-            cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
-        }
+        let nodes = strand_a_damaged_put(cluster);
         cluster.end_faults();
-        time_to_write(cluster, one, "k");
+        write_past_the_damage(cluster, nodes);
     });
 }
 
@@ -53,18 +64,14 @@ fn the_entries_before_a_damaged_one_are_offered_again_if_they_are_lost_on_the_wa
         cluster.isolate(leader, Cut::Drop);
         let small = cluster.write("small", Some(100));
         cluster.submit(leader, Request::Write(small));
-        let [_, one, _] = strand_a_put(cluster);
-        cluster.kill(leader);
-        for _ in 0..20 {
-            cluster.machines[leader].media().damage(&mut cluster.dice, Damage::FlipValueBits);
-        }
+        let nodes = strand_a_damaged_put(cluster);
         cluster.end_faults();
         cluster.script.censor = Some(Box::new(
             |_, _, message| matches!(message, Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) if !entries.is_empty()),
         ));
         cluster.sleep(secs(3));
         cluster.end_faults();
-        time_to_write(cluster, one, "k");
+        write_past_the_damage(cluster, nodes);
     });
 }
 

@@ -79,3 +79,23 @@ fn one_recovery_is_enough_though_placement_and_the_routes_of_lost_ranges_are_gon
         (0..4).for_each(|node| cluster.resurrect(node));
     });
 }
+
+#[test]
+fn disks_that_were_given_up_serve_nothing_when_they_start_again() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..24, 9000);
+        cluster.sleep(secs(5));
+        [1, 2].into_iter().for_each(|node| cluster.give_up(node));
+        cluster.sleep(secs(5));
+        for rescue in cluster.preview_recovery().unwrap() {
+            assert_eq!(cluster.call(0, force(&rescue)), Ok(Response::Done));
+        }
+        fill(cluster, 0, 0..24, 9000);
+
+        // They hear each other well before they hear the survivor. The history's check finds any stale answer.
+        [1, 2].into_iter().for_each(|node| cluster.conditions(0, node).delay = ms(600)..ms(700));
+        [1, 2].into_iter().for_each(|node| cluster.resurrect(node));
+        cluster.set_load(Some(Load { gap: ms(2)..ms(8), keys: 0..24, write_percent: 20, ..Load::default() }));
+        cluster.sleep(secs(2));
+    });
+}

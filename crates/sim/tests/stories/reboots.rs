@@ -101,6 +101,22 @@ fn a_disk_from_before_the_suspension_makes_no_majority_with_the_suspended_node()
 }
 
 #[test]
+fn if_a_second_node_dies_during_a_suspension_an_empty_one_in_its_place_loses_nothing() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        cluster.kill(c);
+        cluster.sleep(secs(60));
+        let written = version(cluster.put(a, "k", 9000));
+        cluster.destroy(a);
+        cluster.start(c);
+        assert_eq!(cluster.get(b, "k"), Err(Error::Unavailable));
+        cluster.take_over(a);
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(c, "k")), written);
+    });
+}
+
+#[test]
 fn clean_reboots_wait_for_no_node_that_has_just_crashed() {
     for nodes in [3, 5] {
         tell(many_ranges(nodes), |cluster| {
