@@ -70,16 +70,20 @@ pub struct Verdict {
 }
 
 impl Bounds {
+    /// Breadth first finds the shortest counterexample, and depth first needs far less memory.
     pub fn check(self, threads: usize) -> Verdict {
-        let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-        let found = checker.discoveries();
-        let tell =
-            |name| Some((name, found.get(name)?.clone().into_actions().iter().map(|it| format!("{it:?}")).collect()));
-        let counterexample = PROMISES.into_iter().find_map(tell);
-        Verdict {
-            states: checker.unique_state_count(),
-            counterexample,
-            reached: found.into_keys().filter(|name| !PROMISES.contains(name)).collect(),
-        }
+        let builder = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+        if self.flaw.is_some() { Verdict::of(builder.spawn_bfs()) } else { Verdict::of(builder.spawn_dfs()) }
+    }
+}
+
+impl Verdict {
+    fn of(checker: impl Checker<Bounds>) -> Self {
+        let checker = checker.join();
+        let mut found = checker.discoveries();
+        let broken = PROMISES.map(|name| Some((name, found.remove(name)?.into_actions())));
+        let tell = |(name, events): (_, Vec<_>)| (name, events.iter().map(|event| format!("{event:?}")).collect());
+        let counterexample = broken.into_iter().flatten().next().map(tell);
+        Self { states: checker.unique_state_count(), counterexample, reached: found.into_keys().collect() }
     }
 }

@@ -6,9 +6,15 @@ use oncekv_types::{Change, Error, Key, Request, Response, Space, Value};
 use oncekv_wire::{Body, GroupMessage, Message};
 
 /// Leaves a put in the leader's log alone, and reboots the followers, which will then take that log as their floor.
-fn strand_a_put(cluster: &mut Cluster) -> ([usize; 3], Value) {
+/// `small_puts` come before it.
+fn strand_a_put(cluster: &mut Cluster, small_puts: usize) -> ([usize; 3], Value) {
     let nodes @ [leader, one, other] = members(cluster, "k");
     cluster.isolate(leader, Cut::Drop);
+    for _ in 0..small_puts {
+        let small = cluster.write("small", Some(100));
+        cluster.submit(leader, Request::Write(small));
+        cluster.sleep(ms(20));
+    }
     let write = cluster.write("k", Some(1 << 20));
     let Change::Put { value, .. } = write.change.clone() else { unreachable!("it has a size") };
     cluster.submit(leader, Request::Write(write));
@@ -21,8 +27,8 @@ fn strand_a_put(cluster: &mut Cluster) -> ([usize; 3], Value) {
 }
 
 /// The same, and the leader is killed with that put's value damaged.
-fn strand_a_damaged_put(cluster: &mut Cluster) -> [usize; 3] {
-    let (nodes @ [leader, ..], value) = strand_a_put(cluster);
+fn strand_a_damaged_put(cluster: &mut Cluster, small_puts: usize) -> [usize; 3] {
+    let (nodes @ [leader, ..], value) = strand_a_put(cluster, small_puts);
     cluster.kill(leader);
     assert_eq!(cluster.machines[leader].media().damage_value(&mut cluster.dice, value.bytes()), 1);
     nodes
@@ -37,7 +43,7 @@ fn write_past_the_damage(cluster: &mut Cluster, [_, one, _]: [usize; 3]) {
 #[test]
 fn nobody_waits_for_an_uncommitted_entry_that_is_lost_with_its_disk() {
     tell(Shape::default(), |cluster| {
-        let ([leader, one, other], _) = strand_a_put(cluster);
+        let ([leader, one, other], _) = strand_a_put(cluster, 0);
         cluster.heal_network();
         [one, other].into_iter().for_each(|to| cluster.conditions(leader, to).bytes_per_s = 50_000);
         cluster.sleep(secs(2));
@@ -51,7 +57,7 @@ fn nobody_waits_for_an_uncommitted_entry_that_is_lost_with_its_disk() {
 #[test]
 fn nobody_waits_for_an_uncommitted_entry_that_is_damaged() {
     tell(Shape::default(), |cluster| {
-        let nodes = strand_a_damaged_put(cluster);
+        let nodes = strand_a_damaged_put(cluster, 0);
         cluster.end_faults();
         write_past_the_damage(cluster, nodes);
     });
@@ -60,11 +66,7 @@ fn nobody_waits_for_an_uncommitted_entry_that_is_damaged() {
 #[test]
 fn the_entries_before_a_damaged_one_are_offered_again_if_they_are_lost_on_the_way() {
     tell(Shape::default(), |cluster| {
-        let [leader, ..] = members(cluster, "k");
-        cluster.isolate(leader, Cut::Drop);
-        let small = cluster.write("small", Some(100));
-        cluster.submit(leader, Request::Write(small));
-        let nodes = strand_a_damaged_put(cluster);
+        let nodes = strand_a_damaged_put(cluster, 1);
         cluster.end_faults();
         cluster.script.censor = Some(Box::new(
             |_, _, message| matches!(message, Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) if !entries.is_empty()),
