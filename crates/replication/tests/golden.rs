@@ -45,7 +45,7 @@ fn a_ballot() {
         proven: POSITION,
         cleared: Epoch(6),
         incarnations,
-        parked: Some(Parked { trustee: ReplicaId(7), incarnation, generation: 10, last: POSITION }),
+        parked: Some(Parked { trustee: ReplicaId(7), incarnation, last: POSITION }),
     });
     insta::assert_snapshot!(golden);
 }

@@ -48,7 +48,7 @@ fn groups() {
     use FollowerState::*;
     let (mut golden, commit, last) = (Golden::default(), POSITION, OTHER_POSITION);
     let entries = vec![Entry { term: 1, command: "c".into(), value: Some(value()), kept: true }];
-    let log = LogState { last, commit, generation_in_change: Some(3), asker_was: Incarnation::first(Epoch(4)) };
+    let log = LogState { last, commit, changing: vec![ReplicaId(3)], asker_was: Incarnation::first(Epoch(4)) };
     golden.variants([InDoubt, CatchingUp, Repairing, Sound]).variants([
         Body::Append { after: last, commit: 3, entries },
         Body::Appended { index: 3, rejected: Some(last) },
