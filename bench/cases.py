@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from urllib.request import urlopen
 
+from backups import backup
 from cluster import Cluster, Figures, Results
 from disk import run
 from scale import loss, scale
@@ -212,6 +213,6 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     **{f"{s}-cold": partial(cold_scans, s) for s in SHAPES},
     **{f"{s}-delete": partial(delete, s) for s in SHAPES},
     **{f"{s}-uncapped-{n}x{w}": partial(uncapped, s, n, w) for s in RATES for n in (1, 3) for w in (32, 256)},
-    **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss) for n in (3, 12, 40, 120)},
+    **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss, backup) for n in (3, 12, 40, 120)},
     **{f"fio-{n}": partial(fio, n) for n in (1, 3)},
 }

@@ -3,7 +3,7 @@
 use super::{
     archive::{FORMAT, Header, Summary},
     members::BUFFER_BYTES,
-    parts::{LOOK_EVERY, MANIFEST, Manifest, PLAN, Worker},
+    parts::{LOOK_EVERY, MANIFEST, PLAN, Worker},
     plan::Plan,
     repository::Repository,
     run_blocking,
@@ -147,8 +147,11 @@ impl Options {
     /// The plan that is there, or a new one.
     fn plan(&self, repository: &Repository, job: &Job, jobs: usize) -> Result<Plan> {
         // Or a nightly job that always names one folder would seem to succeed.
-        let is_refused = !self.join && repository.read_json::<Manifest>(MANIFEST)?.is_some();
+        let is_refused = !self.join && repository.has(MANIFEST)?;
         ensure!(!is_refused, "it holds a finished backup already; name another folder");
+        if self.join && !repository.has(PLAN)? {
+            warn("Waiting for a machine without --join to begin the backup");
+        }
         loop {
             if let Some(plan) = repository.read_json(PLAN)? {
                 return Ok(plan);

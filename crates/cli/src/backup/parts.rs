@@ -142,7 +142,8 @@ impl Worker<'_> {
         offers.into_iter().for_each(|offer| nodes.entry(node(&offer).clone()).or_default().1.push(offer));
         let queues = Queues(Mutex::new(nodes));
         let work = |offer: Offer| {
-            if self.repository.create_json(&offer.claim, &())? {
+            // Claims are deleted once the backup is finished.
+            if self.repository.create_json(&offer.claim, &())? && !self.repository.has(MANIFEST)? {
                 let saved = self.holding(&offer.claim, || retrying(|| self.save(offer.number)));
                 // So that nobody has to wait for it to lapse.
                 saved.inspect_err(|_| drop(self.repository.delete(&offer.claim)))?;

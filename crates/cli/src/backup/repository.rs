@@ -76,6 +76,13 @@ impl Repository {
         Ok(wait(self.store.list(None).map_ok(|file| (file.location.into(), file.last_modified.into())).try_collect())?)
     }
 
+    pub fn has(&self, name: &str) -> Result<bool> {
+        match wait(self.store.head(&name.into())) {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => Ok(found.map(|_| true)?),
+        }
+    }
+
     pub fn read(&self, name: &str) -> Result<impl Read + Send + use<>> {
         let pieces = wait(self.store.get(&name.into()))?.into_stream();
         Ok(SyncIoBridge::new(StreamReader::new(pieces)))

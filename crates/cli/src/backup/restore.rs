@@ -88,7 +88,10 @@ impl Options {
     }
 
     fn restore(&self, cluster: &Cluster) -> Result<()> {
-        let (client, chain) = (&cluster.client, self.open_checked().context("nothing was restored")?);
+        let client = &cluster.client;
+        // So that a wrong endpoint or token shows before the backups have been read through.
+        wait(client.load_routes(self.into.as_ref().unwrap_or(&self.prefix)))?;
+        let chain = self.open_checked().context("nothing was restored")?;
         let by_default = || wait(client.status()).map(|status| (status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS));
         let jobs = self.jobs.map_or_else(by_default, |jobs| Ok(jobs.get()))?;
         let registries = chain.last().header.as_ref().and_then(|header| header.registries.clone());

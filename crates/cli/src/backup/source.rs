@@ -77,7 +77,7 @@ impl Backup {
         let repository = Repository::open(location)?;
         let Some(Manifest { header, parts }) = repository.read_json(MANIFEST)? else {
             ensure!(
-                repository.read_json::<serde::de::IgnoredAny>(PLAN)?.is_none(),
+                !repository.has(PLAN)?,
                 "this backup is unfinished; run its command again"
             );
             bail!("it holds no backup");

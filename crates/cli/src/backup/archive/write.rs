@@ -1,4 +1,4 @@
-//! Writes an archive. One that is not finished has no end mark, so no program takes it for whole.
+//! Writes an archive. One that is not finished has neither a summary nor an end mark.
 
 use super::{
     super::{listing, spool::Spool},
