@@ -73,8 +73,15 @@ impl Routes {
         self.find(key.as_bytes())?.replicas.first().cloned().filter(|url| self.is_well(url))
     }
 
+    pub fn choose_via(&mut self, via: Option<&Url>, key: Option<&str>, reads: bool) -> Choice {
+        match via.filter(|&url| self.nodes.contains_key(url) && self.is_well(url)) {
+            Some(url) => Choice { url: url.clone(), _reader: None },
+            None => self.choose(key, reads),
+        }
+    }
+
     /// A write goes to the leader. So does a read, unless others are under way: then the replicas take turns.
-    pub fn choose(&mut self, key: Option<&str>, reads: bool) -> Choice {
+    fn choose(&mut self, key: Option<&str>, reads: bool) -> Choice {
         let route = key.and_then(|key| self.find(key.as_bytes()));
         let reader = route.as_ref().filter(|_| reads).map(|route| route.readers.clone());
         let mut replicas = route.map(|route| route.replicas.clone()).unwrap_or_default();
@@ -217,6 +224,15 @@ mod tests {
         assert_eq!(writes_go(routes, ["a", "z"]), ["https://c", "https://c"]);
         routes.shun(&"https://c".into());
         assert_eq!(writes_go(routes, ["a", "z"]), ["https://a", "https://a"]);
+    }
+
+    #[test]
+    fn a_caller_may_name_only_a_known_node() {
+        let routes = &mut Routes::new(vec!["https://seed".into()], true);
+        learn(routes, "", None, "https://b");
+        let goes =
+            ["https://c", "https://stranger"].map(|url| routes.choose_via(Some(&url.into()), Some("k"), true).url);
+        assert_eq!(goes, ["https://c".into(), "https://b".into()]);
     }
 
     #[test]

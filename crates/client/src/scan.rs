@@ -2,6 +2,7 @@
 
 use crate::{
     Client, Error, MAX_VALUE_BYTES, Record,
+    routes::Url,
     transport::{Arriving, Call},
 };
 use bytes::{Buf, Bytes};
@@ -15,18 +16,19 @@ pub struct Scan {
     client: Client,
     query: BTreeMap<&'static str, String>,
     streams: bool,
+    via: Option<Url>,
 }
 
 impl Client {
     /// The keys that begin with `prefix`, in the order of their bytes.
     pub fn scan(&self, prefix: &str) -> Scan {
-        Scan { client: self.clone(), query: [("prefix", prefix.into())].into(), streams: false }
+        Scan { client: self.clone(), query: [("prefix", prefix.into())].into(), streams: false, via: None }
     }
 
     /// Goes on from [`Scanner::cursor`], at the same point in time. Give the limit, `values` and `attributes` again.
     /// With [`Scan::start`], it skips ahead.
     pub fn resume(&self, cursor: &str) -> Scan {
-        Scan { client: self.clone(), query: [("cursor", cursor.into())].into(), streams: false }
+        Scan { client: self.clone(), query: [("cursor", cursor.into())].into(), streams: false, via: None }
     }
 }
 
@@ -66,6 +68,11 @@ impl Scan {
         self.with("attributes", true)
     }
 
+    /// Asks this node, unless it fails or no route has named it. A node reads from its own disk what it has there.
+    pub fn via(self, url: &str) -> Self {
+        Self { via: Some(url.into()), ..self }
+    }
+
     /// Gives at most this many entries.
     pub fn limit(self, entries: u64) -> Self {
         self.with("limit", entries)
@@ -80,7 +87,12 @@ impl IntoFuture for Scan {
         Box::pin(async move {
             let first_key = self.query.get("prefix").max(self.query.get("start")).cloned();
             let path = format!("/v1/scan?{}", oncekv_api::encode_pairs(&self.query));
-            let body = self.client.0.open(&Call { key: first_key, ..Call::new(Method::GET, path) }).await?.into_body();
+            let body = self
+                .client
+                .0
+                .open(&Call { key: first_key, via: self.via, ..Call::new(Method::GET, path) })
+                .await?
+                .into_body();
             let values = self.query.contains_key("values");
             Ok(Scanner {
                 body,

@@ -48,6 +48,8 @@ pub(crate) struct Call {
     pub body: Payload,
     /// The key that it is routed by.
     pub key: Option<String>,
+    /// The node to try first, if the cluster has named it.
+    pub via: Option<Url>,
     /// Whether it may be sent again when an attempt may have taken effect.
     pub repeatable: bool,
 }
@@ -60,6 +62,7 @@ impl Call {
             headers: HeaderMap::new(),
             body: Payload::Whole(Bytes::new()),
             key: None,
+            via: None,
             repeatable: true,
         }
     }
@@ -136,7 +139,7 @@ impl Transport {
         let mut last_problem = None;
         loop {
             self.refresh_route(call, None);
-            let choice = self.routes().choose(call.key.as_deref(), call.reads());
+            let choice = self.routes().choose_via(call.via.as_ref(), call.key.as_deref(), call.reads());
             let setback = match self.attempt(&choice.url, call, &finish).await {
                 Ok(answer) => return Ok(answer),
                 Err(setback) => setback,

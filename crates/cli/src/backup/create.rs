@@ -101,7 +101,7 @@ impl Options {
     fn write_archive(&self, client: &Client, out: File) -> Result<Summary> {
         let mut job = self.job(client)?;
         job.header.registries = self.registries(client)?;
-        Ok(job.save(&Span::default(), &mut BufWriter::with_capacity(BUFFER_BYTES, out))?.0.summary)
+        Ok(job.save(&Span::default(), "", &mut BufWriter::with_capacity(BUFFER_BYTES, out))?.0.summary)
     }
 
     async fn write_file(self, cluster: Cluster) -> Result<()> {

@@ -12,6 +12,7 @@ mod listing;
 mod members;
 mod parts;
 mod plan;
+mod queues;
 mod repository;
 pub mod restore;
 mod save;

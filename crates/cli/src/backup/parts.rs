@@ -15,13 +15,13 @@ use super::{
     archive::{Ending, Header, Summary},
     in_parallel,
     plan::Plan,
+    queues::Queues,
     repository::Repository,
     retrying,
     save::{Job, Span},
 };
 use anyhow::{Context, Result};
 use oncekv_api::Registries;
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -79,29 +79,6 @@ fn saved_name(number: usize) -> String {
     format!("work/{number:06}.json")
 }
 
-/// A part that we may try to claim, under this name.
-struct Offer {
-    number: usize,
-    claim: String,
-}
-
-/// Hands out the parts of the node that we are reading least from, so that all disks work.
-struct Queues(Mutex<HashMap<String, (usize, Vec<Offer>)>>);
-
-impl Queues {
-    fn take(&self) -> Option<Offer> {
-        let mut nodes = self.0.lock().expect("nothing panics under this lock");
-        let waiting = nodes.values_mut().filter(|(_, offers)| !offers.is_empty());
-        let (running, offers) = waiting.min_by_key(|(running, offers)| (*running, usize::MAX - offers.len()))?;
-        *running += 1;
-        offers.pop()
-    }
-
-    fn release(&self, node: &str) {
-        self.0.lock().expect("nothing panics under this lock").entry(node.into()).and_modify(|it| it.0 -= 1);
-    }
-}
-
 pub struct Worker<'a> {
     pub repository: &'a Repository,
     pub plan: &'a Plan,
@@ -123,12 +100,13 @@ impl Worker<'_> {
                 self.finish(&registries)?;
                 continue;
             }
-            let offers: Vec<_> = unsaved.filter_map(|number| offer(number, &files, &mut first_seen)).collect();
-            if offers.is_empty() {
+            let claims: HashMap<_, _> =
+                unsaved.filter_map(|number| Some((number, next_claim(number, &files, &mut first_seen)?))).collect();
+            if claims.is_empty() {
                 thread::sleep(LOOK_EVERY);
             }
             // The machine that finishes deletes what others still write.
-            if let Err(error) = self.save_all(offers) {
+            if let Err(error) = self.save_all(claims) {
                 break self.repository.read_json(MANIFEST).ok().flatten().ok_or(error)?;
             }
         };
@@ -136,22 +114,21 @@ impl Worker<'_> {
         Ok(manifest)
     }
 
-    fn save_all(&self, mut offers: Vec<Offer>) -> Result<()> {
-        offers.shuffle(&mut rand::rng());
-        let (node, mut nodes) = (|offer: &Offer| &self.plan.parts[offer.number].node, HashMap::<_, (_, Vec<_>)>::new());
-        offers.into_iter().for_each(|offer| nodes.entry(node(&offer).clone()).or_default().1.push(offer));
-        let queues = Queues(Mutex::new(nodes));
-        let work = |offer: Offer| {
+    fn save_all(&self, claims: HashMap<usize, String>) -> Result<()> {
+        let queues = Mutex::new(Queues::new(claims.keys().map(|&number| (number, &self.plan.parts[number].nodes[..]))));
+        let queues = || queues.lock().expect("nothing panics under this lock");
+        let work = |(number, node): (usize, &str)| {
+            let claim = &claims[&number];
             // Claims are deleted once the backup is finished.
-            if self.repository.create_json(&offer.claim, &())? && !self.repository.has(MANIFEST)? {
-                let saved = self.holding(&offer.claim, || retrying(|| self.save(offer.number)));
+            if self.repository.create_json(claim, &())? && !self.repository.has(MANIFEST)? {
+                let saved = self.holding(claim, || retrying(|| self.save(number, node)));
                 // So that nobody has to wait for it to lapse.
-                saved.inspect_err(|_| drop(self.repository.delete(&offer.claim)))?;
+                saved.inspect_err(|_| drop(self.repository.delete(claim)))?;
             }
-            queues.release(node(&offer));
+            queues().release(node);
             Ok(())
         };
-        in_parallel(self.jobs, || queues.take(), work).map(drop)
+        in_parallel(self.jobs, || queues().take(), work).map(drop)
     }
 
     fn holding<T>(&self, claim: &str, work: impl FnOnce() -> T) -> T {
@@ -168,9 +145,9 @@ impl Worker<'_> {
         })
     }
 
-    fn save(&self, number: usize) -> Result<()> {
+    fn save(&self, number: usize, node: &str) -> Result<()> {
         let (span, name) = (&self.plan.parts[number].span, format!("parts/{number:06}-{:08x}", rand::random::<u32>()));
-        let (ending, listing) = self.repository.write(&format!("{name}.tar"), |out| self.job.save(span, out))?;
+        let (ending, listing) = self.repository.write(&format!("{name}.tar"), |out| self.job.save(span, node, out))?;
         let listing = std::fs::read(listing.path())?;
         let part = Part { span: span.clone(), name, ending, listing_checksum: listing_checksum(&listing) };
         self.repository.write(&part.listing(), |out| Ok(io::copy(&mut &listing[..], out)?))?;
@@ -201,16 +178,16 @@ impl Worker<'_> {
 }
 
 /// `None` while someone holds the part. `first_seen` has when we first saw each claim with each of its times.
-fn offer(
+fn next_claim(
     number: usize,
     files: &BTreeMap<String, SystemTime>,
     first_seen: &mut HashMap<(String, SystemTime), Instant>,
-) -> Option<Offer> {
+) -> Option<String> {
     let claim = |generation: u32| format!("work/{number:06}.claim-{generation}");
     let next = (0..).find(|&generation| !files.contains_key(&claim(generation))).expect("files are not endless");
     let is_held = next.checked_sub(1).map(claim).is_some_and(|latest| {
         let touched = files[&latest];
         first_seen.entry((latest, touched)).or_insert_with(Instant::now).elapsed() < LAPSE_AFTER
     });
-    (!is_held).then(|| Offer { number, claim: claim(next) })
+    (!is_held).then(|| claim(next))
 }

@@ -18,8 +18,8 @@ pub struct Plan {
 pub struct Planned {
     #[serde(flatten)]
     pub span: Span,
-    /// Who led its range when the plan was made. It serves only to spread the work.
-    pub node: String,
+    /// The URLs of its range's replicas when the plan was made. They serve only to spread the work.
+    pub nodes: Vec<String>,
 }
 
 impl Plan {
@@ -30,32 +30,32 @@ impl Plan {
     }
 }
 
-/// From each start, and its node, to the next.
-fn spans(starts: BTreeMap<String, String>) -> Vec<Planned> {
+/// From each start, and its nodes, to the next.
+fn spans(starts: BTreeMap<String, Vec<String>>) -> Vec<Planned> {
     let ends: Vec<_> = starts.keys().skip(1).cloned().chain([String::new()]).collect();
-    starts.into_iter().zip(ends).map(|((start, node), end)| Planned { span: Span { start, end }, node }).collect()
+    starts.into_iter().zip(ends).map(|((start, nodes), end)| Planned { span: Span { start, end }, nodes }).collect()
 }
 
 fn ranges(client: &Client, prefix: &str) -> Result<Vec<Planned>> {
     let path = format!("/v1/routes?prefix={}", encode(prefix));
     let hints: RouteHints = wait(client.call_json(Method::GET, &path, None::<&()>))?;
-    let mut starts = BTreeMap::from([(String::new(), String::new())]);
+    let mut starts = BTreeMap::from([(String::new(), Vec::new())]);
     for route in hints.routes {
         // A range may begin in the middle of a character, and a scan can't.
         let start = unescape(&route.start)?.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_string();
-        starts.insert(if *start > *prefix { start } else { String::new() }, route.leader.unwrap_or_default());
+        starts.insert(if *start > *prefix { start } else { String::new() }, route.replicas);
     }
     Ok(spans(starts))
 }
 
 /// A range's own size doesn't count its large objects, so its keys are listed.
-fn cut(client: &Client, prefix: &str, range: &Planned, part_bytes: u64) -> Result<Vec<(String, String)>> {
+fn cut(client: &Client, prefix: &str, range: &Planned, part_bytes: u64) -> Result<Vec<(String, Vec<String>)>> {
     wait(async {
-        let (mut starts, mut bytes) = (vec![(range.span.start.clone(), range.node.clone())], 0);
+        let (mut starts, mut bytes) = (vec![(range.span.start.clone(), range.nodes.clone())], 0);
         let mut scanner = range.span.scan(client, prefix).await?;
         while let Some(Entry::Key(record, _)) = scanner.next().await? {
             if bytes > 0 && bytes + record.size > part_bytes {
-                starts.push((record.key, range.node.clone()));
+                starts.push((record.key, range.nodes.clone()));
                 bytes = 0;
             }
             bytes += record.size;

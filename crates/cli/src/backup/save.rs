@@ -57,12 +57,13 @@ fn now() -> String {
 }
 
 impl Job {
-    /// Also gives the archive's listing.
-    pub fn save(&self, span: &Span, out: &mut dyn Write) -> Result<(Ending, Spool)> {
+    /// Reads through the node with that URL, if there is one. Also gives the archive's listing.
+    pub fn save(&self, span: &Span, node: &str, out: &mut dyn Write) -> Result<(Ending, Spool)> {
         let earlier = self.earlier.as_ref().map(|earlier| Walk::new(earlier.listing(span))).transpose()?;
         let (archive, listing) = (archive::Writer::new(out, &self.header)?, listing::Writer::new()?);
-        let mut saver = Saver { client: &self.client, archive, listing, meter: self.meter.sibling(), opened: None };
-        let scan = || span.scan(&self.client, &self.header.prefix);
+        let mut saver =
+            Saver { client: &self.client, node, archive, listing, meter: self.meter.sibling(), opened: None };
+        let scan = || span.scan(&self.client, &self.header.prefix).via(node);
         match earlier {
             Some(earlier) => saver.changes(scan, earlier)?,
             None => saver.everything(scan())?,
@@ -74,6 +75,7 @@ impl Job {
 
 struct Saver<'a> {
     client: &'a Client,
+    node: &'a str,
     archive: archive::Writer<'a>,
     listing: listing::Writer,
     meter: Meter,
@@ -133,7 +135,7 @@ impl Saver<'_> {
         wait(collect(&mut first))?;
         let mut next = first.cursor().map(String::from);
         while let Some(cursor) = next {
-            let mut page = wait(self.client.resume(&cursor).limit(PAGE_KEYS))?;
+            let mut page = wait(self.client.resume(&cursor).via(self.node).limit(PAGE_KEYS))?;
             let records = wait(collect(&mut page))?.into_iter().map(|(record, _)| record);
             let runs = self.list_page(records, &mut earlier)?;
             self.add_runs(&cursor, runs)?;
@@ -175,8 +177,8 @@ impl Saver<'_> {
     }
 
     fn add_runs(&mut self, cursor: &str, runs: Vec<Run>) -> Result<()> {
-        let client = self.client;
-        let scan = |run: &Run| with_values(client.resume(cursor).start(&run.start).limit(run.keys));
+        let (client, node) = (self.client, self.node);
+        let scan = |run: &Run| with_values(client.resume(cursor).via(node).start(&run.start).limit(run.keys));
         let read_ahead = |run: Run| {
             let scan = (run.bytes <= MAX_VALUE_BYTES as u64).then(|| scan(&run));
             let read = async move {

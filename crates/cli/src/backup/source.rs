@@ -76,10 +76,7 @@ impl Backup {
     fn open_parts(&mut self, location: &Path) -> Result<()> {
         let repository = Repository::open(location)?;
         let Some(Manifest { header, parts }) = repository.read_json(MANIFEST)? else {
-            ensure!(
-                !repository.has(PLAN)?,
-                "this backup is unfinished; run its command again"
-            );
+            ensure!(!repository.has(PLAN)?, "this backup is unfinished; run its command again");
             bail!("it holds no backup");
         };
         header.check_format()?;
