@@ -257,3 +257,38 @@ fn buckets_and_access_keys_come_back_and_no_secret_can_be_read() {
     assert_eq!(send("PUT", json!({ "registries": registries, "add_access_keys": true })).status, 403);
     assert_eq!(send("PUT", json!({ "registries": { "buckets": { "broken": 7 } } })).status, 400);
 }
+
+#[test]
+fn large_values_pass_through_every_command() {
+    let cluster = Cluster::start("--nodes 1");
+    let value: Vec<u8> = (0..(17u32 << 20) / 4 + 1).flat_map(u32::to_le_bytes).collect();
+    let has = |key: &str| cluster.run(&format!("get {key}")).out == value;
+    cluster.write("in/big.mp4", &value);
+    cluster.run("put a in/big.mp4").text();
+    assert_eq!(cluster.pipe(&value, "put b --json").json()["size"], value.len());
+    cluster.run("put a in/big.mp4 --if-absent").fails_with("condition");
+    cluster.pipe(&value, "put a --if-absent").fails_with("condition");
+    cluster.run("cp -r in kv:c").text();
+    cluster.run("cp -r kv:c out").text();
+    assert!(has("a") && has("b") && fs::read(cluster.path("out/big.mp4")).unwrap() == value);
+
+    cluster.run("backup '' 0.tar").text();
+    cluster.run("put a in/big.mp4").text();
+    cluster.run("put d in/big.mp4").text();
+    assert_eq!(cluster.run("backup '' 1/ --since 0.tar --json").json()["bytes"], 2 * value.len());
+    assert_eq!(cluster.run("backup '' 2.tar --since 0.tar --json").json()["bytes"], 2 * value.len());
+    let listed = || cluster.run("ls -l").text().lines().map(|line| line[..34].to_string()).collect::<Vec<_>>();
+    let before = listed();
+    cluster.run("rm --all").text();
+
+    let mut damaged = fs::read(cluster.path("0.tar")).unwrap();
+    damaged[1 << 20] ^= 1;
+    cluster.pipe(&damaged, "restore").fails_with("damaged");
+    assert_eq!(cluster.run("ls").text(), "");
+    for later in ["1", "2.tar"] {
+        assert_eq!(cluster.run(&format!("restore 0.tar {later} --json")).json()["keys"], 4);
+    }
+    assert!(["a", "b", "c/big.mp4", "d"].into_iter().all(has) && listed() == before);
+    cluster.pipe(&[&value[1..], b"x"].concat(), "put b").text();
+    cluster.run("restore 0.tar 1").fails_with("1 key had a value other");
+}
