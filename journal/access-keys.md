@@ -38,6 +38,10 @@ store has answered, and before each write to the socket. A write carries a permi
 copy; a node confirms a revocation only when the writes that it had let in have ended. A leader that is paused with such a
 write is replaced within 2.3 s, inside the revocation's wait.
 
+On three real nodes, a revocation took 0.4 s with all up. With one paused in the middle of 16 clients' puts, it took 4.4 to
+6.3 s in six tries, and no put of theirs appeared after it. The questions travel on the control lane: behind forwarded values
+on a jammed link, leases would run out.
+
 Copies live in memory. A node that restarts has none, so it vouches for nothing and leads no permitted write until it has
 one. It waits out one round of questions before it asks its peers, or it could confirm a revocation, restart, and take an
 older copy while that round still counted it.

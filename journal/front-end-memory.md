@@ -64,13 +64,16 @@ each, 1,000 clients put documents at 609 to 658 MB/s (before: 463 to 724), and 1
 | **A temporary file, only while slow clients make memory short** | Chosen, as in nginx. The file is never synced and lives for seconds, so it mostly stays in the page cache, which the kernel can write out and reclaim |
 
 Only the last was built. Uploads that wait because the disks are behind are not spooled: that would add writes to a disk
-that is already the limit. With one node, all 200 are stored through each API, and it peaks at 267 MiB.
+that is already the limit. With one node, all 200 are stored through each API, and it peaks at 277 MiB. Through one of
+three nodes on reference disks, in two runs, all were stored within 4.1 s of their last byte. That node wrote 498 MB and
+another 497 MB, so the files did not reach the disk.
 
 ## Idle connections
 
 4,000 of them, each after one put, took 715 MiB: hyper keeps its read buffer at the size that the put grew it to. A smaller
 buffer would cost system calls for every large body, and would lower the limit on a request's head. So while over 256
-connections are open, each is taken away from hyper between requests. With puts of 200 KB the node now peaks at 170 MiB.
+connections are open, each is taken away from hyper between requests. With puts of 200 KB the node now peaks at 121 to 170 MiB,
+and at 239 MiB with TLS as one of three.
 
 ## A wrong guess: counting a value once it has arrived
 
@@ -109,3 +112,12 @@ which inflates the CPU figures, and the ranges overlap.
 
 CPU was the goal being missed, and memory was within its 512 MiB, so mimalloc stays. It costs about 80 MiB, and
 `oncekv --version` takes 13 ms with its huge pages and 6 ms without.
+
+## CPU
+
+One node on one core of a busy machine, data in memory, sampled with `perf`. With puts of 8 KiB the kernel took 54% of the
+node's CPU, and `gate`, `http`, hyper and their timers and channels about 11%, with no function above 0.5%. With puts of
+1 MB the node took 0.56 s a GB, two thirds of it in the kernel; the one copy out of hyper's buffer is about 6%.
+
+Each chunk of a body used to signal a channel and set a new timer. Without that, channels and timers fell from 3.4% to 1.3%
+of the samples with 1 MB puts, in one run each. The change in total CPU was within the noise.

@@ -126,8 +126,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         }
     }
 
-    /// Returns once the changes so far hold on every node, even one that is paused or cut off. That takes about a
-    /// second, or five if a node is silent. If half of them are, it fails with [`Error::OutcomeUnknown`].
+    /// Returns once the changes so far hold on every node, even one that is paused or cut off. That takes up to a
+    /// second, or four or more if a node is silent. If half of them are, it fails with [`Error::OutcomeUnknown`].
     pub async fn settle(&self) -> Result<(), Error> {
         let table = self.fresh().await.map_err(|_| Error::OutcomeUnknown)?;
         peers::settle(&*self.service, self.id, table.raw.serial).await
