@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 13] = [
+pub const BUGS: [Bug; 15] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -94,5 +94,13 @@ pub const BUGS: [Bug; 13] = [
             "store.needing_repair(span, usize::MAX)?",
             "Vec::from_iter(store.view().items(span).flatten().take(1).map(|(key, _)| key))",
         ),
+    },
+    Bug {
+        name: "trust-salvaged-keys",
+        edit: ("crates/node/src/replicas/salvage.rs", "replicas.await_copy(env, range);", ""),
+    },
+    Bug {
+        name: "keep-outdated-claims",
+        edit: ("crates/storage/src/salvage.rs", "self.settle_claims(&sizes, held)?;", ""),
     },
 ];
