@@ -1,5 +1,7 @@
 # The index: lsm-tree's tables, under a manifest and merges of our own
 
+The tables have since become our own: see [index-damage.md](index-damage.md). The manifest and merges are as described here.
+
 ## The problem
 
 Storage keeps its own memtable, and hands the index one sorted batch for each checkpoint: usually a few thousand

@@ -1,6 +1,7 @@
 //! Damage to the index costs only what was damaged, even on every node at once.
 
 use crate::{
+    dev::Served,
     harness::{Cluster, until},
     http::kv,
 };
@@ -79,4 +80,21 @@ fn a_ruined_table_and_a_missing_one_are_made_good_from_the_third_node() {
     cluster.try_start("--nodes 3").unwrap();
     check_all(&cluster);
     assert!((1..=2).all(|node| cluster.read(&format!("data/n{node}.log")).contains("salvaging the index")));
+}
+
+#[test]
+fn recover_merges_three_copies_that_each_lost_other_keys() {
+    let cluster = loaded("--nodes 3");
+    (1..=3).for_each(|node| spoil(&cluster, node, node, 40_000));
+    let _nodes = [1, 2, 3].map(|node| Served::start(&cluster, node));
+    until("every node has met its damage", || {
+        let is_recovering = |node: &serde_json::Value| node["metrics"]["replicas_recovering"].as_u64() > Some(0);
+        let status = cluster.run("status --json");
+        let status: serde_json::Value = serde_json::from_slice(&status.out).unwrap_or_default();
+        status["nodes"].as_array().is_some_and(|nodes| nodes.len() == 3 && nodes.iter().all(is_recovering))
+    });
+    let preview = cluster.run("recover --json").json();
+    assert_eq!(preview["plan"]["steps"][0]["merged"], true, "{preview}");
+    cluster.run(&format!("recover --accept-data-loss {}", preview["code"].as_str().unwrap())).text();
+    check_all(&cluster);
 }

@@ -1,0 +1,81 @@
+# Damage to the index: parity first, then salvage
+
+## The problem
+
+One flipped bit in each node's index, in different places, made every node throw its store away. The cluster stayed
+unavailable, and counted 800 of 2,000 keys. A node took any fault in its index for the loss of all of it, and started
+afresh as soon as any member answered.
+
+The tables were `lsm-tree`'s. It has no way to mend a block or to read past one, we used a layer that it hides from its
+documentation, and it did not build without our lock file.
+
+## Options
+
+| Option | Flips on all replicas | A single node | Cost |
+|---|---|---|---|
+| Discard, but only once the ranges' peers have vouched | Down for good, with nothing lost | Down for good | None |
+| Fetch only the damaged rows from a peer | Needs the peer at the same log index, or an apply that skips keys | Down for good | A second protocol for catch-up |
+| Two copies of each table | Mended | Mended | Twice the bytes of every commit and merge |
+| XOR parity, interleaved | Mended, unless two faults share a column: 1 in 16 for a small table | The same | 3% |
+| **Reed-Solomon parity, and salvage beyond it** | Mended | Mended | 3%, and at least 8 KiB a table; 0.8% for checksums |
+
+Parity needs our own file layout, and with that the library had little left to do. So the tables are ours: about 900
+lines over `lz4_flex`, `quick_cache`, `xxhash-rust` and `reed-solomon-simd`. Keeping the library, with parity in a
+file beside each table, would have left salvage without a way to read past a hole, and the build pinned.
+
+Pages are 512 bytes, not 4 KiB, so that 8 KiB of parity covers sixteen scattered flips and not two.
+
+## What it costs
+
+`crates/host/examples/index_speed.rs`, 10 million keys, three cores of a busy machine.
+
+FIGURES
+
+Parity was 1% of the CPU in a profile. A lookup's time goes to searching each run's root and filter, in memory that
+the processor's caches don't hold, so fewer runs would do more for it than a faster block.
+
+## Salvage
+
+Past the parity, rows are gone, and an older run's row for the same key would show through as if it were current.
+
+1. The host keeps every block that it can read, and records the spans between them in the index itself, by the same
+   write of the manifest. Each page says where its first record starts, so the scan needs no root. A table's age is in
+   its name, so the runs can be stacked again without a manifest.
+2. Storage works out its accounts again from the items. An old item may claim blocks that were given to another value.
+   We first meant to read both and see whose checksum fits, but two values can be equal, and each slot already says
+   since which batch it has its place: the later claim wins, with no read.
+3. The node applies its log, and then sends the replicas that touch a lost span back to copying. That is the state of an
+   interrupted catch-up, so nothing new was needed to keep them from serving or leading, or to reuse their values.
+
+If the span takes in the checkpoint, a log or the node's own state, everything is doubted and the store opens like an old
+disk. A commit's table spans all keys, so losing a whole one is such a case. The values stay, and are compared.
+
+On three nodes with 6,000 values of 6 KB:
+
+| Damage | Fetched, with keys and versions |
+|---|---|
+| A bit in each table of each node | Nothing |
+| 24 KB of zeros in each node's largest table, in different places | 5.0 to 5.5 MB each: the 880 or so values whose rows were there |
+| Both manifests | 0.8 MB, the keys and versions alone |
+| The largest table, which held every item | 36.8 MB: everything |
+
+10,080 salvages in 5,000 seeds, with the simulator's faults weighted towards the index, broke no promise.
+
+## What is not covered
+
+- **A range whose replicas are all damaged past their parity waits for `recover`,** which merges them. Doing so unaided
+  would need the copies at one log index: each stopped at its own, and an item doesn't say which of two is later, nor
+  that a key was deleted. It is three lost disks' worth of faults, and the scrub keeps them from gathering.
+- **A value whose row is gone is not found again,** as nothing else has its length and checksum. Its blocks count as
+  free. On a single node, 24 KB of zeros so cost 877 of 6,000 keys.
+- **The rebuild reads every item twice and rewrites the list of extents,** however small the loss, while the node is
+  down. It was not timed on a large index.
+
+## Shortages
+
+- A write of the manifest can fail after its first copy, even for lack of space. Its tables now stay until the old list
+  has been written back, and no new table is written before that, so attempts don't pile up on a full disk.
+- An AIO queue is an optimisation. What it refuses or leaves half done is done with plain calls, as is a job of one
+  operation. Readers' queues went from 32 to 16 slots, so that 120 nodes fit the kernel's default. In a run of 120 on one
+  machine they held 9,360 of its 65,536.
+- A file of zeros passed for an empty sealed record, since the checksum of nothing is zero.
