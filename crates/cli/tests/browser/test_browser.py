@@ -5,6 +5,7 @@ ONCEKV names the binary; the default is the debug build.
 
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -75,6 +76,47 @@ def test_the_page_follows_the_cluster(page, tmp_path):
         expect(page.locator("#problems")).to_contain_text("n3 has been unreachable")
     expect(page.get_by_role("status")).to_contain_text("No status")
     assert not errors
+
+
+def test_the_page_plots_requests_errors_and_latency(page, tmp_path):
+    with dev(tmp_path) as port:
+        page.goto(f"http://127.0.0.1:{port}/")
+        # Through another node than the page's own.
+        endpoint = f"--endpoint=http://127.0.0.1:{port + 1}"
+        bench = [BINARY, endpoint, "bench", "--size=8KB", "--load=1MB", "--rate=100", "--duration=5m"]
+        with subprocess.Popen(bench, stdout=subprocess.DEVNULL) as load:
+            try:
+                expect(page.locator("b.rate")).to_have_text(re.compile(r"^(9\d|1[01]\d)(\.\d)?$"))
+                expect(page.locator("b.p99")).to_have_text(re.compile(r"^p99 [\d.]+ m?s$"))
+                expect(page.locator("b.failed")).to_have_text("0")
+                expect(page.locator("path.median")).to_have_attribute("d", re.compile(r"^M[\d.,]+h0L"))
+            finally:
+                load.kill()
+
+
+def test_the_page_puts_trouble_first_among_120_nodes(page, tmp_path):
+    def enlarge(route):
+        status = route.fetch().json()
+        model = status["nodes"][0]
+        status["nodes"] = [
+            model | {"name": f"kv{n}", "zone": f"z{n % 3}", "up": n < 100, "replicas": n} for n in range(120)
+        ]
+        route.fulfill(json=status)
+
+    with dev(tmp_path, "--nodes=1") as port:
+        page.route("**/v1/status*", enlarge)
+        page.goto(f"http://127.0.0.1:{port}/")
+        expect(page.locator("#map button")).to_have_count(120)
+        expect(page.locator("#problems li")).to_have_text([re.compile("^kv100 has been unreachable.* and 13 more.$")])
+        expect(page.locator("#nodes .down")).to_have_count(12)
+        page.get_by_role("button", name="Replicas").click()
+        expect(page.locator("#nodes td").first).to_have_text("kv119")
+        page.get_by_title("kv57: up").click()
+        expect(page.locator("#nodes tr")).to_have_text([re.compile("^kv57")])
+        page.get_by_label("Find nodes").fill("")
+        page.get_by_role("button", name="Show all").click()
+        expect(page.locator("#nodes tr")).to_have_count(120)
+        page.unroute_all(behavior="ignoreErrors")
 
 
 def test_a_secured_page_asks_for_a_token(page, tmp_path):
