@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 const HEARTBEAT_TICKS: u64 = 2;
 /// For a follower that has everything.
 const IDLE_HEARTBEAT_TICKS: u64 = 80;
+/// How far a follower may trail before its range counts as short of a replica. A busy disk is often a second behind.
+const NEAR_TICKS: u64 = 30;
 const HANDOVER_TICKS: u64 = 10;
 
 /// What a leader knows of a follower, beyond Raft's progress.
@@ -27,6 +29,9 @@ struct Follower {
     matched_at_reply: u64,
     /// The commit index at the last two heartbeats. A follower that has the older of them keeps up.
     commits: [u64; 2],
+    /// A commit index that it had yet to reach at its last heartbeat, and the tick at which it was first told of that.
+    /// The tick is 0 until it has caught up once.
+    goal: (u64, u64),
 }
 
 #[derive(Default)]
@@ -44,7 +49,13 @@ impl Followers {
         let follower = self.all.entry(replica).or_default();
         if follower.term != raft.term() {
             let commits = [raft.committed(); 2];
-            *follower = Follower { term: raft.term(), urgent: true, commits, ..Follower::default() };
+            *follower = Follower {
+                term: raft.term(),
+                urgent: true,
+                commits,
+                goal: (raft.committed(), 0),
+                ..Follower::default()
+            };
         }
         follower
     }
@@ -57,6 +68,20 @@ impl Followers {
     pub fn is_current(&self, raft: &Consensus, node: NodeId, state: FollowerState, around: &impl Surroundings) -> bool {
         let current = |follower: &Follower| follower.state == Some(state) && raft.matched(node) >= follower.commits[0];
         around.is_able(node) && (node == raft.node() || self.get(raft, node).is_some_and(current))
+    }
+
+    /// Whether the member is able and lacks nothing but recent entries, however many.
+    pub fn is_sound(&self, raft: &Consensus, node: NodeId, around: &impl Surroundings) -> bool {
+        let sound = |follower: &Follower| follower.state == Some(FollowerState::Sound);
+        around.is_able(node) && (node == raft.node() || self.get(raft, node).is_some_and(sound))
+    }
+
+    /// Whether it is sound, and at most a few seconds behind.
+    pub fn is_near(&self, raft: &Consensus, node: NodeId, around: &impl Surroundings) -> bool {
+        let near = |&Follower { goal: (index, since), .. }: &Follower| {
+            raft.matched(node) >= index || (since > 0 && around.tick() - since <= NEAR_TICKS)
+        };
+        self.is_sound(raft, node, around) && (node == raft.node() || self.get(raft, node).is_some_and(near))
     }
 
     pub fn has_working_quorum(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
@@ -81,6 +106,9 @@ impl Followers {
 
     fn send_heartbeat(&mut self, raft: &mut Consensus, to: ReplicaId, now: u64) {
         let (commit, follower) = (raft.commit(), self.get_mut(raft, to));
+        if raft.matched_by(to).is_some_and(|matched| matched >= follower.goal.0) {
+            follower.goal = (commit.index, now);
+        }
         (follower.heartbeat_at, follower.urgent, follower.commits) = (now, false, [follower.commits[1], commit.index]);
         raft.say(to, Body::Heartbeat { commit, trimmed: raft.trimmed() });
     }
@@ -120,6 +148,7 @@ impl Followers {
             raft.probe_afresh(replica);
             let follower = self.get_mut(raft, replica);
             (follower.held_ack, follower.applied, follower.urgent) = (0, 0, true);
+            follower.goal = (raft.committed(), 0);
         }
     }
 

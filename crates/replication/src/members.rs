@@ -104,7 +104,8 @@ impl Group {
 
     /// Enters a joint configuration, provided that the new half can work.
     fn swap(&self, incoming: Option<NodeId>, outgoing: Option<NodeId>, around: &impl Surroundings) -> Option<Step> {
-        if outgoing == Some(self.node()) && (incoming.is_none() || self.range().voters().count() > 1) {
+        // If no voter could take over, the incoming one will.
+        if outgoing == Some(self.node()) && (incoming.is_none() || self.successor(around, |_| true).is_some()) {
             return Some(Step::HandOver);
         }
         let suspended = outgoing.filter(|&node| self.range().suspended().any(|it| it == node));
@@ -119,9 +120,11 @@ impl Group {
         });
         let mut staying = members.iter().filter(|member| member.role.stays() || member.role == Role::Suspended);
         let joint = Descriptor { members: members.clone(), ..self.range().clone() };
-        // A working replica is not given up while another lacks something.
-        let needless_risk = outgoing.is_some_and(|node| self.keeps_up(node, around))
-            && !staying.all(|member| self.keeps_up(member.node, around));
+        // A working replica is not given up while another lacks something. But one that is only behind need not be
+        // waited for if a replica that keeps up comes in: on an overloaded node it might never catch up.
+        let is_safe = |node| if incoming.is_some() { self.is_sound(node, around) } else { self.keeps_up(node, around) };
+        let needless_risk =
+            outgoing.is_some_and(|node| self.keeps_up(node, around)) && !staying.all(|member| is_safe(member.node));
         let works = joint.has_quorum(|node| around.is_able(node) && self.matched(node) > 0);
         (works && !needless_risk).then(|| self.step_to(members))
     }

@@ -122,7 +122,7 @@ fn describe(replica: &Replica, env: &Env) -> RangeReport {
         write_bytes_per_s: traffic.write_bytes as u64,
         writes_per_s: traffic.writes.round() as u64,
         reads_per_s: traffic.reads.round() as u64,
-        lagging: replica.range().nodes().filter(|&node| !group.keeps_up(node, &env.peers)).collect(),
+        lagging: replica.range().nodes().filter(|&node| !group.is_near(node, &env.peers)).collect(),
         splittable: replica.meter().middle().is_some(),
         merging: *replica.merge() != Merge::None,
     }

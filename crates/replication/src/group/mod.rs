@@ -295,6 +295,16 @@ impl Group {
         self.followers.is_current(&self.raft, node, FollowerState::Sound, around)
     }
 
+    /// Whether the member would keep up, but that it may be a few seconds behind.
+    pub fn is_near(&self, node: NodeId, around: &impl Surroundings) -> bool {
+        self.followers.is_near(&self.raft, node, around)
+    }
+
+    /// Whether it would keep up, but that it may be any way behind.
+    pub(crate) fn is_sound(&self, node: NodeId, around: &impl Surroundings) -> bool {
+        self.followers.is_sound(&self.raft, node, around)
+    }
+
     /// Whether it would keep up, but that some of its values wait for repair.
     pub(crate) fn only_lacks_values(&self, node: NodeId, around: &impl Surroundings) -> bool {
         self.followers.is_current(&self.raft, node, FollowerState::Repairing, around)
