@@ -31,6 +31,9 @@ pub enum Op {
         write: Write,
         #[n(5)]
         kept: bool,
+        /// Since the client's request arrived.
+        #[n(6)]
+        waited_ms: u32,
     },
     /// Always refused, with the routes that the callee knows.
     #[n(2)]

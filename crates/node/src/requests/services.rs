@@ -105,11 +105,11 @@ impl Services {
     pub(super) async fn serve(&self, from: NodeId, op: Op) -> Served<Reply> {
         match op {
             Op::Client(request) => self.serve_client(request).await.map(Reply::Client),
-            Op::Write { range, term, version, write, kept, .. } => {
+            Op::Write { range, term, version, write, kept, waited_ms, .. } => {
                 if kept {
                     self.feeds.with(|feeds| feeds.note_kept(from, version));
                 }
-                let outcome = self.leader.lead(Attempt { range, term, version, write }).await?;
+                let outcome = self.leader.lead(Attempt { range, term, version, write, waited_ms }).await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
             Op::LaterRoutes(ranges) => Ok(self.cx.env(|env| recovery::later_routes(env, &ranges))),

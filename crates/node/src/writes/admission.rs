@@ -30,7 +30,7 @@ pub struct Ready {
     pub version: Version,
     pub command: WriteCommand,
     pub blob: Option<Value>,
-    /// When it reached this node.
+    /// When it began to wait, which gives its place in line.
     pub since: Moment,
 }
 
@@ -79,7 +79,8 @@ impl Admission {
             waiting.fate.send(Fate::Refused(Error::Overloaded)).ok();
         } else {
             self.bytes += waiting.weight();
-            self.queue.push_back(waiting);
+            let place = self.queue.partition_point(|other| other.write.since <= waiting.write.since);
+            self.queue.insert(place, waiting);
         }
         receiver
     }

@@ -51,7 +51,8 @@ impl Forwarder {
                 continue;
             }
             let version = self.cx.env(|env| env.unique());
-            let attempt = Attempt { range: route.range.id, term: route.term, version, write: write.clone() };
+            let waited_ms = (self.cx.now() - began).as_millis() as u32;
+            let attempt = Attempt { range: route.range.id, term: route.term, version, write: write.clone(), waited_ms };
             let result = match leader == own_id {
                 true => self.leader.lead(attempt).await,
                 false => self.forward(leader, attempt, began + ANSWER_WITHIN).await,
@@ -71,7 +72,7 @@ impl Forwarder {
 
     /// It fails with `Elsewhere` only if the attempt will never apply.
     async fn forward(&self, leader: NodeId, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
-        let Attempt { range, term, version, write } = attempt;
+        let Attempt { range, term, version, write, waited_ms } = attempt;
         let (callee, seen_here, kept) = self.cx.with(|replicas, env| {
             // If the leader's answer is lost, a replica here still sees what became of the write.
             let (seen_here, now) = (replicas.watch(range, version, term, deadline), env.now.moment);
@@ -84,7 +85,8 @@ impl Forwarder {
             }
             (env.peers.vitals(leader).expect("it was just found up").boot, seen_here, kept)
         });
-        let result = self.cx.call(leader, Op::Write { callee, range, term, version, write, kept }, deadline).await;
+        let result =
+            self.cx.call(leader, Op::Write { callee, range, term, version, write, kept, waited_ms }, deadline).await;
         if self.is_jammed(leader) {
             self.cx.env(|env| env.waiters.on_news());
         }

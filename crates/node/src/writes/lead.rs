@@ -1,7 +1,7 @@
 //! The leader's part in a write.
 
 use super::{
-    admission::{Admission, Ready},
+    admission::{Admission, Ready, WAIT_AT_MOST},
     encoder::Encoder,
     permits::Permits,
 };
@@ -15,6 +15,7 @@ use crate::{
 use oncekv_codec::Encoded;
 use oncekv_replication::{Put, WriteCommand};
 use oncekv_types::{Change, Error, Form, Moment, Outcome, RangeId, Version, Write};
+use std::time::Duration;
 
 /// One try at a write, which only the leader of this range in this term may propose.
 pub struct Attempt {
@@ -22,6 +23,8 @@ pub struct Attempt {
     pub term: u64,
     pub version: Version,
     pub write: Write,
+    /// How long earlier tries took, which a split or a hand-over made void.
+    pub waited_ms: u32,
 }
 
 pub struct Leader {
@@ -67,8 +70,11 @@ impl Leader {
         }
     }
 
-    async fn prepare(&self, Attempt { range, term, version, write }: Attempt) -> Served<Ready> {
-        let (Write { key, change, condition, idempotency_key, .. }, since) = (write, self.cx.now());
+    async fn prepare(&self, Attempt { range, term, version, write, waited_ms }: Attempt) -> Served<Ready> {
+        let Write { key, change, condition, idempotency_key, .. } = write;
+        // A write keeps its place in line from one try to the next, but still gets some time here.
+        let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
+        let since = Moment(self.cx.now().0.saturating_sub(waited));
         let (put, blob) = match change {
             Change::Delete => (None, None),
             Change::Put { value, attributes, modified_unix_ms } => {
