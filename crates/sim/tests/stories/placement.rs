@@ -1,8 +1,8 @@
 //! Nodes that join, leave and die, and placement itself going down.
 
 use crate::{fill, members, members_of, tell, time_to_write, version};
-use oncekv_sim::{Cluster, Cut, Load, Shape, secs};
-use oncekv_types::{Key, NodeStatus, Space};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
+use oncekv_types::{Epoch, Key, NodeStatus, Order, Space};
 
 fn wait_for(cluster: &mut Cluster, node: usize, wanted: impl Fn(&NodeStatus) -> bool) {
     cluster.eventually("placement", |cluster| {
@@ -81,4 +81,35 @@ fn an_idle_cluster_writes_nothing_to_its_disks() {
         cluster.sleep(secs(60));
         assert_eq!(writes(cluster), before);
     });
+}
+
+#[test]
+fn a_range_moves_though_its_followers_never_catch_up() {
+    // With one slow follower the other leaves, and with two the leader does.
+    for slow_followers in [1, 2] {
+        tell(Shape::default(), |cluster| {
+            cluster.script.orders = Some(Vec::new());
+            let [leader, first, second] = members(cluster, "k");
+            let new = cluster.join();
+            cluster.sleep(secs(3));
+            for &slow in &[first, second][..slow_followers] {
+                cluster.nodes().for_each(|from| cluster.conditions(from, slow).delay = ms(600)..ms(650));
+            }
+            cluster.set_load(Some(Load { gap: ms(5)..ms(10), write_percent: 100, ..Load::default() }));
+            cluster.sleep(secs(3));
+            assert_eq!(cluster.status(leader).map(|status| status.ranges_at_risk), Some(0));
+
+            let key = Key::new(Space::User, "k");
+            let range = |cluster: &mut Cluster| {
+                cluster.routes(leader).into_iter().map(|route| route.range).find(|it| it.span.contains(&key)).unwrap()
+            };
+            let (before, leaver) = (range(cluster), cluster.id(if slow_followers == 1 { second } else { leader }));
+            let (add, remove) = (Some((cluster.id(new), Epoch::default())), Some(leaver));
+            cluster.script.orders =
+                Some(vec![Order::Move { range: before.id, generation: before.generation, add, remove }]);
+            cluster.sleep(secs(20));
+            assert!(range(cluster).member(leaver).is_none(), "{:?}", range(cluster));
+            cluster.set_load(None);
+        });
+    }
 }

@@ -14,9 +14,10 @@ pub use traffic::Traffic;
 use oncekv_placement::{Coordinator, Reporter, Settings};
 use oncekv_types::*;
 use rand::{RngExt, rngs::StdRng};
+use rustix::time::{ClockId, clock_gettime};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 pub const STEP: Duration = Duration::from_millis(100);
@@ -150,10 +151,13 @@ impl Cluster {
     }
 
     fn timed<T>(&mut self, call: impl FnOnce(&mut Coordinator, Moment) -> T) -> T {
-        let started = Instant::now();
+        // Unlike the time of day, this doesn't grow with whatever else the machine is doing.
+        let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative");
+        let started = cpu_time();
         let result = call(&mut self.coordinator, self.now);
-        self.costs.busy += started.elapsed();
-        self.costs.longest_call = self.costs.longest_call.max(started.elapsed());
+        let taken = cpu_time() - started;
+        self.costs.busy += taken;
+        self.costs.longest_call = self.costs.longest_call.max(taken);
         result
     }
 
