@@ -141,6 +141,7 @@ const COLUMNS = {
   Leaders: [(node) => count(node.leaders), (node) => node.leaders],
   "Requests/s": [(node) => short(requestRate(node)), requestRate],
   "Live data": [(node) => bytes(node.live_bytes), (node) => node.live_bytes],
+  Stored: [(node) => bytes(node.stored_bytes), (node) => node.stored_bytes],
   Disk: [disk, (node) => node.used_bytes / (node.metrics.disk.capacity_bytes || 1)],
   "Written / saved": [(node) => writtenPerSaved([node])],
 };
@@ -187,6 +188,7 @@ function show(status) {
     Format: Math.max(0, ...status.nodes.map((node) => node.metrics.formats.active)) || "–",
     Keys: count(status.keys),
     "Live data": bytes(status.live_bytes),
+    Stored: bytes(status.stored_bytes),
     "Left to repair": bytes(status.repair_bytes),
     "Written / saved": writtenPerSaved(status.nodes),
   };

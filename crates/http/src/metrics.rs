@@ -104,6 +104,7 @@ pub fn cluster_page(status: &ClusterStatus) -> Reply {
     page.figure("cluster_ranges_moving", status.ranges_moving, "Ranges whose members are being changed");
     page.figure("cluster_keys", status.keys, "Live keys");
     page.figure("cluster_live_bytes", status.live_bytes, "Bytes of live values, counting one copy");
+    page.figure("cluster_stored_bytes", status.stored_bytes, "What those come to after compression");
     page.figure("cluster_repair_bytes", status.repair_bytes, "Bytes to copy before no range is at risk");
     let up = GaugeVec::new(Opts::new("oncekv_cluster_node_up", "1 if the node answers"), &["node"]).expect(VALID);
     for node in &status.nodes {

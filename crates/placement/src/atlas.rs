@@ -191,9 +191,9 @@ impl Atlas {
         }
     }
 
-    pub fn take_tally(&mut self, from: Slot, id: RangeId, tally: Tally) {
+    pub fn take_tally(&mut self, from: Slot, id: RangeId, tally: Tally, load: u64) {
         if let Some(range) = self.ranges.get_mut(&id).filter(|range| range.claimant == Some(from)) {
-            self.nodes.resize(range, tally, range.load);
+            self.nodes.resize(range, tally, load);
         }
     }
 

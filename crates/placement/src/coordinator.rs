@@ -12,7 +12,7 @@ use crate::{
     formats,
     history::History,
     node::{Contact, Node, Slot},
-    plan::{Agenda, Planner},
+    plan::{self, Agenda, Planner},
     shares::{self, Outlook},
     status,
 };
@@ -100,7 +100,9 @@ impl Coordinator {
         );
         let mut orders = Vec::new();
         if !overtaken {
-            let changed = report.ranges.iter().map(|range| range.route.range.id).collect();
+            let cold_load = plan::cold_load(&self.atlas, &self.outlook, &self.settings);
+            let warm = report.tallies.iter().filter(|&&(_, _, load)| load > cold_load).map(|&(id, ..)| id);
+            let changed = report.ranges.iter().map(|range| range.route.range.id).chain(warm).collect();
             self.take(now, slot, report, has_base);
             orders = self.plan(now, slot, changed);
         }
@@ -209,8 +211,8 @@ impl Coordinator {
         for range in report.ranges {
             self.atlas.take_report(now, slot, range);
         }
-        for (id, tally) in report.tallies {
-            self.atlas.take_tally(slot, id, tally);
+        for (id, tally, load) in report.tallies {
+            self.atlas.take_tally(slot, id, tally, load);
         }
     }
 

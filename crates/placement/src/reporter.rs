@@ -4,9 +4,7 @@
 //! So any one report that arrives brings the coordinator up to date, whatever became of the others.
 
 use crate::range::load_of;
-use oncekv_types::{
-    BootId, Epoch, FeedCursor, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Tally, Unique, Update,
-};
+use oncekv_types::{BootId, Epoch, FeedCursor, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Unique, Update};
 use std::collections::BTreeMap;
 
 /// A range's load is reported again once it has moved by one part in this many.
@@ -14,7 +12,7 @@ const LOAD_STEPS: u64 = 16;
 
 struct Led {
     report: RangeReport,
-    /// The first report to carry the latest change, and the first to carry the latest tally.
+    /// The first report to carry the latest change, and the first to carry the latest tally or load.
     changed_in: u64,
     tallied_in: u64,
 }
@@ -44,8 +42,9 @@ impl Reporter {
         let (id, serial) = (report.route.range.id, self.next_serial);
         match self.led.get_mut(&id) {
             Some(led) if !is_news(&led.report, &report) => {
-                if led.report.tally != report.tally {
-                    (led.report.tally, led.tallied_in) = (report.tally, serial);
+                let (before, after) = (load_of(&led.report), load_of(&report));
+                if led.report.tally != report.tally || before.abs_diff(after) > before / LOAD_STEPS {
+                    (led.report, led.tallied_in) = (report, serial);
                 }
             }
             _ => {
@@ -76,12 +75,12 @@ impl Reporter {
     fn report_since(&self, base: Option<(Unique, u64)>, metrics: NodeMetrics) -> Report {
         let known = base.map_or(0, |(_, serial)| serial);
         let mut ranges = Vec::new();
-        let mut tallies: Vec<(RangeId, Tally)> = Vec::new();
+        let mut tallies = Vec::new();
         for (&id, led) in &self.led {
             if led.changed_in > known {
                 ranges.push(led.report.clone());
             } else if led.tallied_in > known {
-                tallies.push((id, led.report.tally));
+                tallies.push((id, led.report.tally, load_of(&led.report)));
             }
         }
         Report {
@@ -125,8 +124,5 @@ impl Reporter {
 }
 
 fn is_news(old: &RangeReport, new: &RangeReport) -> bool {
-    let (before, after) = (load_of(old), load_of(new));
-    before.abs_diff(after) > before / LOAD_STEPS
-        || (&old.route, &old.lagging, old.splittable, old.merging)
-            != (&new.route, &new.lagging, new.splittable, new.merging)
+    (&old.route, &old.lagging, old.splittable, old.merging) != (&new.route, &new.lagging, new.splittable, new.merging)
 }

@@ -154,6 +154,7 @@ impl<'a> Census<'a> {
             *node_in_flux |= in_flux;
             status.replicas += 1;
             status.live_bytes += tally.bytes;
+            status.stored_bytes += tally.stored_bytes;
             status.leaders += u64::from(led && range.route.leader == Some(replica.node));
             let spared = led && descriptor.has_quorum(|node| node != replica.node && is_confirmed(node));
             status.safe_to_stop &= !needs_everyone && (spared || !replica.confirmed);
@@ -166,6 +167,7 @@ impl<'a> Census<'a> {
         status.ranges_moving += u64::from(!descriptor.is_settled());
         status.keys += tally.keys;
         status.live_bytes += tally.bytes;
+        status.stored_bytes += tally.stored_bytes;
         status.repair_bytes += tally.stored_bytes * missing as u64;
         if !serves {
             let absent = replicas.iter().filter(|replica| !replica.present).map(|replica| &self.entries[replica.entry]);

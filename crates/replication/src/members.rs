@@ -104,8 +104,7 @@ impl Group {
 
     /// Enters a joint configuration, provided that the new half can work.
     fn swap(&self, incoming: Option<NodeId>, outgoing: Option<NodeId>, around: &impl Surroundings) -> Option<Step> {
-        // If no voter could take over, the incoming one will.
-        if outgoing == Some(self.node()) && (incoming.is_none() || self.successor(around, |_| true).is_some()) {
+        if outgoing == Some(self.node()) && (incoming.is_none() || self.range().voters().count() > 1) {
             return Some(Step::HandOver);
         }
         let suspended = outgoing.filter(|&node| self.range().suspended().any(|it| it == node));

@@ -98,6 +98,9 @@ pub struct ClusterStatus {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[n(14)]
     pub history: Vec<RequestSample>,
+    /// What the live bytes come to after compression.
+    #[n(15)]
+    pub stored_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -131,6 +134,9 @@ pub struct NodeStatus {
     /// As last reported.
     #[n(12)]
     pub metrics: NodeMetrics,
+    /// What the live bytes come to after compression.
+    #[n(13)]
+    pub stored_bytes: u64,
 }
 
 /// One node's own figures. Totals count from the start of its process.

@@ -122,9 +122,9 @@ pub struct Report {
     pub metrics: NodeMetrics,
     #[n(7)]
     pub ranges: Vec<RangeReport>,
-    /// Ranges of which nothing else changed.
+    /// Ranges of which nothing changed but the tally or the load, which is in bytes a second as placement counts them.
     #[n(8)]
-    pub tallies: Vec<(RangeId, Tally)>,
+    pub tallies: Vec<(RangeId, Tally, u64)>,
     /// Ranges that it no longer leads.
     #[n(9)]
     pub dropped: Vec<RangeId>,

@@ -82,19 +82,19 @@ async fn preview(cluster: &Cluster, name: &str, dry_run: bool) -> Result<()> {
         status.nodes.iter().filter(|other| other.name != name && other.up && !other.draining).collect();
     let hosts = others.iter().map(|other| &other.host).collect::<BTreeSet<_>>().len();
     let free_bytes: u64 = others.iter().map(|other| other.metrics.disk.available_bytes).sum();
-    let (replicas, live, free) = (counted(node.replicas, "replica"), bytes(node.live_bytes), bytes(free_bytes));
+    let (replicas, stored, free) = (counted(node.replicas, "replica"), bytes(node.stored_bytes), bytes(free_bytes));
     if node.replicas > 0 {
         let left = counted(hosts as u64, "host");
         ensure!(hosts >= REPLICAS, "without {name} there would be {left} for {REPLICAS} replicas; add a node first");
         ensure!(
-            free_bytes >= node.live_bytes,
-            "{name} holds {live}, and the others have {free} free; add a node first"
+            free_bytes >= node.stored_bytes,
+            "{name} holds {stored}, and the others have {free} free; add a node first"
         );
     }
     let (verb, targets) = (if dry_run { "would" } else { "will" }, counted(others.len() as u64, "other node"));
     cluster.report(
-        json!({ "node": name, "replicas": node.replicas, "live_bytes": node.live_bytes, "free_bytes": free_bytes }),
-        format_args!("{replicas} ({live}) {verb} move from {name} to {targets}, which have {free} free"),
+        json!({ "node": name, "replicas": node.replicas, "live_bytes": node.live_bytes, "stored_bytes": node.stored_bytes, "free_bytes": free_bytes }),
+        format_args!("{replicas} ({stored}) {verb} move from {name} to {targets}, which have {free} free"),
     )
 }
 
@@ -114,13 +114,14 @@ async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
             let most = bar.length().unwrap_or(0).max(node.replicas);
             bar.set_length(most);
             bar.set_position(most - node.replicas);
-            most_bytes = node.live_bytes.max(most_bytes);
-            let estimate = oncekv_placement::time_left(began.elapsed(), most_bytes - node.live_bytes, node.live_bytes);
+            most_bytes = node.stored_bytes.max(most_bytes);
+            let estimate =
+                oncekv_placement::time_left(began.elapsed(), most_bytes - node.stored_bytes, node.stored_bytes);
             let estimate = estimate.map(|seconds| format!(", about {}", time(seconds))).unwrap_or_default();
             bar.set_message(format!(
                 "{} ({}) left{estimate}",
                 counted(node.replicas, "replica"),
-                bytes(node.live_bytes)
+                bytes(node.stored_bytes)
             ));
         }
         if bar.is_hidden() && told.elapsed() >= NEWS_EVERY {

@@ -75,7 +75,7 @@ fn verdict(status: &ClusterStatus) -> String {
     }
 }
 
-fn row(node: &NodeStatus) -> [String; 9] {
+fn row(node: &NodeStatus) -> [String; 10] {
     let disk = &node.metrics.disk;
     let written = match disk.saved_bytes_total {
         0 => "-".into(),
@@ -86,7 +86,8 @@ fn row(node: &NodeStatus) -> [String; 9] {
         (true, true) => "draining",
         (true, false) => "up",
     };
-    let [live, used, capacity] = [node.live_bytes, node.used_bytes, disk.capacity_bytes].map(bytes);
+    let [live, stored, used, capacity] =
+        [node.live_bytes, node.stored_bytes, node.used_bytes, disk.capacity_bytes].map(bytes);
     [
         node.name.clone(),
         state.into(),
@@ -94,6 +95,7 @@ fn row(node: &NodeStatus) -> [String; 9] {
         node.replicas.to_string(),
         node.leaders.to_string(),
         live,
+        stored,
         used,
         capacity,
         written,
@@ -109,8 +111,10 @@ fn render(status: &ClusterStatus) -> String {
     } else {
         "".into()
     };
-    lines.push(format!("\n{}, {}{moving}\n", counted(status.keys, "key"), bytes(status.live_bytes)));
-    let header = ["NODE", "STATE", "RELEASE", "REPLICAS", "LEADERS", "LIVE", "USED", "CAPACITY", "WRITTEN/SAVED"];
+    let (keys, live, stored) = (counted(status.keys, "key"), bytes(status.live_bytes), bytes(status.stored_bytes));
+    lines.push(format!("\n{keys}, {live}, stored in {stored}{moving}\n"));
+    let header =
+        ["NODE", "STATE", "RELEASE", "REPLICAS", "LEADERS", "LIVE", "STORED", "USED", "CAPACITY", "WRITTEN/SAVED"];
     lines.push(table(header, 3, status.nodes.iter().map(row)));
     lines.join("\n")
 }
@@ -139,6 +143,7 @@ mod tests {
             replicas: 12,
             leaders: 4,
             live_bytes: 1_500_000_000,
+            stored_bytes: 1_400_000_000,
             used_bytes: 1_600_000_000,
             metrics: NodeMetrics {
                 disk: disk.clone(),
@@ -154,6 +159,7 @@ mod tests {
             ranges: 12,
             keys: 10_000,
             live_bytes: 1_500_000_000,
+            stored_bytes: 1_400_000_000,
             nodes: ["n1", "n2", "n3"].map(node).into(),
             ..Default::default()
         }

@@ -2,7 +2,7 @@
 //!
 //! What a merge makes has at most half of the size or load that would split it again.
 
-use super::{Planner, target::Haste};
+use super::{Planner, cold_load, target::Haste};
 use crate::{
     node::Slot,
     range::{Pairing, Range},
@@ -18,7 +18,7 @@ const PARTS_OF_A_NODE: u64 = 48;
 
 impl Planner<'_> {
     pub(super) fn is_cold(&self, range: &Range) -> bool {
-        range.load <= self.split_load() / 8
+        range.load <= cold_load(self.atlas, self.outlook, self.settings)
     }
 
     fn merged_max_bytes(&self) -> u64 {

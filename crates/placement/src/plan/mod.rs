@@ -20,6 +20,7 @@ use crate::{
 };
 use oncekv_types::{Moment, Order, RangeId};
 use precedence::Precedence;
+pub use split::cold_load;
 use std::collections::VecDeque;
 
 /// The most ranges of one leader that are looked at for one report.

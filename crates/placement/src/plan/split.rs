@@ -4,8 +4,11 @@
 
 use super::Planner;
 use crate::{
+    Settings,
+    atlas::Atlas,
     node::Node,
     range::{Lineage, Range},
+    shares::Outlook,
 };
 use oncekv_types::{Order, RangeId};
 
@@ -19,11 +22,20 @@ const FUTILE: f64 = 0.85;
 /// After futile splits, the pause before the next doubles up to this many times.
 const MOST_DOUBLINGS: u32 = 6;
 
+/// The load above which a range splits.
+fn split_load(atlas: &Atlas, outlook: &Outlook, settings: &Settings) -> u64 {
+    let parts = if outlook.has_choice() { PARTS_FOR_REPLICAS } else { PARTS_FOR_LEADERS };
+    (atlas.nodes.total.load / (parts * outlook.nodes.max(1) as u64)).max(settings.trifle_load())
+}
+
+/// The load up to which a range may merge, and needs no prompt look.
+pub fn cold_load(atlas: &Atlas, outlook: &Outlook, settings: &Settings) -> u64 {
+    split_load(atlas, outlook, settings) / 8
+}
+
 impl Planner<'_> {
-    /// The load above which a range splits.
-    pub(super) fn split_load(&self) -> u64 {
-        let parts = if self.outlook.has_choice() { PARTS_FOR_REPLICAS } else { PARTS_FOR_LEADERS };
-        (self.atlas.nodes.total.load / (parts * self.outlook.nodes.max(1) as u64)).max(self.settings.trifle_load())
+    fn split_load(&self) -> u64 {
+        split_load(self.atlas, self.outlook, self.settings)
     }
 
     /// What the range's halves will remember.

@@ -84,17 +84,14 @@ fn an_idle_cluster_writes_nothing_to_its_disks() {
 }
 
 #[test]
-fn a_range_moves_though_its_followers_never_catch_up() {
-    // With one slow follower the other leaves, and with two the leader does.
-    for slow_followers in [1, 2] {
+fn a_range_moves_though_a_follower_that_stays_never_catches_up() {
+    for leader_leaves in [false, true] {
         tell(Shape::default(), |cluster| {
             cluster.script.orders = Some(Vec::new());
-            let [leader, first, second] = members(cluster, "k");
+            let [leader, slow, other] = members(cluster, "k");
             let new = cluster.join();
             cluster.sleep(secs(3));
-            for &slow in &[first, second][..slow_followers] {
-                cluster.nodes().for_each(|from| cluster.conditions(from, slow).delay = ms(600)..ms(650));
-            }
+            cluster.nodes().for_each(|from| cluster.conditions(from, slow).delay = ms(500)..ms(520));
             cluster.set_load(Some(Load { gap: ms(5)..ms(10), write_percent: 100, ..Load::default() }));
             cluster.sleep(secs(3));
             assert_eq!(cluster.status(leader).map(|status| status.ranges_at_risk), Some(0));
@@ -103,7 +100,7 @@ fn a_range_moves_though_its_followers_never_catch_up() {
             let range = |cluster: &mut Cluster| {
                 cluster.routes(leader).into_iter().map(|route| route.range).find(|it| it.span.contains(&key)).unwrap()
             };
-            let (before, leaver) = (range(cluster), cluster.id(if slow_followers == 1 { second } else { leader }));
+            let (before, leaver) = (range(cluster), cluster.id(if leader_leaves { leader } else { other }));
             let (add, remove) = (Some((cluster.id(new), Epoch::default())), Some(leaver));
             cluster.script.orders =
                 Some(vec![Order::Move { range: before.id, generation: before.generation, add, remove }]);
