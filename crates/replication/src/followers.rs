@@ -11,7 +11,7 @@ const HEARTBEAT_TICKS: u64 = 2;
 /// For a follower that has everything.
 const IDLE_HEARTBEAT_TICKS: u64 = 80;
 /// How far a follower may trail before its range counts as short of a replica. A busy disk is often a second behind.
-const NEAR_TICKS: u64 = 30;
+const NEAR_TICKS: u64 = 15;
 const HANDOVER_TICKS: u64 = 10;
 
 /// What a leader knows of a follower, beyond Raft's progress.
@@ -76,7 +76,7 @@ impl Followers {
         around.is_able(node) && (node == raft.node() || self.get(raft, node).is_some_and(sound))
     }
 
-    /// Whether it is sound, and at most a few seconds behind.
+    /// Whether it is sound, and at most [`NEAR_TICKS`] behind.
     pub fn is_near(&self, raft: &Consensus, node: NodeId, around: &impl Surroundings) -> bool {
         let near = |&Follower { goal: (index, since), .. }: &Follower| {
             raft.matched(node) >= index || (since > 0 && around.tick() - since <= NEAR_TICKS)

@@ -16,7 +16,7 @@ pub struct RangeReport {
     pub writes_per_s: u64,
     #[n(4)]
     pub reads_per_s: u64,
-    /// Members that are down, over a few seconds behind, copying or may not vote.
+    /// Members that are down, over 1.5 s behind, copying or may not vote.
     #[n(5)]
     pub lagging: Vec<NodeId>,
     /// Whether recent traffic touches several keys.

@@ -295,7 +295,7 @@ impl Group {
         self.followers.is_current(&self.raft, node, FollowerState::Sound, around)
     }
 
-    /// Whether the member would keep up, but that it may be a few seconds behind.
+    /// Whether the member would keep up, but that it may be a second or so behind.
     pub fn is_near(&self, node: NodeId, around: &impl Surroundings) -> bool {
         self.followers.is_near(&self.raft, node, around)
     }

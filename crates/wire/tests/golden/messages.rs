@@ -71,7 +71,7 @@ fn calls() {
     let (mut golden, range, generation, id) = (Golden::default(), RangeId(1), 2, UNIQUE);
     golden.variants([
         Op::Client(Request::Status),
-        Op::Write { callee: BootId(3), range, term: 4, version: id, write: write(), kept: true },
+        Op::Write { callee: BootId(3), range, term: 4, version: id, write: write(), kept: true, waited_ms: 5 },
         Op::Locate(key()),
         Op::ReadState(range),
         Op::Fetch(vec![(key(), id)]),

@@ -47,6 +47,7 @@ pub fn metrics() -> NodeMetrics {
 pub fn status() -> ClusterStatus {
     let [name, host, zone, http_url] = ["n", "h", "z", "u"].map(String::from);
     let node = NodeStatus {
+        stored_bytes: 77,
         name,
         host,
         zone,
@@ -62,6 +63,7 @@ pub fn status() -> ClusterStatus {
         metrics: metrics(),
     };
     ClusterStatus {
+        stored_bytes: 78,
         health: Health::Degraded,
         complete: true,
         ranges: 1,
@@ -111,7 +113,7 @@ pub fn report() -> Box<Report> {
         cursor: Some(CURSOR),
         metrics: metrics(),
         ranges: vec![range],
-        tallies: vec![(RangeId(5), TALLY)],
+        tallies: vec![(RangeId(5), TALLY, 6)],
         dropped: vec![RangeId(6)],
     })
 }
