@@ -97,7 +97,8 @@ impl Site {
         let opened = spawn_blocking(move || site.open(boot, admission)).await?;
         // An admission is good for this run only, so its failure is final.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
-        let result = self.run(Driver::new(node, disk.clone(), peers.clone(), self.began)?, &peers).await;
+        let driver = Driver::start(node, disk.clone(), peers.clone(), self.began, self.stop.clone())?;
+let result = self.run(driver, &peers).await;
         self.door.lead_to(None);
         let closed = spawn_blocking(move || disk.close());
         // A disk that has failed may never finish its jobs.
@@ -174,7 +175,7 @@ impl Site {
             refusal = peers.ousted() => Err(refusal.into()),
             Err(stranded) = discovery::run(&self.config, peers) => Err(stranded),
             Err(error) = self.store_formats(peers, &inbox) => Err(error),
-            ended = AbortOnDropHandle::new(tokio::spawn(driver.run(self.stop.clone()))) => Ok(ended??),
+            ended = AbortOnDropHandle::new(tokio::spawn(driver.run())) => ended?,
         }
     }
 }

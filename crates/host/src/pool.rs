@@ -4,7 +4,7 @@
 //! down, and never stops it.
 
 use crate::threads;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::{
     collections::VecDeque,
     io,
@@ -17,13 +17,13 @@ use std::{
 type Task = Box<dyn FnOnce() + Send>;
 
 pub struct Pool {
-    name: &'static str,
-    max_threads: usize,
     shared: Arc<Shared>,
 }
 
 #[derive(Default)]
 struct Shared {
+    name: &'static str,
+    max_threads: usize,
     state: Mutex<State>,
     work_came: Condvar,
     thread_left: Condvar,
@@ -38,14 +38,9 @@ struct State {
 
 impl Pool {
     pub fn new(name: &'static str, max_threads: usize) -> io::Result<Self> {
-        let pool = Self { name, max_threads, shared: Arc::default() };
-        pool.add_thread(&mut pool.shared.state.lock())?;
-        Ok(pool)
-    }
-
-    fn add_thread(&self, state: &mut State) -> io::Result<()> {
-        let shared = self.shared.clone();
-        threads::spawn(self.name, move || shared.work()).map(|_| state.threads += 1)
+        let shared = Arc::new(Shared { name, max_threads, ..Shared::default() });
+        shared.add_thread(&mut shared.state.lock())?;
+        Ok(Self { shared })
     }
 
     pub fn is_closed(&self) -> bool {
@@ -53,14 +48,18 @@ impl Pool {
     }
 
     pub fn spawn(&self, task: impl FnOnce() + Send + 'static) {
-        let mut state = self.shared.state.lock();
-        if state.closed {
+        self.spawn_all(vec![task]);
+    }
+
+    /// The caller wakes one thread, which wakes the next if there is more to do.
+    pub fn spawn_all(&self, tasks: Vec<impl FnOnce() + Send + 'static>) {
+        if tasks.is_empty() {
             return;
         }
-        state.tasks.push_back(Box::new(task));
-        if !self.shared.work_came.notify_one() && state.threads < self.max_threads {
-            // Failing that, the task waits for a thread that is already there.
-            let _ = self.add_thread(&mut state);
+        let mut state = self.shared.state.lock();
+        if !state.closed {
+            state.tasks.extend(tasks.into_iter().map(|task| Box::new(task) as Task));
+            self.shared.recruit(state);
         }
     }
 
@@ -85,7 +84,7 @@ impl Pool {
                 }
             }
         });
-        for _ in 1..count.min(self.max_threads) {
+        for _ in 1..count.min(self.shared.max_threads) {
             let take_part = take_part.clone();
             self.spawn(move || take_part());
         }
@@ -117,13 +116,34 @@ impl Drop for Pool {
 }
 
 impl Shared {
-    fn work(&self) {
+    fn add_thread(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
+        let shared = self.clone();
+        threads::spawn(self.name, move || shared.work()).map(|_| state.threads += 1)
+    }
+
+    /// Finds a thread for the tasks that wait, if any do.
+    fn recruit(self: &Arc<Self>, state: MutexGuard<State>) {
+        let (waiting, may_grow) = (!state.tasks.is_empty(), state.threads < self.max_threads);
+        drop(state);
+        if waiting && !self.work_came.notify_one() && may_grow {
+            let mut state = self.state.lock();
+            if !state.tasks.is_empty() && state.threads < self.max_threads {
+                // Failing that, the task waits for a thread that is already there.
+                let _ = self.add_thread(&mut state);
+            }
+        }
+    }
+
+    fn work(self: &Arc<Self>) {
         let mut state = self.state.lock();
         while !state.closed {
-            match state.tasks.pop_front() {
-                Some(task) => parking_lot::MutexGuard::unlocked(&mut state, task),
-                None => self.work_came.wait(&mut state),
-            }
+            let Some(task) = state.tasks.pop_front() else {
+                self.work_came.wait(&mut state);
+                continue;
+            };
+            self.recruit(state);
+            task();
+            state = self.state.lock();
         }
         state.threads -= 1;
         self.thread_left.notify_all();

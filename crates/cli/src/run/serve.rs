@@ -21,9 +21,9 @@ pub struct Options {
     /// The node's settings, in TOML
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Threads for requests and replication. Two carry about 700 MB/s, and more cost more CPU for each byte
-    #[arg(long, default_value = "2")]
-    pub threads: std::num::NonZero<usize>,
+    /// Threads for clients' and peers' connections [default: a quarter of the cores, from 1 to 8]
+    #[arg(long, env = "ONCEKV_THREADS")]
+    pub threads: Option<std::num::NonZero<usize>>,
 }
 
 impl Options {

@@ -3,10 +3,10 @@
 use oncekv_node::Event;
 use oncekv_types::{Answer, NodeId, Request};
 use oncekv_wire::{Lane, Message};
-use std::sync::Arc;
+use parking_lot::{Condvar, Mutex};
+use std::{sync::Arc, time::Instant};
 use tokio::sync::{
     OwnedSemaphorePermit, Semaphore,
-    mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     oneshot, watch,
 };
 
@@ -18,30 +18,51 @@ pub enum Input {
     Call(Request, oneshot::Sender<Answer>),
 }
 
-/// Once the loop has ended, what is put in is dropped.
+/// Once it is closed, what is put in is dropped.
 #[derive(Clone)]
 pub struct Inbox(Arc<Shared>);
 
 struct Shared {
-    inputs: UnboundedSender<Input>,
+    /// `None` once it is closed.
+    inputs: Mutex<Option<Vec<Input>>>,
+    input_came: Condvar,
     room: [Arc<Semaphore>; 3],
     wants_log: watch::Sender<bool>,
 }
 
-impl Inbox {
-    pub fn new() -> (Self, UnboundedReceiver<Input>) {
-        let (inputs, receiver) = unbounded_channel();
+impl Default for Inbox {
+    fn default() -> Self {
         let room = Lane::ALL.map(|_| Arc::new(Semaphore::new(LANE_BYTES as usize)));
-        (Self(Arc::new(Shared { inputs, room, wants_log: watch::Sender::new(true) })), receiver)
+        let (inputs, wants_log) = (Mutex::new(Some(Vec::new())), watch::Sender::new(true));
+        Self(Arc::new(Shared { inputs, input_came: Condvar::new(), room, wants_log }))
+    }
+}
+
+impl Inbox {
+    fn push(&self, input: Input) {
+        self.0.inputs.lock().iter_mut().zip([input]).for_each(|(inputs, input)| inputs.push(input));
+        self.0.input_came.notify_one();
+    }
+
+    /// Swaps all that waits for the empty `taken`, as soon as there is any, or at the deadline. False once it is closed.
+    pub fn take(&self, taken: &mut Vec<Input>, deadline: Instant) -> bool {
+        let mut inputs = self.0.inputs.lock();
+        self.0.input_came.wait_while_until(&mut inputs, |inputs| inputs.as_ref().is_some_and(Vec::is_empty), deadline);
+        inputs.as_mut().map(|inputs| std::mem::swap(inputs, taken)).is_some()
+    }
+
+    pub fn close(&self) {
+        let _unread = self.0.inputs.lock().take();
+        self.0.input_came.notify_one();
     }
 
     pub fn post(&self, event: Event) {
-        let _ = self.0.inputs.send(Input::Event(event, None));
+        self.push(Input::Event(event, None));
     }
 
     pub fn call(&self, request: Request) -> oneshot::Receiver<Answer> {
         let (reply, answer) = oneshot::channel();
-        let _ = self.0.inputs.send(Input::Call(request, reply));
+        self.push(Input::Call(request, reply));
         answer
     }
 
@@ -52,7 +73,7 @@ impl Inbox {
         }
         let share = message.weight_bytes().clamp(1, LANE_BYTES) as u32;
         let permit = self.0.room[lane as usize].clone().acquire_many_owned(share).await.ok();
-        let _ = self.0.inputs.send(Input::Event(Event::Message { from, message }, permit));
+        self.push(Input::Event(Event::Message { from, message }, permit));
     }
 
     pub fn set_wants_log(&self, wanted: bool) {
