@@ -12,13 +12,15 @@ pub fn looks_compressible(bytes: &[u8]) -> bool {
     if bytes.len() < LEAST_BYTES {
         return false;
     }
+    // From the middle of each part, as many formats begin with a regular header. Copying first overlaps the cache misses.
+    let part_bytes = bytes.len() / PLACES;
+    let sample: [[u8; PLACE_BYTES]; PLACES] = std::array::from_fn(|part| {
+        *bytes[part * part_bytes + (part_bytes - PLACE_BYTES) / 2..].first_chunk().expect("each part is that long")
+    });
     let (mut seen, mut equal_pairs) = ([0u16; 256], 0);
-    for part in bytes.chunks_exact(bytes.len() / PLACES).take(PLACES) {
-        // From the middle, as many formats begin with a regular header.
-        for &byte in &part[(part.len() - PLACE_BYTES) / 2..][..PLACE_BYTES] {
-            equal_pairs += u32::from(seen[usize::from(byte)]);
-            seen[usize::from(byte)] += 1;
-        }
+    for &byte in sample.as_flattened() {
+        equal_pairs += u32::from(seen[usize::from(byte)]);
+        seen[usize::from(byte)] += 1;
     }
     equal_pairs > EQUAL_PAIRS
 }

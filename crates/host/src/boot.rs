@@ -98,7 +98,7 @@ impl Site {
         // An admission is good for this run only, so its failure is final.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
         let driver = Driver::start(node, disk.clone(), peers.clone(), self.began, self.stop.clone())?;
-let result = self.run(driver, &peers).await;
+        let result = self.run(driver, &peers).await;
         self.door.lead_to(None);
         let closed = spawn_blocking(move || disk.close());
         // A disk that has failed may never finish its jobs.

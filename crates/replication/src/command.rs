@@ -134,16 +134,23 @@ impl Proposal {
     /// For bytes from a peer or the disk. An entry that fails must be kept out of the log, since it can be neither
     /// applied nor skipped.
     pub fn check(bytes: &[u8]) -> Result<Option<Self>, format::Malformed> {
+        Self::read(bytes, format::decode_whole)
+    }
+
+    fn read(
+        bytes: &[u8],
+        decode: fn(&[u8]) -> Result<Self, format::Malformed>,
+    ) -> Result<Option<Self>, format::Malformed> {
         #[cfg(feature = "next-format")]
         if let Some(proposal) = crate::next_format::decode(bytes) {
             return Ok(Some(proposal));
         }
-        (!bytes.is_empty()).then(|| format::decode_whole(bytes)).transpose()
+        (!bytes.is_empty()).then(|| decode(bytes)).transpose()
     }
 
     /// For an entry of the log. `None` for the empty one that a new leader appends.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        Self::check(bytes).expect("entries are checked on their way into the log")
+        Self::read(bytes, |bytes| format::decode(bytes)).expect("entries are checked on their way into the log")
     }
 
     /// Reads only the command's number.

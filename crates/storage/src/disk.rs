@@ -5,7 +5,7 @@
 
 pub use crate::work::{Output, Work};
 use bytes::Bytes;
-use oncekv_types::Epoch;
+use oncekv_types::{Epoch, ShortBytes};
 use std::{fmt, sync::Arc};
 
 /// Every offset and length in a job is a multiple of this.
@@ -56,7 +56,7 @@ pub struct Run {
 }
 
 /// Index keys in order, each with its new value, or `None` to remove it.
-pub type Changes = imbl::OrdMap<Bytes, Option<Bytes>>;
+pub type Changes = imbl::OrdMap<ShortBytes, Option<Bytes>>;
 
 #[derive(Clone, Debug)]
 pub enum Job {

@@ -11,13 +11,12 @@ use crate::{
 use bytes::{BufMut, Bytes, BytesMut};
 use itertools::{EitherOrBoth, Itertools};
 use minicbor::{Decode, Encode, encode::write::Writer};
-use oncekv_types::{Key, Span};
-use smallvec::SmallVec;
+use oncekv_types::{Key, ShortBytes, Span};
 use std::{cmp::Ordering, sync::Arc};
 
 /// What one change takes in memory, beyond its bytes.
-const CHANGE_OVERHEAD_BYTES: u64 = 110;
-/// Keys and values are cut from buffers of this size, so that a change allocates nothing of its own.
+const CHANGE_OVERHEAD_BYTES: u64 = 120;
+/// Values are cut from buffers of this size, so that a change allocates nothing of its own.
 const BUFFER_BYTES: usize = 16 << 10;
 
 /// The index at one moment. A clone is a snapshot, and costs next to nothing.
@@ -91,7 +90,7 @@ impl View {
         }
     }
 
-    fn in_memory(&self, tagged: &[u8]) -> Option<&Option<Bytes>> {
+    fn in_memory(&self, tagged: &ShortBytes) -> Option<&Option<Bytes>> {
         self.fresh.get(tagged).or_else(|| self.frozen.get(tagged))
     }
 
@@ -105,7 +104,7 @@ impl View {
         let start = table.key(start);
         let end = end.map_or_else(|| vec![table as u8 + 1].into(), |end| table.key(end));
         let merged = (start < end).then(|| {
-            let bounds = start.clone()..end.clone();
+            let bounds = ShortBytes::from(&start[..])..ShortBytes::from(&end[..]);
             let older = overlay(&self.frozen, bounds.clone(), self.tables.range(&start, &end));
             overlay(&self.fresh, bounds, older)
         });
@@ -116,23 +115,23 @@ impl View {
     }
 }
 
-fn tagged(table: Table, key: &[u8]) -> SmallVec<[u8; 128]> {
-    let mut tagged = SmallVec::from_slice(&[table as u8]);
-    tagged.extend_from_slice(key);
-    tagged
+fn tagged(table: Table, key: &[u8]) -> ShortBytes {
+    ShortBytes::concat(&[table as u8], key)
 }
 
 fn overlay<'a>(
     changes: &'a Changes,
-    bounds: std::ops::Range<Bytes>,
+    bounds: std::ops::Range<ShortBytes>,
     older: impl Iterator<Item = Result<Pair>> + 'a,
 ) -> impl Iterator<Item = Result<Pair>> + 'a {
     older
-        .merge_join_by(changes.range(bounds), |old, new| old.as_ref().map_or(Ordering::Less, |old| old.0.cmp(new.0)))
+        .merge_join_by(changes.range(bounds), |old, new| {
+            old.as_ref().map_or(Ordering::Less, |old| old.0[..].cmp(new.0))
+        })
         .filter_map(|pair| match pair {
             EitherOrBoth::Left(old) => Some(old),
             EitherOrBoth::Right((key, new)) | EitherOrBoth::Both(_, (key, new)) => {
-                new.clone().map(|value| Ok((key.clone(), value)))
+                new.clone().map(|value| Ok((key.into(), value)))
             }
         })
 }
@@ -179,6 +178,16 @@ impl Index {
         &self.view
     }
 
+    /// The index as the last checkpoint to begin has it. That changes only with the generation.
+    pub fn settled(&self) -> View {
+        View { fresh: Changes::new(), frozen: self.view.frozen.clone(), tables: self.view.tables.clone() }
+    }
+
+    /// The key's record, if that has changed since then.
+    pub fn fresh_item(&self, key: &Key) -> Option<Result<Option<Record>>> {
+        self.view.fresh.get(&tagged(Table::Items, key.raw())).map(|row| row.as_deref().map(rows::record).transpose())
+    }
+
     /// The memory taken by changes that no checkpoint has picked up yet.
     pub fn fresh_bytes(&self) -> u64 {
         self.fresh_bytes
@@ -190,7 +199,10 @@ impl Index {
     }
 
     pub fn insert(&mut self, table: Table, key: &[u8], row: &impl Encode<()>) {
-        let key = self.buffered(table, key);
+        if self.buffer.capacity() < 256 {
+            self.buffer = BytesMut::with_capacity(BUFFER_BYTES);
+        }
+        let key = tagged(table, key);
         minicbor::encode(row, Writer::new((&mut self.buffer).writer())).expect("the buffer grows");
         let row = self.buffer.split().freeze();
         self.change(key, Some(row));
@@ -198,12 +210,12 @@ impl Index {
 
     /// For a row that is encoded already.
     pub fn insert_bytes(&mut self, table: Table, key: &[u8], row: Bytes) {
-        let key = self.buffered(table, key);
+        let key = tagged(table, key);
         self.change(key, Some(row));
     }
 
     pub fn remove(&mut self, table: Table, key: &[u8]) {
-        let key = self.buffered(table, key);
+        let key = tagged(table, key);
         self.change(key, None);
     }
 
@@ -215,22 +227,13 @@ impl Index {
 
     /// Adds a key that is absent, or removes one that is present, in a table without values.
     pub fn flip(&mut self, table: Table, key: &[u8], present: bool) {
-        let key = self.buffered(table, key);
+        let key = tagged(table, key);
         if self.view.fresh.remove(&key).is_none() {
             self.change(key, present.then(Bytes::new));
         }
     }
 
-    fn buffered(&mut self, table: Table, key: &[u8]) -> Bytes {
-        if self.buffer.capacity() < key.len() + 256 {
-            self.buffer = BytesMut::with_capacity(BUFFER_BYTES);
-        }
-        self.buffer.put_u8(table as u8);
-        self.buffer.extend_from_slice(key);
-        self.buffer.split().freeze()
-    }
-
-    fn change(&mut self, key: Bytes, row: Option<Bytes>) {
+    fn change(&mut self, key: ShortBytes, row: Option<Bytes>) {
         self.changes += 1;
         self.fresh_bytes += CHANGE_OVERHEAD_BYTES + (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64;
         self.view.fresh.insert(key, row);

@@ -16,7 +16,7 @@
 //! | `salvage` | The record of what a damaged index has lost |
 //! | `cleanup` | How far the scrub and sorting have got, and what space to give back |
 //! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
-//! | `garbage`, `read`, `rewrite` | Dead extents and pins; the cache and reads; copies being written |
+//! | `garbage`, `read`, `rewrite`, `lookahead` | Dead extents and pins; the cache and reads; copies being written; records that entries will replace |
 //! | `space` | The segments, their holes and their files |
 //! | `index`, `budget`, `checkpoint`, `room` | Changes to the index; the disk's time; when to checkpoint; who waits |
 //! | `format`, `jobs` | The bytes of records; the jobs under way |
@@ -34,6 +34,7 @@ mod inspect;
 mod items;
 mod jobs;
 pub mod log;
+mod lookahead;
 mod model;
 mod read;
 mod rewrite;

@@ -1,6 +1,6 @@
 //! Keys and spans of keys.
 
-use crate::format;
+use crate::ShortBytes;
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,8 @@ pub enum Space {
 /// A key that only bounds a span need not be valid UTF-8.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(transparent)]
-pub struct Key(#[cbor(n(0), with = "format::bytes")] Bytes);
+#[serde(from = "Bytes", into = "Bytes")]
+pub struct Key(ShortBytes);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a key must be 1 to {MAX_KEY_BYTES} bytes long, and this one has {0}")]
@@ -31,11 +32,11 @@ pub struct BadKeyLength(pub usize);
 
 impl Key {
     /// Above every key.
-    pub const END: Self = Self(Bytes::from_static(&[0xff]));
+    pub const END: Self = Self(ShortBytes::byte(0xff));
 
     /// Does not check the length, so it also makes prefixes and bounds.
     pub fn new(space: Space, name: &str) -> Self {
-        Self([&[space as u8], name.as_bytes()].concat().into())
+        Self(ShortBytes::concat(&[space as u8], name.as_bytes()))
     }
 
     /// A key as a client gave it.
@@ -47,7 +48,7 @@ impl Key {
     }
 
     pub fn from_raw(raw: &[u8]) -> Self {
-        Self(Bytes::copy_from_slice(raw))
+        Self(raw.into())
     }
 
     /// The tag and the name.
@@ -61,7 +62,7 @@ impl Key {
 
     /// The least key above this one.
     pub fn successor(&self) -> Self {
-        Self([self.raw(), &[0]].concat().into())
+        Self(ShortBytes::concat(self.raw(), &[0]))
     }
 
     /// The least key above all that begin with this one.
@@ -69,13 +70,25 @@ impl Key {
         let Some(last) = self.0.iter().rposition(|&byte| byte != 0xff) else { return Self::END };
         let mut end = self.0[..=last].to_vec();
         end[last] += 1;
-        Self(end.into())
+        Self::from_raw(&end)
+    }
+}
+
+impl From<Bytes> for Key {
+    fn from(raw: Bytes) -> Self {
+        Self::from_raw(&raw)
+    }
+}
+
+impl From<Key> for Bytes {
+    fn from(key: Key) -> Self {
+        Self::copy_from_slice(key.raw())
     }
 }
 
 impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "\"{}\"", self.0.escape_ascii())
+        self.0.fmt(f)
     }
 }
 

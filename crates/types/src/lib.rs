@@ -16,6 +16,7 @@ mod report;
 mod request;
 mod routes;
 mod scan;
+mod short_bytes;
 mod tables;
 mod time;
 
@@ -31,5 +32,6 @@ pub use report::*;
 pub use request::*;
 pub use routes::*;
 pub use scan::*;
+pub use short_bytes::*;
 pub use tables::*;
 pub use time::*;

@@ -5,10 +5,7 @@ use oncekv_types::{Answer, NodeId, Request};
 use oncekv_wire::{Lane, Message};
 use parking_lot::{Condvar, Mutex};
 use std::{sync::Arc, time::Instant};
-use tokio::sync::{
-    OwnedSemaphorePermit, Semaphore,
-    oneshot, watch,
-};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 const LANE_BYTES: u64 = 16 << 20;
 

@@ -28,7 +28,13 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn start(node: Node, disk: Arc<RealDisk>, peers: Arc<Peers>, began: Instant, stop: CancellationToken) -> Result<Self> {
+    pub fn start(
+        node: Node,
+        disk: Arc<RealDisk>,
+        peers: Arc<Peers>,
+        began: Instant,
+        stop: CancellationToken,
+    ) -> Result<Self> {
         let (inbox, (outbox, deliveries), (end, ended)) = (Inbox::default(), unbounded_channel(), oneshot::channel());
         let turns = Loop::new(node, disk, inbox.clone(), outbox, began)?;
         threads::spawn("node", move || _ = end.send(turns.run(&stop)))?;

@@ -44,7 +44,13 @@ pub struct Loop {
 }
 
 impl Loop {
-    pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, outbox: UnboundedSender<Vec<Delivery>>, began: Instant) -> io::Result<Self> {
+    pub fn new(
+        node: Node,
+        disk: Arc<RealDisk>,
+        inbox: Inbox,
+        outbox: UnboundedSender<Vec<Delivery>>,
+        began: Instant,
+    ) -> io::Result<Self> {
         let compute = Pool::new("compute", thread::available_parallelism()?.get().min(MAX_COMPUTE_THREADS))?;
         let (callers, last_request) = (HashMap::new(), RequestId(0));
         Ok(Self { node, disk, compute, inbox, outbox, began, callers, last_request, stop_began: None, stopped: false })

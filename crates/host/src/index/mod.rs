@@ -144,7 +144,7 @@ impl Index {
     pub fn commit(&self, changes: &Changes) -> Result<(), DiskError> {
         let shared = &self.shared;
         shared.state.lock().stack.settle(&shared.folder)?;
-        let mut entries = changes.iter().map(|(key, value)| Ok((key.clone(), value.clone()))).peekable();
+        let mut entries = changes.iter().map(|(key, value)| Ok((key.into(), value.clone()))).peekable();
         let (age, mut run) = (shared.folder.next_age(), Run::default());
         while let Some((table, _)) = shared.folder.write(age, &mut entries, COMMIT_TABLE_BYTES)? {
             run.tables.push(table);

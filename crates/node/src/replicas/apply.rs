@@ -93,7 +93,7 @@ fn apply_write(
     }
     let replica = replicas.at(range);
     replica.meter.note_write(&key, put.as_ref().map_or(0, Put::blob_bytes));
-    let old = store.view().item(&key)?;
+    let old = store.replaced_by_entry(&key)?;
     let (old_item, current) = (old.as_ref().map(|old| &old.item), old.as_ref().map(|old| old.item.version));
     let outcome = match put {
         _ if !condition.holds(current) => {

@@ -29,11 +29,11 @@ impl Index {
                 *earlier = self.rows.clone();
             }
         }
-        let size = |key: &Bytes, value: Option<&Bytes>| value.map_or(0, |value| (key.len() + value.len()) as u64);
+        let size = |key: &[u8], value: Option<&Bytes>| value.map_or(0, |value| (key.len() + value.len()) as u64);
         for (key, value) in changes {
             let old = match value {
-                Some(value) => next.rows.insert(key.clone(), value.clone()),
-                None => next.rows.remove(key),
+                Some(value) => next.rows.insert(key.into(), value.clone()),
+                None => next.rows.remove(&key[..]),
             };
             next.size_bytes = next.size_bytes + size(key, value.as_ref()) - size(key, old.as_ref());
         }
@@ -63,7 +63,7 @@ impl Index {
             let percent = dice.pick(&[20, 100]);
             for key in pasts.iter().chain([&self.rows]).flat_map(within).collect::<BTreeSet<_>>() {
                 if dice.chance(percent) {
-                    changes.insert(key.clone(), pasts[dice.within(0..pasts.len())].get(&key).cloned());
+                    changes.insert(key[..].into(), pasts[dice.within(0..pasts.len())].get(&key).cloned());
                 }
             }
         }

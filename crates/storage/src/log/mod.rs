@@ -14,7 +14,6 @@ use crate::{
     Settings,
     budget::Budget,
     disk::Job,
-    format::Table,
     garbage::Garbage,
     index::Index,
     jobs::{Jobs, Task},
@@ -37,8 +36,6 @@ use std::{
 const MAX_IN_FLIGHT: usize = 4;
 /// The least time from one batch to the next, while the first is still under way.
 const OVERLAP_AFTER: Duration = Duration::from_millis(2);
-/// Below this size the index stays in memory, and warming it would be wasted work.
-pub(crate) const WARM_ABOVE_BYTES: u64 = 64 << 20;
 /// What a record takes in memory, roughly.
 const RECORD_BYTES: u64 = 512;
 
@@ -186,6 +183,8 @@ impl Log {
     }
 
     /// Starts those that are due, unless the index or the journal needs a checkpoint first.
+    ///
+    /// `look_ahead` gets each one's keys, and says how many jobs it has started that the batch should wait for.
     pub fn start_batches(
         &mut self,
         now: Moment,
@@ -193,6 +192,7 @@ impl Log {
         budget: &Budget,
         space: &mut Space,
         jobs: &mut Jobs,
+        mut look_ahead: impl FnMut(&[&Key], &mut Jobs, Task) -> u8,
     ) {
         while self.next_batch_at(budget.thrift().spacing()).is_some_and(|at| at <= now) {
             if index_is_behind || self.journal.is_full() {
@@ -200,25 +200,25 @@ impl Log {
                 break;
             }
             self.blocked_since = None;
-            self.start_batch(now, space, jobs);
+            self.start_batch(now, space, jobs, &mut look_ahead);
         }
     }
 
-    fn start_batch(&mut self, now: Moment, space: &mut Space, jobs: &mut Jobs) {
+    fn start_batch(
+        &mut self,
+        now: Moment,
+        space: &mut Space,
+        jobs: &mut Jobs,
+        look_ahead: &mut impl FnMut(&[&Key], &mut Jobs, Task) -> u8,
+    ) {
         let (number, queued_before) = (self.journal.head().batch + 1, self.queued_bytes());
         let riders = std::mem::take(&mut self.applied);
         let (queued, last) =
             self.queue.take_batch(self.journal.header_bytes().saturating_sub(20 * riders.len() as u64));
         let (appended, value_bytes) = (queued.len(), queued_before - self.queued_bytes());
 
-        let mut jobs_left = 1;
-        if space.usage().index_bytes > WARM_ABOVE_BYTES {
-            let keys = index_keys(queued.iter().filter_map(|queued| queued.key.as_ref()));
-            for keys in keys.chunks(keys.len().div_ceil(8).max(16)) {
-                jobs.start(Job::Warm(keys.to_vec()), Task::Batch(number));
-                jobs_left += 1;
-            }
-        }
+        let keys = Vec::from_iter(queued.iter().filter_map(|queued| queued.key.as_ref()));
+        let jobs_left = 1 + look_ahead(&keys, jobs, Task::Batch(number));
 
         let blobs = Vec::from_iter(queued.iter().filter_map(|queued| queued.unplaced.as_ref()));
         let (places, mut runs) = space.allocate(&blobs, Target::Holes);
@@ -272,9 +272,4 @@ impl Log {
         self.void_through.retain(|_, void| *void > self.synced);
         self.synced > before
     }
-}
-
-/// For [`Job::Warm`].
-pub(crate) fn index_keys<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Vec<Bytes> {
-    keys.into_iter().map(|key| Table::Items.key(key.raw())).collect()
 }

@@ -105,6 +105,11 @@ impl Store {
         self.index.fresh_bytes() > 2 * self.settings.memtable_bytes
     }
 
+    /// The key's record, for an entry that is being applied. It was probably looked up while the entry was written.
+    pub fn replaced_by_entry(&mut self, key: &Key) -> Result<Option<Record>> {
+        self.lookahead.take(&self.index, key)
+    }
+
     /// Points `key`, whose record is `old`, at `item`. `place` is that of the item's own blob, from
     /// [`Store::take_entry`]. A blob that `old` has already keeps its place, and one with none waits for repair.
     pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, place: Place) {

@@ -18,6 +18,7 @@ use crate::{
     items::{Health, Items},
     jobs::{Chore, Jobs, Task, Written},
     log::Log,
+    lookahead::Lookahead,
     model::{Checkpoint, Located},
     read::{Found, Reading, Reads, Source},
     rewrite::Rewrites,
@@ -52,6 +53,7 @@ pub struct Store {
     rewrites: Rewrites,
     health: Health,
     log: Log,
+    lookahead: Lookahead,
     cleanup: Cleanup,
     loss: Loss,
 }
@@ -73,7 +75,10 @@ impl Store {
     /// Starts whatever can be started, and returns the new jobs.
     pub fn flush(&mut self, now: Moment) -> Result<Vec<(JobId, Job)>> {
         self.now = now;
-        self.log.start_batches(now, self.is_behind(), &self.budget, &mut self.space, &mut self.jobs);
+        let (is_behind, index_bytes) = (self.is_behind(), self.space.usage().index_bytes);
+        let look_ahead =
+            |keys: &[&_], jobs: &mut _, task| self.lookahead.start(&self.index, index_bytes, keys, jobs, task);
+        self.log.start_batches(now, is_behind, &self.budget, &mut self.space, &mut self.jobs, look_ahead);
         self.clean(Cleanup::flush);
         self.limit_pins();
         self.waiters.on_flush(self.prospects());
@@ -110,7 +115,10 @@ impl Store {
             Task::Drop => done.into_result()?,
             Task::Survey => done.into_result().and_then(|()| self.space.on_survey(job))?,
             Task::Sift => done.into_result().map(|()| self.garbage.on_sift())?,
-            Task::Batch(number) => done.into_result().and_then(|()| self.finish_batch(number))?,
+            Task::Batch(number) => {
+                done.into_result().and_then(|()| self.lookahead.on_job(job, &self.index))?;
+                self.finish_batch(number)?;
+            }
             Task::Search(chore) => done.into_result().and_then(|()| self.read_for(chore))?,
             Task::Repair => return self.finish_rewrite(job, done).map(|()| Some(Finished::Repaired)),
             Task::WriteFor(chore) => {

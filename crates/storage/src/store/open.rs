@@ -14,7 +14,7 @@ use crate::{
     index::Index,
     items::Health,
     log::{
-        self, Groups, Journal, Log,
+        Groups, Journal, Log,
         replay::{Replayed, replay},
     },
     read::Reads,
@@ -76,6 +76,7 @@ impl Store {
             log: Log::new(settings.clone(), groups, Journal::new(settings.journal_bytes, salt, replayed.batch)),
             cleanup: Cleanup::new(last.scrub_from.clone()),
             checkpoints: Checkpoints::new(last),
+            lookahead: Default::default(),
             loss,
             settings,
             disk,
@@ -106,10 +107,10 @@ impl Store {
 
     /// Looks these keys up side by side, so that a replay doesn't wait for the disk once for each. Blocks.
     pub fn warm_now(&self, keys: impl Iterator<Item = Key>) -> Result<()> {
-        if self.space.usage().index_bytes <= log::WARM_ABOVE_BYTES {
+        if self.space.usage().index_bytes <= crate::lookahead::COLD_ABOVE_BYTES {
             return Ok(());
         }
-        let mut keys = log::index_keys(&Vec::from_iter(keys));
+        let mut keys = Vec::from_iter(keys.map(|key| crate::format::Table::Items.key(key.raw())));
         keys.sort_unstable();
         self.disk.run(Job::Warm(keys)).into_result()
     }

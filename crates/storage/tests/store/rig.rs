@@ -77,8 +77,8 @@ impl Disk for Memory {
             }),
             Job::Remove(file) => _ = files.remove(&file),
             Job::Commit(changes) => changes.into_iter().for_each(|(key, row)| match row {
-                Some(row) => _ = rows.0.insert(key, row),
-                None => _ = rows.0.remove(&key),
+                Some(row) => _ = rows.0.insert((&key).into(), row),
+                None => _ = rows.0.remove(&key[..]),
             }),
             Job::Work(work) => work.run(),
             Job::Warm(_) => {}
