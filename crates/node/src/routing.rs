@@ -19,6 +19,21 @@ pub enum Who {
     Reader,
 }
 
+/// A range's leader, by the route of one moment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Lead {
+    pub range: RangeId,
+    generation: u64,
+    pub term: u64,
+    pub node: NodeId,
+}
+
+impl Lead {
+    fn of(route: &Route) -> Option<Self> {
+        Some(Self { range: route.range.id, generation: route.range.generation, term: route.term, node: route.leader? })
+    }
+}
+
 pub struct Router {
     cx: Cx,
     /// Ranges whose leader has been asked after since the last tick.
@@ -34,8 +49,8 @@ impl Router {
         self.located.with(BTreeSet::clear);
     }
 
-    /// A node that is up, and that leads the key's range by the route returned.
-    pub async fn find_leader(&self, key: &Key, deadline: Moment) -> Served<(Route, NodeId)> {
+    /// A node that is up, and that leads the key's range by the current route.
+    pub async fn find_leader(&self, key: &Key, deadline: Moment) -> Served<Lead> {
         loop {
             if let Some(found) = self.cx.with(|replicas, env| known_leader(replicas, env, key)) {
                 return Ok(found);
@@ -49,14 +64,17 @@ impl Router {
     }
 
     /// After a refusal, waits unless the route has already changed from the one that was tried.
-    pub async fn await_other_route(&self, key: &Key, tried: &Route, deadline: Moment) -> Served<()> {
+    pub async fn await_other_route(&self, key: &Key, tried: Lead, deadline: Moment) -> Served<()> {
         if self.cx.now() >= deadline {
             return Err(Error::Unavailable.into());
         }
-        if self.cx.env(|env| env.routes.find(key) == Some(tried)) {
+        let unchanged = self.cx.env(|env| {
+            let route = env.routes.find(key).filter(|route| Lead::of(route) == Some(tried))?;
             // The node that refused may be the last to know.
-            let others = tried.range.nodes().filter(|&node| Some(node) != tried.leader);
-            self.cx.env(|env| others.choose(&mut env.rng).map(|node| self.locate(env, node, key)));
+            let other = route.range.nodes().filter(|&node| node != tried.node).choose(&mut env.rng);
+            Some(other.map(|node| self.locate(env, node, key)))
+        });
+        if unchanged.is_some() {
             self.cx.news().await;
         }
         Ok(())
@@ -72,12 +90,12 @@ impl Router {
             }
         }
         loop {
-            let (route, leader) = self.find_leader(key, deadline).await?;
-            match self.cx.call(leader, op.clone(), deadline + (ANSWER_WITHIN - FIND_WITHIN)).await {
+            let lead = self.find_leader(key, deadline).await?;
+            match self.cx.call(lead.node, op.clone(), deadline + (ANSWER_WITHIN - FIND_WITHIN)).await {
                 Err(Fail::Lost | Fail::Refused(Refusal::Elsewhere(_))) => {
-                    self.await_other_route(key, &route, deadline).await?;
+                    self.await_other_route(key, lead, deadline).await?;
                 }
-                other => return Ok((leader, other?)),
+                other => return Ok((lead.node, other?)),
             }
         }
     }
@@ -96,13 +114,11 @@ pub fn response(reply: Reply) -> Served<Response> {
     if let Reply::Client(response) = reply { Ok(response) } else { Err(Fail::Lost) }
 }
 
-fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<(Route, NodeId)> {
-    let route = env.routes.find(key)?;
-    let leader = route.leader?;
-    env.peers.watch(leader);
-    let deposed = leader == env.id && !replicas.get(route.range.id).is_some_and(|own| own.group().is_leader());
-    let stays = env.peers.vitals(leader).is_some_and(|vitals| !vitals.leaving || leader == env.id);
-    (stays && !deposed).then(|| (route.clone(), leader))
+fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<Lead> {
+    let lead = Lead::of(env.routes.find(key)?)?;
+    env.peers.watch(lead.node);
+    let deposed = lead.node == env.id && !replicas.get(lead.range).is_some_and(|own| own.group().is_leader());
+    (env.peers.is_up(lead.node) && !deposed).then_some(lead)
 }
 
 /// Whom to ask for the key's route: usually a member, and now and then any node, in case all the members have changed.

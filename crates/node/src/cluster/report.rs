@@ -65,9 +65,9 @@ impl Reports {
             let urgent = self.state.with(|state| std::mem::take(&mut state.due_now) || state.reporter.is_behind());
             if urgent || self.cx.now() >= due {
                 due = self.cx.now() + EVERY;
-                let Some((route, leader)) = survive(self.router.find_leader(&system, due).await)? else { continue };
-                if survive(self.report_to(leader).await)?.is_none() {
-                    survive(self.router.await_other_route(&system, &route, due).await)?;
+                let Some(lead) = survive(self.router.find_leader(&system, due).await)? else { continue };
+                if survive(self.report_to(lead.node).await)?.is_none() {
+                    survive(self.router.await_other_route(&system, lead, due).await)?;
                     self.report_soon();
                 }
             }

@@ -13,6 +13,7 @@ use crate::{
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
     writes::{Attempt, Forwarder, Leader},
 };
+use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use oncekv_types::{Error, Formats, Key, NodeId, Request, Response, Span};
 use oncekv_wire::{Op, Reply};
 use std::sync::Arc;
@@ -67,9 +68,17 @@ impl Services {
     }
 
     /// Takes a client's request to whichever node can serve it.
-    pub(super) async fn route(&self, request: Request) -> Served<Response> {
+    pub(super) fn route(&self, request: Request) -> BoxFuture<'_, Served<Response>> {
+        match request {
+            // Apart, since a future is as large as its largest branch, and is copied as it is made.
+            Request::Write(write) => self.forwarder.write(write).map_ok(Response::Written).boxed(),
+            other => self.route_other(other).boxed(),
+        }
+    }
+
+    async fn route_other(&self, request: Request) -> Served<Response> {
         let (key, who) = match request {
-            Request::Write(write) => return self.forwarder.write(write).await.map(Response::Written),
+            Request::Write(_) => unreachable!("a write finds its own way"),
             Request::Status => return self.coordination.status().await,
             Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.clone(), Who::Reader),
             Request::Scan { ref scan, .. } if scan.span.is_empty() => return Ok(Response::Page(Default::default())),

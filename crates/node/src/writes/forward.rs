@@ -8,7 +8,7 @@ use super::{
 use crate::{
     cx::Cx,
     replicas::Fate,
-    routing::{Router, response},
+    routing::{Lead, Router, response},
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
@@ -42,7 +42,8 @@ impl Forwarder {
     pub async fn write(&self, write: Write) -> Served<Outcome> {
         let (own_id, began) = self.cx.env(|env| (env.id, env.now.moment));
         loop {
-            let (route, leader) = self.router.find_leader(&write.key, began + FIND_WITHIN).await?;
+            let lead @ Lead { range, term, node: leader, .. } =
+                self.router.find_leader(&write.key, began + FIND_WITHIN).await?;
             if matches!(write.change, Change::Put { .. }) && self.is_jammed(leader) {
                 if self.cx.now() >= began + WAIT_AT_MOST {
                     return Err(Error::Overloaded.into());
@@ -52,14 +53,14 @@ impl Forwarder {
             }
             let version = self.cx.env(|env| env.unique());
             let waited_ms = (self.cx.now() - began).as_millis() as u32;
-            let attempt = Attempt { range: route.range.id, term: route.term, version, write: write.clone(), waited_ms };
+            let attempt = Attempt { range, term, version, write: write.clone(), waited_ms };
             let result = match leader == own_id {
                 true => self.leader.lead(attempt).await,
-                false => self.forward(leader, attempt, began + ANSWER_WITHIN).await,
+                false => Box::pin(self.forward(leader, attempt, began + ANSWER_WITHIN)).await,
             };
             match result {
                 Err(Fail::Refused(Refusal::Elsewhere(_))) => {
-                    self.router.await_other_route(&write.key, &route, began + FIND_WITHIN).await?;
+                    self.router.await_other_route(&write.key, lead, began + FIND_WITHIN).await?;
                 }
                 settled => return settled,
             }
