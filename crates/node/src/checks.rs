@@ -7,7 +7,7 @@ use crate::{
 };
 use oncekv_replication::Command;
 use oncekv_storage::{Located, PinId, Result, View};
-use oncekv_types::{CheckProgress, Error, Response, Span, Unique, checksum, format};
+use oncekv_types::{CheckProgress, Error, Response, Space, Span, Unique, checksum, format};
 use std::{collections::VecDeque, sync::Arc};
 
 /// Results that are kept for whoever asked.
@@ -106,6 +106,7 @@ fn digest_some(
             return Ok(wanted);
         }
         progress.read.keys += 1;
+        progress.read.internal_keys += u64::from(key.is_in(Space::Internal));
         progress.read.bytes += record.item.size_bytes();
         progress.read.stored_bytes += record.item.stored_bytes();
         progress.digest = checksum(&format::encode(&(progress.digest, &key, &record.item)));

@@ -60,6 +60,8 @@ pub struct SavedReplica {
     pub estimated: bool,
     #[n(6)]
     pub stored_bytes: i64,
+    #[n(7)]
+    pub internal_keys: i64,
 }
 
 pub fn load_peers(view: &View) -> Result<Vec<(NodeInfo, Epoch)>> {
@@ -184,6 +186,7 @@ mod tests {
             bytes: 3,
             estimated: false,
             stored_bytes: 4,
+            internal_keys: 77,
         });
         let keys = [Tag::Peer, Tag::Replica, Tag::Tombstone].map(|tag| tag.key(1).escape_ascii().to_string());
         insta::assert_snapshot!(format!("{golden}\n{}", keys.join("\n")));

@@ -165,7 +165,7 @@ impl<'a> Census<'a> {
         status.ranges_at_risk += u64::from(serves && at_risk);
         status.ranges_refusing_puts += u64::from(serves && !takes_puts);
         status.ranges_moving += u64::from(!descriptor.is_settled());
-        status.keys += tally.keys;
+        status.keys += tally.visible_keys();
         status.live_bytes += tally.bytes;
         status.stored_bytes += tally.stored_bytes;
         status.repair_bytes += tally.stored_bytes * missing as u64;

@@ -27,7 +27,7 @@ fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
         Descriptor { id: RangeId(100 + number), span, generation: 1, members: nodes.iter().map(member).collect() };
     RangeReport {
         route: Route { range, term, leader: Some(id(nodes[0])) },
-        tally: Tally { keys: 1, bytes: 1 << 30, stored_bytes: 1 << 30 },
+        tally: Tally { keys: 1, bytes: 1 << 30, stored_bytes: 1 << 30, internal_keys: 0 },
         write_bytes_per_s: 0,
         writes_per_s: 0,
         reads_per_s: 0,
@@ -127,12 +127,16 @@ fn a_hand_over_is_no_outage_unless_no_new_leader_follows() {
 fn a_deposed_leader_does_not_win() {
     let mut story = Story::new(3);
     story.second(&[0, 1, 2]);
-    let mut successor = RangeReport { tally: Tally { keys: 11, bytes: 0, stored_bytes: 0 }, ..everything() };
+    let mut successor =
+        RangeReport { tally: Tally { keys: 11, bytes: 0, stored_bytes: 0, internal_keys: 0 }, ..everything() };
     (successor.route.term, successor.route.leader) = (2, Some(id(1)));
     story.reporters[1].set_range(successor.clone());
     story.exchange(1);
 
-    story.reporters[0].set_range(RangeReport { tally: Tally { keys: 5, bytes: 0, stored_bytes: 0 }, ..everything() });
+    story.reporters[0].set_range(RangeReport {
+        tally: Tally { keys: 5, bytes: 0, stored_bytes: 0, internal_keys: 0 },
+        ..everything()
+    });
     assert_eq!(story.exchange(0).routes, [successor.route]);
     story.reporters[0].set_range(RangeReport { lagging: vec![id(1)], ..everything() });
     story.exchange(0);
@@ -146,7 +150,10 @@ fn a_deposed_leader_does_not_win() {
 fn an_overtaken_report_changes_nothing() {
     let mut story = Story::new(3);
     let early = story.reporters[0].report(story.metrics[0].clone());
-    story.reporters[0].set_range(RangeReport { tally: Tally { keys: 11, bytes: 0, stored_bytes: 0 }, ..everything() });
+    story.reporters[0].set_range(RangeReport {
+        tally: Tally { keys: 11, bytes: 0, stored_bytes: 0, internal_keys: 0 },
+        ..everything()
+    });
     story.exchange(0);
     let update = story.coordinator.on_report(story.now, id(0), early);
     story.reporters[0].on_update(&update);

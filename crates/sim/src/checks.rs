@@ -158,7 +158,7 @@ impl Cluster {
         let size = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.size_bytes() } else { 0 };
         let stored = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.stored_bytes() } else { 0 };
         let (bytes, stored_bytes) = (entries.iter().map(size).sum(), entries.iter().map(stored).sum());
-        let scanned = Tally { keys: entries.len() as u64, bytes, stored_bytes };
+        let scanned = Tally { keys: entries.len() as u64, bytes, stored_bytes, internal_keys: 0 };
         let status = self.healthy_status()?;
         if let Some(node) = status.nodes.iter().find(|node| node.up && node.metrics.replicas != node.replicas) {
             return Err(format!(
@@ -166,7 +166,8 @@ impl Cluster {
                 node.name, node.metrics.replicas, node.replicas
             ));
         }
-        let counted = Tally { keys: status.keys, bytes: status.live_bytes, stored_bytes: status.stored_bytes };
+        let counted =
+            Tally { keys: status.keys, bytes: status.live_bytes, stored_bytes: status.stored_bytes, internal_keys: 0 };
         (counted == scanned).then_some(()).ok_or(format!("status has {counted:?}, and a scan {scanned:?}"))
     }
 

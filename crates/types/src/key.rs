@@ -51,6 +51,10 @@ impl Key {
         Self(raw.into())
     }
 
+    pub fn is_in(&self, space: Space) -> bool {
+        self.0.first() == Some(&(space as u8))
+    }
+
     /// The tag and the name.
     pub fn raw(&self) -> &[u8] {
         &self.0

@@ -118,4 +118,14 @@ pub struct Tally {
     /// What the values take once compressed, with the bases of deltas.
     #[n(2)]
     pub stored_bytes: u64,
+    /// Those of the keys that are in [`crate::Space::Internal`], such as the pieces of large values.
+    #[n(3)]
+    pub internal_keys: u64,
+}
+
+impl Tally {
+    /// The keys that clients can name, unless this is the system range.
+    pub fn visible_keys(&self) -> u64 {
+        self.keys.saturating_sub(self.internal_keys)
+    }
 }

@@ -175,7 +175,7 @@ impl Verifier<'_> {
         }
         found.ranges += 1;
         if let Some((_, reading)) = intact.first().filter(|_| check.range != RangeId::SYSTEM) {
-            (found.keys, found.bytes) = (found.keys + reading.read.keys, found.bytes + reading.read.bytes);
+            (found.keys, found.bytes) = (found.keys + reading.read.visible_keys(), found.bytes + reading.read.bytes);
         }
         found.problems.extend(problems.iter().map(|problem| format!("{}: {problem}", describe(&check.span))));
     }

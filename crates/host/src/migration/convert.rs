@@ -14,7 +14,7 @@ use oncekv_storage::{
     import::Import,
     log::{Entry, GroupLog, Placed},
 };
-use oncekv_types::{NodeInfo, ReplicaId, Value};
+use oncekv_types::{Key, NodeInfo, ReplicaId, Space, Span, Value};
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
@@ -101,8 +101,20 @@ fn take(row: Row, import: &mut Import, converted: &mut Converted) {
         }
         Row::Replica(old::Replica { replica, state, holding, count: old::Count { keys, bytes, estimated } }) => {
             let (id, complete) = (ReplicaId(replica), matches!(holding, old::Holding::Whole));
-            Imported::Replica(SavedReplica { id, state, complete, keys, bytes, stored_bytes: bytes, estimated })
-                .add_to(import);
+            // Format 1 did not count internal keys apart, so a range that may have any is counted again.
+            let estimated = estimated || state.range.span.overlaps(&Span::prefix(Key::new(Space::Internal, "")));
+            let (stored_bytes, internal_keys) = (bytes, 0);
+            Imported::Replica(SavedReplica {
+                id,
+                state,
+                complete,
+                keys,
+                bytes,
+                stored_bytes,
+                internal_keys,
+                estimated,
+            })
+            .add_to(import);
         }
         Row::Tombstone(range, least_next) => Imported::Tombstone(range, least_next).add_to(import),
         Row::Receipt(key, receipt) => Imported::Receipt(key, receipt).add_to(import),

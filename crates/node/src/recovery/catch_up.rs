@@ -99,7 +99,7 @@ impl CatchUp {
             let op = Op::ListItems { source: copy.source, from: start.clone() };
             let Reply::Items { mut items, next } = self.cx.ask(copy.leader, op).await? else { return Err(Fail::Lost) };
             for (key, item) in &items {
-                count.replace(None, Some(item));
+                count.replace(key, None, Some(item));
                 self.listed_bytes.with(|bytes| *bytes += (key.raw().len() + size_of::<Item>()) as u64);
             }
             let mut span = Span { start, end: next.clone().unwrap_or(copy.span.end.clone()) };

@@ -114,12 +114,12 @@ fn apply_write(
                 attributes: put.attributes,
                 form: put.form,
             };
-            replica.count_mut().replace(old_item, Some(&item));
+            replica.count_mut().replace(&key, old_item, Some(&item));
             store.put(&key, old.as_ref(), item, place);
             Outcome::Stored { version, modified_unix_ms: put.unix_ms }
         }
         None => {
-            replica.count_mut().replace(old_item, None);
+            replica.count_mut().replace(&key, old_item, None);
             old.iter().for_each(|old| store.delete(&key, old));
             Outcome::Deleted
         }

@@ -1,6 +1,6 @@
 //! How many keys and bytes a range holds.
 
-use oncekv_types::{Item, Tally};
+use oncekv_types::{Item, Key, Space, Tally};
 use std::ops::{Add, Sub};
 
 /// The numbers are signed, as an estimate may be too low.
@@ -9,17 +9,19 @@ pub struct Count {
     pub keys: i64,
     pub bytes: i64,
     pub stored_bytes: i64,
+    pub internal_keys: i64,
     /// A walk over the range's keys will make it exact.
     pub estimated: bool,
 }
 
 impl Count {
-    pub fn replace(&mut self, old: Option<&Item>, new: Option<&Item>) {
+    pub fn replace(&mut self, key: &Key, old: Option<&Item>, new: Option<&Item>) {
         let count = |item: Option<&Item>| {
             item.map_or_else(Self::default, |item| Self {
                 keys: 1,
                 bytes: item.size_bytes() as i64,
                 stored_bytes: item.stored_bytes() as i64,
+                internal_keys: key.is_in(Space::Internal).into(),
                 estimated: false,
             })
         };
@@ -28,12 +30,17 @@ impl Count {
 
     /// An estimate of one side of a split.
     pub fn half(self) -> Self {
-        Self { keys: self.keys / 2, bytes: self.bytes / 2, stored_bytes: self.stored_bytes / 2, estimated: true }
+        let [keys, bytes, stored_bytes, internal_keys] = self.numbers().map(|count| count / 2);
+        Self { keys, bytes, stored_bytes, internal_keys, estimated: true }
     }
 
     pub fn tally(&self) -> Tally {
-        let [keys, bytes, stored_bytes] = [self.keys, self.bytes, self.stored_bytes].map(|count| count.max(0) as u64);
-        Tally { keys, bytes, stored_bytes }
+        let [keys, bytes, stored_bytes, internal_keys] = self.numbers().map(|count| count.max(0) as u64);
+        Tally { keys, bytes, stored_bytes, internal_keys }
+    }
+
+    fn numbers(&self) -> [i64; 4] {
+        [self.keys, self.bytes, self.stored_bytes, self.internal_keys]
     }
 
     fn combine(self, other: Self, sign: i64) -> Self {
@@ -41,6 +48,7 @@ impl Count {
             keys: self.keys + sign * other.keys,
             bytes: self.bytes + sign * other.bytes,
             stored_bytes: self.stored_bytes + sign * other.stored_bytes,
+            internal_keys: self.internal_keys + sign * other.internal_keys,
             estimated: self.estimated || other.estimated,
         }
     }

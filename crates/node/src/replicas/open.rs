@@ -25,7 +25,7 @@ pub fn load(env: &mut Env) -> Result<Replicas> {
     let mut replicas = Replicas::default();
     let mut saved = records::load_replicas(env.store.view())?;
     let touched = salvage::sift(&mut env.store, &mut saved);
-    for SavedReplica { id, state, complete, keys, bytes, stored_bytes, estimated } in saved {
+    for SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated } in saved {
         let range = state.range.id;
         if records::ballot(&env.store, range).is_some_and(|ballot| ballot.replica > id) {
             // It was removed, and a later replica of the range has voted since.
@@ -38,7 +38,7 @@ pub fn load(env: &mut Env) -> Result<Replicas> {
             env.store.drop_entries(range, u64::MAX);
         }
         let phase = if complete { Phase::Live } else { Phase::Copying };
-        replicas.create(env, id, state, phase, Count { keys, bytes, stored_bytes, estimated });
+        replicas.create(env, id, state, phase, Count { keys, bytes, stored_bytes, internal_keys, estimated });
     }
     for (&range, log) in env.store.groups() {
         for entry in &log.entries {

@@ -281,11 +281,11 @@ impl Replicas {
     pub fn save(&mut self, store: &mut Store) {
         for replica in self.by_range.values_mut() {
             if replica.take_unsaved() {
-                let Count { keys, bytes, stored_bytes, estimated } = replica.count();
+                let Count { keys, bytes, stored_bytes, internal_keys, estimated } = replica.count();
                 let (id, state, complete) = (replica.group.replica(), replica.state(), replica.phase().is_complete());
                 records::save_replica(
                     store,
-                    &records::SavedReplica { id, state, complete, keys, bytes, stored_bytes, estimated },
+                    &records::SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated },
                 );
             }
         }

@@ -71,8 +71,8 @@ async fn walk<S: Send + 'static>(
 
 async fn recount(cx: &Cx, range: RangeId) -> Served<()> {
     let (view, span, estimate, shape) = snapshot(cx, range)?;
-    let count = |exact: &mut Count, _, item: &Item| {
-        exact.replace(None, Some(item));
+    let count = |exact: &mut Count, key, item: &Item| {
+        exact.replace(&key, None, Some(item));
         ControlFlow::Continue(())
     };
     let exact = walk(cx, &view, span, Count::default(), count).await?;

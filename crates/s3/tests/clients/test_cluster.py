@@ -69,6 +69,7 @@ def test_a_crash_an_overwrite_and_a_delete_leave_no_piece(folder):
         s3.create_bucket(Bucket="docs")
         for key in ("kept", "replaced", "deleted"):
             s3.upload_fileobj(io.BytesIO(value), "docs", key)
+        wait_until(lambda: cluster.status()["keys"] == 3)
         s3.put_object(Bucket="docs", Key="replaced", Body=b"small")
         s3.delete_object(Bucket="docs", Key="deleted")
 
@@ -80,6 +81,7 @@ def test_a_crash_an_overwrite_and_a_delete_leave_no_piece(folder):
         with pytest.raises(ConnectionError):
             cluster.fetch("PUT", f"http://127.0.0.1:{cluster.port + 2}/v1/kv/docs/kept", body())
         wait_until(lambda: len(value) <= cluster.status()["live_bytes"] < len(value) + 1000)
+        assert cluster.status()["keys"] == 2
         assert s3.get_object(Bucket="docs", Key="kept")["Body"].read() == value
 
 

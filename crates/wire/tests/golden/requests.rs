@@ -5,7 +5,7 @@ use oncekv_golden::{Golden, samples::*};
 use oncekv_types::*;
 
 pub const PAGE_SIZE: PageSize = PageSize { entries: 1, values: true, room_bytes: 2 };
-pub const TALLY: Tally = Tally { keys: 1, bytes: 2, stored_bytes: 3 };
+pub const TALLY: Tally = Tally { keys: 1, bytes: 2, stored_bytes: 3, internal_keys: 4 };
 
 pub fn value() -> Value {
     Value::new("v".into())

@@ -179,7 +179,7 @@ impl Cluster {
             let lags = |member: &&Member| !member.role.votes() || !self.nodes[&member.node].up;
             let report = RangeReport {
                 route: route.clone(),
-                tally: Tally { keys: bytes / KEY_BYTES, bytes: *bytes, stored_bytes: *bytes },
+                tally: Tally { keys: bytes / KEY_BYTES, bytes: *bytes, stored_bytes: *bytes, internal_keys: 0 },
                 write_bytes_per_s: *load as u64,
                 writes_per_s: 0,
                 reads_per_s: 0,
