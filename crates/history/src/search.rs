@@ -47,29 +47,29 @@ impl<'a> Register<'a> {
 struct Progress<'a> {
     register: Register<'a>,
     /// Steps that saw the current version, and have not been taken.
-    witnesses: u32,
+    observers: u32,
     served: [u32; QUEUES],
 }
 
 #[derive(Clone, Debug)]
 enum Move<'a> {
     Resume(Progress<'a>),
-    Take { kind: Kind<'a>, witnesses_before: u32, witnesses_after: u32, turn: Option<(usize, u32)> },
+    Take { kind: Kind<'a>, observers_before: u32, observers_after: u32, turn: Option<(usize, u32)> },
 }
 
 impl<'a> Progress<'a> {
     fn after(mut self, next: &Move<'a>) -> Option<Self> {
         let (kind, before, after, turn) = match *next {
             Move::Resume(start) => return Some(start),
-            Move::Take { kind, witnesses_before, witnesses_after, turn } => {
-                (kind, witnesses_before, witnesses_after, turn)
+            Move::Take { kind, observers_before, observers_after, turn } => {
+                (kind, observers_before, observers_after, turn)
             }
         };
         if let Some((queue, place)) = turn {
             self.served[queue] = (self.served[queue] == place).then_some(place + 1)?;
         }
         if !matches!(kind, Kind::Permit { .. }) {
-            self.witnesses = (self.witnesses == before).then_some(after)?;
+            self.observers = (self.observers == before).then_some(after)?;
         }
         Some(Self { register: self.register.after(kind)?, ..self })
     }
@@ -124,18 +124,18 @@ fn collapse<'a>(steps: &[Step<'a>]) -> Vec<Step<'a>> {
 
 pub(crate) fn finds_order<'a>(start: Register<'a>, steps: &[Step<'a>]) -> bool {
     let steps = &collapse(steps);
-    let mut witnesses = BTreeMap::<State, u32>::new();
+    let mut observers = BTreeMap::<State, u32>::new();
     for step in steps {
         match step.kind {
             Kind::Read(seen @ Some(_)) | Kind::Write { needs: Some(seen @ Some(_)), .. } => {
-                *witnesses.entry(seen).or_default() += 1
+                *observers.entry(seen).or_default() += 1
             }
-            Kind::Permit { version: named @ Some(_) } => _ = witnesses.entry(named).or_default(),
+            Kind::Permit { version: named @ Some(_) } => _ = observers.entry(named).or_default(),
             _ => {}
         }
     }
     let queue_of = |step: &Step| match step.kind {
-        Kind::Write { needs: None, leaves: leaves @ Some(_) } if !witnesses.contains_key(&leaves) => Some(UNSEEN_PUTS),
+        Kind::Write { needs: None, leaves: leaves @ Some(_) } if !observers.contains_key(&leaves) => Some(UNSEEN_PUTS),
         // A delete that needed the key to be absent changed nothing, and so is one of these.
         Kind::Read(None) | Kind::Write { needs: Some(None), leaves: None } => Some(ABSENT_READS),
         _ => None,
@@ -151,8 +151,8 @@ pub(crate) fn finds_order<'a>(start: Register<'a>, steps: &[Step<'a>]) -> bool {
     };
     let needed: Vec<_> = steps.iter().rev().filter(needed).collect();
 
-    let all = |state| witnesses.get(&state).copied().unwrap_or(0);
-    let (mut unread, mut queues) = (witnesses.clone(), [(0, 0); QUEUES]);
+    let all = |state| observers.get(&state).copied().unwrap_or(0);
+    let (mut unread, mut queues) = (observers.clone(), [(0, 0); QUEUES]);
     let time = |us: u64| i64::try_from(us).unwrap_or(i64::MAX);
     let operation = |call_time, return_time, op| Operation::<OneKey> {
         client_id: None,
@@ -161,10 +161,10 @@ pub(crate) fn finds_order<'a>(start: Register<'a>, steps: &[Step<'a>]) -> bool {
         op,
         metadata: None,
     };
-    let resume = Move::Resume(Progress { register: start, witnesses: all(start.state), ..Progress::default() });
+    let resume = Move::Resume(Progress { register: start, observers: all(start.state), ..Progress::default() });
     let mut history = vec![operation(-2, -1, resume)];
     for step in needed.into_iter().rev() {
-        let (witnesses_before, witnesses_after) = match step.kind {
+        let (observers_before, observers_after) = match step.kind {
             Kind::Read(seen @ Some(_)) => {
                 let left = unread.entry(seen).and_modify(|left| *left -= 1).or_default();
                 (*left + 1, *left)
@@ -180,7 +180,7 @@ pub(crate) fn finds_order<'a>(start: Register<'a>, steps: &[Step<'a>]) -> bool {
             queues[queue] = (place + 1, step.to_us);
             (queue, place)
         });
-        let take = Move::Take { kind: step.kind, witnesses_before, witnesses_after, turn };
+        let take = Move::Take { kind: step.kind, observers_before, observers_after, turn };
         history.push(operation(time(step.from_us), time(step.to_us), take));
     }
     porcupine_rs::check_operations(&history)

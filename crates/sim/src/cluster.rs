@@ -142,7 +142,7 @@ impl Cluster {
         true
     }
 
-    pub(crate) fn witness_bytes(&mut self, bytes: &[u8]) {
+    pub(crate) fn digest_bytes(&mut self, bytes: &[u8]) {
         self.digest.write_u64(oncekv_types::checksum(bytes));
     }
 

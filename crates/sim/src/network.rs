@@ -162,7 +162,7 @@ impl Cluster {
         let weight_bytes = (lane == Lane::Log).then(|| message.weight_bytes());
         let (head, values) = message.encode();
         assert!(head.len() <= MAX_HEAD_BYTES, "contract: a message's head has {} bytes", head.len());
-        self.witness_bytes(&head);
+        self.digest_bytes(&head);
         self.overheard.iter_mut().for_each(|all| all.push((head.clone(), values.clone())));
         let size_bytes = (head.len() + values.iter().map(Bytes::len).sum::<usize>()) as u64;
 

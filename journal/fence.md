@@ -1,0 +1,74 @@
+# Fencing a replaced disk
+
+## The problem
+
+The witness proves that a disk forgot nothing. Raft needs proof that nobody else has acted as that replica since. A node
+that ran on its bare mount point and then got its disk back, or that hung while an empty one took its name, returned
+with a witness that matched, and made a majority with a peer that lagged. Acknowledged writes were lost.
+
+The simulator could not show this: it kept one witness for a machine, and one process for a name. With a witness for each
+disk, second machines, and a kind of run that brings a predecessor back at the worst moment, 94 of the first 1,500 seeds
+failed, most with a stale read, a lost write or replicas that differ. With the fence none of 4,000 did.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Name the witness after the node | Mends the bare mount point only. Another machine has another memory |
+| A new replica id for each disk | A copied folder keeps its id. And every lost disk would need a change of members in each range |
+| One incarnation for the whole node, given out by the system range | Ranges would depend on the system range to get over a reboot, and that range on itself |
+| **An incarnation for each replica, in a vector that every message carries** | Chosen. It needs only the members that doubt asks anyway |
+
+The idea is known as crash vectors.
+
+## Decisions within it
+
+- **The whole vector, on every message and read.** The sender's own number is not enough: a vote that a candidate got
+  from the predecessor must stop counting once any other voter knows of the successor. That costs about 40 bytes a
+  message, not an entry, and two more ballots when a replica first hears from its peers.
+- **One round.** A replica in doubt guesses its next number and asks with it. After a reboot the guess is right. An empty
+  disk may be told that it is fenced, and asks again. Asking first and fencing afterwards would spare a real disk that
+  returns after a brief, wrong start beside a dead node; it would cost every reboot a round, and was left.
+- **A tie ends both.** Two disks that take the same number are both refused, and each must ask again. Breaking ties by
+  epoch would be as safe for new disks. But this way a ballot from format 1, which has no incarnation, can simply take the
+  first: if two disks of one replica survive from then, they meet and both go into doubt. Putting every migrated
+  replica in doubt would have made an upgrade wait for a dead node.
+- **Splits pass nothing on.** A child needs no vector from its parent: only the epoch that a descriptor
+  names may create a replica without doubt, and any other has fenced that one before it acts.
+- **A replica forgets the incarnations of former members**, or the vector would grow with every move. Only a whole replica
+  does, since its own log then shows that the member has left.
+
+## Two processes under one name
+
+The older used to win, so a hung node that woke had its successor told to exit. Letting the younger win would let a
+mistyped name take a working node's place. So a process counts as *accepted* once a member that knew the name has let
+it in, which happens only while no other answers. An accepted process beats one that isn't, and of two the later wins.
+Safety doesn't rest on this: in the simulator both run on, and take the address in turns.
+
+## Disks that were given up
+
+No fence can stop two disks that `recover` gave up, since they are a majority of the old range. They learnt of the new
+range from a survivor's reply, but could elect a leader and serve first. Now a node that starts asks the members of its
+ranges, and four other peers, for later routes, and its replicas wait up to 1 s for the answers. Reading that code showed
+another hole: an obsolete range was spared while its lower neighbour might absorb it, so a chain of given-up ranges went
+one a tick, and the rest served meanwhile.
+
+## The second `recover`
+
+With a check that fails such runs, 8 of 1,200 needed one. There were three causes.
+
+| Cause | Fix |
+|---|---|
+| With placement down, keys of which no survivor knew a range were left for a later preview | They are included, provided that the asked node has an address for every member that anyone names |
+| With placement down, the status called a node down that the asked one merely never pinged, so its copies went unseen | Every known node is asked |
+| A survivor lost power during the recovery, and ranges that had served until then waited for the dead node | None: it is a second fault, within the window of [reboots.md](reboots.md) |
+
+Afterwards 1 of 3,000 did, for the third cause.
+
+## The model
+
+A first version let two disks fence each other in turns, and had 1.1 million states with no change of members at all.
+Counting a fenced disk's return as a reboot, and dropping state that can't matter any more, left 156,000. The model found
+nothing wrong with the rules. It could not show the wait for a non-voter that is being promoted to be needed, in 13
+million states: the joint configuration already tells the other voter. The wait stays, since the real code can answer
+an inquiry before it has applied what it knows to be committed, and the model can't.
