@@ -88,7 +88,7 @@ impl Release {
 /// Why the cluster's format can't be raised now.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotUpgraded {
-    #[error("placement can't be reached, so the nodes' releases are unknown")]
+    #[error("the nodes' releases are unknown: placement can't be reached, or they run 0.1.0")]
     Unknown,
     #[error("{0} is down, so its release is unknown; start it, or drain and forget it")]
     Down(String),
@@ -104,7 +104,8 @@ impl ClusterStatus {
     /// The newest format of any node's release, provided that all have it.
     pub fn common_format(&self) -> Result<Format, NotUpgraded> {
         let newest = |node: &NodeStatus| node.metrics.release.newest_format;
-        let target = self.nodes.iter().map(newest).max().filter(|_| self.complete).ok_or(NotUpgraded::Unknown)?;
+        let target = self.nodes.iter().map(newest).max().filter(|&target| self.complete && target != Format::default());
+        let target = target.ok_or(NotUpgraded::Unknown)?;
         match self.nodes.iter().find(|node| !node.up || newest(node) < target) {
             None => Ok(target),
             Some(node) if !node.up => Err(NotUpgraded::Down(node.name.clone())),

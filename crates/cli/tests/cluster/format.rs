@@ -100,4 +100,5 @@ fn a_sample_of_the_current_format_opens_whole() {
 fn the_status_of_release_0_1_0_can_still_be_read() {
     let status: oncekv_types::ClusterStatus = serde_json::from_str(include_str!("../formats/1-status.json")).unwrap();
     assert_eq!((status.health, status.nodes[0].metrics.replicas), (oncekv_types::Health::Healthy, 2));
+    assert_eq!(status.common_format(), Err(oncekv_types::NotUpgraded::Unknown));
 }

@@ -128,7 +128,7 @@ impl Migration {
         match Ballast::open(&self.path)?.make_room_for(attempt) {
             Err(DiskError::Full) => {
                 let sizes = fs::read_dir(self.path.join(INDEX))?.map(|file| Ok(file?.metadata()?.len()));
-                let needed = ByteSize(3 * sizes.sum::<std::io::Result<u64>>()? + (1 << 20));
+                let needed = ByteSize(2 * sizes.sum::<std::io::Result<u64>>()? + (1 << 20));
                 bail!("there is no room for a second index. Have {needed} free on its file system, and start again")
             }
             Err(damage @ (DiskError::IndexDamaged(_) | DiskError::Unreadable(_))) => {
