@@ -3,4 +3,5 @@
 mod blobs;
 mod opening;
 mod rig;
+mod salvage;
 mod space;

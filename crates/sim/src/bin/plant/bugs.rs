@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 15] = [
+pub const BUGS: [Bug; 14] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -98,9 +98,5 @@ pub const BUGS: [Bug; 15] = [
     Bug {
         name: "trust-salvaged-keys",
         edit: ("crates/node/src/replicas/salvage.rs", "replicas.await_copy(env, range);", ""),
-    },
-    Bug {
-        name: "keep-outdated-claims",
-        edit: ("crates/storage/src/salvage.rs", "self.settle_claims(&sizes, held)?;", ""),
     },
 ];

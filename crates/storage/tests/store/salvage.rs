@@ -1,0 +1,46 @@
+//! Opening on an index in which some rows have gone back in time.
+
+use crate::rig::{MIB, Rig, key};
+use bytes::Bytes;
+use oncekv_storage::{Settings, disk::LostSpan};
+use oncekv_types::Span;
+
+const KEYS: usize = 400;
+
+fn row(number: usize) -> Bytes {
+    [b"k", key(number).raw()].concat().into()
+}
+
+#[test]
+fn an_item_from_the_past_never_takes_the_blocks_of_a_current_one() {
+    for (span, is_total) in [(LostSpan { start: row(0), end: row(KEYS / 2) }, false), (LostSpan::all(), true)] {
+        let mut rig = Rig::new(Settings { memtable_bytes: 20_000, ..Settings::new(24 * MIB) });
+        let mut rounds = [9000, 5000, 13_000, 7000, 11_000, 9000].into_iter().map(|size_bytes| {
+            (0..KEYS).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, size_bytes)));
+            rig.checkpoint();
+            rig.disk.image().rows.0.clone()
+        });
+        let (past, mut rows) = (rounds.next().unwrap(), rounds.reduce(|_, later| later).unwrap());
+        let outdated = || (0..KEYS / 2).step_by(2);
+        rows.extend(outdated().map(|number| (row(number), past[&row(number)].clone())));
+        rows.insert(span.key(), Bytes::new());
+        rig.disk.image().rows.0 = rows;
+
+        // It begins again at each start, until the loss is forgotten.
+        for _ in 0..2 {
+            rig.reopen().unwrap();
+            rig.store.audit().unwrap();
+            let last = Span { start: key(KEYS / 2), end: key(KEYS) };
+            assert_eq!((rig.store.epoch().0 != 1, rig.store.loss().touches_items(&last)), (is_total, is_total));
+        }
+        assert!(rig.store.metrics().missing_values > 0, "no blocks were contested");
+        let current = (0..KEYS).filter(|number| !outdated().any(|old| old == *number));
+        let current = Vec::from_iter(current.map(|number| rig.record(&key(number)).locate(&key(number))));
+        assert!(rig.read(current).iter().all(Option::is_some));
+
+        rig.store.forget_loss();
+        rig.checkpoint();
+        rig.reopen().unwrap();
+        assert!(rig.store.loss().is_empty());
+    }
+}
