@@ -19,7 +19,7 @@ documentation, and it did not build without our lock file.
 | XOR parity, interleaved | Mended, unless two faults share a column: 1 in 16 for a small table | The same | 3% |
 | **Reed-Solomon parity, and salvage beyond it** | Mended | Mended | 3%, and at least 8 KiB a table; 0.8% for checksums |
 
-Parity needs our own file layout, and with that the library had little left to do. So the tables are ours: about 900
+Parity needs our own file layout, and with that the library had little left to do. So the tables are ours: about 850
 lines over `lz4_flex`, `quick_cache`, `xxhash-rust` and `reed-solomon-simd`. Keeping the library, with parity in a
 file beside each table, would have left salvage without a way to read past a hole, and the build pinned.
 
@@ -29,7 +29,20 @@ Pages are 512 bytes, not 4 KiB, so that 8 KiB of parity covers sixteen scattered
 
 `crates/host/examples/index_speed.rs`, 10 million keys, three cores of a busy machine.
 
-FIGURES
+Three runs of each, taken in turn. The times are CPU, with merges included.
+
+| | `lsm-tree`'s tables | Ours |
+|---|---|---|
+| Load a key | 5.7 to 6.5 µs, 199 to 212 bytes written | 4.1 to 4.6 µs, 230 to 233 bytes |
+| Overwrite a key | 7.7 to 8.8 µs, 328 to 391 bytes | 6.2 to 7.5 µs, 360 to 408 bytes |
+| Get any key | 12.0 to 16.4 µs | 10.7 to 14.3 µs |
+| Get one of 2,000 keys | 8.4 to 12.1 µs | 6.9 to 9.7 µs |
+| Get an absent key | 6.3 to 9.0 µs | 6.8 to 7.7 µs |
+| List 100 keys | 97 to 110 µs | 66 to 85 µs |
+| On disk, for each key | 56 bytes | 56 to 57 bytes |
+| Peak memory | 204 to 214 MiB | 187 to 192 MiB |
+
+The reads come straight after the writes, with merges stopped, so they meet many runs.
 
 Parity was 1% of the CPU in a profile. A lookup's time goes to searching each run's root and filter, in memory that
 the processor's caches don't hold, so fewer runs would do more for it than a faster block.
@@ -59,7 +72,9 @@ On three nodes with 6,000 values of 6 KB:
 | Both manifests | 0.8 MB, the keys and versions alone |
 | The largest table, which held every item | 36.8 MB: everything |
 
-10,080 salvages in 5,000 seeds, with the simulator's faults weighted towards the index, broke no promise.
+With the simulator's faults weighted towards the index, 1,671 of 5,000 seeds made 10,080 salvages, and all passed. Two
+others failed, with no damage to an index. Serving salvaged keys without a comparison is caught at seed 542. Leaving
+contested blocks unsettled was not caught in 150 s of seeds, so storage has a direct test of that.
 
 ## What is not covered
 
