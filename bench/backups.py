@@ -39,7 +39,10 @@ def backup(nodes: int, cluster: Cluster) -> Results:
         times[name] = (began, time.time(), report)
 
     def back_up() -> None:
+        before = [disk.counts()["read_bytes"] for disk in cluster.disks]
         timed("full", "backup", "", f"{folder}/full/")
+        read_bytes = sorted(disk.counts()["read_bytes"] - was for disk, was in zip(cluster.disks, before, strict=True))
+        results["read_MB"] = {"each_disk": [size // 10**6 for size in read_bytes]}
         timed("changes", "backup", "", f"{folder}/changes.tar", f"--since={folder}/full")
         timed("check", "check-backup", f"{folder}/full", f"{folder}/changes.tar")
 

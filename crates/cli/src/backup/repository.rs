@@ -83,9 +83,13 @@ impl Repository {
         }
     }
 
-    pub fn read(&self, name: &str) -> Result<impl Read + Send + use<>> {
+    pub fn read(&self, name: &str) -> Result<Box<dyn Read + Send>> {
+        // The library would hand over each 8 KiB from another thread, which takes ten times as long.
+        if let Some(folder) = &self.folder {
+            return Ok(Box::new(fs::File::open(folder.join(name)).with_context(|| format!("can't open {name}"))?));
+        }
         let pieces = wait(self.store.get(&name.into()))?.into_stream();
-        Ok(SyncIoBridge::new(StreamReader::new(pieces)))
+        Ok(Box::new(SyncIoBridge::new(StreamReader::new(pieces))))
     }
 
     pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {

@@ -90,16 +90,31 @@ struct Run {
     bytes: u64,
 }
 
+type Entries = Vec<(Record, Option<Bytes>)>;
+
 fn with_values(scan: Scan) -> Scan {
     scan.streamed_values().attributes()
 }
 
-async fn collect(scanner: &mut Scanner) -> Result<Vec<(Record, Option<Bytes>)>, Error> {
+async fn collect(scanner: &mut Scanner) -> Result<Entries, Error> {
     let mut entries = Vec::new();
     while let Some(Entry::Key(record, value)) = scanner.next().await? {
         entries.push((record, value));
     }
     Ok(entries)
+}
+
+/// Empty at the scan's end. It stops at a value that is streamed. A task of its own spares a change of threads for each
+/// piece that arrives, which would cost more than all else.
+async fn read_batch(mut scanner: Scanner) -> Result<(Scanner, Entries), Error> {
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    while bytes < RUN_BYTES
+        && let Some(Entry::Key(record, value)) = scanner.next().await?
+    {
+        bytes += record.size.max(RUN_BYTES / PAGE_KEYS);
+        entries.push((record, value));
+    }
+    Ok((scanner, entries))
 }
 
 impl Saver<'_> {
@@ -110,12 +125,21 @@ impl Saver<'_> {
     }
 
     fn everything(&mut self, scan: Scan) -> Result<()> {
-        let mut scanner = self.open(with_values(scan))?;
-        while let Some(Entry::Key(record, value)) = wait(scanner.next())? {
-            self.listing.add(&Line { key: record.key.clone(), version: Some(record.version.clone()) })?;
-            self.add_scanned(record, value, &mut scanner)?;
+        let mut reading = tokio::spawn(read_batch(self.open(with_values(scan))?));
+        loop {
+            let (mut scanner, batch) = wait(reading)??;
+            let Some((_, last_value)) = batch.last() else { return Ok(()) };
+            for (Record { key, version, .. }, _) in &batch {
+                self.listing.add(&Line { key: key.clone(), version: Some(version.clone()) })?;
+            }
+            if last_value.is_some() {
+                reading = tokio::spawn(read_batch(scanner));
+                self.add_whole(batch)?;
+            } else {
+                batch.into_iter().try_for_each(|(record, value)| self.add_scanned(record, value, &mut scanner))?;
+                reading = tokio::spawn(read_batch(scanner));
+            }
         }
-        Ok(())
     }
 
     fn changes(&mut self, scan: impl Fn() -> Scan, mut earlier: Walk) -> Result<()> {
@@ -199,11 +223,15 @@ impl Saver<'_> {
                 continue;
             };
             ensure!(entries.len() as u64 == run.keys && entries[0].0.key == run.start, moved());
-            for (record, value) in entries {
-                self.add(record, Value::Whole(value.with_context(moved)?))?;
-            }
+            self.add_whole(entries)?;
         }
         Ok(())
+    }
+
+    fn add_whole(&mut self, entries: Entries) -> Result<()> {
+        entries
+            .into_iter()
+            .try_for_each(|(record, value)| self.add(record, Value::Whole(value.context("a value is missing")?)))
     }
 
     /// A value that did not come with its record follows in the scan.
