@@ -48,6 +48,7 @@ fn other_programs_archives_give_what_tar_gives() {
         "tar -C in -czf a --listed-incremental=state --exclude=sparse .",
         "tar -C in -cf a --format=v7 note sub/link",
         "tar -C in -cPf a --format=ustar --transform=s,^,//x/./, note sub/link",
+        "truncate -s 17M big && echo end >> big && ln big twin && tar -cSf a --format=posix big twin",
         // The link keeps the old text.
         "tar -C in -cf a note sub/link && mkdir new && echo new > new/note && tar -C new -rf a note",
         "tar -C in -cf a note && mkdir -p later/note && tar -C later -rf a note && tar -C in -rf a empty",
