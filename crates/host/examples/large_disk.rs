@@ -166,7 +166,7 @@ fn main() -> Result<()> {
         }
         if ticked.elapsed() > Duration::from_millis(100) {
             ticked = step;
-            store.tick(now(), true)?;
+            store.tick(now(), 0, true)?;
         }
         if store.wants_checkpoint() {
             store.start_checkpoint();

@@ -151,7 +151,7 @@ impl Core {
     fn on_tick(&self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
         let (services, now) = (&*self.services, env.now.moment);
         let in_use = services.reports.has_been_answered() || replicas.iter().any(|replica| replica.serves());
-        env.store.tick(now, in_use)?;
+        env.store.tick(now, env.now.unix_ms, in_use)?;
         env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), !self.wants_log());
         self.spread_peer_news(replicas, env);
         let needed_after = |range| services.snapshots.needed_after(range);

@@ -1,6 +1,6 @@
 //! Counts what runs actually did, so that a passing run is known to have tried something.
 
-use oncekv_storage::disk::{FileId, Job, SegmentKind};
+use oncekv_storage::disk::{BLOCK_BYTES, FileId, Job, SegmentKind};
 use oncekv_types::{Answer, Error, Form, NodeMetrics, Outcome, Request, Response};
 use std::{collections::BTreeMap, fmt};
 
@@ -37,6 +37,11 @@ impl Coverage {
     }
 
     pub(crate) fn add_job(&mut self, job: &Job) {
+        if let Job::Write(runs) = job {
+            let packed =
+                runs.iter().flat_map(|run| &run.parts).filter(|(at, _)| !(*at as u64).is_multiple_of(BLOCK_BYTES));
+            self.add("disk: value packed into a shared block", packed.count() as u64);
+        }
         self.hit(match job {
             Job::Write(_) => "disk: write",
             Job::Read(_) | Job::Warm(_) | Job::Work(_) => "disk: read",

@@ -100,6 +100,8 @@ impl Shape {
         storage.checkpoint_dead_bytes = dice.pick(&[16, 64, 256]) * KIB;
         storage.cache_bytes = dice.pick(&[0, 32, 512]) * KIB;
         storage.idle_bytes_per_s = dice.pick(&[30 * KIB, u64::MAX]);
+        storage.operations_per_s = dice.pick(&[None, None, Some(4), Some(30)]);
+        storage.cold_after = ms(dice.pick(&[0, 1000]));
         storage.batch_bytes = dice.pick(&[16, 48, 1024]) * KIB;
         settings.range_max_bytes = dice.pick(&[32, 64, 64, 512]) * KIB;
         settings.base_cache_bytes = dice.pick(&[0, 16, 1024]) * KIB;

@@ -50,9 +50,13 @@ impl Checkpoints {
         self.total
     }
 
-    /// Returns the number of the first that will cover every change made so far.
+    /// The number of the first that will cover every change made so far.
+    pub fn covering_now(&self) -> u64 {
+        self.last.number + 1 + u64::from(self.running.is_some())
+    }
+
     pub fn request(&mut self) -> u64 {
-        self.wanted = self.last.number + 1 + u64::from(self.running.is_some());
+        self.wanted = self.covering_now();
         self.wanted
     }
 

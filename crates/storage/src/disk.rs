@@ -48,11 +48,12 @@ pub struct Region {
     pub len_bytes: u64,
 }
 
-/// One sequential write. Each part starts on a fresh block, and is padded with zeros to the end of its last one.
+/// One sequential write.
 #[derive(Clone, Debug)]
 pub struct Run {
     pub region: Region,
-    pub parts: Vec<Bytes>,
+    /// In order, each with its offset within the region. Zeros fill the rest.
+    pub parts: Vec<(usize, Bytes)>,
 }
 
 /// Index keys in order, each with its new value, or `None` to remove it.

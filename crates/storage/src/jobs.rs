@@ -29,6 +29,7 @@ pub enum Task {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Chore {
     Scrub,
+    Join,
     Sort,
 }
 

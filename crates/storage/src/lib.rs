@@ -14,7 +14,7 @@
 //! |---|---|
 //! | `store`, `import`, `inspect` | Nothing: [`Store`] passes each call on to the owners |
 //! | `salvage` | The record of what a damaged index has lost |
-//! | `cleanup` | How far the scrub and sorting have got, and what space to give back |
+//! | `cleanup` | How far the scrub, joining and sorting have got, and what space to give back |
 //! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
 //! | `garbage`, `read`, `rewrite`, `lookahead` | Dead extents and pins; the cache and reads; copies being written; records that entries will replace |
 //! | `space` | The segments, their holes and their files |

@@ -37,6 +37,8 @@ pub struct Settings {
     pub idle_bytes_per_s: u64,
     /// Neighbouring keys are rewritten side by side if a scan of them would get less than this from each read.
     pub sort_below_bytes: u64,
+    /// While the disk is not idle, keys are sorted only once they have been left alone for this long.
+    pub cold_after: Duration,
     /// The most that one step of cleanup reads and writes, unless a single value is larger.
     pub step_bytes: u64,
     /// What copies from peers and sorting get, however busy the disk is.
@@ -44,6 +46,8 @@ pub struct Settings {
     pub scrub_bytes_per_s: u64,
     /// The pause between two rounds of the scrub.
     pub scrub_rest: Duration,
+    /// The disk's cap on writes and syncs a second. With `None`, the store finds out for itself whether there is one.
+    pub operations_per_s: Option<u32>,
     /// A batch that takes longer than this means that the disk has stalled.
     pub stall_after: Duration,
 }
@@ -69,10 +73,12 @@ impl Settings {
             idle_after: Duration::from_secs(3),
             idle_bytes_per_s: MIB,
             sort_below_bytes: 32 * KIB,
+            cold_after: Duration::from_secs(10),
             step_bytes: 2 * MIB,
             least_copy_bytes_per_s: MIB / 4,
             scrub_bytes_per_s: (capacity_bytes / (14 * 24 * 3600)).max(4 * MIB),
             scrub_rest: Duration::from_secs(60),
+            operations_per_s: None,
             stall_after: Duration::from_millis(1500),
         }
     }

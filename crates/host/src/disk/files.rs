@@ -165,9 +165,9 @@ impl Files {
     }
 }
 
-/// How much of the part can go to the device from where it is: its whole blocks, if it is aligned in memory.
-fn in_place_bytes(run: &Run, part: &Bytes) -> usize {
-    let aligned = part.as_ptr().align_offset(BLOCK) == 0 && run.parts.len() <= MAX_SLICES / 2;
+/// How much of the part can go to the device from where it is: its whole blocks, if it is aligned in both places.
+fn in_place_bytes(run: &Run, (offset, part): &(usize, Bytes)) -> usize {
+    let aligned = offset % BLOCK == 0 && part.as_ptr().align_offset(BLOCK) == 0 && run.parts.len() <= MAX_SLICES / 2;
     if aligned { part.len() / BLOCK * BLOCK } else { 0 }
 }
 
@@ -177,18 +177,20 @@ fn copied_bytes(run: &Run) -> usize {
 
 /// The run as aligned slices. What can't stay where it is gets copied into `spare`, and padded.
 fn lay_out<'a>(run: &'a Run, mut spare: &'a mut [u8]) -> Vec<IoSlice<'a>> {
-    let (mut gathered, mut slices) = (0, Vec::new());
-    for part in &run.parts {
-        let (whole, end) = part.split_at(in_place_bytes(run, part));
+    // `spare` stands for the run from `sliced` on, and is ready up to `gathered`.
+    let (mut sliced, mut gathered, mut slices) = (0, 0, Vec::new());
+    for part @ (offset, bytes) in &run.parts {
+        let (whole, rest) = bytes.split_at(in_place_bytes(run, part));
+        spare[gathered..offset - sliced].fill(0);
+        gathered = offset - sliced;
         if !whole.is_empty() {
             let copied;
-            (copied, spare) = spare.split_at_mut(std::mem::take(&mut gathered));
+            (copied, spare) = spare.split_at_mut(gathered);
             slices.extend([IoSlice::new(copied), IoSlice::new(whole)]);
+            (sliced, gathered) = (offset + whole.len(), 0);
         }
-        let blocks = &mut spare[gathered..][..end.len().next_multiple_of(BLOCK)];
-        blocks[..end.len()].copy_from_slice(end);
-        blocks[end.len()..].fill(0);
-        gathered += blocks.len();
+        spare[gathered..][..rest.len()].copy_from_slice(rest);
+        gathered += rest.len();
     }
     spare[gathered..].fill(0);
     slices.push(IoSlice::new(spare));

@@ -105,8 +105,11 @@ fn parts_are_padded_to_blocks_and_holes_read_as_zeros() {
     let file = FileId::Segment(SegmentId { number: 7, kind: SegmentKind::Log });
     let blocks = |first: u64, count: u64| Region { file, offset_bytes: first * 4096, len_bytes: count * 4096 };
     run(&disk, Job::Create { file, len_bytes: 64 * 4096 });
-    run(&disk, Job::Write(vec![Run { region: blocks(0, 3), parts: vec![vec![9; 3 * 4096].into()] }]));
-    let parts = vec![Bytes::from(vec![1; 5000]), Bytes::from(vec![2; 10])];
+    run(&disk, Job::Write(vec![Run { region: blocks(0, 3), parts: vec![(0, vec![9; 3 * 4096].into())] }]));
+    // The first part is aligned in memory, so its first block goes to the device from where it is.
+    let ones = Bytes::from(vec![1; 10_000]);
+    let ones = ones.slice(ones.as_ptr().align_offset(4096)..).slice(..5000);
+    let parts = vec![(0, ones), (5000, Bytes::from(vec![3; 100])), (8192, Bytes::from(vec![2; 10]))];
     let runs = (0..8).map(|at| Run { region: blocks(at * 8, 3), parts: parts.clone() });
     run(&disk, Job::Write(runs.chain([Run { region: blocks(0, 0), parts: Vec::new() }]).collect()));
     run(&disk, Job::Punch(vec![blocks(8, 8)]));
@@ -114,7 +117,7 @@ fn parts_are_padded_to_blocks_and_holes_read_as_zeros() {
     let Done::Read(read) = disk.run(Job::Read(vec![blocks(0, 3), blocks(8, 3), blocks(56, 3), blocks(63, 2)])) else {
         panic!("a read is answered with what it found")
     };
-    let written = Ok(Bytes::from([vec![1; 5000], vec![0; 3192], vec![2; 10], vec![0; 4086]].concat()));
+    let written = Ok(Bytes::from([vec![1; 5000], vec![3; 100], vec![0; 3092], vec![2; 10], vec![0; 4086]].concat()));
     assert!(read[..3] == [written.clone(), Ok(vec![0; 3 * 4096].into()), written]);
     assert!(read[3].as_ref().unwrap_err().to_string().contains("00000007.log at byte 258048"));
     let listed = disk.files().unwrap();

@@ -55,9 +55,19 @@ pub(super) fn blocks_of(region: &Region) -> Range<usize> {
 
 /// Each block that a run writes, and where.
 pub(super) fn pieces(run: &Run) -> impl Iterator<Item = (usize, Bytes)> + '_ {
-    let (blocks, needed) = (blocks_of(&run.region), run.parts.iter().map(|part| part.len().div_ceil(BLOCK)));
-    assert_eq!(needed.sum::<usize>(), blocks.len(), "the parts don't fill {:?}", run.region);
-    blocks.zip(run.parts.iter().flat_map(|part| part.chunks(BLOCK).map(|chunk| part.slice_ref(chunk))))
+    let (blocks, mut pieces) = (blocks_of(&run.region), Vec::<Bytes>::new());
+    for (offset, part) in &run.parts {
+        let mut rest = part.clone();
+        if offset % BLOCK > 0 {
+            let shared = pieces.pop().filter(|shared| pieces.len() * BLOCK + shared.len() == *offset);
+            let head = rest.split_to(rest.len().min(BLOCK - offset % BLOCK));
+            pieces.push([shared.expect("it follows another part"), head].concat().into());
+        }
+        assert_eq!(pieces.len(), offset.div_ceil(BLOCK), "the parts of {:?} overlap, or leave a block out", run.region);
+        pieces.extend(rest.chunks(BLOCK).map(|chunk| rest.slice_ref(chunk)));
+    }
+    assert_eq!(pieces.len(), blocks.len(), "the parts don't fill {:?}", run.region);
+    blocks.zip(pieces)
 }
 
 fn missing(file: FileId) -> DiskError {

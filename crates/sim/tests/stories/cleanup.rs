@@ -85,7 +85,8 @@ fn a_power_cut_at_any_step_of_cleanup_leaves_no_pointer_dangling() {
         };
         fill(cluster, 0, 0..48, 5000);
         for step in 1..30 {
-            for number in (step % 3..48).step_by(3) {
+            // Out of order, so that there is always something to sort.
+            for number in (step % 3..48).step_by(3).map(|number| number * 19 % 48) {
                 cluster.eventually("no put", |cluster| {
                     cluster.put(0, &Load::key(number), 5000).map_err(|error| error.to_string())
                 });
@@ -97,7 +98,33 @@ fn a_power_cut_at_any_step_of_cleanup_leaves_no_pointer_dangling() {
             // A dangling pointer would count as damage on a sound disk, which fails the run.
             cluster.eventually("not verified", Cluster::verify);
         }
-        assert!(cluster.coverage.times("node: KiB rewritten by cleanup") > 0);
+        assert!(cluster.coverage.times("node: KiB rewritten by cleanup") > 1000, "{}", cluster.coverage);
+    });
+}
+
+#[test]
+fn packed_values_survive_their_neighbours_being_overwritten_and_moved_under_power_cuts() {
+    let mut shape = Shape::tiny();
+    let storage = &mut shape.settings.storage;
+    (storage.capacity_bytes, storage.cache_bytes, storage.operations_per_s) = (1400 << 10, 0, Some(4));
+    // Nothing is sorted, so whatever cleanup moves, it moves to join holes.
+    (storage.sort_below_bytes, storage.idle_after) = (0, secs(3600));
+    tell(shape, |cluster| {
+        for _ in 0..5 {
+            cluster.set_load(Some(Load {
+                keys: 0..160,
+                write_percent: 90,
+                value_bytes: 1100..6000,
+                ..Load::default()
+            }));
+            cluster.sleep(secs(4));
+            cluster.nodes().for_each(|node| cluster.cut_power(node));
+            cluster.end_faults();
+            // A value that was written over would count as damage on a sound disk, which fails the run.
+            cluster.eventually("not verified", Cluster::verify);
+        }
+        assert!(cluster.coverage.times("disk: value packed into a shared block") > 100);
+        assert!(cluster.coverage.times("node: KiB rewritten by cleanup") > 100);
     });
 }
 

@@ -1,27 +1,25 @@
-//! Learns how many bytes and operations the disk can write a second, and which of the two has run out.
+//! Learns how many bytes and operations the disk can write a second, and which of the two is running out.
 //!
 //! A disk doesn't tell its limits, and a capped one answers at once until the cap is spent, and then stalls. So each
-//! limit is taken to be the most that the disk has been seen to do. When it stalls, the cause is whichever of the two
-//! is nearer its limit.
+//! limit is taken to be the most that the disk has been seen to do. When it keeps stalling, the cause is whichever of
+//! the two is nearer its limit.
 
 use crate::jobs::Written;
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, fmt, time::Duration};
 
 /// A batch has stalled if it takes this much longer than twice the quickest.
 const STALL: Duration = Duration::from_millis(12);
-/// Rates are taken over this many ticks. A cap lets a tick's worth through at once.
-const TICKS: usize = 5;
-/// The slowest disk that we expect does this many a second, and gives one for about this many bytes.
+const RECENT_TICKS: usize = 5;
+/// A cap lets a tick's worth through at once, so a limit is what has been kept up for much longer.
+const SUSTAINED_TICKS: usize = 25;
+const CAP_REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// No disk that we expect runs out of operations with fewer a second, or with longer writes.
 const FEWEST_OPERATIONS: f64 = 500.0;
 const LONG_WRITE_BYTES: f64 = 64_000.0;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Shortage {
-    #[default]
-    None,
-    Bytes,
-    Operations,
-}
+/// From this part of their limit on, bytes may be what the disk is short of.
+const NEARLY_ALL: f64 = 0.95;
+/// Under this part, they are not.
+const TO_SPARE: f64 = 0.85;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct PerSecond {
@@ -31,60 +29,121 @@ struct PerSecond {
 
 #[derive(Default)]
 pub struct Limits {
-    /// The totals at the last few ticks, by the time since the start.
+    /// The time since the start, and the totals at the last few ticks.
+    now: Duration,
     history: VecDeque<(Duration, Written)>,
     recent: PerSecond,
     most: PerSecond,
     quickest: Option<Duration>,
     stalled: bool,
-    shortage: Shortage,
+    /// A bit for each of the last ticks, the latest lowest.
+    stalls: u8,
+    /// The disk has run out of operations, with bytes to spare.
+    capped_until: Duration,
+    given_operations_per_s: Option<f64>,
 }
 
 impl Limits {
+    pub fn new(operations_per_s: Option<u32>) -> Self {
+        Self { given_operations_per_s: operations_per_s.map(f64::from), ..Self::default() }
+    }
+
     pub fn on_batch(&mut self, took: Duration) {
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |quickest| quickest.min(took)));
         self.stalled |= took > STALL + 2 * quickest;
     }
 
     pub fn tick(&mut self, elapsed: Duration, written: Written) {
-        let at = self.history.back().map_or(Duration::ZERO, |&(at, _)| at + elapsed);
-        self.history.push_back((at, written));
-        if self.history.len() > TICKS {
-            let (since, before) = self.history.pop_front().expect("it is not empty");
-            let per_second = |now: u64, before: u64| now.saturating_sub(before) as f64 / (at - since).as_secs_f64();
-            self.recent = PerSecond {
-                bytes: per_second(written.bytes, before.bytes),
-                operations: per_second(written.operations, before.operations),
-            };
+        self.now += elapsed;
+        self.history.push_back((self.now, written));
+        if self.history.len() > SUSTAINED_TICKS + 1 {
+            self.history.pop_front();
         }
-        let (recent, most) = (self.recent, &mut self.most);
-        (most.bytes, most.operations) = (most.bytes.max(recent.bytes), most.operations.max(recent.operations));
-        self.shortage = if std::mem::take(&mut self.stalled) { self.explain_stall() } else { Shortage::None };
+        self.stalls = self.stalls << 1 | u8::from(std::mem::take(&mut self.stalled));
+        self.recent = self.rate_over(RECENT_TICKS);
+        self.raise_to(self.rate_over(SUSTAINED_TICKS), 1.0);
+        self.raise_to(self.recent, 0.8);
+        if !self.is_saturated() {
+            return;
+        }
+        match self.used().bytes {
+            // What the disk does while it stalls with bytes to spare is its cap on operations.
+            ..TO_SPARE if self.has_many_short_writes() => {
+                let weight = if self.recent.operations > self.most.operations { 0.3 } else { 0.03 };
+                self.most.operations += weight * (self.recent.operations - self.most.operations);
+                self.capped_until = self.now + CAP_REMEMBERED_FOR;
+            }
+            // It has become slower.
+            ..TO_SPARE => self.most.bytes *= 0.995,
+            _ => {}
+        }
     }
 
-    fn explain_stall(&mut self) -> Shortage {
-        let (recent, most) = (self.recent, &mut self.most);
-        let (bytes, operations) = (recent.bytes / most.bytes, recent.operations / most.operations);
-        // Neither explains it, so the disk may have become slower.
-        if bytes.max(operations) < 0.8 {
-            (most.bytes, most.operations) = (most.bytes * 0.99, most.operations * 0.99);
-        }
-        let many_short = recent.operations > FEWEST_OPERATIONS && recent.bytes < LONG_WRITE_BYTES * recent.operations;
-        // With both at their most, the way to find out is to spend fewer operations.
-        if many_short && operations > bytes - 0.03 { Shortage::Operations } else { Shortage::Bytes }
+    fn rate_over(&self, ticks: usize) -> PerSecond {
+        let Some(first) = self.history.len().checked_sub(ticks + 1) else { return PerSecond::default() };
+        let ((since, before), (_, now)) = (self.history[first], self.history[first + ticks]);
+        let per_s = |now: u64, before: u64| now.saturating_sub(before) as f64 / (self.now - since).as_secs_f64();
+        PerSecond { bytes: per_s(now.bytes, before.bytes), operations: per_s(now.operations, before.operations) }
     }
 
-    /// As of the last tick.
-    pub fn shortage(&self) -> Shortage {
-        self.shortage
+    fn raise_to(&mut self, rate: PerSecond, part: f64) {
+        self.most.bytes = self.most.bytes.max(rate.bytes * part);
+        self.most.operations = self.most.operations.max(rate.operations * part);
+    }
+
+    /// The part of each limit.
+    fn used(&self) -> PerSecond {
+        let (recent, most) = (self.recent, self.most);
+        let most_operations = self.given_operations_per_s.unwrap_or(most.operations);
+        PerSecond {
+            bytes: recent.bytes / most.bytes.max(1.0),
+            operations: recent.operations / most_operations.max(1.0),
+        }
+    }
+
+    /// A cap stalls the disk in nearly every tick, and a mere hiccup far less often.
+    pub fn is_saturated(&self) -> bool {
+        (self.stalls & 0b1111).count_ones() >= 3
+    }
+
+    /// Whether operations are about as near their limit as bytes are, or nearer.
+    pub fn may_lack_operations(&self) -> bool {
+        self.has_many_short_writes() && self.used().operations > self.used().bytes - 0.03
+    }
+
+    pub fn has_many_short_writes(&self) -> bool {
+        let many = self.recent.operations > FEWEST_OPERATIONS || self.given_operations_per_s.is_some();
+        many && self.recent.bytes < LONG_WRITE_BYTES * self.recent.operations
+    }
+
+    pub fn lacks_bytes(&self) -> bool {
+        self.used().bytes >= NEARLY_ALL
     }
 
     pub fn bytes_per_s(&self) -> f64 {
         self.most.bytes
     }
 
+    /// `None` unless the disk has lately run out of them.
+    pub fn operations_per_s(&self) -> Option<f64> {
+        self.given_operations_per_s.or((self.now < self.capped_until).then_some(self.most.operations))
+    }
+
+    /// The part of those that is being used, or zero.
+    pub fn operations_used(&self) -> f64 {
+        self.operations_per_s().map_or(0.0, |_| self.used().operations)
+    }
+
     /// The disk has been worked flat out. That may have met a peer that hangs, so once can't undo what is known.
     pub fn end_trial(&mut self) {
         self.most.bytes = self.recent.bytes.max(self.most.bytes / 2.0);
+    }
+}
+
+impl fmt::Debug for Limits {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { recent, most, .. } = self;
+        write!(f, "{:.0} of {:.0} bytes and ", recent.bytes, most.bytes)?;
+        write!(f, "{:.0} of {:.0} operations a second, stalls {:08b}", recent.operations, most.operations, self.stalls)
     }
 }

@@ -6,23 +6,25 @@
 //! |---|---|
 //! | Clients | All of it. What they may have waiting is the [`window`] |
 //! | Copies from peers | What clients leave of half the disk, and at least an eighth of what clients write |
-//! | Sorting | What clients leave of half the disk, and at least a third of their traffic. Nothing beside copies, or while the disk stalls |
+//! | Joining holes | What clients leave of 85% of the disk, but never far from what [`thrift`] asks for |
+//! | Sorting | What clients leave of 70% of the disk, and at least a third of their traffic. Nothing beside copies, or while the disk stalls |
 //! | The scrub | Its set rate |
 //!
-//! While the disk is short of operations, the account's [`Thrift`] rises, and each user then spends fewer.
+//! Operations are not shared out. While the disk is short of them, [`thrift`] has the log spend fewer.
 
 mod limits;
 #[cfg(test)]
 mod tests;
+mod thrift;
 mod window;
 
 use crate::{Settings, jobs::Written};
-use limits::{Limits, Shortage};
+use limits::Limits;
 use oncekv_types::Moment;
 use std::time::Duration;
+pub use thrift::{Joining, Thrift};
 use window::Window;
 
-const PART_OF_THE_DISK: f64 = 0.5;
 /// No client waits for a node that leads nothing, as long as the other replicas are well.
 const FOLLOWER_HASTE: f64 = 3.0;
 /// Now and then copies run flat out for this long, to show what the disk can do.
@@ -37,6 +39,7 @@ const TICK_S: f64 = 0.1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum User {
     Copies,
+    Joining,
     Sorting,
     Scrub,
 }
@@ -48,30 +51,6 @@ pub struct Duty {
     pub leads: bool,
     /// Clients are held up elsewhere until the copies are done.
     pub hurry: bool,
-}
-
-/// How hard to save operations, from 0 to 100. It costs time and space.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Thrift(u8);
-
-impl Thrift {
-    const MOST: u8 = 100;
-
-    /// How far it is on the way from one level to another, from 0 to 1.
-    fn between(self, from: u8, to: u8) -> f64 {
-        f64::from(self.0.clamp(from, to) - from) / f64::from(to - from)
-    }
-
-    /// The least time from one batch to the next. Each costs a header and two syncs.
-    pub fn spacing(self) -> Duration {
-        Duration::from_millis(4).mul_f64(self.between(0, 24))
-    }
-
-    /// How much of a segment must be free for the log to count on it. The emptier a segment is before it is written
-    /// again, the longer its holes are. At the least, a node takes about an eighth more space than its live data.
-    pub fn roomy_percent(self) -> u8 {
-        20 + (60.0 * self.between(24, 100)) as u8
-    }
 }
 
 /// Smoothed over about a second.
@@ -120,7 +99,7 @@ pub struct Budget {
     window: Window,
     thrift: Thrift,
     duty: Duty,
-    shares: [Share; 3],
+    shares: [Share; 4],
     copies_under_way: u32,
     /// Until when sorting stands back.
     crowded_until: Moment,
@@ -132,12 +111,12 @@ pub struct Budget {
 impl Budget {
     pub fn new(settings: Settings, now: Moment) -> Self {
         Self {
+            limits: Limits::new(settings.operations_per_s),
             settings,
             ticked_at: now,
             saves: Rate::default(),
             traffic: Rate::default(),
             busy_at: now,
-            limits: Limits::default(),
             window: Window::default(),
             thrift: Thrift::default(),
             duty: Duty::default(),
@@ -177,16 +156,12 @@ impl Budget {
         if self.traffic.per_s > self.settings.idle_bytes_per_s {
             self.busy_at = now;
         }
-        // A cap stalls the disk in every tick, and a mere hiccup far less often.
-        self.thrift.0 = match self.limits.shortage() {
-            Shortage::Operations => (self.thrift.0 + 2).min(Thrift::MOST),
-            Shortage::Bytes | Shortage::None => self.thrift.0.saturating_sub(1),
-        };
-        if self.limits.shortage() != Shortage::None || self.copies_under_way > 0 {
+        self.thrift.tick(&self.limits, self.saves.per_s);
+        if self.limits.is_saturated() || self.copies_under_way > 0 {
             self.crowded_until = now + Duration::from_millis(300);
         }
         self.time_trial(elapsed);
-        for user in [User::Copies, User::Sorting, User::Scrub] {
+        for user in [User::Copies, User::Joining, User::Sorting, User::Scrub] {
             let bytes_per_s = self.share_of(user);
             self.shares[user as usize].renew(bytes_per_s);
         }
@@ -206,18 +181,23 @@ impl Budget {
     }
 
     fn share_of(&self, user: User) -> Option<f64> {
-        let beside = |clients: &Rate, least_part: f64| {
+        let beside = |clients: &Rate, part_of_disk: f64, least_part: f64| {
             let (used, least) = (clients.per_s as f64, self.settings.least_copy_bytes_per_s as f64);
-            let spare = self.limits.bytes_per_s() * PART_OF_THE_DISK - used;
+            let spare = self.limits.bytes_per_s() * part_of_disk - used;
             (used > 0.0).then(|| spare.max(used * least_part).max(least))
         };
         match user {
             User::Copies if self.duty.hurry || self.next_trial_in.is_zero() => None,
-            User::Copies => {
-                beside(&self.saves, 1.0 / 8.0).map(|share| share * if self.duty.leads { 1.0 } else { FOLLOWER_HASTE })
-            }
+            User::Copies => beside(&self.saves, 0.5, 1.0 / 8.0)
+                .map(|share| share * if self.duty.leads { 1.0 } else { FOLLOWER_HASTE }),
             User::Sorting if self.ticked_at < self.crowded_until && !self.is_idle() => Some(0.0),
-            User::Sorting => beside(&self.traffic, 1.0 / 3.0),
+            User::Sorting => beside(&self.traffic, 0.7, 1.0 / 3.0),
+            User::Joining => {
+                let saves = self.saves.per_s as f64;
+                let most = saves * self.thrift.joining().map_or(0.0, |joining| joining.moved_part);
+                let share = (0.85 * self.limits.bytes_per_s() - saves).clamp(most * 0.6, most * 1.5);
+                Some(share.max(self.settings.least_copy_bytes_per_s as f64))
+            }
             User::Scrub => Some(self.settings.scrub_bytes_per_s as f64),
         }
     }
@@ -239,6 +219,12 @@ impl Budget {
             (None, saves) => (saves * CHUNK_OF_TRAFFIC.as_secs_f64()).max(most_bytes as f64 / 16.0),
         };
         (bytes as u64).clamp(1, most_bytes)
+    }
+
+    /// The user's share of this much time, or of a tick at most.
+    pub fn bytes_in(&self, user: User, time: Duration) -> u64 {
+        let seconds = time.as_secs_f64().min(TICK_S);
+        self.shares[user as usize].bytes_per_s.map_or(u64::MAX, |bytes_per_s| (bytes_per_s * seconds) as u64)
     }
 
     pub fn begin_copy(&mut self, bytes: u64) -> bool {
@@ -269,5 +255,11 @@ impl Budget {
     /// As of the last tick.
     pub fn is_idle(&self) -> bool {
         self.ticked_at - self.busy_at >= self.settings.idle_after
+    }
+}
+
+impl std::fmt::Debug for Budget {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{:?}, {:?}", self.thrift, self.limits)
     }
 }

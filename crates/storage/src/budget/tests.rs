@@ -58,25 +58,37 @@ fn copies_take_what_clients_can_spare() {
     }
 }
 
-/// Where thrift settles on a disk of 100 MB/s that is worked flat out. Each level makes writes a little longer.
-fn thrift_at(operations_per_s: u64, write_bytes: u64) -> u8 {
+/// Where thrift settles on a disk of 100 MB/s that is worked flat out, after a load of long writes: the part of
+/// bytes that it would move. Spacing and moving both make writes longer.
+fn moved_part(operations_per_s: u64, write_bytes: f64) -> f64 {
     let mut disk = Watched::new();
+    let part = |disk: &Watched| disk.budget.thrift().joining().map_or(0.0, |joining| joining.moved_part);
+    (0..50).for_each(|_| disk.tick(10_000_000, Written { bytes: 10_000_000, operations: 40 }, true));
     for _ in 0..600 {
-        let write_bytes = write_bytes * (100 + 2 * u64::from(disk.budget.thrift().0)) / 100;
+        let gain = 1.0 + 30.0 * disk.budget.thrift().spacing().as_secs_f64() + 2.0 * part(&disk);
+        let write_bytes = (write_bytes * gain) as u64;
         let operations = (operations_per_s / 10).min(10_000_000 / write_bytes);
         let bytes = operations * write_bytes;
         disk.tick(bytes, Written { bytes, operations }, true);
     }
-    disk.budget.thrift().0
+    part(&disk)
 }
 
 #[test]
-fn thrift_rises_only_while_it_is_operations_that_run_out() {
-    assert_eq!(thrift_at(3000, 8000), Thrift::MOST);
-    // Bytes run out too once writes are a third longer.
-    assert!((15..30).contains(&thrift_at(3000, 25_000)), "{}", thrift_at(3000, 25_000));
-    assert!(thrift_at(1_000_000, 8000) < 10);
-    assert_eq!(thrift_at(3000, 150_000), 0);
+fn bytes_are_spent_only_while_it_is_operations_that_run_out() {
+    assert!(moved_part(3000, 8000.0) > 0.5);
+    // Bytes run out too, part of the way.
+    assert!((0.1..0.3).contains(&moved_part(3000, 20_000.0)), "{}", moved_part(3000, 20_000.0));
+    assert_eq!([moved_part(1_000_000, 8000.0), moved_part(3000, 40_000.0)], [0.0; 2]);
+}
+
+#[test]
+fn a_hiccup_now_and_then_is_not_taken_for_a_cap() {
+    let mut disk = Watched::new();
+    for tick in 0..100 {
+        disk.tick(10_000_000, Written { bytes: 10_000_000, operations: 1000 }, tick % 5 < 2);
+        assert!(disk.budget.thrift().spacing().is_zero() && disk.budget.thrift().joining().is_none());
+    }
 }
 
 #[test]

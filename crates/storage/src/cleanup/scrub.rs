@@ -2,7 +2,7 @@
 
 use super::{
     Tools,
-    search::{Page, disk_bytes, window},
+    search::{Window, disk_bytes, window},
 };
 use crate::{
     Result,
@@ -15,7 +15,7 @@ use oncekv_types::{Key, Moment};
 
 pub struct Scrub {
     next: Key,
-    search: Option<Output<Result<Page>>>,
+    search: Option<Output<Result<Window>>>,
     reading: bool,
     not_before: Moment,
     bytes_total: u64,
@@ -37,15 +37,15 @@ impl Scrub {
 
     pub(super) fn search(&mut self, tools: &mut Tools) {
         if self.search.is_none() && !self.reading && tools.now >= self.not_before && tools.budget.allows(User::Scrub) {
-            let (view, mut next, bytes) = (tools.view.clone(), self.next.clone(), tools.settings.scrub_bytes_per_s / 8);
-            let search = move || Ok((window(&view, &mut next, bytes)?, next));
+            let (view, next, bytes) = (tools.view.clone(), self.next.clone(), tools.settings.scrub_bytes_per_s / 8);
+            let search = move || window(&view, next, bytes);
             self.search = Some(tools.jobs.work(Task::Search(Chore::Scrub), search).1);
         }
     }
 
     pub(super) fn on_search(&mut self, tools: &mut Tools) -> Result<Vec<Located>> {
-        let blobs;
-        (blobs, self.next) = self.search.take().expect("one was started").take()?;
+        let Window { blobs, next, .. } = self.search.take().expect("one was started").take()?;
+        self.next = next;
         if self.next == Key::END {
             (self.next, self.not_before) = (Key::default(), tools.now + tools.settings.scrub_rest);
         }

@@ -11,26 +11,34 @@ use crate::{
 };
 use oncekv_types::{Key, Span};
 
-/// Some blobs, and the key to go on from.
-pub type Page = (Vec<Located>, Key);
+/// Keys that follow each other.
+#[derive(Default)]
+pub struct Window {
+    /// Those that are on disk, and intact.
+    pub blobs: Vec<Located>,
+    /// When each key was written.
+    pub modified_unix_ms: Vec<u64>,
+    /// [`Key::END`] after the last.
+    pub next: Key,
+}
 
-/// The intact blobs on disk from `next` on, up to about `limit_bytes`. Moves `next` past them, to [`Key::END`] at last.
-pub fn window(view: &View, next: &mut Key, limit_bytes: u64) -> Result<Vec<Located>> {
+/// From `start` on, up to about `limit_bytes`.
+pub fn window(view: &View, start: Key, limit_bytes: u64) -> Result<Window> {
     const MAX_KEYS: usize = 512;
-    let (mut blobs, mut bytes) = (Vec::new(), 0);
-    let span = Span { start: std::mem::replace(next, Key::END), end: Key::END };
-    for (seen, row) in view.items(&span).enumerate() {
+    let (mut window, mut bytes) = (Window { next: Key::END, ..Window::default() }, 0);
+    for row in view.items(&Span { start, end: Key::END }) {
         let (key, record) = row?;
-        if seen == MAX_KEYS || bytes >= limit_bytes {
-            *next = key;
+        if window.modified_unix_ms.len() == MAX_KEYS || bytes >= limit_bytes {
+            window.next = key;
             break;
         }
+        window.modified_unix_ms.push(record.item.modified_unix_ms);
         for blob in record.locate_all(&key).filter(|blob| !blob.slot.damaged && blob.place().disk_bytes() > 0) {
             bytes += blob.place().disk_bytes();
-            blobs.push(blob);
+            window.blobs.push(blob);
         }
     }
-    Ok(blobs)
+    Ok(window)
 }
 
 /// The key's blob that has this extent, if it still does.

@@ -1,10 +1,14 @@
-//! Rewrites live blobs into key-sorted files, a step at a time.
+//! Rewrites live blobs into key-sorted files, a step at a time, within its share of the disk.
 //!
 //! Two things are worth a second write: emptying a file ([`super::vacate`]), which comes first, and putting small
 //! neighbours side by side ([`super::walk`]).
 
 use super::{Tools, search::disk_bytes, vacate::Vacate, walk::Walk};
-use crate::{Result, budget::User, disk::SegmentKind, model::Located, space::Target};
+use crate::{Result, budget::User, disk::SegmentKind, model::Located, read::cover};
+use oncekv_types::Moment;
+
+/// What each read counts for in the budget. It keeps scattered blobs from using up the disk's operations.
+const READ_COST_BYTES: u64 = 8 << 10;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Step {
@@ -20,8 +24,8 @@ pub struct Sorter {
     step: Step,
     vacate: Vacate,
     walk: Walk,
-    wants_checkpoint: bool,
-    rewritten_bytes_total: u64,
+    /// When the budget last allowed a step.
+    allowed_at: Moment,
 }
 
 impl Sorter {
@@ -29,21 +33,17 @@ impl Sorter {
         self.walk.is_sorting()
     }
 
-    pub fn rewritten_bytes_total(&self) -> u64 {
-        self.rewritten_bytes_total
-    }
-
-    pub fn take_checkpoint_wish(&mut self) -> bool {
-        std::mem::take(&mut self.wants_checkpoint)
-    }
-
     /// Begins a step, if there is anything to do and the budget allows.
     pub fn search(&mut self, tools: &mut Tools) {
-        if !tools.budget.is_idle() {
-            self.walk.pause();
-            return self.vacate.stop_making_way(tools.space);
+        if !tools.budget.allows(User::Sorting) || !tools.may_move() {
+            if tools.now - self.allowed_at > tools.settings.idle_after {
+                self.walk.pause();
+                self.vacate.stop_making_way(tools.space);
+            }
+            return;
         }
-        if self.step != Step::None || !tools.budget.allows(User::Sorting) {
+        self.allowed_at = tools.now;
+        if self.step != Step::None {
             return;
         }
         if self.walk.begin_if_due(tools) {
@@ -66,7 +66,7 @@ impl Sorter {
             Step::None | Step::Moving => unreachable!("no search was under way"),
         };
         blobs.sort_by(|a, b| a.key.cmp(&b.key));
-        tools.budget.spend(User::Sorting, disk_bytes(&blobs));
+        tools.budget.spend(User::Sorting, disk_bytes(&blobs) + READ_COST_BYTES * cover(&blobs).len() as u64);
         self.step = if blobs.is_empty() { Step::None } else { Step::Moving };
         Ok(blobs)
     }
@@ -75,7 +75,7 @@ impl Sorter {
     fn survivors(&mut self, tools: &mut Tools) -> Result<Vec<Located>> {
         let mut blobs = self.vacate.on_search(tools.space)?;
         if blobs.is_empty() {
-            self.wants_checkpoint = true;
+            tools.checkpoints.request();
             return Ok(blobs);
         }
         self.vacate.put_back(cut_to_fit(&mut blobs, tools));
@@ -93,7 +93,7 @@ impl Sorter {
 
     /// They gain only from a sorted file. With none in prospect, they stay where they are.
     fn scattered(&mut self, tools: &mut Tools) -> Result<Vec<Located>> {
-        let mut blobs = self.walk.on_search()?;
+        let mut blobs = self.walk.on_search(tools)?;
         if blobs.is_empty() {
             return Ok(blobs);
         }
@@ -106,16 +106,6 @@ impl Sorter {
             self.walk.put_back(blobs);
         }
         Ok(Vec::new())
-    }
-
-    /// Repairs share the sorted file, so it may have filled up during the read.
-    pub fn target(&mut self, bytes: u64, tools: &mut Tools) -> Option<Target> {
-        let target = match tools.space.make_sorted_room(bytes, tools.jobs) {
-            true => Target::Sorted,
-            false => tools.has_holes_for(bytes).then_some(Target::Holes)?,
-        };
-        self.rewritten_bytes_total += bytes;
-        Some(target)
     }
 
     pub fn on_step_end(&mut self, tools: &mut Tools) {

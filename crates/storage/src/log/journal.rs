@@ -62,7 +62,7 @@ impl Journal {
             "a header of {len_bytes} bytes overran the journal"
         );
         let region = Region { file: FileId::Journal, offset_bytes: at % self.len_bytes, len_bytes };
-        Run { region, parts: vec![header] }
+        Run { region, parts: vec![(0, header)] }
     }
 
     pub fn on_sync(&mut self, through: JournalPoint) {

@@ -56,6 +56,14 @@ impl Holes {
         self.by_length.last().map_or(0, |&(len, _)| len)
     }
 
+    pub fn shortest_from(&self, least_bytes: u32) -> Option<u32> {
+        self.by_length.range((least_bytes, 0)..).next().map(|&(len, _)| len)
+    }
+
+    pub fn mean_bytes(&self) -> u32 {
+        self.total_bytes / self.by_offset.len().max(1) as u32
+    }
+
     pub fn total_bytes(&self) -> u32 {
         self.total_bytes
     }

@@ -13,6 +13,7 @@ mod survey;
 
 use crate::{
     Result, Settings,
+    budget::Thrift,
     disk::{FileInfo, JobId, Run, SegmentId, SegmentKind, Usage},
     index::{Index, View},
     jobs::Jobs,
@@ -67,9 +68,10 @@ impl Space {
         self.files.usage()
     }
 
-    pub fn tick(&mut self, usage: Usage, roomy_percent: u8) {
+    pub fn tick(&mut self, usage: Usage, thrift: Thrift) {
         self.files.set_usage(usage);
-        self.segments.set_roomy_percent(roomy_percent);
+        self.segments.set_roomy_percent(thrift.roomy_percent());
+        self.open.set_least_hole_bytes(thrift.least_hole_bytes());
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -94,6 +96,16 @@ impl Space {
     /// What can be allocated right now.
     pub fn ready_bytes(&self) -> u64 {
         self.open.free_bytes()
+    }
+
+    /// Whether the log is writing to the segment, or is about to.
+    pub fn is_open(&self, id: SegmentId) -> bool {
+        self.open.has(id)
+    }
+
+    /// The log turns to a segment that is set aside only when no other has any room.
+    pub fn set_aside(&mut self, id: SegmentId, aside: bool) {
+        self.open.set_aside(id, aside);
     }
 
     /// The holes that are known in a segment, as offset and length.
@@ -142,8 +154,10 @@ impl Space {
 
     /// Makes files and surveys segments, so that the log has enough ready. Returns whether it is short, with no new
     /// file on the way.
-    pub fn supply(&mut self, demand: Demand, view: &View, jobs: &mut Jobs) -> bool {
-        let short_bytes = demand.total_bytes() - self.totals().roomy;
+    pub fn supply(&mut self, demand: Demand, sorting: bool, view: &View, jobs: &mut Jobs) -> bool {
+        // Sorting needs new files more, and may have just made way for one.
+        let cramped = sorting && self.growable_bytes() < 2 * self.usual_segment_bytes() as i64;
+        let short_bytes = demand.total_bytes() - if cramped { self.totals().free } else { self.totals().roomy };
         let mut short = short_bytes > 0 && !self.is_growing(SegmentKind::Log);
         if short {
             let least_bytes = (short_bytes as u64).min(self.settings.max_segment_bytes);

@@ -11,7 +11,7 @@ use crate::{
     jobs::Jobs,
     model::{BLOCK, Extent},
 };
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// A hole shorter than this is worth a write only to a value that fits in it whole.
 const USEFUL_HOLE_BYTES: u32 = 16 * BLOCK;
@@ -39,6 +39,16 @@ struct Open {
     holes: Holes,
     /// What it had when it was opened.
     opened_bytes: u32,
+    /// Of the holes that will be used, which the shortest won't.
+    mean_bytes: u32,
+    /// How much more has been taken than if each write had been of that mean.
+    surplus_bytes: i64,
+}
+
+impl Open {
+    fn new(id: SegmentId, holes: Holes) -> Self {
+        Self { id, opened_bytes: holes.total_bytes(), mean_bytes: holes.mean_bytes() / 3 * 4, surplus_bytes: 0, holes }
+    }
 }
 
 #[derive(Default)]
@@ -49,6 +59,10 @@ pub struct OpenSegments {
     behind: Vec<Open>,
     surveys: Vec<Survey>,
     free_bytes: u64,
+    /// Shorter holes are left to grow, while others can be had.
+    least_hole_bytes: u32,
+    /// Cleanup is lengthening their holes, so they are opened only in need.
+    set_aside: BTreeSet<SegmentId>,
 }
 
 fn free_bytes<'a>(open: impl IntoIterator<Item = &'a Open>) -> u64 {
@@ -65,11 +79,24 @@ impl OpenSegments {
         self.ahead.iter().chain(&self.behind).find(|open| open.id == id).map(|open| &open.holes)
     }
 
+    /// Whether the log has it, or is about to.
+    pub fn has(&self, id: SegmentId) -> bool {
+        self.holes(id).is_some() || self.surveys.iter().any(|survey| survey.id() == id)
+    }
+
+    pub fn set_least_hole_bytes(&mut self, bytes: u32) {
+        self.least_hole_bytes = bytes;
+    }
+
+    pub fn set_aside(&mut self, id: SegmentId, aside: bool) {
+        _ = if aside { self.set_aside.insert(id) } else { self.set_aside.remove(&id) };
+    }
+
     pub fn add(&mut self, id: SegmentId, holes: Holes) {
         self.close(id);
         if holes.total_bytes() > 0 {
             self.free_bytes += u64::from(holes.total_bytes());
-            self.ahead.push_back(Open { id, opened_bytes: holes.total_bytes(), holes });
+            self.ahead.push_back(Open::new(id, holes));
         }
     }
 
@@ -110,7 +137,9 @@ impl OpenSegments {
 
         let ahead_bytes = free_bytes(&self.ahead);
         let mut coming_bytes = self.surveys.iter().map(|survey| u64::from(at[survey.id()].free())).sum::<u64>();
-        for (id, segment) in at.emptiest() {
+        let aside = self.set_aside.iter().filter_map(|&id| Some((id, at.get(id).filter(|it| it.free() > 0)?)));
+        let others = at.emptiest().filter(|(id, _)| !self.set_aside.contains(id));
+        for (id, segment) in others.chain(aside) {
             if ahead_bytes + coming_bytes >= wanted_bytes || self.surveys.len() == MAX_SURVEYS {
                 break;
             }
@@ -119,7 +148,7 @@ impl OpenSegments {
             }
             coming_bytes += u64::from(segment.free());
             match self.behind.extract_if(.., |open| open.id == id).next() {
-                Some(open) => self.ahead.push_back(Open { opened_bytes: open.holes.total_bytes(), ..open }),
+                Some(open) => self.ahead.push_back(Open::new(open.id, open.holes)),
                 None => self.surveys.push(Survey::start(id, at, view, jobs)),
             }
         }
@@ -135,7 +164,7 @@ impl OpenSegments {
     pub fn choose(&mut self, wanted_bytes: u32) -> u32 {
         // At least half of its holes are used first, or a disk with only short ones would be surveyed without end.
         let is_spent = |open: &mut Open| {
-            open.holes.longest() < wanted_bytes.min(USEFUL_HOLE_BYTES)
+            open.holes.longest() < wanted_bytes.min(USEFUL_HOLE_BYTES).max(self.least_hole_bytes)
                 && open.holes.total_bytes() <= open.opened_bytes / 2
         };
         while let Some(open) = self.ahead.pop_front_if(is_spent) {
@@ -144,15 +173,24 @@ impl OpenSegments {
         if self.ahead.is_empty() {
             let best = (0..self.behind.len()).max_by_key(|&at| self.behind[at].holes.total_bytes());
             let open = self.behind.swap_remove(best.expect("room was checked before the value was taken"));
-            self.ahead.push_back(Open { opened_bytes: open.holes.total_bytes(), ..open });
+            self.ahead.push_back(Open::new(open.id, open.holes));
         }
         self.ahead[0].holes.longest()
     }
 
+    /// The length of the hole that small blobs should fill next, in the segment just chosen. Long and short holes take
+    /// turns, or the disk would run out of bytes for a while, and then out of operations.
+    pub fn next_hole_bytes(&self, wanted_bytes: u32) -> u32 {
+        let Open { holes, surplus_bytes, .. } = &self.ahead[0];
+        let short = holes.shortest_from(wanted_bytes.max(self.least_hole_bytes)).filter(|_| *surplus_bytes > 0);
+        short.unwrap_or(holes.longest())
+    }
+
     /// From the segment just chosen: the front of the shortest hole that fits, or else all of the longest.
     pub fn take(&mut self, wanted_bytes: u32) -> Extent {
-        let Open { id, holes, .. } = &mut self.ahead[0];
+        let Open { id, holes, surplus_bytes, mean_bytes, .. } = &mut self.ahead[0];
         let (offset_bytes, len_bytes) = holes.take(wanted_bytes).unwrap_or_else(|| panic!("{id:?} has no hole"));
+        *surplus_bytes += i64::from(len_bytes) - i64::from(*mean_bytes);
         self.free_bytes -= u64::from(len_bytes);
         Extent { segment: *id, offset_bytes, len_bytes }
     }

@@ -80,6 +80,7 @@ impl std::fmt::Debug for Store {
         let (space, failed) = (&self.space, self.checkpoints.has_failed());
         let (ready, growable) = (space.ready_bytes(), space.growable_bytes());
         write!(f, "{:?}, {ready} bytes ready, {growable} growable, checkpoint failed {failed}", space.totals())?;
+        write!(f, "\n  {:?}", self.budget)?;
         space.segments().iter().try_for_each(|(id, segment)| write!(f, "\n  {}: {segment:?}", id.number))
     }
 }

@@ -42,6 +42,8 @@ pub struct Store {
     disk: Arc<dyn Disk>,
     epoch: Epoch,
     now: Moment,
+    /// As of the last tick. It only tells cleanup which values have gone cold.
+    unix_ms: u64,
     jobs: Jobs,
     budget: Budget,
     index: Index,
@@ -61,11 +63,11 @@ pub struct Store {
 impl Store {
     /// Call about ten times a second. Until `tidy`, the store gives no space back, in case it has lost its index
     /// and nothing else has the values.
-    pub fn tick(&mut self, now: Moment, tidy: bool) -> Result<()> {
-        self.now = now;
+    pub fn tick(&mut self, now: Moment, unix_ms: u64, tidy: bool) -> Result<()> {
+        (self.now, self.unix_ms) = (now, unix_ms);
         self.index.refresh(self.disk.tables());
         self.budget.tick(now, self.written());
-        self.space.tick(self.disk.usage(), self.budget.thrift().roomy_percent());
+        self.space.tick(self.disk.usage(), self.budget.thrift());
         if tidy {
             self.clean(Cleanup::tick);
         }
@@ -286,14 +288,23 @@ impl Store {
         };
         let (dying_bytes, saved_bytes_total) = (self.garbage.dying_bytes(), log.saved_bytes_total());
         let view = index.view();
-        let result = call(
+        call(
             cleanup,
-            &mut Tools { now: *now, settings, view, space, budget, jobs, demand, dying_bytes, saved_bytes_total },
-        );
-        if cleanup.take_checkpoint_wish() {
-            self.checkpoints.request();
-        }
-        result
+            &mut Tools {
+                now: *now,
+                unix_ms: self.unix_ms,
+                settings,
+                view,
+                space,
+                budget,
+                jobs,
+                checkpoints: &mut self.checkpoints,
+                demand,
+                dying_bytes,
+                pinned_bytes: self.garbage.pinned_bytes(),
+                saved_bytes_total,
+            },
+        )
     }
 
     pub fn metrics(&self) -> DiskMetrics {

@@ -64,6 +64,7 @@ impl Store {
         let mut store = Self {
             epoch: if current { last.epoch } else { fresh_epoch },
             now,
+            unix_ms: 0,
             jobs: Default::default(),
             budget: Budget::new(settings.clone(), now),
             index,
@@ -84,7 +85,7 @@ impl Store {
         // The new salt voids the whole journal, so what was replayed goes into a checkpoint before any batch.
         store.checkpoint_now()?;
         store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
-        store.space.tick(store.disk.usage(), store.budget.thrift().roomy_percent());
+        store.space.tick(store.disk.usage(), store.budget.thrift());
         Ok(store)
     }
 

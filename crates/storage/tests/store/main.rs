@@ -4,4 +4,5 @@ mod blobs;
 mod opening;
 mod rig;
 mod salvage;
+mod small;
 mod space;

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use oncekv_storage::{
     Finished, Located, Reading, Record, Result, Room, Settings, Store,
-    disk::{BLOCK_BYTES, Disk, DiskError, Done, FileId, FileInfo, Job, Pair, Tables, Usage, Witness},
+    disk::{Disk, DiskError, Done, FileId, FileInfo, Job, Pair, Tables, Usage, Witness},
     log::NewEntry,
 };
-use oncekv_types::{BootId, Epoch, Form, Item, Key, Moment, Position, RangeId, Value, Version};
+use oncekv_types::{BootId, Epoch, Form, Item, Key, Moment, Position, RangeId, Span, Value, Version};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
     collections::BTreeMap,
@@ -56,11 +56,7 @@ impl Disk for Memory {
                     let file = &mut files.get_mut(&run.region.file).unwrap()[run.region.offset_bytes as usize..];
                     let region = &mut file[..run.region.len_bytes as usize];
                     region.fill(0);
-                    let mut at = 0;
-                    for part in run.parts {
-                        region[at..][..part.len()].copy_from_slice(&part);
-                        at += part.len().next_multiple_of(BLOCK_BYTES as usize);
-                    }
+                    run.parts.iter().for_each(|(at, part)| region[*at..][..part.len()].copy_from_slice(part));
                 }
             }
             Job::Read(regions) => {
@@ -119,8 +115,9 @@ pub struct Rig {
     pub settings: Settings,
     pub now: Moment,
     pub rng: SmallRng,
-    /// The runs written to segments.
+    /// Of segments.
     pub writes: u64,
+    pub reads: u64,
     serial: u64,
 }
 
@@ -132,7 +129,7 @@ impl Rig {
     pub fn new(settings: Settings) -> Self {
         let (disk, now) = (Arc::new(Memory::default()), Moment::default());
         let store = Store::open(settings.clone(), disk.clone(), Epoch(1), 1, now).unwrap();
-        Self { store, disk, settings, now, rng: SmallRng::seed_from_u64(1), writes: 0, serial: 0 }
+        Self { store, disk, settings, now, rng: SmallRng::seed_from_u64(1), writes: 0, reads: 0, serial: 0 }
     }
 
     /// As after a kill.
@@ -158,6 +155,9 @@ impl Rig {
                 if let Job::Write(runs) = &job {
                     self.writes += runs.iter().filter(|run| run.region.file != FileId::Journal).count() as u64;
                 }
+                if let Job::Read(regions) = &job {
+                    self.reads += regions.len() as u64;
+                }
                 if let Some(Finished::Read(values)) = self.store.on_done(self.now, id, self.disk.run(job)).unwrap() {
                     found = values;
                 }
@@ -165,9 +165,13 @@ impl Rig {
         }
     }
 
+    fn unix_ms(&self) -> u64 {
+        (self.now - Moment::default()).as_millis() as u64
+    }
+
     pub fn tick(&mut self) {
         self.now = self.now + Duration::from_millis(100);
-        self.store.tick(self.now, true).unwrap();
+        self.store.tick(self.now, self.unix_ms(), true).unwrap();
         self.settle();
     }
 
@@ -214,7 +218,7 @@ impl Rig {
             let entry =
                 NewEntry { position, commit: 0, command: Bytes::new(), key: None, value: Some((version, value)) };
             self.store.append_entry(RANGE, entry);
-            let modified_unix_ms = (self.now - Moment::default()).as_millis() as u64;
+            let modified_unix_ms = self.unix_ms();
             appended.push((key, Item { version, fingerprint, modified_unix_ms, attributes: Default::default(), form }));
         }
         self.settle();
@@ -238,6 +242,13 @@ impl Rig {
             Reading::Ready(values) => values,
             Reading::Started(_) => self.settle(),
         }
+    }
+
+    pub fn assert_all_readable(&mut self) {
+        self.store.audit().unwrap();
+        let view = self.store.view().clone();
+        let blobs = view.items(&Span::all()).flatten().flat_map(|(key, record)| record.locate_all(&key));
+        assert!(self.read(blobs).iter().all(Option::is_some));
     }
 
     /// Flips a bit of the blob, wherever the segments have it.

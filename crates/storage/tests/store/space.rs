@@ -5,12 +5,6 @@ use oncekv_storage::Settings;
 use oncekv_types::{Form, Span};
 use rand::RngExt;
 
-fn assert_all_readable(rig: &mut Rig) {
-    let view = rig.store.view().clone();
-    let blobs = view.items(&Span::all()).flatten().flat_map(|(key, record)| record.locate_all(&key));
-    assert!(rig.read(blobs).iter().all(Option::is_some));
-}
-
 #[test]
 fn values_of_all_sizes_keep_turning_over_on_a_disk_that_is_three_quarters_full() {
     let mut rig = Rig::new(Settings::new(48 * MIB));
@@ -31,7 +25,7 @@ fn values_of_all_sizes_keep_turning_over_on_a_disk_that_is_three_quarters_full()
             _ => rig.tick(),
         }
     }
-    assert_all_readable(&mut rig);
+    rig.assert_all_readable();
 }
 
 #[test]

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 14] = [
+pub const BUGS: [Bug; 15] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -27,6 +27,14 @@ pub const BUGS: [Bug; 14] = [
             "let newer = self.index.view().item(&from.key)?;
             let from = &newer.as_ref().map_or(from.clone(), |newer| newer.locate(&from.key));
             match newer {",
+        ),
+    },
+    Bug {
+        name: "free-a-shared-block",
+        edit: (
+            "crates/storage/src/space/holes.rs",
+            "next.max(padded(offset + len))",
+            "next.max((offset + len) / BLOCK * BLOCK)",
         ),
     },
     Bug {
