@@ -36,6 +36,29 @@ ranges fill at the disks' full speed. Model, 120 nodes with 100 MiB/s disks, as 
 The guess that ranges should move early, while they are small, was wrong: a range can't split while it moves, and it
 arrives too busy for its new node too.
 
+## A range that could not leave an overloaded node
+
+On 120 machines, six clients of 16 got a tenth to a quarter of the others' rate for minutes. One cause is certain, though we have not
+shown that it was theirs. A move's last step waited until every member that stays was within two heartbeats of the leader. A
+follower on an overloaded node never is. So its ranges' moves hung, kept their slots, and could take no order to leave that
+node. Now a member that stays need only be sound: the replica that comes in is caught up, so no copy is lost by the swap.
+
+We also guessed that a leader could find nobody to hand over to. It can't be so: whatever has committed is with a majority.
+
+## The slowest puts of a first load
+
+Twelve nodes on one busy machine, with 8 MiB/s disks and 256 writers of 32 KB, which is a second's queue for the first three nodes.
+The slowest puts had each been made void two or three times, by splits and hand-overs. Each time they waited 0.4 to 1.1 s for an
+election on saturated disks, and then joined the back of a queue. A write now keeps its place in line. Puts over 3 s fell from
+91 in one run to 22 and 28 in two, but the slowest stayed at 4.2 to 4.5 s: the elections remain. With 160 writers the slowest took
+2 to 3 s both before and after.
+
+## CPU at 1,000 nodes
+
+A change of 1/16 in a range's load sent its whole route again, and any new figure took the range out of every sum and put it back.
+Now loads travel with tallies, figures change the sums in place, cold ranges get no extra look, and ranges are found by hash.
+The 1.6 cores that we first gave were wall time on a busy machine: the same code took 0.96 on a quieter one. The model now counts CPU time.
+
 ## What failed
 
 | Seen | Cause | Change |
@@ -43,13 +66,12 @@ arrives too busy for its new node too.
 | Model: replacing a node moved 7.9 GB for about 5 | The new node's last report still counted finished copies as recovering, so it was passed over | Recovery is judged once for each start |
 | Model: 0.5 cores when settled | First blamed on looking at every range, and slicing that changed nothing. A profile showed the route feed, sending the table to 1,000 nodes | The feed is rationed: 0.2 cores |
 | 120 lightly loaded processes kept about 100 ranges moving | Noise in rates of ten writes a second | Longer averages, and a margin that grows with the rate's square root |
-| Status said `unavailable` during hand-overs | The old leader's report came before the new one's | Two seconds of `degraded`, if a majority is up |
+| Status said `unavailable` during hand-overs | The old leader's report came before the new one's | Two seconds of grace, if a majority is up. Later, [no fault at all if it was planned](status.md) |
 | Ranges stayed on saturated nodes | Only ranges with no lagging member moved, and the saturated node is the one that lags | Lag on a node that is up doesn't count |
 | Put p99 of 1.7 s during repair, on 4 MiB/s disks | Four chunks of 2 MiB at once | Chunks follow the node's traffic: 0.6 s. Later, [one budget for a node](pacing.md) |
 | 1,063 nearly empty ranges after a soak | Each new coordinator began the 30 s wait again | Empty ranges wait 3 s. The soak was not repeated |
 
 ## Goals missed
 
-- **Under one core at 1,000 nodes** holds for an idle cluster. With all 200,000 ranges written to each second it is 1.6.
 - **Put p99 during repair**, and **spreading a first load** over 120 machines with slow disks: see [pacing.md](pacing.md).
 - Peers never fall again after a zone is lost.

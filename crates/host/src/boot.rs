@@ -7,7 +7,7 @@ use crate::{
     disk::{self, RealDisk},
     driver::{self, Door, Driver, Inbox},
     folder::{Charter, Folder},
-    founding::{self, Admission},
+    founding::{self, Membership},
     peers::Peers,
     tls::Certificates,
 };
@@ -75,27 +75,27 @@ impl Site {
     }
 
     async fn boot(self: &Arc<Self>, peers: Arc<Peers>, charter: &mut Option<Charter>) -> Result<()> {
-        let admission = async {
+        let membership = async {
             match charter {
                 None => founding::enter(&self.config, &peers).await.map(Some),
                 Some(_) => Ok(None),
             }
         };
-        let admission = tokio::select! {
+        let membership = tokio::select! {
             biased;
             refusal = peers.ousted() => return Err(refusal.into()),
             () = self.stop.cancelled() => return Ok(()),
-            admission = admission => admission?,
+            membership = membership => membership?,
         };
         peers.learn_formats(self.folder.formats());
-        if let Some(admission) = &admission {
-            peers.learn_formats(admission.formats);
-            peers.enrol(charter.insert(admission.charter.clone()).clone());
+        if let Some(membership) = &membership {
+            peers.learn_formats(membership.formats);
+            peers.enrol(charter.insert(membership.charter.clone()).clone());
         }
 
-        let (site, boot, afresh) = (self.clone(), peers.boot, admission.is_some());
-        let opened = spawn_blocking(move || site.open(boot, admission)).await?;
-        // An admission is good for this run only, so its failure is final.
+        let (site, boot, afresh) = (self.clone(), peers.boot, membership.is_some());
+        let opened = spawn_blocking(move || site.open(boot, membership)).await?;
+        // An membership is good for this run only, so its failure is final.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
         let driver = Driver::start(node, disk.clone(), peers.clone(), self.began, self.stop.clone())?;
         let result = self.run(driver, &peers).await;
@@ -108,10 +108,10 @@ impl Site {
         result
     }
 
-    /// With an admission, the node starts empty.
-    fn open(&self, boot: BootId, admission: Option<Admission>) -> Result<(Node, Arc<RealDisk>)> {
+    /// With a membership, the node starts empty.
+    fn open(&self, boot: BootId, membership: Option<Membership>) -> Result<(Node, Arc<RealDisk>)> {
         let (path, disk_id) = (&self.folder.path, self.folder.identity.disk);
-        if admission.is_some() {
+        if membership.is_some() {
             RealDisk::discard(path, disk_id)?;
         }
         // Reserves follow from this, so it is never more than the file system has, whatever the limit.
@@ -120,10 +120,10 @@ impl Site {
             self.config.storage.cache.map_or((capacity_bytes / 128).clamp(32 << 20, 128 << 20), |size| size.0);
         let disk = RealDisk::open(path, disk_id, cache_bytes)?;
 
-        let formats = admission
+        let formats = membership
             .as_ref()
-            .map_or(self.folder.formats(), |admission| admission.formats.merge(self.folder.formats()));
-        let (charter, known) = admission.map(|admission| (admission.charter, admission.known)).unzip();
+            .map_or(self.folder.formats(), |membership| membership.formats.merge(self.folder.formats()));
+        let (charter, known) = membership.map(|membership| (membership.charter, membership.known)).unzip();
         let genesis = charter.as_ref().map(|charter| charter.genesis.clone());
         let start = Start { boot, known: known.unwrap_or_default(), genesis, formats };
         let node = Node::open(self.settings(capacity_bytes), disk.clone(), start, driver::now(self.began));

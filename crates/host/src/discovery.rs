@@ -13,12 +13,14 @@ use crate::{
 use anyhow::Result;
 use futures_util::future::join_all;
 use oncekv_types::NodeInfo;
+use rand::seq::IteratorRandom;
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep};
 
 /// The pause between rounds grows with the time since the node started, as most moves come with a restart.
 const LEAST_PAUSE: Duration = Duration::from_millis(100);
 const MOST_PAUSE: Duration = Duration::from_secs(30);
+const SEEDS_A_ROUND: usize = 5;
 
 /// Runs beside the node. Fails if only another cluster's nodes answer at the configured addresses.
 pub async fn run(config: &Config, peers: &Peers) -> Result<Infallible> {
@@ -26,11 +28,12 @@ pub async fn run(config: &Config, peers: &Peers) -> Result<Infallible> {
     peers.introduce(member.known.swap_remove(0));
     let (began, own) = (Instant::now(), config.peer_address());
     loop {
+        peers.link_failure().await;
         let seeds = config.founders.iter().chain(&config.join).filter(|&seed| *seed != own);
+        let seeds = seeds.sample(&mut rand::rng(), SEEDS_A_ROUND).into_iter();
         // An old record in placement may have replaced the address that a member gave when it called.
         tokio::join!(join_all(seeds.map(|seed| ask(peers, seed))), confirm(peers, peers.callers()));
         sleep((began.elapsed() / 4).clamp(LEAST_PAUSE, MOST_PAUSE)).await;
-        peers.link_failure().await;
     }
 }
 

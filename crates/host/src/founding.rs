@@ -27,7 +27,7 @@ const REPORT_PAUSE: Duration = Duration::from_secs(5);
 /// Time for the members of its own cluster to call a node that has just started.
 const GRACE: Duration = Duration::from_secs(2);
 
-pub struct Admission {
+pub struct Membership {
     pub charter: Charter,
     /// The member that answered comes first.
     pub known: Vec<NodeInfo>,
@@ -36,7 +36,7 @@ pub struct Admission {
 
 /// What one round of asking found, if it found no running member.
 #[derive(Default)]
-struct Survey {
+struct Answers {
     /// The founders that have never run, this node too if it is one.
     fresh: Vec<Card>,
     strangers: Vec<String>,
@@ -45,7 +45,7 @@ struct Survey {
     others: usize,
 }
 
-impl Survey {
+impl Answers {
     fn ensure_among_friends(&self, config: &Config) -> Result<()> {
         if self.strangers.len() * 2 > self.others {
             let (strangers, folder) = (self.strangers.join("; "), config.dir.display());
@@ -56,11 +56,11 @@ impl Survey {
 }
 
 /// Joins or founds. Waits for as long as that takes.
-pub async fn enter(config: &Config, peers: &Peers) -> Result<Admission> {
+pub async fn enter(config: &Config, peers: &Peers) -> Result<Membership> {
     let mut next_report = Instant::now() + GRACE;
     loop {
-        let mut found = match survey(config, peers).await {
-            Ok(admission) => return Ok(admission),
+        let mut found = match ask_around(config, peers).await {
+            Ok(membership) => return Ok(membership),
             Err(found) => found,
         };
         found.ensure_among_friends(config)?;
@@ -86,7 +86,7 @@ pub async fn enter(config: &Config, peers: &Peers) -> Result<Admission> {
     }
 }
 
-fn found_cluster(founders: Vec<Card>) -> Result<Admission> {
+fn found_cluster(founders: Vec<Card>) -> Result<Membership> {
     let known: Vec<_> = founders.iter().map(|card| card.info.clone()).collect();
     ensure!(known.iter().map(|info| &info.name).all_unique(), "two of the founders' addresses lead to one node name");
     let hosts = known.iter().map(|info| &info.host).unique().count();
@@ -95,15 +95,15 @@ fn found_cluster(founders: Vec<Card>) -> Result<Admission> {
     let newest = founders.iter().map(|card| card.release.newest_format).min().expect("this node is one");
     let formats = Formats::at(newest);
     let genesis = Genesis { founders: founders.into_iter().map(|card| (card.info, card.boot)).collect() };
-    Ok(Admission { charter: Charter { id: ClusterId(rand::random()), genesis }, known, formats })
+    Ok(Membership { charter: Charter { id: ClusterId(rand::random()), genesis }, known, formats })
 }
 
 /// For a node that has a cluster: waits until another member of it is running. Fails if only strangers answer.
-pub async fn find_member(config: &Config, peers: &Peers) -> Result<Admission> {
+pub async fn find_member(config: &Config, peers: &Peers) -> Result<Membership> {
     let began = Instant::now();
     loop {
-        match survey(config, peers).await {
-            Ok(admission) => return Ok(admission),
+        match ask_around(config, peers).await {
+            Ok(membership) => return Ok(membership),
             Err(found) if began.elapsed() > GRACE && peers.callers().is_empty() => {
                 found.ensure_among_friends(config)?
             }
@@ -114,10 +114,10 @@ pub async fn find_member(config: &Config, peers: &Peers) -> Result<Admission> {
 }
 
 /// Asks the configured addresses, and whoever has called us a member: all the founders may have been emptied.
-async fn survey(config: &Config, peers: &Peers) -> Result<Admission, Survey> {
+async fn ask_around(config: &Config, peers: &Peers) -> Result<Membership, Answers> {
     let callers = peers.callers().into_iter().filter_map(|caller| caller.peer_address.parse().ok());
     let mut addresses: BTreeSet<Address> = config.founders.iter().chain(&config.join).cloned().chain(callers).collect();
-    let mut found = Survey::default();
+    let mut found = Answers::default();
     if addresses.remove(&config.peer_address()) {
         found.fresh.push(peers.card());
     }
@@ -130,7 +130,7 @@ async fn survey(config: &Config, peers: &Peers) -> Result<Admission, Survey> {
                 continue;
             }
             Ok((card, Standing::Running { charter, members })) => {
-                return Ok(Admission {
+                return Ok(Membership {
                     charter,
                     known: [card.info].into_iter().chain(members).collect(),
                     formats: card.formats,

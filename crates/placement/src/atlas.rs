@@ -4,7 +4,7 @@
 //! [`Atlas::edit`] or [`Nodes::resize`], which keep that true at a cost that doesn't depend on the size of the cluster.
 
 use crate::{
-    feed::{Feed, Subject},
+    bulletin::{Bulletin, Subject},
     node::{Node, Slot, Sum},
     range::{Footprint, Range, load_of},
 };
@@ -76,7 +76,7 @@ pub struct Atlas {
     /// Never iterated over, as its order is arbitrary.
     pub ranges: FxHashMap<RangeId, Box<Range>>,
     pub routes: RouteTable,
-    pub feed: Feed,
+    pub bulletin: Bulletin,
     /// Ranges that no leader has reported yet.
     pub unmeasured: u64,
     /// When a range last split. The two halves are reported apart, so there is a gap for a moment.
@@ -90,7 +90,7 @@ impl Atlas {
             nodes: Nodes::default(),
             ranges: FxHashMap::default(),
             routes: RouteTable::default(),
-            feed: Feed::new(coordinator),
+            bulletin: Bulletin::new(coordinator),
             unmeasured: 0,
             last_split: None,
             labels: BTreeMap::new(),
@@ -113,13 +113,13 @@ impl Atlas {
         };
         (node.host, node.zone) = (number(&info.host), number(&info.zone));
         node.info = Some(info);
-        self.feed.publish(Subject::Node(node.id));
+        self.bulletin.publish(Subject::Node(node.id));
     }
 
     pub fn forget(&mut self, slot: Slot) {
         let node = &mut self.nodes.all[slot];
         node.info = None;
-        self.feed.publish(Subject::Node(node.id));
+        self.bulletin.publish(Subject::Node(node.id));
     }
 
     /// Does nothing if the range is gone.
@@ -166,7 +166,7 @@ impl Atlas {
             range.claimant = None;
             range.follow(now, route.clone());
         });
-        self.feed.publish(Subject::Range(id));
+        self.bulletin.publish(Subject::Range(id));
     }
 
     /// Takes a leader's figures, unless we know of a later leader or descriptor.
@@ -203,6 +203,6 @@ impl Atlas {
         self.nodes.recount(&range.footprint, range.footprint.size, Sum::default());
         self.nodes.recount_peers(&range.footprint.homes, &[]);
         self.unmeasured -= u64::from(!range.measured);
-        self.feed.withdraw(Subject::Range(id));
+        self.bulletin.withdraw(Subject::Range(id));
     }
 }

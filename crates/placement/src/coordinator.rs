@@ -6,10 +6,9 @@
 use crate::{
     Settings,
     atlas::Atlas,
+    bulletin::{self, Subject},
     estimate::RepairClock,
-    events,
-    feed::{self, Subject},
-    formats,
+    events, formats,
     history::History,
     node::{Contact, Node, Slot},
     plan::{self, Agenda, Planner},
@@ -94,7 +93,7 @@ impl Coordinator {
         let has_base = report.base.is_none_or(|(coordinator, serial)| {
             coordinator == self.id && last.is_some_and(|last| last.synced && last.serial >= serial)
         });
-        let ration = feed::ration(
+        let ration = bulletin::ration(
             last.map_or(Duration::from_secs(1), |_| now - self.atlas.nodes.all[slot].heard),
             self.atlas.nodes.all.len(),
         );
@@ -108,7 +107,7 @@ impl Coordinator {
         }
         let accepted = has_base && self.atlas.nodes.all[slot].is_synced();
 
-        let (subjects, cursor) = self.atlas.feed.read(cursor, ration);
+        let (subjects, cursor) = self.atlas.bulletin.read(cursor, ration);
         let (routes, nodes, forgotten) = Default::default();
         let mut update = Update {
             routes,
@@ -120,7 +119,7 @@ impl Coordinator {
             accepted,
             cursor,
             formats: self.formats,
-            more: self.atlas.feed.has_more(cursor) && feed::rewards_haste(self.atlas.nodes.all.len()),
+            more: self.atlas.bulletin.has_more(cursor) && bulletin::rewards_haste(self.atlas.nodes.all.len()),
             given_up: self.given_up.clone(),
         };
         for subject in subjects {

@@ -7,10 +7,10 @@
 //! There is no I/O, clock or randomness here, and iteration order is stable, so a simulation can replay it.
 
 mod atlas;
+mod bulletin;
 mod coordinator;
 mod estimate;
 mod events;
-mod feed;
 mod formats;
 mod history;
 mod node;

@@ -1,6 +1,6 @@
 //! What placement knows of one node.
 
-use crate::{Settings, events::Phase};
+use crate::{Settings, events::Logged};
 use oncekv_types::{BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -75,7 +75,7 @@ pub struct Node {
     pub stuck_until: Moment,
     /// Whether the last look at its ranges found nothing to do.
     pub calm: bool,
-    pub phase: Phase,
+    pub logged: Logged,
 }
 
 impl Node {

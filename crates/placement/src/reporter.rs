@@ -4,7 +4,9 @@
 //! So any one report that arrives brings the coordinator up to date, whatever became of the others.
 
 use crate::range::load_of;
-use oncekv_types::{BootId, Epoch, FeedCursor, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Unique, Update};
+use oncekv_types::{
+    BootId, BulletinCursor, Epoch, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Unique, Update,
+};
 use std::collections::BTreeMap;
 
 /// A range's load is reported again once it has moved by one part in this many.
@@ -25,7 +27,7 @@ pub struct Reporter {
     /// Answers to reports before this one are out of date.
     awaited: u64,
     base: Option<(Unique, u64)>,
-    cursor: Option<FeedCursor>,
+    cursor: Option<BulletinCursor>,
     behind: bool,
     led: BTreeMap<RangeId, Led>,
     dropped_in: BTreeMap<RangeId, u64>,

@@ -16,7 +16,7 @@ const RESTART_NOTICED_WITHIN: Duration = Duration::from_secs(1);
 const MOST_OUTAGES: usize = 1000;
 
 /// One node, as the census goes through its ranges.
-struct Entry<'a> {
+struct Row<'a> {
     node: &'a Node,
     status: NodeStatus,
     /// Whether one of its ranges is being changed, which its own counts trail.
@@ -27,7 +27,7 @@ struct Entry<'a> {
 #[derive(Clone, Copy)]
 struct Replica {
     node: NodeId,
-    entry: usize,
+    row: usize,
     /// Its node is up, and it can vote, though it may be behind.
     present: bool,
     /// Its leader has said that it is caught up.
@@ -41,7 +41,7 @@ struct Census<'a> {
     now: Moment,
     status: ClusterStatus,
     /// In the order of their ids.
-    entries: Vec<Entry<'a>>,
+    rows: Vec<Row<'a>>,
     voters_wanted: usize,
     /// Whether every range so far has a leader.
     all_led: bool,
@@ -51,8 +51,8 @@ struct Census<'a> {
 
 /// `unanswered` are nodes that count as down, whenever they last reported.
 pub(crate) fn of_atlas(atlas: &Atlas, now: Moment, settings: &Settings, unanswered: &[NodeId]) -> ClusterStatus {
-    let entry = |node| Entry::new(node, now, node.is_up(now, settings) && !unanswered.contains(&node.id));
-    let mut census = Census::new(now, atlas.nodes.all.iter().filter_map(entry).collect());
+    let row = |node| Row::new(node, now, node.is_up(now, settings) && !unanswered.contains(&node.id));
+    let mut census = Census::new(now, atlas.nodes.all.iter().filter_map(row).collect());
     let splitting = atlas.last_split.is_some_and(|split| now - split < settings.down_after);
     let mut reached = &Key::default();
     for route in atlas.routes.iter() {
@@ -69,7 +69,7 @@ fn was_steady(node: &Node, then: Moment) -> bool {
     node.recovered && then - node.recovered_at >= RESTART_NOTICED_WITHIN
 }
 
-impl<'a> Entry<'a> {
+impl<'a> Row<'a> {
     fn new(node: &'a Node, now: Moment, up: bool) -> Option<Self> {
         let NodeInfo { name, host, zone, http_url, .. } = node.info.clone()?;
         let mut metrics = node.metrics.clone();
@@ -105,23 +105,23 @@ impl<'a> Entry<'a> {
 }
 
 impl<'a> Census<'a> {
-    fn new(now: Moment, mut entries: Vec<Entry<'a>>) -> Self {
-        entries.sort_by_key(|entry| entry.node.id);
-        let hosts = entries.iter().map(|entry| entry.node.host).collect::<BTreeSet<_>>().len();
+    fn new(now: Moment, mut rows: Vec<Row<'a>>) -> Self {
+        rows.sort_by_key(|row| row.node.id);
+        let hosts = rows.iter().map(|row| row.node.host).collect::<BTreeSet<_>>().len();
         let status = ClusterStatus { complete: true, ..ClusterStatus::default() };
-        Self { now, status, entries, voters_wanted: hosts.min(REPLICAS), all_led: true, outages: Vec::new() }
+        Self { now, status, rows, voters_wanted: hosts.min(REPLICAS), all_led: true, outages: Vec::new() }
     }
 
     fn replica(&self, range: &Range, id: NodeId) -> Option<Replica> {
-        let entry = self.entries.binary_search_by_key(&id, |entry| entry.node.id).ok()?;
-        let Entry { node, status, .. } = &self.entries[entry];
+        let row = self.rows.binary_search_by_key(&id, |row| row.node.id).ok()?;
+        let Row { node, status, .. } = &self.rows[row];
         // A leader can't know that a silent follower has lost its disk, but the follower's own count shows it.
         let vouched_for = !range.lagging.contains(&id) && (node.recovered || !node.lacks_replicas());
         let present = status.up && (node.recovered || (vouched_for && range.claimant.is_some()));
         let confirmed = present && vouched_for && !node.metrics.disk.stalled;
         let was_sound = range.unconfirmed_since(self.now).is_some_and(|since| was_steady(node, since));
         let excused = present && was_sound && !node.metrics.disk.stalled;
-        Some(Replica { node: id, entry, present, confirmed, sound: confirmed || excused })
+        Some(Replica { node: id, row, present, confirmed, sound: confirmed || excused })
     }
 
     fn count(&mut self, range: &Range) {
@@ -132,7 +132,7 @@ impl<'a> Census<'a> {
         let is_sound = |node| of(node).is_some_and(|replica| replica.sound);
 
         let leader = range.route.leader.and_then(of).filter(|_| range.claimant.is_some());
-        let led = leader.is_some_and(|leader| self.entries[leader.entry].status.up);
+        let led = leader.is_some_and(|leader| self.rows[leader.row].status.up);
         let awaited = range.claimant.is_none() && range.unclaimed.is_some_and(|since| now - since < HAND_OVER_GRACE);
         let in_flux = range.unconfirmed_since(now).is_some() || range.merging || !descriptor.is_settled();
         let serves = (led || awaited) && descriptor.has_quorum(|node| of(node).is_some_and(|replica| replica.present));
@@ -141,16 +141,15 @@ impl<'a> Census<'a> {
         // In a joint configuration, three sound voters may still not be enough to lose one.
         let is_vital = |voter| !descriptor.has_quorum(|node| node != voter && is_sound(node));
         let at_risk = missing > 0 || (self.voters_wanted == REPLICAS && descriptor.voters().any(is_vital));
-        let entry = |node| of(node).map(|replica| &self.entries[replica.entry]);
-        let can_sync = |node| entry(node).is_some_and(|entry| entry.status.up && !entry.node.metrics.disk.stalled);
-        let takes_puts =
-            descriptor.voters().filter_map(entry).all(Entry::takes_puts) && descriptor.has_quorum(can_sync);
+        let row = |node| of(node).map(|replica| &self.rows[replica.row]);
+        let can_sync = |node| row(node).is_some_and(|row| row.status.up && !row.node.metrics.disk.stalled);
+        let takes_puts = descriptor.voters().filter_map(row).all(Row::takes_puts) && descriptor.has_quorum(can_sync);
 
         // The cluster's own records are not the users' data.
         let tally = if range.id() == RangeId::SYSTEM { Tally::default() } else { range.tally };
         let needs_everyone = !serves || !descriptor.has_quorum(is_confirmed);
         for replica in &replicas {
-            let Entry { status, in_flux: node_in_flux, .. } = &mut self.entries[replica.entry];
+            let Row { status, in_flux: node_in_flux, .. } = &mut self.rows[replica.row];
             *node_in_flux |= in_flux;
             status.replicas += 1;
             status.live_bytes += tally.bytes;
@@ -170,9 +169,9 @@ impl<'a> Census<'a> {
         status.stored_bytes += tally.stored_bytes;
         status.repair_bytes += tally.stored_bytes * missing as u64;
         if !serves {
-            let absent = replicas.iter().filter(|replica| !replica.present).map(|replica| &self.entries[replica.entry]);
+            let absent = replicas.iter().filter(|replica| !replica.present).map(|replica| &self.rows[replica.row]);
             // A node that is up, but may not vote yet, is itself waiting for those that are down.
-            let down = absent.filter(|entry| !entry.status.up).map(|entry| entry.status.name.clone());
+            let down = absent.filter(|row| !row.status.up).map(|row| row.status.name.clone());
             self.count_outage(descriptor.span.clone(), down.collect());
         }
     }
@@ -181,7 +180,7 @@ impl<'a> Census<'a> {
     fn count_gap(&mut self, start: &Key, end: &Key, splitting: bool) {
         if start != end {
             self.status.ranges += 1;
-            self.entries.iter_mut().for_each(|entry| entry.status.safe_to_stop = false);
+            self.rows.iter_mut().for_each(|row| row.status.safe_to_stop = false);
             if !splitting {
                 self.count_outage(Span { start: start.clone(), end: end.clone() }, Vec::new());
             }
@@ -199,8 +198,8 @@ impl<'a> Census<'a> {
 
     fn finish(self) -> ClusterStatus {
         let mut status = self.status;
-        let all_whole = self.entries.iter().all(|entry| entry.is_whole(self.now));
-        status.nodes = self.entries.into_iter().map(|entry| entry.status).collect();
+        let all_whole = self.rows.iter().all(|row| row.is_whole(self.now));
+        status.nodes = self.rows.into_iter().map(|row| row.status).collect();
         let puts_taken = status.ranges_refusing_puts == 0 && !status.has_just_refused_puts();
         status.health = match (status.ranges_unavailable, status.ranges_at_risk) {
             (0, 0) if self.all_led && puts_taken && all_whole && !status.has_expired_certificate() => Health::Healthy,

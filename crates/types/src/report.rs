@@ -90,7 +90,7 @@ impl Order {
 
 /// How far a node has read one coordinator's numbered list of routes and nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
-pub struct FeedCursor {
+pub struct BulletinCursor {
     #[n(0)]
     pub coordinator: Unique,
     /// It has every entry from `backlog` up to this number.
@@ -117,7 +117,7 @@ pub struct Report {
     #[n(4)]
     pub base: Option<(Unique, u64)>,
     #[n(5)]
-    pub cursor: Option<FeedCursor>,
+    pub cursor: Option<BulletinCursor>,
     #[n(6)]
     pub metrics: NodeMetrics,
     #[n(7)]
@@ -151,7 +151,7 @@ pub struct Update {
     #[n(6)]
     pub accepted: bool,
     #[n(7)]
-    pub cursor: FeedCursor,
+    pub cursor: BulletinCursor,
     #[n(8)]
     pub formats: Formats,
     /// Whether there are more routes or nodes to read, and asking again soon would bring them sooner.

@@ -75,6 +75,9 @@ impl Node {
                 headers.iter().for_each(|&(name, text)| put.headers_mut().insert(name, text));
                 put.sign(day)
             }
+            "POST" => bucket
+                .delete_objects(Some(&credentials), std::iter::empty::<&rusty_s3::actions::ObjectIdentifier>())
+                .sign(day),
             _ => panic!("{method} is not signed here"),
         };
         url.as_str()[endpoint.len()..].into()

@@ -108,3 +108,16 @@ fn a_certificate_near_its_end_is_told_until_it_is_renewed() {
     cluster.run("secrets data/secrets --renew").text();
     until("the new one is in use", || !status().text().contains("certificate"));
 }
+
+#[test]
+fn a_batch_delete_that_fails_for_one_key_is_counted_as_failed() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, key) = (cluster.node(1), ("oncekv", "oncekv"));
+    assert_eq!(node.s3(key, "PUT", "/docs", &[], b"").status, 200);
+    let batch = b"<Delete><Object><Key>a</Key></Object><Object><Key>b</Key><Size>1</Size></Object></Delete>";
+    assert_eq!(node.s3(key, "POST", "/docs", &[], batch).status, 200);
+    assert_eq!(node.send("POST", "/v1/delete", &[], br#"{"keys":["a"]}"#).status, 204);
+    for labels in [r#"{operation="s3_delete_many",status="501"} 1"#, r#"{operation="delete_many",status="204"} 1"#] {
+        assert!(node.get("/metrics").text().contains(labels), "{labels}");
+    }
+}

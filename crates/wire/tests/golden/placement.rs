@@ -4,7 +4,7 @@ use crate::requests::{TALLY, route};
 use oncekv_golden::{Golden, samples::*};
 use oncekv_types::*;
 
-const CURSOR: FeedCursor = FeedCursor { coordinator: UNIQUE, news: 1, backlog: 2 };
+const CURSOR: BulletinCursor = BulletinCursor { coordinator: UNIQUE, news: 1, backlog: 2 };
 
 pub fn metrics() -> NodeMetrics {
     let requests = RecentRequests { window_ms: 1, by_latency: vec![2], failed: 3, out_of_space: 4 };

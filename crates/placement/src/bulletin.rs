@@ -1,9 +1,9 @@
-//! The list of routes and nodes that every node reads, in the order in which they last changed.
+//! The bulletin: the list of routes and nodes that every node reads, in the order in which they last changed.
 //!
 //! Each subject is listed once, so the list is as long as the table, however much changes. A new reader gets fresh
 //! changes first and the rest beside them, so news never waits behind the whole table.
 
-use oncekv_types::{FeedCursor, NodeId, RangeId, Unique};
+use oncekv_types::{BulletinCursor, NodeId, RangeId, Unique};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The most entries in one update. A route's bounds can take 2 KiB.
@@ -29,14 +29,14 @@ pub enum Subject {
     Node(NodeId),
 }
 
-pub struct Feed {
+pub struct Bulletin {
     coordinator: Unique,
     next: u64,
     by_number: BTreeMap<u64, Subject>,
     numbers: BTreeMap<Subject, u64>,
 }
 
-impl Feed {
+impl Bulletin {
     pub fn new(coordinator: Unique) -> Self {
         Self { coordinator, next: 0, by_number: BTreeMap::new(), numbers: BTreeMap::new() }
     }
@@ -54,13 +54,13 @@ impl Feed {
         }
     }
 
-    pub fn has_more(&self, cursor: FeedCursor) -> bool {
+    pub fn has_more(&self, cursor: BulletinCursor) -> bool {
         cursor.news < self.next || cursor.backlog > 0
     }
 
     /// The next piece for a reader, and its cursor once it has that.
-    pub fn read(&self, cursor: Option<FeedCursor>, most: usize) -> (Vec<Subject>, FeedCursor) {
-        let start = FeedCursor { coordinator: self.coordinator, news: self.next, backlog: self.next };
+    pub fn read(&self, cursor: Option<BulletinCursor>, most: usize) -> (Vec<Subject>, BulletinCursor) {
+        let start = BulletinCursor { coordinator: self.coordinator, news: self.next, backlog: self.next };
         let mut cursor = cursor.filter(|cursor| cursor.coordinator == self.coordinator).unwrap_or(start);
 
         let mut news = self.by_number.range(cursor.news..);
