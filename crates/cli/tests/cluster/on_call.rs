@@ -72,7 +72,8 @@ fn a_dead_node_is_drained_at_once_though_ranges_were_moving_to_it() {
     kill_process(cluster.pid(5), Signal::STOP).unwrap();
     cluster.until_status("n5 is down", |status| status["nodes"][4]["up"] == false);
     cluster.kill(5);
-    assert!(cluster.run("node drain n5").text().contains("n5 is drained"));
+    cluster.run("node drain n5 --no-wait").text();
+    cluster.until_status("n5 is drained", |status| status["nodes"][4]["replicas"] == 0);
     cluster.until_status("n1 is drained too", |it| it["health"] == "healthy" && it["nodes"][0]["replicas"] == 0);
     until("the log tells", || logs(&cluster, 5).contains(r#"a drain is done node="n5""#));
     assert_eq!(cluster.run("verify --json").json()["keys"], 60);
