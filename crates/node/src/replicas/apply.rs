@@ -142,7 +142,7 @@ fn apply_change(
     let (replica, now) = (replicas.at(range), env.now.moment);
     let free = *replica.merge() == Merge::None;
     let settled = free && replica.range().is_settled();
-    replica.set_steered_at(None);
+    replica.set_steered_at(None, None);
     match (command, replica.merge().clone()) {
         (Command::Reconfigure { members, .. }, _) if free => replica.group.reconfigure(members),
         (Command::Split { at, right, epochs, .. }, _) if settled => {

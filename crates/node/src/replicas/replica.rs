@@ -2,7 +2,7 @@
 
 use super::{count::Count, meter::Meter, watchers::Watchers};
 use oncekv_replication::Group;
-use oncekv_types::{Descriptor, Moment, NodeId, Route, Unique};
+use oncekv_types::{Descriptor, Key, Moment, NodeId, Route, Unique};
 use oncekv_wire::{Merge, RangeState};
 use std::time::Duration;
 
@@ -67,6 +67,8 @@ pub struct Replica {
     progress: (u64, Moment),
     /// When it proposed a change of bounds or members, unless one has been applied since.
     steered_at: Option<Moment>,
+    /// Where it is to split, if that is the change.
+    splits_at: Option<Key>,
     /// The generation at which placement found it too large to balance.
     halve_at: Option<u64>,
 }
@@ -88,6 +90,7 @@ impl Replica {
             announced: (0, 0, None),
             progress: (0, now),
             steered_at: None,
+            splits_at: None,
             halve_at: None,
         }
     }
@@ -154,7 +157,16 @@ impl Replica {
 
     /// Whether it leads, and no change of bounds or members that it has proposed is still likely to apply.
     pub(super) fn may_steer(&self, now: Moment) -> bool {
-        self.group.takes_changes() && self.steered_at.is_none_or(|at| now - at >= PATIENCE)
+        self.group.takes_changes() && !self.is_steering(now)
+    }
+
+    fn is_steering(&self, now: Moment) -> bool {
+        self.steered_at.is_some_and(|at| now - at < PATIENCE)
+    }
+
+    /// Whether a split that it has proposed is about to take the key away.
+    pub fn is_losing(&self, key: &Key, now: Moment) -> bool {
+        self.splits_at.as_ref().is_some_and(|at| at <= key) && self.is_steering(now)
     }
 
     pub fn is_to_be_halved(&self) -> bool {
@@ -207,8 +219,8 @@ impl Replica {
         self.aged_at = now;
     }
 
-    pub(super) fn set_steered_at(&mut self, at: Option<Moment>) {
-        self.steered_at = at;
+    pub(super) fn set_steered_at(&mut self, at: Option<Moment>, splits_at: Option<Key>) {
+        (self.steered_at, self.splits_at) = (at, splits_at);
     }
 
     pub(super) fn order_halving(&mut self) {

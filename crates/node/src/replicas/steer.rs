@@ -131,7 +131,8 @@ fn take_step(replicas: &mut Replicas, env: &mut Env, range: RangeId, step: Step)
     match step {
         Step::HandOver => successor(replica, env).into_iter().for_each(|to| replica.group.hand_over(to, &env.peers)),
         Step::Propose(command) => {
-            replica.set_steered_at(Some(env.now.moment));
+            let splits_at = if let Command::Split { at, .. } = &command { Some(at.clone()) } else { None };
+            replica.set_steered_at(Some(env.now.moment), splits_at);
             replicas.propose(env, range, command);
         }
     }

@@ -136,6 +136,10 @@ impl Round {
         if !replica.group().takes_proposals() || replicas.guards.holds_back(key) {
             return Verdict::Wait;
         }
+        // Behind the split in the log it would be void, and its value would be written again in the new range.
+        if replica.is_losing(key, env.now.moment) {
+            return Verdict::Wait;
+        }
         let Some(value) = blob else { return Verdict::Propose { disk_bytes: 0 } };
         let spare = |node| match node == env.id {
             true => Some(env.store.spare_bytes().saturating_sub(self.admitted_bytes)),

@@ -259,3 +259,27 @@ fn of_two_voters_one_is_elected_whatever_a_third_member_has_of_a_damaged_tail() 
     damage_a_tail(true);
     damage_a_tail(false);
 }
+
+/// As the pieces of a large value do, they all fall into the part that each split takes away.
+#[test]
+fn values_with_rising_keys_are_written_once_while_their_range_splits() {
+    const VALUE_BYTES: usize = 64 << 10;
+    let mut shape = Shape { disk_time: ms(20)..ms(40), ..Shape::default() };
+    shape.settings.range_max_bytes = 32 * VALUE_BYTES as u64;
+    tell(shape, |cluster| {
+        let mut under_way = std::collections::VecDeque::new();
+        for number in 0..400 {
+            let write = cluster.write(&format!("{number:03}"), Some(VALUE_BYTES));
+            under_way.push_back(cluster.submit(0, Request::Write(write)));
+            if under_way.len() == 16 {
+                version(cluster.wait(under_way.pop_front().unwrap()));
+            }
+        }
+        under_way.into_iter().for_each(|id| _ = version(cluster.wait(id)));
+        assert!(cluster.wait_until_healthy().ranges > 6);
+        for node in cluster.nodes() {
+            let times = cluster.metrics(node).disk.saved_bytes_total as f64 / (400 * VALUE_BYTES) as f64;
+            assert!(times < 1.03, "node {node} wrote them {times} times");
+        }
+    });
+}
