@@ -24,6 +24,7 @@ use failure::Failure;
 use http::{Method, StatusCode, request::Parts};
 use oncekv_access::{Access, Exported, Grant};
 use oncekv_gate::{Caller, Gate, PartlyFailed, Upload};
+use oncekv_large::ScanHolds;
 use oncekv_types::{ClusterStatus, Error, NodeMetrics, RecentRequests, Request, Response, Service};
 use query::Query;
 use std::{convert::Infallible, sync::Arc, time::Instant};
@@ -35,6 +36,7 @@ pub struct Api {
     access: Access,
     buckets: Arc<dyn Exported>,
     traffic: Traffic,
+    scan_holds: Arc<ScanHolds>,
 }
 
 /// A request whose sender is known.
@@ -54,7 +56,8 @@ impl Call {
 
 impl Api {
     pub fn new(service: Arc<dyn Service>, gate: Arc<Gate>, access: Access, buckets: Arc<dyn Exported>) -> Arc<Self> {
-        Arc::new(Self { service, gate, access, buckets, traffic: Traffic::new() })
+        let scan_holds = ScanHolds::new(service.clone());
+        Arc::new(Self { service, gate, access, buckets, traffic: Traffic::new(), scan_holds })
     }
 
     /// The handler for [`Gate::listen`].

@@ -17,7 +17,7 @@ use hyper::body::Frame;
 use oncekv_access::{Grant, Role};
 use oncekv_api::{Record, ScanLine};
 use oncekv_gate::{Batch, Download, Pages, Start};
-use oncekv_large::{Content, Hold, Large, is_large, is_reserved, size_bytes};
+use oncekv_large::{Content, Hold, Large, PageHold, is_large, is_reserved, size_bytes};
 use oncekv_types::{Error, Folders, Key, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64};
 
@@ -35,12 +35,14 @@ impl Api {
             return Ok(body::text(content_type, end_line(0, None)));
         }
         let (large, allowed) = (self.large(&call), call.grant.span());
-        let _hold = values.then(|| match &start {
-            Start::New(scan) => large.hold(scan.span.clone()),
-            Start::Resume(cursor) => large.hold(allowed.from(&cursor.next)),
-        });
+        let (_hold, resumed) = match &start {
+            Start::New(scan) => (values.then(|| large.hold(scan.span.clone())), None),
+            Start::Resume(cursor) => (None, Some(cursor.scan)),
+        };
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
-        let writer = Writer { pages, allowed, attributes, count: 0, _hold };
+        // Even without values, since a later page may ask for them.
+        let page_hold = resumed.map(|scan| self.scan_holds.hold(scan, allowed.clone()));
+        let writer = Writer { pages, allowed, attributes, count: 0, _hold, page_hold };
         // The first step can still fail with a status of its own.
         let (first, writer) = writer.step().await?;
         let later = stream::try_unfold(writer, async |writer| match writer {
@@ -111,6 +113,7 @@ struct Writer {
     attributes: bool,
     count: u64,
     _hold: Option<Hold>,
+    page_hold: Option<PageHold>,
 }
 
 impl Writer {
@@ -120,6 +123,7 @@ impl Writer {
             return Ok((self.chunks(batch)?, Some(self)));
         }
         let rest = self.pages.rest().await?;
+        self.page_hold.filter(|_| rest.is_none()).inspect(PageHold::note_last_page);
         rest.iter().try_for_each(|cursor| confine(&self.allowed, &cursor.next))?;
         Ok((vec![Chunk::Ready(end_line(self.count, rest.as_ref().map(cursor::encode)))], None))
     }

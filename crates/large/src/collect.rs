@@ -24,6 +24,8 @@ const BUNDLES_AT_ONCE: usize = 16;
 const WALKS_BETWEEN_PRUNINGS: u128 = 8;
 /// A hold that has not been renewed for this many rounds is that of a dead process.
 const HOLD_ROUNDS: u32 = 5;
+/// A scan's hold is not renewed between pages, and its cursor lasts a minute.
+const SCAN_HOLD_ROUNDS: u32 = 14;
 
 /// For how many rounds a bundle must have been unwanted.
 fn patience(phase: Phase) -> u32 {
@@ -133,7 +135,7 @@ impl Collector {
         let mut kept = BTreeMap::new();
         for (key, (version, _)) in round.holds().await? {
             let rounds = self.holds.get(key).filter(|(seen, _)| seen == version).map_or(0, |(_, rounds)| rounds + 1);
-            if rounds < HOLD_ROUNDS {
+            if rounds < if layout::is_scan_hold(key) { SCAN_HOLD_ROUNDS } else { HOLD_ROUNDS } {
                 kept.insert(key.clone(), (*version, rounds));
             } else {
                 round.store.delete(key, Condition::version(*version)).await?;

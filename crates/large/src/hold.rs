@@ -1,18 +1,25 @@
-//! Tells the collectors that a request is still at work, through a key that is written again and again.
+//! Tells the collectors that a request or a scan is still at work, through a key that is written again and again.
 //!
-//! Most requests end before the first write is due, and so cost nothing. A hold that can't be written only makes its
-//! request liable to fail.
+//! A hold that can't be written only makes its reader or writer liable to fail.
 
-use crate::{Large, layout};
-use oncekv_types::{Condition, Key, Span, Value, format};
-use std::time::Duration;
+use crate::{Large, calls::Store, layout};
+use oncekv_types::{Condition, Key, Service, Span, Unique, Value, format};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-/// Well within the rounds that a collector lets pass before it trusts that nobody has a hold.
+/// Most requests end before this, and so cost nothing. It is well within the rounds that a collector lets pass before
+/// it trusts that nobody has a hold.
 const FIRST_AFTER: Duration = Duration::from_secs(2);
 const AGAIN_AFTER: Duration = Duration::from_secs(4);
 
-/// Ends when it is dropped.
+/// One request's hold. It ends when it is dropped.
 pub struct Hold {
     key: Key,
     _ends: DropGuard,
@@ -32,15 +39,83 @@ impl Large {
         tokio::spawn(async move {
             let mut wait = FIRST_AFTER;
             while tokio::time::timeout(wait, ended.cancelled()).await.is_err() {
-                if let Err(error) = store.put(&key, Value::new(format::encode(&span)), Condition::default()).await {
-                    tracing::debug!(%error, "a hold was not renewed");
-                }
+                store.renew(&key, &span).await;
                 wait = AGAIN_AFTER;
             }
             if wait != FIRST_AFTER {
-                let _or_it_expires = store.delete(&key, Condition::default()).await;
+                store.release(&key).await;
             }
         });
         hold
+    }
+}
+
+/// The holds of scans that go on from request to request. Each is named after its scan, so every node renews the same
+/// one, and it lasts for as long after a page as the scan's cursor does.
+pub struct ScanHolds {
+    store: Store,
+    renewed: Mutex<HashMap<Unique, Arc<AtomicBool>>>,
+}
+
+/// One page's share in its scan's hold.
+pub struct PageHold {
+    is_last: Arc<AtomicBool>,
+}
+
+impl PageHold {
+    /// The hold ends soon, unless another page is asked for.
+    pub fn note_last_page(&self) {
+        self.is_last.store(true, Ordering::Relaxed);
+    }
+}
+
+impl ScanHolds {
+    pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
+        Arc::new(Self { store: Store::new(service), renewed: Mutex::default() })
+    }
+
+    /// However many pages a scan has, this writes once in a few seconds.
+    pub fn hold(self: &Arc<Self>, scan: Unique, span: Span) -> PageHold {
+        let is_last = match self.renewed().entry(scan) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => {
+                tokio::spawn(self.clone().keep_renewing(scan, span));
+                new.insert(Arc::default()).clone()
+            }
+        };
+        is_last.store(false, Ordering::Relaxed);
+        PageHold { is_last }
+    }
+
+    async fn keep_renewing(self: Arc<Self>, scan: Unique, span: Span) {
+        let key = layout::scan_hold(scan);
+        let is_over = loop {
+            self.store.renew(&key, &span).await;
+            tokio::time::sleep(AGAIN_AFTER).await;
+            if let Entry::Occupied(pages) = self.renewed().entry(scan)
+                && Arc::strong_count(pages.get()) == 1
+            {
+                break pages.remove().load(Ordering::Relaxed);
+            }
+        };
+        if is_over {
+            self.store.release(&key).await;
+        }
+    }
+
+    fn renewed(&self) -> MutexGuard<'_, HashMap<Unique, Arc<AtomicBool>>> {
+        self.renewed.lock().expect("no holder panics")
+    }
+}
+
+impl Store {
+    async fn renew(&self, hold: &Key, span: &Span) {
+        if let Err(error) = self.put(hold, Value::new(format::encode(span)), Condition::default()).await {
+            tracing::debug!(%error, "a hold was not renewed");
+        }
+    }
+
+    async fn release(&self, hold: &Key) {
+        let _or_it_expires = self.delete(hold, Condition::default()).await;
     }
 }

@@ -5,13 +5,13 @@
 //! | The client's | A [`Manifest`]. The attribute `oncekv-pieces` has the bundle's id, the size and the checksum |
 //! | `large/BUNDLE` | A [`Record`] |
 //! | `large/BUNDLE/RUN.NUMBER` | A piece |
-//! | `large-hold/ID` | The span of keys whose replaced values someone is still reading |
+//! | `large-hold/ID`, `large-hold/scan/SCAN` | The span of keys whose replaced values someone is still reading |
 //!
 //! Ids and numbers are hexadecimal, of fixed width. A bundle's id is never used again, nor a run's for other bytes.
 
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Attributes, Error, Folders, Item, Key, Space, Span, format};
+use oncekv_types::{Attributes, Error, Folders, Item, Key, Space, Span, Unique, format};
 use std::{fmt, num::ParseIntError, ops::Range, str::FromStr};
 
 /// A short range that straddles two pieces reads both, so this is what bounds its cost.
@@ -21,6 +21,7 @@ const PIECE: u64 = PIECE_BYTES as u64;
 const SUMMARY: &str = "oncekv-pieces";
 const BUNDLES: &str = "large/";
 const HOLDS: &str = "large-hold/";
+const SCAN_HOLDS: &str = "large-hold/scan/";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BundleId(pub(crate) u128);
@@ -225,6 +226,14 @@ pub(crate) fn all_holds() -> Span {
 
 pub(crate) fn new_hold() -> Key {
     internal(&format!("{HOLDS}{:032x}", rand::random::<u128>()))
+}
+
+pub(crate) fn scan_hold(scan: Unique) -> Key {
+    internal(&format!("{SCAN_HOLDS}{scan}"))
+}
+
+pub(crate) fn is_scan_hold(hold: &Key) -> bool {
+    hold.name().starts_with(SCAN_HOLDS)
 }
 
 #[cfg(test)]

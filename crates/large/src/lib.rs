@@ -23,7 +23,7 @@ mod write;
 pub use body::{Body, Digest, ReceiveError};
 pub use bundle::{CommitError, Staged};
 pub use collect::start_collecting;
-pub use hold::Hold;
+pub use hold::{Hold, PageHold, ScanHolds};
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};
 pub use read::Content;
 pub use write::WrittenRun;

@@ -2,8 +2,8 @@
 
 mod world;
 
-use oncekv_large::{Body, CommitError, Manifest, ReceiveError, checksum, is_large};
-use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Space, Value};
+use oncekv_large::{Body, CommitError, Manifest, ReceiveError, ScanHolds, checksum, is_large};
+use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Space, Span, Unique, Value};
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use world::*;
 
@@ -123,6 +123,28 @@ async fn a_slow_reader_keeps_its_own_version_and_no_other() {
     pass(16).await;
     assert_eq!(node.internal_keys(), KEYS + 1, "the second value, and its reader's hold");
     drop(later);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_keeps_its_values_from_page_to_page_until_it_ends_or_is_left() {
+    let node = Process::start();
+    let nodes = [(); 2].map(|()| ScanHolds::new(node.another().link));
+    for (serial, ends) in [(1, true), (2, false)] {
+        let page = |number: usize| nodes[number % 2].hold(Unique { serial, ..Unique::default() }, Span::all());
+        node.put(&bytes(1, SIZE)).await.unwrap();
+        drop(page(0));
+        node.delete(key()).await;
+        for number in 1..10 {
+            pass(59).await;
+            assert_eq!(node.internal_keys(), KEYS + 1);
+            drop(page(number));
+        }
+        if ends {
+            page(9).note_last_page();
+        }
+        pass(if ends { 11 } else { 85 }).await;
+        assert_eq!(node.internal_keys(), 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]
