@@ -118,7 +118,8 @@ fn known_leader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<Lead> {
     let lead = Lead::of(env.routes.find(key)?)?;
     env.peers.watch(lead.node);
     let deposed = lead.node == env.id && !replicas.get(lead.range).is_some_and(|own| own.group().is_leader());
-    (env.peers.is_up(lead.node) && !deposed).then_some(lead)
+    let stays = env.peers.vitals(lead.node).is_some_and(|vitals| !vitals.leaving || lead.node == env.id);
+    (stays && !deposed).then_some(lead)
 }
 
 /// Whom to ask for the key's route: usually a member, and now and then any node, in case all the members have changed.

@@ -3,7 +3,9 @@
 use crate::{elections, failovers, fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Error, Key, Request, Space};
+use oncekv_wire::{Message, Op, Reply};
 use std::time::Duration;
+use std::{cell::Cell, rc::Rc};
 
 fn fail_over(within: Duration, fault: impl Fn(&mut Cluster, usize)) {
     tell(Shape::default(), |cluster| {
@@ -141,4 +143,32 @@ fn writes_take_at_most_four_seconds_however_slow_the_leader_s_disk_is() {
             }
         });
     }
+}
+
+/// It has no replica in which to see what became of a write that was on its way as the former leader ended.
+#[test]
+fn a_node_with_a_stale_route_sends_no_write_to_one_that_is_leaving() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        cluster.script.orders = Some(Vec::new());
+        cluster.wait_until_healthy();
+        let members = members(cluster, "k");
+        let (leader, outsider) = (members[0], cluster.nodes().find(|node| !members.contains(node)).unwrap());
+        version(cluster.put(outsider, "k", 2000));
+
+        let is_told = Rc::new(Cell::new(false));
+        let told = is_told.clone();
+        cluster.script.censor = Some(Box::new(move |from, to, message| {
+            match message {
+                Message::Pong { vitals, .. } if (from, to) == (leader, outsider) => told.set(vitals.leaving),
+                Message::Call { op: Op::Write { .. }, .. } => assert_ne!(to, leader, "a write went to it"),
+                _ => {}
+            }
+            to == outsider && matches!(message, Message::Return { result: Ok(Reply::Update(_)), .. })
+        }));
+        cluster.stop(leader);
+        assert!(cluster.run_until(secs(2), |_| is_told.get()), "it ended without saying that it was leaving");
+        cluster.sleep(ms(10));
+        version(cluster.put(outsider, "k", 2000));
+        (cluster.script.censor, cluster.script.orders) = (None, None);
+    });
 }
