@@ -57,7 +57,11 @@ pub const BUGS: [Bug; 15] = [
     },
     Bug {
         name: "no-fence",
-        edit: ("crates/replication/src/group/mod.rs", "fence.renew(epoch);", "let _ = &mut fence;"),
+        edit: (
+            "crates/replication/src/group/mod.rs",
+            "epoch);\n        if trust.is_in_doubt() {",
+            "Epoch(1));\n        if false {",
+        ),
     },
     Bug {
         name: "revive-given-up-range",
