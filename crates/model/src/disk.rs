@@ -360,7 +360,7 @@ impl Disk {
         let vouches = |Parked { trustee, incarnation }| {
             let stays = members.may_vouch(me, trustee) && changing & only(trustee) == 0;
             replies[trustee].is_some_and(|it| it.asker_was == incarnation || bounds.flaw == Some(Flaw::VouchAgain))
-                && (stays || bounds.flaw == Some(Flaw::VouchThoughLeaving))
+                && stays
         };
         if *stopping {
             return;

@@ -57,8 +57,6 @@ pub enum Flaw {
     SuspendInOneStep,
     /// A trustee vouches for a parked disk more than once
     VouchAgain,
-    /// A trustee vouches though it is losing its vote
-    VouchThoughLeaving,
 }
 
 pub struct Verdict {

@@ -8,9 +8,15 @@ use crate::{
     node::{Node, Slot, Sum},
     range::{Footprint, Range, load_of},
 };
-use oncekv_types::{Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Tally, Unique};
+use oncekv_types::{Key, Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Span, Tally, Unique};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+/// How long the other half of a split may go unreported before its keys count as unavailable.
+const SPLIT_GRACE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Nodes {
@@ -79,8 +85,9 @@ pub struct Atlas {
     pub bulletin: Bulletin,
     /// Ranges that no leader has reported yet.
     pub unmeasured: u64,
-    /// When a range last split. The two halves are reported apart, so there is a gap for a moment.
-    pub last_split: Option<Moment>,
+    /// The spans of ranges that have split lately, oldest first. The halves are reported apart, so there is a gap for
+    /// a moment.
+    splits: VecDeque<(Moment, Span)>,
     labels: BTreeMap<String, usize>,
 }
 
@@ -92,7 +99,7 @@ impl Atlas {
             routes: RouteTable::default(),
             bulletin: Bulletin::new(coordinator),
             unmeasured: 0,
-            last_split: None,
+            splits: VecDeque::new(),
             labels: BTreeMap::new(),
         }
     }
@@ -143,13 +150,20 @@ impl Atlas {
         self.unmeasured -= u64::from(new.measured && !old.measured);
     }
 
+    /// Whether all these keys had a route until a moment ago, when their range split.
+    pub fn has_just_split(&self, now: Moment, gap: &Span) -> bool {
+        let recent = || self.splits.iter().filter(|(at, _)| now - *at < SPLIT_GRACE).map(|(_, span)| span);
+        let next = |key: &&Key| recent().find(|span| span.contains(key)).map(|span| &span.end);
+        std::iter::successors(Some(&gap.start), next).any(|reached| *reached >= gap.end)
+    }
+
     /// Takes the route if it is later than what we have. No leader vouches for it yet.
     pub fn learn(&mut self, now: Moment, route: &Route) {
         let Some(replaced) = self.routes.learn(route) else { return };
         let (id, span) = (route.range.id, &route.range.span);
-        if replaced.iter().any(|old| !span.covers(&old.range.span)) {
-            self.last_split = Some(now);
-        }
+        while self.splits.pop_front_if(|(at, _)| now - *at >= SPLIT_GRACE).is_some() {}
+        let split = replaced.iter().filter(|old| !span.covers(&old.range.span));
+        self.splits.extend(split.map(|old| (now, old.range.span.clone())));
         if !self.ranges.contains_key(&id) {
             let mut range = Range::new(now, route.clone());
             let relative = replaced.first().or_else(|| self.routes.before(&span.start));

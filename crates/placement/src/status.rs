@@ -53,7 +53,7 @@ struct Census<'a> {
 pub(crate) fn of_atlas(atlas: &Atlas, now: Moment, settings: &Settings, unanswered: &[NodeId]) -> ClusterStatus {
     let row = |node| Row::new(node, now, node.is_up(now, settings) && !unanswered.contains(&node.id));
     let mut census = Census::new(now, atlas.nodes.all.iter().filter_map(row).collect());
-    let splitting = atlas.last_split.is_some_and(|split| now - split < settings.down_after);
+    let splitting = |gap: &Span| atlas.has_just_split(now, gap);
     let mut reached = &Key::default();
     for route in atlas.routes.iter() {
         census.count_gap(reached, &route.range.span.start, splitting);
@@ -177,12 +177,13 @@ impl<'a> Census<'a> {
     }
 
     /// Keys without a route are either the other half of a fresh split, or a range of which nothing is heard.
-    fn count_gap(&mut self, start: &Key, end: &Key, splitting: bool) {
+    fn count_gap(&mut self, start: &Key, end: &Key, splitting: impl Fn(&Span) -> bool) {
         if start != end {
             self.status.ranges += 1;
             self.rows.iter_mut().for_each(|row| row.status.safe_to_stop = false);
-            if !splitting {
-                self.count_outage(Span { start: start.clone(), end: end.clone() }, Vec::new());
+            let gap = Span { start: start.clone(), end: end.clone() };
+            if !splitting(&gap) {
+                self.count_outage(gap, Vec::new());
             }
         }
     }

@@ -294,6 +294,35 @@ fn a_split_hides_no_follower_that_was_behind() {
 }
 
 #[test]
+fn a_split_elsewhere_hides_no_half_that_never_got_a_leader() {
+    let mut story = Story::new(3);
+    story.second(&[0, 1, 2]);
+    let mut end = Key::END;
+    for (generation, at) in (2..).zip(["t", "s", "r", "q", "p", "o"]) {
+        let at = Key::new(Space::User, at);
+        let lower = range(1, Span { start: Key::default(), end: at.clone() }, 1, &[0, 1, 2]);
+        let upper = range(generation, Span { start: at.clone(), end: std::mem::replace(&mut end, at) }, 1, &[0, 1, 2]);
+        for mut half in [lower, upper].into_iter().filter(|half| half.route.range.span.end != Key::END) {
+            half.route.range.generation = generation;
+            story.reporters[0].set_range(half);
+        }
+        story.second(&[0, 1, 2]);
+    }
+    assert_eq!((story.status().health, story.status().ranges_unavailable), (Health::Unavailable, 1));
+}
+
+#[test]
+fn a_range_of_two_gets_its_third_replica_though_one_of_them_is_draining() {
+    let mut story = Story::new(3);
+    story.coordinator.set_roster(story.now, (0..3).map(info).collect(), vec![id(1)]);
+    story.reporters[0].set_range(range(1, Span::all(), 1, &[0, 1]));
+    let orders: Vec<_> = (0..5).flat_map(|_| story.second(&[0, 1, 2])).collect();
+    let adds =
+        |order: &Order| matches!(order, Order::Move { add: Some((node, _)), remove: None, .. } if *node == id(2));
+    assert!(orders.iter().any(adds), "{orders:?}");
+}
+
+#[test]
 fn leaders_hear_of_a_dead_node_that_is_drained() {
     let mut story = Story::new(4);
     story.second(&[0, 1, 2, 3]);

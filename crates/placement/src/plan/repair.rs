@@ -67,8 +67,9 @@ impl Planner<'_> {
         can_spare.then_some(Flaw { sound, kind, remove })
     }
 
+    /// A draining host counts too, whether it is the spare one or holds one of the copies.
     fn has_spare_host(&self, homes: &[Slot]) -> bool {
-        let spare = |node: &Node| node.draining && homes.iter().all(|&slot| self.node(slot).host != node.host);
+        let spare = |node: &Node| homes.iter().all(|&slot| self.node(slot).host != node.host);
         homes.len() < self.outlook.hosts
             || self.atlas.nodes.all.iter().any(|node| spare(node) && node.is_working(self.now, self.settings))
     }

@@ -60,7 +60,7 @@ pub const BUGS: [Bug; 15] = [
         edit: (
             "crates/replication/src/group/mod.rs",
             "epoch);\n        if trust.is_in_doubt() {",
-            "Epoch(1));\n        if false {",
+            "Epoch(1));\n        if ballot.parked.is_some() {",
         ),
     },
     Bug {
