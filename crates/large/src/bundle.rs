@@ -16,7 +16,7 @@ use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 use tokio::time::Instant;
 
 /// No manifest is handed to the store later than this after its seal. A collector waits many times as long.
-const SEAL_LASTS: Duration = Duration::from_secs(10);
+pub(crate) const SEAL_LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum CommitError {

@@ -19,7 +19,7 @@ use tokio::sync::OnceCell;
 const ROUND: Duration = Duration::from_secs(5);
 const PAGES_IN_A_ROUND: usize = 64;
 const ENTRIES_IN_A_ROUND: usize = 2000;
-const BUNDLES_AT_ONCE: usize = 16;
+pub(crate) const BUNDLES_AT_ONCE: usize = 16;
 /// A manifest is compared with its bundle's runs in one walk of this many, as that takes a read from disk.
 const WALKS_BETWEEN_PRUNINGS: u128 = 8;
 /// A hold that has not been renewed for this many rounds is that of a dead process.
@@ -72,9 +72,21 @@ struct Suspect {
 
 /// What the walk met of one bundle.
 #[derive(Default)]
-struct Met {
+pub(crate) struct Met {
     record: bool,
-    runs: Vec<u64>,
+    pub runs: Vec<u64>,
+}
+
+impl Met {
+    pub fn note(met: &mut BTreeMap<BundleId, Self>, page: &[ScanEntry]) {
+        for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in page {
+            match BundleId::of_entry(key) {
+                Some((bundle, Some(run))) => met.entry(bundle).or_default().runs.push(run),
+                Some((bundle, None)) => met.entry(bundle).or_default().record = true,
+                None => {}
+            }
+        }
+    }
 }
 
 impl Collector {
@@ -113,13 +125,7 @@ impl Collector {
                 let page;
                 (page, rest) = store.page(span, Some(layout::by_run()), false).await?;
                 (pages, entries) = (pages + 1, entries + page.len());
-                for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in &page {
-                    match BundleId::of_entry(key) {
-                        Some((bundle, Some(run))) => met.entry(bundle).or_default().runs.push(run),
-                        Some((bundle, None)) => met.entry(bundle).or_default().record = true,
-                        None => {}
-                    }
-                }
+                Met::note(met, &page);
             }
         }
         (self.next, self.walks) = (Key::default(), self.walks + 1);
@@ -162,14 +168,11 @@ impl Round<'_> {
     /// Returns what to remember, if the bundle is a suspect.
     async fn visit(&self, bundle: BundleId, met: Met, before: Option<Suspect>) -> Result<Option<Suspect>, Error> {
         let Some((record, version)) = self.store.record(bundle).await? else {
-            for run in met.runs {
-                self.store.delete_span(&bundle.pieces_of(run)).await?;
-            }
-            return Ok(None);
+            return self.store.delete_runs(bundle, met.runs).await.map(|()| None);
         };
         let is_due = bundle.0.wrapping_add(self.walks).is_multiple_of(WALKS_BETWEEN_PRUNINGS);
-        if record.phase == Phase::Settled && is_due && met.runs.iter().any(|run| *run != ONLY_RUN) {
-            self.prune(bundle, &record, &met.runs).await?;
+        if record.phase == Phase::Settled && is_due {
+            self.store.prune(bundle, &record, met.runs).await?;
         }
         if !met.record {
             return Ok(None);
@@ -190,7 +193,7 @@ impl Round<'_> {
         if is_sealed && is_ripe {
             self.store.flush(&record.object).await?;
         }
-        if self.store.head(&record.object).await?.is_some_and(|item| names(&item, bundle)) {
+        if self.store.is_current(bundle, record).await? {
             if is_sealed && is_ripe {
                 self.store.set_phase(bundle, record, suspect.version, Phase::Settled).await?;
             }
@@ -205,24 +208,7 @@ impl Round<'_> {
         if suspect.holds.get_or_insert_with(|| covering().collect()).iter().any(|key| holds.contains_key(key)) {
             return Ok(Some(suspect));
         }
-        if self.store.delete(&bundle.record(), Condition::version(suspect.version)).await? {
-            self.store.delete_span(&bundle.pieces()).await?;
-        }
-        Ok(None)
-    }
-
-    /// Deletes the runs that the manifest left out: parts that were sent twice, not named, or cut short.
-    async fn prune(&self, bundle: BundleId, record: &Record, runs: &[u64]) -> Result<(), Error> {
-        let get = Request::GetWithin { key: record.object.clone(), room_bytes: layout::PIECE_BYTES as u32 };
-        if let Response::Found { item, value: Some(value) } = self.store.service().call(get).await?
-            && names(&item, bundle)
-        {
-            let named: Vec<u64> = Manifest::decode(value.bytes())?.runs.iter().map(|run| run.id).collect();
-            for run in runs.iter().filter(|run| !named.contains(run)) {
-                self.store.delete_span(&bundle.pieces_of(*run)).await?;
-            }
-        }
-        Ok(())
+        self.store.delete_bundle(bundle, suspect.version).await.map(|()| None)
     }
 
     async fn holds(&self) -> Result<&Holds, Error> {
@@ -240,6 +226,42 @@ impl Round<'_> {
             Ok(holds)
         };
         self.holds.get_or_try_init(list).await
+    }
+}
+
+impl Store {
+    pub(crate) async fn is_current(&self, bundle: BundleId, record: &Record) -> Result<bool, Error> {
+        Ok(self.head(&record.object).await?.is_some_and(|item| names(&item, bundle)))
+    }
+
+    /// Does nothing unless its record is still at `version`.
+    pub(crate) async fn delete_bundle(&self, bundle: BundleId, version: Version) -> Result<(), Error> {
+        if self.delete(&bundle.record(), Condition::version(version)).await? {
+            self.delete_span(&bundle.pieces()).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn delete_runs(&self, bundle: BundleId, runs: Vec<u64>) -> Result<(), Error> {
+        for run in runs {
+            self.delete_span(&bundle.pieces_of(run)).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes those of a settled bundle's runs that its manifest left out: parts that were sent twice, not named, or
+    /// cut short.
+    pub(crate) async fn prune(&self, bundle: BundleId, record: &Record, mut runs: Vec<u64>) -> Result<(), Error> {
+        let get = Request::GetWithin { key: record.object.clone(), room_bytes: layout::PIECE_BYTES as u32 };
+        if runs.iter().any(|run| *run != ONLY_RUN)
+            && let Response::Found { item, value: Some(value) } = self.service().call(get).await?
+            && names(&item, bundle)
+        {
+            let named: Vec<u64> = Manifest::decode(value.bytes())?.runs.iter().map(|run| run.id).collect();
+            runs.retain(|run| !named.contains(run));
+            self.delete_runs(bundle, runs).await?;
+        }
+        Ok(())
     }
 }
 

@@ -17,6 +17,7 @@ mod calls;
 mod collect;
 mod hold;
 mod layout;
+mod purge;
 mod read;
 mod write;
 
@@ -25,6 +26,7 @@ pub use bundle::{CommitError, Staged};
 pub use collect::start_collecting;
 pub use hold::{Hold, PageHold, ScanHolds};
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};
+pub use purge::collect_now;
 pub use read::Content;
 pub use write::WrittenRun;
 

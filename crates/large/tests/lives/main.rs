@@ -2,7 +2,7 @@
 
 mod world;
 
-use oncekv_large::{Body, CommitError, Manifest, ReceiveError, ScanHolds, checksum, is_large};
+use oncekv_large::{Body, CommitError, Manifest, ReceiveError, ScanHolds, checksum, collect_now, is_large};
 use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Space, Span, Unique, Value};
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use world::*;
@@ -209,4 +209,25 @@ async fn conditions_and_idempotency_keys_work_and_their_losers_leave_nothing() {
     pass(16).await;
     assert_eq!(node.internal_keys(), KEYS);
     assert!(node.get().await == value);
+}
+
+#[tokio::test(start_paused = true)]
+async fn collecting_now_waits_for_no_reader_and_names_what_it_cannot_settle() {
+    let (node, value) = (Process::start(), bytes(2, SIZE));
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let reader = node.open(None).await;
+    node.put(&value).await.unwrap();
+    pass(3).await;
+    let upload = node.stage(&bytes(3, SIZE)).await;
+    assert_eq!(tokio::spawn(collect_now(node.link.clone())).await.unwrap(), Ok(Vec::new()));
+    assert_eq!(node.internal_keys(), 2 * KEYS + 1, "the value, the upload, and the reader's hold");
+    assert!(drain(reader).await.is_err() && node.get().await == value);
+    drop(upload);
+
+    let dying = node.another();
+    let staged = dying.stage(&bytes(4, SIZE)).await;
+    dying.link.calls_left.store(3, SeqCst);
+    dying.commit(staged, Condition::default(), None).await.unwrap();
+    node.delete(key()).await;
+    assert_eq!(collect_now(node.link.clone()).await, Ok(vec![key()]));
 }
