@@ -29,8 +29,11 @@ const NODE_DAYS: u32 = 395;
 pub fn make_secrets(dir: &Path, nodes: &[String], admin_token: &str) -> Result<Vec<PathBuf>> {
     let nodes: Vec<Vec<&str>> = nodes.iter().map(|names| names.split(',').collect()).collect();
     for names in &nodes {
-        for name in names {
-            ServerName::try_from(*name).ok().with_context(|| format!("{name:?} is not a DNS name or IP address"))?;
+        // A wildcard covers the buckets under `s3.domain`.
+        for name in
+            names.iter().enumerate().map(|(at, name)| name.strip_prefix("*.").filter(|_| at > 0).unwrap_or(name))
+        {
+            ServerName::try_from(name).ok().with_context(|| format!("{name:?} is not a DNS name or IP address"))?;
         }
         let folder = dir.join(names[0]);
         ensure!(!folder.exists(), "{} exists already; remove it to make that node's files anew", folder.display());

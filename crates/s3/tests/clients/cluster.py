@@ -47,6 +47,9 @@ class Cluster:
     def __init__(self, folder, secure, *settings):
         self.folder, self.port, self.scheme = folder, free_port(), "https" if secure else "http"
         self.ca = str(folder / "secrets/ca.crt") if secure else None
+        if secure:
+            names = f"127.0.0.1,localhost,{DOMAIN},*.{DOMAIN}"
+            subprocess.run([BINARY, "secrets", folder / "secrets", names], check=True, capture_output=True)
         command = [BINARY, "dev", "--dir", folder, "--port", str(self.port), *(["--secure"] if secure else [])]
         command += [f"--set={setting}" for setting in ("storage.capacity=1GiB", f"s3.domain={DOMAIN}", *settings)]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)

@@ -14,8 +14,8 @@ def every_name_is_loopback(monkeypatch):
 
 
 def by_name(cluster, name, style):
-    # The certificate of a dev cluster covers none of these names.
-    return cluster.s3(host=name, verify=False, s3={"addressing_style": style})
+    # No certificate can cover the names under `localhost`, and ours doesn't cover a proxy's.
+    return cluster.s3(host=name, verify=name == DOMAIN, s3={"addressing_style": style})
 
 
 @pytest.mark.filterwarnings("ignore:Unverified HTTPS")

@@ -97,3 +97,17 @@ async fn a_put_and_the_deletion_of_its_bucket_never_both_succeed() {
         assert!(right.contains(&&*outcomes), "{outcomes}");
     }
 }
+
+#[tokio::test]
+async fn a_put_that_stalls_in_the_store_until_its_bucket_is_gone_does_not_succeed() {
+    let server = Server::open().await;
+    server.store.delay(Duration::from_secs(4));
+    let delete = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        server.store.delay(Duration::ZERO);
+        server.request("DELETE", "/docs").send().await
+    };
+    let (put, deletion) = tokio::join!(server.put("/docs/a", "text"), delete);
+    let outcomes = format!("{}, {}", put.outcome(), deletion.outcome());
+    assert!(["504 InternalError, 204", "200, 409 BucketNotEmpty"].contains(&&*outcomes), "{outcomes}");
+}
