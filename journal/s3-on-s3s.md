@@ -22,8 +22,26 @@ expiry, and Signature Version 2 compared in variable time. Found by reading:
 - Its XML reader skips CDATA, so a batch delete of `a<![CDATA[b]]>` would delete `a`.
 - It logs whole requests, and the correct signature of one that was wrongly signed. Its log target is turned off.
 
-Refusing Version 2 has a cost: boto3 and AWS CLI 1 still presign with it unless told otherwise. Supporting it would mean
-a second signature check of our own, for a scheme that leaves most query parameters unsigned. The refusal names the setting.
+Version 2 was refused at first, and so were boto3's default presigned URLs. Now we check it ourselves, for objects only:
+it leaves a listing's prefix unsigned, so the holder of such a URL could list any other.
+
+The library also refuses what HTTP allows, such as `Expires: 0`, while parsing fields that we read ourselves. Its hooks
+can't change headers, and removing one beforehand breaks the signature. So a request passes through it twice: once for the
+signature alone, and once, in path style and without those fields, to be routed and parsed.
+
+## The bucket in `Host`
+
+Under a name that we don't know, `photos.example.com/drafts/plan` may be either style. Refusing every such name is the only
+wholly safe rule, but would break each cluster behind a proxy on the day of its upgrade. So one is refused if it begins with
+the name of a bucket. That leaves a request for a bucket that doesn't exist, on a cluster where all its client's requests for
+real buckets are being refused with the advice to set `s3.domain`.
+
+## Deleting a bucket
+
+It used to remove the record, wait, and put it back if an object had appeared. A put that was slower than the wait got
+through, and a crash during the wait lost the bucket. Having the put undo itself could delete another client's write. So the
+record is only marked, and a put clears the mark. A put whose write stalls in the store for the whole deletion gets 504, and
+leaves its key.
 
 ## A failure that only showed once in a few runs
 
@@ -39,12 +57,13 @@ Instead the front end reads the item, judges it, and writes on the condition tha
 Unconditional puts and `If-None-Match: *` need no read. A copy onto itself takes the same loop: as a plain read and write,
 changing an object's metadata could have undone a put that came between the two.
 
+An SDK's retry of such a write used to be judged anew, and got 412 because its first attempt had succeeded. Now each turn of
+the loop has an idempotency key, and a retry that would be refused first asks the store for that key's outcome.
+
 ## Multipart uploads
 
-Keeping an object as a list of parts would write each byte once, but every reader, scan, backup and the HTTP API would have
-to know about lists. With a 16 MiB limit an object has at most four parts, so they are joined, and written twice.
-Records are written before their parts and deleted before them. So a part with no record is garbage, and the sweep needs no
-lock or leader.
+Parts were joined into one value at first, and so written twice. They are now [pieces](large-values.md). Records are written
+before their parts and deleted before them. So a part with no record is garbage, and the sweep needs no lock or leader.
 
 ## Speed
 

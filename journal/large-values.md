@@ -1,0 +1,72 @@
+# Large values: pieces above the core, and collecting them without a clock
+
+A value had to fit one write, 16 MiB, and a multipart upload was joined into one, so its bytes were written twice.
+
+## The shape
+
+| Option | For | Against |
+|---|---|---|
+| Raise the limit in the core | No new records | A value is one message, one batch and one buffer, on every replica |
+| Pieces in the internal key space, and a manifest at the key | The core is unchanged; pieces spread over ranges | Something must find the pieces that nobody wants |
+
+Pieces have 1 MiB. A range of 64 KiB may straddle two, so pieces of 2 MiB would read 4 MiB, against a goal of 2.5.
+
+A receipt compares the fingerprints of values. A retried put has new pieces, so a manifest that named its bundle would get
+422. The bundle's id is in an attribute instead, and the manifest depends only on the content.
+
+The first plan gave each part a record of its own. Judging a part then takes a read of its object's manifest, and 600 TB has
+75 million parts. With one record a bundle, a look at the object's attributes is enough.
+
+## Who deletes
+
+| Option | Why not |
+|---|---|
+| The put or delete that replaces a manifest | It would have to read first, which slows every small write, and a crash still leaks |
+| The core reports what a write replaced | Quicker on a large cluster, but a crash still leaks, so a walk is needed anyway. It could be added |
+| One elected node walks everything | An election needs puts, and a full disk refuses them just when space must come back |
+| **Each node walks the ranges that it leads** | Chosen. It needs only reads and deletes, and a dead node's share moves with its leaders |
+
+The hard case is a writer that dies, or only seems to, just as it writes its manifest. The record and the key are in
+different ranges, so no write covers both. The writer seals the record, writes the manifest, and settles the record. An open
+or settled record can be collected safely whatever the clocks do. A sealed one is the problem:
+
+- Fencing the write with its idempotency key would last only as long as a receipt, and the client's key needs that field.
+- Letting the collector finish the write fails on an absent key, which can become absent again, and needs puts.
+- So this one case rests on time, measured twice. The writer hands over no manifest more than 10 s after sealing, by its
+  monotonic clock, and the store drops it 9 s later. A collector waits 60 of its own rounds, then sends a write that
+  changes nothing through the key's log, and then looks. To break that, a machine must stand still for five minutes between
+  those two steps, with its monotonic clock stopped too.
+
+Collectors count rounds and never compare times, so a clock that jumps by a year brings forward one round. Abandoned
+multipart uploads count sweeps in the same way. That count is also stored, or nodes that restart daily would never reach it.
+With one node a year ahead and a lifetime of 48 s, an upload went after 49 s.
+
+## Readers
+
+A grace period alone would fail a slow download, and any long backup. So a read that lasts over 2 s writes a hold, and a
+collector waits for the holds that existed when it found the value unwanted. Later holds don't count, or a key that is always
+being read would keep all its old versions. A scan's hold begins with its second page. Beginning with the first would make
+each cursor that is never followed cost a write.
+
+## Written 1.24 times
+
+The first measurements on the reference disk gave 1.04 to 1.06 for boto3's parts, but 1.22 to 1.29 for one stream, at 80 to
+88 MB/s. The guess was cleanup. The counters said otherwise: the log itself had saved 699 MiB for 572. A stream's keys rise,
+so all 16 pieces under way lie in the half that a split takes away. They were written behind the split, made void, and
+written again in the new range, once in every 32 MiB.
+
+Scattering the keys would have saved only half of that. Instead a leader now holds back writes to keys that its proposed
+split takes away. That helps any load with rising keys. In the simulator, 400 such values went from 1.22 to under 1.03, and
+the stream went to 1.015 at 103 MB/s.
+
+## Checked on real processes
+
+| Run | Result |
+|---|---|
+| Two minutes of puts by three routes, deletes, gets and scans, with 14 kills and a pause | No wrong or mixed value. Of 668 MB of unused pieces at the end, none was left 15 s later |
+| 5 GiB in one S3 put, copied and read, on one node | Right, in 170 MiB. The copy took 12 s, and boto3 took its answer at the first try |
+| 10,000 parts, 52 GB of mostly zeros, on one node | Completed in 2.5 s. Its pieces were gone 83 s after a delete |
+| 100 puts of 30 MiB at once through one node, then 100 gets, then 500 readers that never read | All stored and read back; 321 MiB at the peak |
+| An upload begun on release 0.1.0, and finished after the upgrade | Right |
+
+No value of 1 TiB has been stored.
