@@ -6,7 +6,7 @@
 pub use crate::work::{Output, Work};
 use bytes::Bytes;
 use oncekv_types::{Epoch, ShortBytes};
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 /// Every offset and length in a job is a multiple of this.
 pub use oncekv_types::BLOCK_BYTES;
@@ -86,6 +86,11 @@ pub enum Job {
 #[derive(Clone, Debug)]
 pub enum Done {
     Ok,
+    /// A write, from a disk that times them. That leaves out any wait for the node's loop, so a busy processor is not
+    /// taken for a slow disk.
+    Written {
+        took: Duration,
+    },
     /// One result for each region. One that the file doesn't hold in full is [`DiskError::Unreadable`].
     Read(Vec<Result<Bytes, DiskError>>),
     Failed(DiskError),
@@ -223,7 +228,7 @@ impl Done {
         match self {
             Self::Read(regions) => Ok(regions),
             Self::Failed(error) => Err(error),
-            Self::Ok => panic!("a read ended with no bytes"),
+            Self::Ok | Self::Written { .. } => panic!("a read ended with no bytes"),
         }
     }
 
@@ -231,7 +236,7 @@ impl Done {
     pub fn into_result(self) -> Result<(), DiskError> {
         match self {
             Self::Failed(error) => Err(error),
-            Self::Ok | Self::Read(_) => Ok(()),
+            Self::Ok | Self::Written { .. } | Self::Read(_) => Ok(()),
         }
     }
 }

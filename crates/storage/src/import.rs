@@ -6,7 +6,6 @@ use crate::{
     disk::{BLOCK_BYTES, Changes, SegmentId, Witness},
     format::{Shelf, Table, rows},
     index::{Empty, Index},
-    items::list_extent,
     model::{Checkpoint, Entry, GroupLog, JournalPoint, Place, Record, Slot},
 };
 use bytes::Bytes;
@@ -33,7 +32,7 @@ impl Import {
     pub fn item(&mut self, key: &Key, item: Item, place: Place, damaged: bool) {
         assert_eq!(item.blobs().count(), 1, "{key:?} has a base");
         for &extent in place.extents() {
-            list_extent(&mut self.index, extent, key);
+            self.index.list_extent(extent, key);
             let (size_bytes, live_bytes) = self.segments.entry(extent.segment).or_default();
             (*size_bytes, *live_bytes) = (extent.blocks().end_bytes().max(*size_bytes), *live_bytes + extent.len_bytes);
         }
@@ -71,7 +70,7 @@ impl Import {
     }
 
     pub fn take_changes(&mut self) -> Changes {
-        std::mem::replace(&mut self.index, Index::new(Arc::new(Empty))).freeze()
+        std::mem::replace(&mut self.index, Index::new(Arc::new(Empty))).freeze().into_changes()
     }
 
     /// The last changes, and the witness that goes with them if the old data had a valid one.

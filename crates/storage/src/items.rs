@@ -5,10 +5,7 @@
 
 use crate::{
     Result,
-    format::{
-        self, Table,
-        rows::{ExtentRow, RecordRow},
-    },
+    format::{Table, rows::RecordRow},
     garbage::Garbage,
     index::Index,
     model::{Extent, Located, Place, Record, Slot},
@@ -106,14 +103,13 @@ impl Items<'_> {
         for slot in only_in(old, new) {
             for &extent in slot.place.extents() {
                 self.space.detach(extent);
-                // An extent is written again only after a checkpoint without it, so it can be withdrawn.
-                self.index.withdraw(Table::Extents, &format::extent_key(extent.segment, extent.offset_bytes));
+                self.index.unlist_extent(extent);
                 self.garbage.bury_live(key, extent, slot.since_batch);
             }
         }
         for &extent in only_in(new, old).flat_map(|slot| slot.place.extents()) {
             self.space.attach(extent);
-            list_extent(self.index, extent, key);
+            self.index.list_extent(extent, key);
         }
         let missing = new.is_some_and(Record::needs_repair);
         if missing != old.is_some_and(Record::needs_repair) {
@@ -126,11 +122,6 @@ impl Items<'_> {
             None => self.index.remove(Table::Items, key.raw()),
         }
     }
-}
-
-pub fn list_extent(index: &mut Index, extent: Extent, key: &Key) {
-    let row = ExtentRow { len_bytes: extent.len_bytes, key: key.raw().into() };
-    index.insert(Table::Extents, &format::extent_key(extent.segment, extent.offset_bytes), &row);
 }
 
 /// The slots of `record` whose extents `other` doesn't have.

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
     Batch(u64),
+    /// The two stages of a checkpoint.
+    Freeze,
     Checkpoint,
     /// The caller's own read, or work.
     Read,

@@ -12,7 +12,6 @@ use crate::{
         rows::{RecordRow, SegmentRow},
     },
     index::{Index, View},
-    items::list_extent,
     model::{Extent, Record, Slot, padded},
 };
 use itertools::Itertools;
@@ -112,7 +111,7 @@ impl Rebuild<'_> {
     }
 
     fn commit(&mut self) -> Result<()> {
-        self.disk.run(Job::Commit(self.index.freeze())).into_result()?;
+        self.disk.run(Job::Commit(self.index.freeze().into_changes())).into_result()?;
         self.index.committed(self.disk.tables());
         Ok(())
     }
@@ -196,7 +195,7 @@ impl Rebuild<'_> {
             for slot in record.slots() {
                 found.last_batch = found.last_batch.max(slot.since_batch);
                 for &extent in slot.place.extents() {
-                    list_extent(self.index, extent, &key);
+                    self.index.list_extent(extent, &key);
                     let size = sizes.get(&extent.segment).copied().unwrap_or(0);
                     let (size, live) = segments.entry(extent.segment).or_insert((size, 0));
                     (*size, *live) = (padded(extent.end_bytes()).max(*size), *live + extent.len_bytes);

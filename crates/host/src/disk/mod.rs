@@ -30,6 +30,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 pub(crate) const INDEX: &str = "index";
@@ -158,7 +159,10 @@ impl Disk for RealDisk {
     fn run(&self, job: Job) -> Done {
         let result = match job {
             Job::Read(regions) => return self.files.read(&regions),
-            Job::Write(runs) => self.write(&runs),
+            Job::Write(runs) => {
+                let began = Instant::now();
+                return self.write(&runs).map_or_else(Done::Failed, |()| Done::Written { took: began.elapsed() });
+            }
             Job::Create { file, len_bytes } => self.files.create(file, len_bytes),
             Job::Punch(regions) => regions.into_iter().try_for_each(|region| self.files.punch(region)),
             Job::Remove(file) => self.files.remove(file),

@@ -48,7 +48,7 @@ impl Drop for Scratch {
 #[track_caller]
 fn run(disk: &RealDisk, job: Job) {
     let done = disk.run(job);
-    assert!(matches!(done, Done::Ok), "{done:?}");
+    assert!(matches!(done, Done::Ok | Done::Written { .. }), "{done:?}");
 }
 
 fn key(number: u32) -> Bytes {

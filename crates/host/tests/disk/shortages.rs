@@ -56,5 +56,5 @@ fn jobs_wait_for_file_handles() {
     }
     assert!(results.recv_timeout(Duration::from_millis(200)).is_err());
     setrlimit(Resource::Nofile, usual).unwrap();
-    assert!(results.iter().take(2).all(|done| matches!(done, Done::Ok)));
+    assert!(results.iter().take(2).all(|done| matches!(done, Done::Ok | Done::Written { .. })));
 }

@@ -141,6 +141,10 @@ impl Budget {
     /// `load_bytes` were on their way to the disk when the batch began, its own included.
     pub fn on_batch(&mut self, load_bytes: u64, took: Duration) {
         self.window.on_batch(load_bytes, took, self.settings.backlog_bytes);
+    }
+
+    /// How long the device took over a batch.
+    pub fn on_write(&mut self, took: Duration) {
         self.limits.on_batch(took);
     }
 

@@ -9,13 +9,13 @@
 use super::{
     Tools,
     search::{disk_bytes, tenant},
-    stretches::{LONGEST_BYTES, Live, worth_moving},
+    stretches::{LONGEST_BYTES, worth_moving},
 };
 use crate::{
     Result,
     budget::{Joining, User},
     disk::{Output, SegmentId},
-    index::View,
+    index::{Live, SegmentView, View},
     jobs::{Chore, Task},
     model::Located,
     space::{Segment, State},
@@ -81,13 +81,12 @@ impl Joiner {
         let usual_bytes = tools.settings.step_bytes;
         let step_bytes = tools.budget.bytes_in(User::Joining, took).clamp(usual_bytes / 4, 2 * usual_bytes);
         let step_bytes = step_bytes.min(tools.space.ready_bytes() / 2);
-        let (view, size_bytes) = (tools.view.clone(), tools.space.segments()[id].size);
-        let search = move || match moves {
-            Some(moves) => next_step(&view, moves, step_bytes),
-            None => {
-                let live: Vec<_> = view.live_extents(id).collect::<Result<_>>()?;
-                next_step(&view, worth_moving(&live, size_bytes, joining).into(), step_bytes)
-            }
+        let (view, size_bytes) = (tools.index.view().clone(), tools.space.segments()[id].size);
+        let moves = moves.ok_or_else(|| tools.index.segment(id));
+        let search = move || {
+            let choose =
+                |segment: SegmentView| Result::Ok(worth_moving(&segment.live_extents()?, size_bytes, joining).into());
+            next_step(&view, moves.or_else(choose)?, step_bytes)
         };
         self.search = Some(tools.jobs.work(Task::Search(Chore::Join), search).1);
     }

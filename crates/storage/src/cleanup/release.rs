@@ -25,14 +25,14 @@ impl Release {
         self.blocked_since
     }
 
-    pub fn keep_ready(&mut self, sorting: bool, Tools { now, space, view, jobs, demand, .. }: &mut Tools) {
+    pub fn keep_ready(&mut self, sorting: bool, Tools { now, space, index, jobs, demand, .. }: &mut Tools) {
         if demand.awaited_bytes > 0 {
             self.awaited_at = Some(*now);
             self.blocked_since.get_or_insert(*now);
         }
         self.blocked_since.take_if(|_| !space.is_growing(SegmentKind::Log));
-        let short = space.supply(*demand, sorting, view, jobs);
-        if (self.allowance > 0 || short) && space.give_back(view, jobs) {
+        let short = space.supply(*demand, sorting, index, jobs);
+        if (self.allowance > 0 || short) && space.give_back(index, jobs) {
             self.allowance = self.allowance.saturating_sub(1);
         }
     }

@@ -37,7 +37,8 @@ impl Scrub {
 
     pub(super) fn search(&mut self, tools: &mut Tools) {
         if self.search.is_none() && !self.reading && tools.now >= self.not_before && tools.budget.allows(User::Scrub) {
-            let (view, next, bytes) = (tools.view.clone(), self.next.clone(), tools.settings.scrub_bytes_per_s / 8);
+            let (view, next, bytes) =
+                (tools.index.view().clone(), self.next.clone(), tools.settings.scrub_bytes_per_s / 8);
             let search = move || window(&view, next, bytes);
             self.search = Some(tools.jobs.work(Task::Search(Chore::Scrub), search).1);
         }

@@ -2,15 +2,12 @@
 
 use crate::{
     budget::Joining,
-    model::{BLOCK, Extent, total_bytes},
+    index::Live,
+    model::{BLOCK, total_bytes},
 };
-use oncekv_types::Key;
 
 /// A disk gives about this many bytes for an operation, so a longer stretch is not worth moving to save one.
 pub const LONGEST_BYTES: u64 = 8 * BLOCK as u64;
-
-/// An extent, and whose it is.
-pub type Live = (Extent, Key);
 
 /// The shortest stretches, as far as `joining` says, and whatever keeps blocks that are mostly dead. `live` and the
 /// result are in the segment's order.
@@ -47,7 +44,11 @@ fn block_bytes(extents: &[Live]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::{SegmentId, SegmentKind};
+    use crate::{
+        disk::{SegmentId, SegmentKind},
+        model::Extent,
+    };
+    use oncekv_types::Key;
 
     /// In the picture, a letter is a live block, a digit one with that many live KiB, and a dot is a free one.
     fn moved(picture: &str, hole_blocks: u32, moved_part: f64) -> String {

@@ -11,12 +11,11 @@ use crate::{
     Result,
     budget::User,
     disk::{Output, SegmentId},
-    index::View,
+    index::{Live, SegmentView, View},
     jobs::{Chore, Task},
     model::{Extent, Located},
     space::{Segment, Space},
 };
-use oncekv_types::Key;
 use std::collections::{BTreeSet, VecDeque};
 
 /// A file being emptied.
@@ -24,24 +23,25 @@ struct Emptying {
     id: SegmentId,
     /// A sparse file is read in key order. A well-filled one takes far fewer reads from front to back.
     in_key_order: bool,
-    /// `None` until they have been listed.
-    left: Option<VecDeque<(Extent, Key)>>,
+    /// Until a search has listed its extents.
+    unlisted: Option<SegmentView>,
+    left: VecDeque<Live>,
     has_damage: bool,
 }
 
 impl Emptying {
     /// Runs off the loop.
     fn next_blobs(&mut self, view: &View, limit_bytes: u64) -> Result<Vec<Located>> {
-        if self.left.is_none() {
-            let mut extents = view.live_extents(self.id).collect::<Result<Vec<_>>>()?;
+        if let Some(segment) = self.unlisted.take() {
+            let mut extents = segment.live_extents()?;
             if self.in_key_order {
                 extents.sort_by(|(_, a), (_, b)| a.cmp(b));
             }
-            self.left = Some(extents.into());
+            self.left = extents.into();
         }
         let (mut blobs, mut bytes) = (Vec::<Located>::new(), 0);
         while bytes < limit_bytes
-            && let Some((extent, key)) = self.left.as_mut().and_then(VecDeque::pop_front)
+            && let Some((extent, key)) = self.left.pop_front()
         {
             let Some(blob) = tenant(view, extent, &key)? else { continue };
             if blob.slot.damaged {
@@ -81,7 +81,8 @@ impl Vacate {
         let Some(mut emptying) = self.emptying.take().or_else(|| self.choose_file(sorting, tools)) else {
             return false;
         };
-        let (view, bytes) = (tools.view.clone(), tools.budget.step_bytes(User::Sorting, tools.settings.step_bytes));
+        let (view, bytes) =
+            (tools.index.view().clone(), tools.budget.step_bytes(User::Sorting, tools.settings.step_bytes));
         let search = move || {
             let blobs = emptying.next_blobs(&view, bytes);
             (emptying, blobs)
@@ -106,7 +107,7 @@ impl Vacate {
 
     /// Leaves these blobs for the next step.
     pub fn put_back(&mut self, blobs: Vec<Located>) {
-        let Some(Emptying { id, left: Some(left), .. }) = &mut self.emptying else { unreachable!("none were found") };
+        let Some(Emptying { id, left, .. }) = &mut self.emptying else { unreachable!("none were found") };
         blobs.into_iter().rev().for_each(|blob| left.push_front((first_extent_in(*id, &blob), blob.key)));
     }
 
@@ -148,7 +149,14 @@ impl Vacate {
     }
 
     fn choose_file(&mut self, sorting: bool, tools: &mut Tools) -> Option<Emptying> {
-        let emptying = |id, in_key_order| Emptying { id, in_key_order, left: None, has_damage: false };
+        let index = tools.index;
+        let emptying = |id, in_key_order| Emptying {
+            id,
+            in_key_order,
+            unlisted: Some(index.segment(id)),
+            left: VecDeque::new(),
+            has_damage: false,
+        };
         if let Some(id) = self.sparsest(tools.space) {
             return Some(emptying(id, true));
         }

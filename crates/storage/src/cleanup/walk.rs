@@ -70,7 +70,7 @@ impl Walk {
     }
 
     /// Returns whether a walk is under way.
-    pub fn search(&mut self, Tools { settings, budget, view, jobs, unix_ms, .. }: &mut Tools) -> bool {
+    pub fn search(&mut self, Tools { settings, budget, index, jobs, unix_ms, .. }: &mut Tools) -> bool {
         let Some(next) = self.next.clone() else { return false };
         let least_bytes = settings.step_bytes.min(16 * settings.sort_below_bytes);
         let rules = Rules {
@@ -78,7 +78,7 @@ impl Walk {
             below_bytes: settings.sort_below_bytes,
             cold_unix_ms: (!budget.is_idle()).then_some((*unix_ms, settings.cold_after.as_millis() as u64)),
         };
-        let view = view.clone();
+        let view = index.view().clone();
         self.search = Some(jobs.work(Task::Search(Chore::Sort), move || rules.search(&view, next)).1);
         true
     }

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Result, Settings,
     disk::{BLOCK_BYTES, DiskError, FileId, Job, JobId, SegmentId, SegmentKind, Usage},
-    index::View,
+    index::Index,
     jobs::{Jobs, Task},
     model::Extent,
 };
@@ -152,7 +152,7 @@ impl Files {
     }
 
     /// Begins to remove an empty file, or to punch some holes. Returns whether it did.
-    pub fn give_back(&mut self, segments: &Segments, view: &View, jobs: &mut Jobs) -> bool {
+    pub fn give_back(&mut self, segments: &Segments, index: &Index, jobs: &mut Jobs) -> bool {
         if self.is_giving_back() {
             return false;
         }
@@ -164,7 +164,7 @@ impl Files {
         }
         while let Some(id) = self.unsurveyed.pop_first() {
             if segments.get(id).is_some_and(|segment| segment.state == State::Retired) {
-                self.survey = Some(Survey::start(id, segments, view, jobs));
+                self.survey = Some(Survey::start(id, segments, index, jobs));
                 return false;
             }
         }

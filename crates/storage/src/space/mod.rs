@@ -154,7 +154,7 @@ impl Space {
 
     /// Makes files and surveys segments, so that the log has enough ready. Returns whether it is short, with no new
     /// file on the way.
-    pub fn supply(&mut self, demand: Demand, sorting: bool, view: &View, jobs: &mut Jobs) -> bool {
+    pub fn supply(&mut self, demand: Demand, sorting: bool, index: &Index, jobs: &mut Jobs) -> bool {
         // Sorting needs new files more, and may have just made way for one.
         let cramped = sorting && self.growable_bytes() < 2 * self.usual_segment_bytes() as i64;
         let short_bytes = demand.total_bytes() - if cramped { self.totals().free } else { self.totals().roomy };
@@ -167,7 +167,7 @@ impl Space {
         if short && demand.awaited_bytes > 0 {
             self.close_sorted();
         }
-        self.open.look_ahead(demand, &self.segments, view, jobs);
+        self.open.look_ahead(demand, &self.segments, index, jobs);
         short
     }
 
@@ -244,7 +244,7 @@ impl Space {
     }
 
     /// Begins to remove an empty file, or to punch some holes. Returns whether it did.
-    pub fn give_back(&mut self, view: &View, jobs: &mut Jobs) -> bool {
-        self.files.give_back(&self.segments, view, jobs)
+    pub fn give_back(&mut self, index: &Index, jobs: &mut Jobs) -> bool {
+        self.files.give_back(&self.segments, index, jobs)
     }
 }

@@ -7,7 +7,7 @@ use super::{holes::Holes, segments::Segments, survey::Survey};
 use crate::{
     Result,
     disk::{JobId, SegmentId},
-    index::View,
+    index::Index,
     jobs::Jobs,
     model::{BLOCK, Extent},
 };
@@ -116,7 +116,7 @@ impl OpenSegments {
     }
 
     /// Opens segments until those ahead meet the demand, and half of the headroom.
-    pub fn look_ahead(&mut self, demand: Demand, at: &Segments, view: &View, jobs: &mut Jobs) {
+    pub fn look_ahead(&mut self, demand: Demand, at: &Segments, index: &Index, jobs: &mut Jobs) {
         let (promised_bytes, needed_bytes) = (demand.promised_bytes, demand.promised_bytes + demand.awaited_bytes);
         let wanted_bytes = needed_bytes + demand.headroom_bytes / 2;
         let ahead_bytes = free_bytes(&self.ahead);
@@ -149,7 +149,7 @@ impl OpenSegments {
             coming_bytes += u64::from(segment.free());
             match self.behind.extract_if(.., |open| open.id == id).next() {
                 Some(open) => self.ahead.push_back(Open::new(open.id, open.holes)),
-                None => self.surveys.push(Survey::start(id, at, view, jobs)),
+                None => self.surveys.push(Survey::start(id, at, index, jobs)),
             }
         }
     }

@@ -6,7 +6,7 @@ use super::{holes::Holes, segments::Segments};
 use crate::{
     Result,
     disk::{JobId, Output, SegmentId},
-    index::View,
+    index::Index,
     jobs::{Jobs, Task},
     model::Extent,
 };
@@ -20,13 +20,12 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn start(id: SegmentId, segments: &Segments, view: &View, jobs: &mut Jobs) -> Self {
+    pub fn start(id: SegmentId, segments: &Segments, index: &Index, jobs: &mut Jobs) -> Self {
         let bounds = |extent: Extent| (extent.offset_bytes, extent.len_bytes);
-        let (view, size, mut taken) = (view.clone(), segments[id].size, Vec::from_iter(segments.busy(id).map(bounds)));
+        let (view, size, mut taken) =
+            (index.segment(id), segments[id].size, Vec::from_iter(segments.busy(id).map(bounds)));
         let (job, output) = jobs.work(Task::Survey, move || {
-            for row in view.live_extents(id) {
-                taken.push(bounds(row?.0));
-            }
+            taken.extend(view.live_extents()?.into_iter().map(|(extent, _)| bounds(extent)));
             let taken_bytes: u32 = taken.iter().map(|(_, len_bytes)| len_bytes).sum();
             let holes = Holes::around(taken, size);
             let stranded = size.saturating_sub(taken_bytes + holes.total_bytes());

@@ -58,8 +58,7 @@ impl Store {
     fn audit_segments(&self, mut live: BTreeMap<Extent, Key>) -> Result<(), String> {
         for (id, segment) in self.space.segments().iter() {
             let mut live_bytes = 0;
-            for row in self.view().live_extents(id) {
-                let (extent, key) = row.map_err(|error| error.to_string())?;
+            for (extent, key) in self.index.segment(id).live_extents().map_err(|error| error.to_string())? {
                 if live.remove(&extent).as_ref() != Some(&key) {
                     return Err(format!("{extent:?} is listed as {key:?}'s, which doesn't point at it"));
                 }

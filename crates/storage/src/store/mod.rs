@@ -11,10 +11,10 @@ use crate::{
     budget::Budget,
     checkpoint::{Checkpoints, Pressure},
     cleanup::{Cleanup, Tools},
-    disk::{Changes, Disk, DiskError, Done, Job, JobId, SegmentKind, Witness},
+    disk::{Changes, Disk, DiskError, Done, Job, JobId, Output, SegmentKind, Witness},
     format::{Table, rows::CheckpointRow},
     garbage::Garbage,
-    index::Index,
+    index::{Frozen, Index},
     items::{Health, Items},
     jobs::{Chore, Jobs, Task, Written},
     log::Log,
@@ -48,6 +48,8 @@ pub struct Store {
     budget: Budget,
     index: Index,
     checkpoints: Checkpoints,
+    /// A checkpoint's changes, while a job puts them in order.
+    frozen: Option<Output<Changes>>,
     waiters: Waiters,
     space: Space,
     garbage: Garbage,
@@ -111,6 +113,10 @@ impl Store {
         match task {
             Task::Read => return Ok(Some(Finished::Read(self.finish_read(job, done)?.values))),
             Task::ReadFor(chore) => self.finish_read(job, done).map(|found| self.write_for(chore, found))?,
+            Task::Freeze => {
+                done.into_result()?;
+                self.jobs.start(Job::Commit(self.frozen.take().expect("one was started").take()), Task::Checkpoint);
+            }
             Task::Checkpoint => self.finish_checkpoint(done.into_result())?,
             Task::Resize => self.space.on_resize(job, done.into_result())?,
             Task::Work => return done.into_result().map(|()| Some(Finished::Worked)),
@@ -118,6 +124,9 @@ impl Store {
             Task::Survey => done.into_result().and_then(|()| self.space.on_survey(job))?,
             Task::Sift => done.into_result().map(|()| self.garbage.on_sift())?,
             Task::Batch(number) => {
+                if let Done::Written { took } = done {
+                    self.budget.on_write(took);
+                }
                 done.into_result().and_then(|()| self.lookahead.on_job(job, &self.index))?;
                 self.finish_batch(number)?;
             }
@@ -184,11 +193,11 @@ impl Store {
     }
 
     pub fn start_checkpoint(&mut self) {
-        let changes = self.freeze();
-        self.jobs.start(Job::Commit(changes), Task::Checkpoint);
+        let frozen = self.freeze();
+        self.frozen = Some(self.jobs.work(Task::Freeze, move || frozen.into_changes()).1);
     }
 
-    fn freeze(&mut self) -> Changes {
+    fn freeze(&mut self) -> Frozen {
         let checkpoint = Checkpoint {
             number: self.checkpoints.last().number + 1,
             epoch: self.epoch,
@@ -216,7 +225,7 @@ impl Store {
         }
         result?;
         let committed = self.index.committed(self.disk.tables());
-        if committed.len() > MANY_CHANGES {
+        if committed.rows() > MANY_CHANGES {
             self.jobs.work(Task::Drop, move || drop(committed));
         }
         self.log.on_checkpoint(self.checkpoints.last().replay_from);
@@ -262,8 +271,12 @@ impl Store {
     }
 
     fn is_making_room(&self) -> bool {
-        let makes_room =
-            |task| matches!(task, Task::Resize | Task::Survey | Task::Sift | Task::Checkpoint | Task::WriteFor(_));
+        let makes_room = |task| {
+            matches!(
+                task,
+                Task::Resize | Task::Survey | Task::Sift | Task::Freeze | Task::Checkpoint | Task::WriteFor(_)
+            )
+        };
         self.garbage.pinned_bytes() > 0 || self.jobs.any(makes_room)
     }
 
@@ -287,14 +300,13 @@ impl Store {
                 .clamp(settings.min_segment_bytes / 2, 2 * settings.max_segment_bytes),
         };
         let (dying_bytes, saved_bytes_total) = (self.garbage.dying_bytes(), log.saved_bytes_total());
-        let view = index.view();
         call(
             cleanup,
             &mut Tools {
                 now: *now,
                 unix_ms: self.unix_ms,
                 settings,
-                view,
+                index,
                 space,
                 budget,
                 jobs,

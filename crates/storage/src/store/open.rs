@@ -77,6 +77,7 @@ impl Store {
             log: Log::new(settings.clone(), groups, Journal::new(settings.journal_bytes, salt, replayed.batch)),
             cleanup: Cleanup::new(last.scrub_from.clone()),
             checkpoints: Checkpoints::new(last),
+            frozen: None,
             lookahead: Default::default(),
             loss,
             settings,
@@ -101,7 +102,7 @@ impl Store {
 
     /// Blocks, so it is only for a node that is opening.
     pub fn checkpoint_now(&mut self) -> Result<()> {
-        let changes = self.freeze();
+        let changes = self.freeze().into_changes();
         self.disk.run(Job::Commit(changes)).into_result()?;
         self.finish_checkpoint(Ok(()))
     }

@@ -2,6 +2,8 @@
 //!
 //! It has no recovery log of its own. What a crash takes from memory, the journal replays.
 
+mod extents;
+
 use crate::{
     Result,
     disk::{Changes, Pair, SegmentId, Tables},
@@ -9,6 +11,8 @@ use crate::{
     model::{Checkpoint, Extent, Record},
 };
 use bytes::{BufMut, Bytes, BytesMut};
+use extents::ExtentChanges;
+pub use extents::{Live, SegmentView};
 use itertools::{EitherOrBoth, Itertools};
 use minicbor::{Decode, Encode, encode::write::Writer};
 use oncekv_types::{Key, ShortBytes, Span};
@@ -16,6 +20,7 @@ use std::{cmp::Ordering, sync::Arc};
 
 /// What one change takes in memory, beyond its bytes.
 const CHANGE_OVERHEAD_BYTES: u64 = 120;
+const EXTENT_OVERHEAD_BYTES: u64 = 64;
 /// Values are cut from buffers of this size, so that a change allocates nothing of its own.
 const BUFFER_BYTES: usize = 16 << 10;
 
@@ -70,16 +75,6 @@ impl View {
     /// A new store has the default.
     pub(crate) fn checkpoint(&self) -> Result<Checkpoint> {
         Ok(self.get(Table::Checkpoint, &[], rows::checkpoint)?.unwrap_or_default())
-    }
-
-    /// A segment's live extents in order, and whose they are.
-    pub(crate) fn live_extents(&self, segment: SegmentId) -> impl Iterator<Item = Result<(Extent, Key)>> + '_ {
-        let (start, end) = (format::extent_key(segment, 0), format::extent_key(segment, u32::MAX));
-        self.range(Table::Extents, &start, Some(&end)).map(move |row| {
-            let (at, row) = row?;
-            let rows::ExtentRow { len_bytes, key } = format::decode(&row)?;
-            Ok((Extent { segment, offset_bytes: format::number(&at) as u32, len_bytes }, Key::from_raw(key)))
-        })
     }
 
     pub(crate) fn get<T>(&self, table: Table, key: &[u8], decode: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
@@ -159,8 +154,30 @@ pub struct Footprint {
     pub changes: u64,
 }
 
+/// The changes that a checkpoint commits.
+pub struct Frozen {
+    rows: Changes,
+    extents: Vec<Arc<ExtentChanges>>,
+}
+
+impl Frozen {
+    /// It takes a while.
+    pub fn into_changes(mut self) -> Changes {
+        self.extents.iter().for_each(|extents| extents.add_to(&mut self.rows));
+        self.rows
+    }
+
+    /// Of all but the extents.
+    pub fn rows(&self) -> usize {
+        self.rows.len()
+    }
+}
+
 pub struct Index {
     view: View,
+    fresh_extents: ExtentChanges,
+    /// There are several after a commit has failed.
+    frozen_extents: Vec<Arc<ExtentChanges>>,
     buffer: BytesMut,
     fresh_bytes: u64,
     frozen_bytes: u64,
@@ -171,7 +188,16 @@ pub struct Index {
 impl Index {
     pub fn new(tables: Arc<dyn Tables>) -> Self {
         let view = View { fresh: Changes::new(), frozen: Changes::new(), tables };
-        Self { view, buffer: BytesMut::new(), fresh_bytes: 0, frozen_bytes: 0, freezes: 0, changes: 0 }
+        Self {
+            view,
+            fresh_extents: ExtentChanges::default(),
+            frozen_extents: Vec::new(),
+            buffer: BytesMut::new(),
+            fresh_bytes: 0,
+            frozen_bytes: 0,
+            freezes: 0,
+            changes: 0,
+        }
     }
 
     pub fn view(&self) -> &View {
@@ -219,10 +245,19 @@ impl Index {
         self.change(key, None);
     }
 
-    /// Removes a key that is present, in a table whose keys are inserted only while no checkpoint has them. One that
-    /// comes and goes between two checkpoints leaves no tombstone.
-    pub fn withdraw(&mut self, table: Table, key: &[u8]) {
-        self.flip(table, key, false);
+    pub fn list_extent(&mut self, extent: Extent, key: &Key) {
+        self.fresh_bytes += EXTENT_OVERHEAD_BYTES + key.raw().len() as u64;
+        self.fresh_extents.list(extent, key);
+    }
+
+    pub fn unlist_extent(&mut self, extent: Extent) {
+        self.fresh_bytes += EXTENT_OVERHEAD_BYTES;
+        self.fresh_extents.unlist(extent);
+    }
+
+    /// A [`View`] doesn't have these.
+    pub fn segment(&self, id: SegmentId) -> SegmentView {
+        SegmentView::new(id, self.view.tables.clone(), &self.frozen_extents, &self.fresh_extents)
     }
 
     /// Adds a key that is absent, or removes one that is present, in a table without values.
@@ -240,7 +275,7 @@ impl Index {
     }
 
     /// Everything that the tables lack, for a commit. It includes the changes of a commit that failed.
-    pub fn freeze(&mut self) -> Changes {
+    pub fn freeze(&mut self) -> Frozen {
         let fresh = std::mem::take(&mut self.view.fresh);
         match self.view.frozen.is_empty() {
             true => self.view.frozen = fresh,
@@ -248,14 +283,15 @@ impl Index {
         }
         self.frozen_bytes += std::mem::take(&mut self.fresh_bytes);
         self.freezes += 1;
-        self.view.frozen.clone()
+        self.frozen_extents.push(Arc::new(std::mem::take(&mut self.fresh_extents)));
+        Frozen { rows: self.view.frozen.clone(), extents: self.frozen_extents.clone() }
     }
 
     /// Returns the changes that were committed, as dropping many takes a while.
-    pub fn committed(&mut self, tables: Arc<dyn Tables>) -> Changes {
+    pub fn committed(&mut self, tables: Arc<dyn Tables>) -> Frozen {
         self.frozen_bytes = 0;
         self.refresh(tables);
-        std::mem::take(&mut self.view.frozen)
+        Frozen { rows: std::mem::take(&mut self.view.frozen), extents: std::mem::take(&mut self.frozen_extents) }
     }
 
     /// Lets go of files that merges have replaced.
@@ -274,12 +310,26 @@ mod tests {
         let mut after = |flips: &[bool]| {
             flips.iter().for_each(|&present| index.flip(Table::Damaged, b"key", present));
             let present = index.view().get(Table::Damaged, b"key", |_| Ok(())).unwrap().is_some();
-            (present, index.freeze().len())
+            (present, index.freeze().rows())
         };
         assert_eq!(after(&[true, false]), (false, 0));
         assert_eq!(after(&[true]), (true, 1));
         assert_eq!(after(&[false, true]), (true, 1));
         assert_eq!(after(&[false]), (false, 1));
+    }
+
+    #[test]
+    fn a_segment_shows_its_extents_through_failed_commits_and_a_short_life_leaves_no_row() {
+        let id = SegmentId { number: 1, kind: crate::disk::SegmentKind::Log };
+        let (mut index, [a, b, c]) = (Index::new(Arc::new(Empty)), [0, 1, 2].map(|at| Extent::between(id, at, at + 1)));
+        let live = |index: &Index| index.segment(id).live_extents().unwrap().into_iter().map(|it| it.0).collect_vec();
+        [b, a].into_iter().for_each(|extent| index.list_extent(extent, &Key::END));
+        index.freeze();
+        index.list_extent(c, &Key::END);
+        assert_eq!(live(&index), [a, b, c]);
+        [a, c].into_iter().for_each(|extent| index.unlist_extent(extent));
+        let changes = index.freeze().into_changes();
+        assert_eq!((live(&index), changes.values().map(Option::is_some).collect_vec()), (vec![b], vec![false, true]));
     }
 
     #[test]
