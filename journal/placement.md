@@ -57,7 +57,8 @@ election on saturated disks, and then joined the back of a queue. A write now ke
 
 A change of 1/16 in a range's load sent its whole route again, and any new figure took the range out of every sum and put it back.
 Now loads travel with tallies, figures change the sums in place, cold ranges get no extra look, and ranges are found by hash.
-The 1.6 cores that we first gave were wall time on a busy machine: the same code took 0.96 on a quieter one. The model now counts CPU time.
+The 1.6 cores that we first gave were wall time on a busy machine: the same code took 0.96 on a quieter one. The model now counts CPU time,
+and gives 0.35.
 
 ## What failed
 

@@ -5,7 +5,7 @@ use oncekv_replication::{Command, Proposal};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
 use oncekv_types::{Descriptor, Epoch, Key, Order, RangeId, Request, Space};
-use oncekv_wire::{Body, GroupMessage, Message, Op};
+use oncekv_wire::{Body, FollowerState, GroupMessage, Message, Op};
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 const LOW: &str = "000/0";
@@ -169,10 +169,16 @@ fn an_entry_that_only_a_learner_has_keeps_nobody_from_standing_after_a_reboot() 
         prepare(cluster);
         let voters @ [leader, one, other] = members(cluster, LOW);
         let learner = cluster.nodes().find(|node| !voters.contains(node)).unwrap();
-        // While a voter that stays seems to lag, the move gets no further.
-        let range = range_of(cluster, LOW).id;
-        cluster.script.censor =
-            Some(Box::new(move |from, to, message| (from, to) == (other, leader) && concerns(message, range)));
+        // While a voter that stays seems to lack a value, the move gets no further.
+        let Descriptor { id, members: before, .. } = range_of(cluster, LOW);
+        let lacking = before.iter().find(|member| member.node == cluster.id(other)).unwrap().replica;
+        cluster.script.alter = Some(Box::new(move |_, message| {
+            if let Message::Group(GroupMessage { range, from, body: Body::HeartbeatReply { state, .. }, .. }) = message
+                && (*range, *from) == (id, lacking)
+            {
+                *state = FollowerState::Repairing;
+            }
+        }));
         version(cluster.put(leader, LOW, 3000));
         cluster.sleep(secs(1));
         let addition = movement(cluster, Some((learner, Epoch::default())), Some(one));
@@ -181,6 +187,7 @@ fn an_entry_that_only_a_learner_has_keeps_nobody_from_standing_after_a_reboot() 
         version(cluster.put(leader, LOW, 3000));
         cluster.sleep(secs(1));
 
+        assert!(!range_of(cluster, LOW).member(cluster.id(learner)).unwrap().role.votes());
         let saved = cluster.metrics(learner).disk.saved_bytes_total;
         [one, other].into_iter().for_each(|to| cluster.set_cut(leader, to, Some(Cut::Drop)));
         cluster.machines[leader].stalled_until = cluster.now + secs(10);
@@ -189,6 +196,7 @@ fn an_entry_that_only_a_learner_has_keeps_nobody_from_standing_after_a_reboot() 
         cluster.sleep(ms(100));
         assert!(cluster.metrics(learner).disk.saved_bytes_total > saved);
         cluster.nodes().for_each(|node| cluster.cut_power(node));
+        cluster.script.alter = None;
         cluster.end_faults();
         time_to_write(cluster, one, LOW);
     });
