@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-/// Once an answer has begun it can't become a 429, so later pages wait out an overload for this long.
+/// Once an answer has begun it can't become a 429 or a 503, so later pages wait out their causes for this long.
 const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
 /// Well within the minute for which the store keeps an unused scan.
 const TOUCH_EVERY: Duration = Duration::from_secs(15);
@@ -83,7 +83,7 @@ impl Source {
         let deadline = Instant::now() + MIDWAY_PATIENCE;
         loop {
             match self.fetch(|page| Request::NextPage { cursor: cursor.clone(), page }, wanted).await {
-                Err(Error::Overloaded) if Instant::now() < deadline => {
+                Err(Error::Overloaded | Error::Unavailable) if Instant::now() < deadline => {
                     tokio::time::sleep(Duration::from_millis(50)).await;
                 }
                 fetched => return fetched.map(|(fetched, _)| fetched),
@@ -131,6 +131,19 @@ pub struct Pages {
 }
 
 impl Gate {
+    /// The scan's first entries, without values. It costs less than [`Gate::scan`], since it can't be continued.
+    pub async fn list(&self, service: &dyn Service, scan: Scan, entries: u32) -> Result<Batch, Error> {
+        let read = |_| async {
+            match service.call(Request::List { scan: scan.clone(), entries }).await? {
+                Response::Page(page) => Ok(page),
+                other => panic!("a listing was answered with {other:?}"),
+            }
+        };
+        let (page, lease) =
+            self.fetch(&Caller::default(), self.guess(KEYS_SHARE), read, |page| need(page, false)).await?;
+        Ok(Batch { entries: page.entries, lease })
+    }
+
     /// Fetches the first page, so that an answer begins only if the scan has. It gives at most `limit` entries.
     pub async fn scan(
         self: &Arc<Self>,

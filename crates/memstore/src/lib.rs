@@ -135,7 +135,7 @@ impl State {
         self.calls += 1;
         let key = match &request {
             Request::Write(Write { key, .. }) | Request::Get { key, .. } | Request::GetWithin { key, .. } => key,
-            Request::Scan { scan, .. } => &scan.span.start,
+            Request::Scan { scan, .. } | Request::List { scan, .. } => &scan.span.start,
             Request::NextPage { cursor, .. } | Request::CloseScan(cursor) => &cursor.next,
             _ => return Err(Error::Unavailable),
         };
@@ -150,6 +150,13 @@ impl State {
                 let cursor = Cursor { node: NodeId(1), scan: self.unique(), next: Key::default() };
                 self.scans.insert(cursor.scan, self.snapshot(&scan));
                 self.page(cursor, page)
+            }
+            Request::List { scan, entries } => {
+                let first = self.snapshot(&scan).into_iter().take(entries as usize);
+                Ok(Response::Page(Page {
+                    entries: first.map(|(_, entry)| without_value(entry)).collect(),
+                    cursor: None,
+                }))
             }
             Request::NextPage { cursor, page } => self.page(cursor, page),
             Request::CloseScan(cursor) => {
@@ -221,15 +228,20 @@ impl State {
         let snapshot = self.scans.get(&cursor.scan).ok_or(Error::ScanGone)?;
         let mut rest = snapshot.iter().filter(|(key, _)| *key >= cursor.next).cloned();
         let mut entries: Vec<_> = rest.by_ref().take(size.entries.min(PAGE_ENTRIES) as usize).map(|e| e.1).collect();
-        for entry in entries.iter_mut().filter(|_| !size.values) {
-            if let ScanEntry::Item { value, .. } = entry {
-                *value = None;
-            }
+        if !size.values {
+            entries = entries.into_iter().map(without_value).collect();
         }
         let next = rest.next().map(|(next, _)| Cursor { next, ..cursor });
         if next.is_none() {
             self.scans.remove(&cursor.scan);
         }
         Ok(Response::Page(Page { entries, cursor: next }))
+    }
+}
+
+fn without_value(entry: ScanEntry) -> ScanEntry {
+    match entry {
+        ScanEntry::Item { key, item, .. } => ScanEntry::Item { key, item, value: None },
+        folder => folder,
     }
 }

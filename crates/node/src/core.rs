@@ -5,7 +5,7 @@ use crate::{
     cx::Cx,
     env::{Env, PeerNews},
     recovery,
-    replicas::{Notice, Replicas, open, receive, settle, tick::Ticker},
+    replicas::{Notice, Replicas, holds, open, receive, settle, tick::Ticker},
     requests::{Requests, Services},
     stop::Stop,
     task::{Shared, Task},
@@ -175,6 +175,8 @@ impl Core {
     pub fn work(&self, now: Now) -> Result<()> {
         let (own_id, calls) = self.cx.with(|replicas, env| {
             env.now = now;
+            env.waiters.on_time(now.moment);
+            holds::lapse(replicas, env)?;
             self.move_entries(replicas, env)?;
             Result::Ok((env.id, env.take_calls_to_self()))
         })?;

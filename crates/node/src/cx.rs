@@ -72,6 +72,11 @@ impl Cx {
         }
     }
 
+    /// Where a tick is too coarse.
+    pub async fn sleep_exactly(&self, duration: Duration) {
+        self.env(|env| env.waiters.timer(env.now.moment + duration)).await.ok();
+    }
+
     /// Fails with [`Fail::Lost`] at the deadline, or as soon as the node is seen to be down.
     pub async fn call(&self, node: NodeId, op: Op, deadline: Moment) -> Served<Reply> {
         let reply = self.env(|env| {

@@ -60,9 +60,11 @@ impl Node {
         }
     }
 
-    /// When to flush again if no event has come by then. It is never more than a few milliseconds away.
+    /// When to flush again if no event has come by then.
     pub fn wake_at(&self) -> Option<oncekv_types::Moment> {
-        self.core.cx().env(|env| env.store.wake_at())
+        self.core.cx().with(|replicas, env| {
+            [env.store.wake_at(), env.waiters.next_timer(), replicas.holds.next_lapse()].into_iter().flatten().min()
+        })
     }
 
     /// While false, the log lane should not be read, so that leaders feel this node's disk.

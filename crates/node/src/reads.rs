@@ -14,12 +14,17 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use oncekv_replication::{Surroundings, confirmed_commit};
 use oncekv_storage::Located;
 use oncekv_types::{Error, Item, Key, RangeId, Response, Span, Value};
-use oncekv_wire::{Op, Refusal, Reply};
+use oncekv_wire::{Op, ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
-pub fn read_state(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusal> {
+pub fn read_state(replicas: &Replicas, range: RangeId) -> Option<ReadState> {
     let replica = replicas.get(range).filter(|_| !replicas.is_rejoining());
-    replica.and_then(|replica| replica.group().read_state()).map(Reply::ReadState).ok_or(Refusal::Elsewhere(None))
+    replica.and_then(|replica| replica.group().read_state())
+}
+
+/// The same, as the answer to a peer.
+pub fn answer_state(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusal> {
+    read_state(replicas, range).map(Reply::ReadState).ok_or(Refusal::Elsewhere(None))
 }
 
 /// Returns the first range's part of the span. Until the caller's next `await`, the index holds every write to

@@ -10,7 +10,7 @@ use oncekv_replication::Surroundings;
 use oncekv_types::{Error, Key, Moment, NodeId, RangeId, Response, Route};
 use oncekv_wire::{Op, Refusal, Reply};
 use rand::seq::IteratorRandom;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Who {
@@ -98,6 +98,23 @@ impl Router {
                 other => return Ok((lead.node, other?)),
             }
         }
+    }
+
+    /// Calls the node that keeps a scan open. A broken link or a short silence doesn't end the scan, so it tries
+    /// again for as long as `patience`. The scan is gone only if the node is down by then.
+    pub async fn call_keeper(&self, node: NodeId, op: Op, patience: Duration) -> Served<Reply> {
+        let began = self.cx.now();
+        while self.cx.env(|env| env.peers.knows(node)) {
+            match self.cx.call(node, op.clone(), began + ANSWER_WITHIN).await {
+                Err(Fail::Lost | Fail::Refused(Refusal::Elsewhere(_))) => {}
+                other => return other,
+            }
+            if self.cx.now() - began >= patience {
+                break;
+            }
+            self.cx.news().await;
+        }
+        Err(if self.cx.env(|env| env.peers.is_up(node)) { Error::Unavailable } else { Error::ScanGone }.into())
     }
 
     /// Asks the node for its route. Requests for one range share one inquiry a tick.

@@ -2,7 +2,7 @@
 
 use crate::{catalog::Catalog, error::failed, write::put};
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use oncekv_gate::{Caller, Gate, Start};
+use oncekv_gate::Gate;
 use oncekv_types::{
     Change, Condition, Folders, Item, Key, Outcome, PageSize, Request, Response, Scan, ScanEntry, Service, Span, Value,
     Write,
@@ -89,12 +89,8 @@ impl Store {
     pub async fn list(&self, span: Span, folders: Option<Folders>, limit: usize) -> S3Result<Listing> {
         let mut entries = Vec::new();
         if !span.is_empty() && limit > 0 {
-            let (start, caller) = (Start::New(Scan { span, folders }), Caller::default());
-            let scan = self.gate.scan(&self.service, &caller, start, false, Some(limit as u64 + 1));
-            let mut pages = scan.await.map_err(failed)?;
-            while let Some(mut batch) = pages.next().await.map_err(failed)? {
-                entries.append(&mut batch.entries);
-            }
+            let listed = self.gate.list(&*self.service, Scan { span, folders }, limit as u32 + 1).await;
+            entries = listed.map_err(failed)?.entries;
         }
         let more = entries.len() > limit;
         entries.truncate(limit);

@@ -113,7 +113,12 @@ impl Cluster {
         let request = if self.dice.chance(load.write_percent) {
             Request::Write(self.draw_write(&key, &load))
         } else if self.dice.chance(load.scan_percent) {
-            Request::Scan { scan: self.draw_scan(number), page: self.draw_page() }
+            let (scan, page) = (self.draw_scan(number), self.draw_page());
+            if self.dice.chance(25) {
+                Request::List { scan, entries: page.entries }
+            } else {
+                Request::Scan { scan, page }
+            }
         } else {
             Request::Get { key, value: self.dice.chance(80) }
         };

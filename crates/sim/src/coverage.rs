@@ -75,6 +75,7 @@ impl Coverage {
             },
             (_, Ok(Response::Found { .. } | Response::Absent)) => "answer: get",
             (Request::Scan { .. }, Ok(_)) => "answer: first page",
+            (Request::List { .. }, Ok(_)) => "answer: listing",
             (Request::NextPage { .. }, Ok(_)) => "answer: later page",
             (_, Ok(_)) => return,
             (_, Err(Error::Overloaded)) => "answer: overloaded",

@@ -85,6 +85,10 @@ impl Record {
                 let at = push(Action::Scan(empty_scan(scan)));
                 self.extend(at, page, size.values);
             }
+            (Request::List { scan, entries }, Ok(Response::Page(page))) => {
+                let at = push(Action::Scan(empty_scan(scan)));
+                self.extend(at, page, false).complete = page.entries.len() < *entries as usize;
+            }
             (Request::NextPage { cursor, page: size }, Ok(Response::Page(page))) => {
                 // Only the first answer for each cursor continues the record.
                 if let Some(&(at, _)) = self.scans.get(&cursor.scan).filter(|(_, next)| *next == cursor.next) {
@@ -92,14 +96,17 @@ impl Record {
                     self.extend(at, page, size.values);
                 }
             }
-            (Request::Get { .. } | Request::Scan { .. } | Request::NextPage { .. }, Ok(other)) => {
+            (
+                Request::Get { .. } | Request::Scan { .. } | Request::List { .. } | Request::NextPage { .. },
+                Ok(other),
+            ) => {
                 panic!("wrong answer: {:?} got {other:?}", call.request)
             }
             _ => {}
         }
     }
 
-    fn extend(&mut self, at: usize, page: &Page, values: bool) {
+    fn extend(&mut self, at: usize, page: &Page, values: bool) -> &mut history::Scan {
         let Action::Scan(scan) = &mut self.operations[at].action else { unreachable!("only scans have pages") };
         scan.entries.extend(page.entries.iter().map(|entry| match entry {
             ScanEntry::Item { key, item, value } => {
@@ -109,5 +116,6 @@ impl Record {
         }));
         scan.complete = page.cursor.is_none();
         self.scans.extend(page.cursor.iter().map(|cursor| (cursor.scan, (at, cursor.next.clone()))));
+        scan
     }
 }

@@ -143,6 +143,14 @@ pub enum Request {
     /// `Done`.
     #[n(4)]
     CloseScan(#[n(0)] Cursor),
+    /// `Page`, with no values and no cursor: the scan's first entries, as many as asked for unless the span has fewer.
+    #[n(40)]
+    List {
+        #[n(0)]
+        scan: Scan,
+        #[n(1)]
+        entries: u32,
+    },
     /// `Status`, from a fresh round of reports. Without placement, it is what this node knows.
     #[n(5)]
     Status,

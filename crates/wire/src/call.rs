@@ -44,18 +44,16 @@ pub enum Op {
     /// `Values`, each `None` unless it is the key's current version at the callee, and intact.
     #[n(4)]
     Fetch(#[n(0)] Vec<(Key, Version)>),
-    /// `Part`. Takes a snapshot of as much of the span as its first range holds. With `hold`, the callee leads
-    /// that range, and briefly holds back writes to the span.
+    /// `Part`. Takes a snapshot of all that the callee leads within the span, and puts off those ranges' commits.
     #[n(5)]
     OpenPart {
         #[n(0)]
-        part: Unique,
-        #[n(1)]
         span: Span,
-        #[n(2)]
-        hold: bool,
+        /// When the hold lapses, if nothing has ended it.
+        #[n(1)]
+        hold_us: u64,
     },
-    /// `Client(Done)` if no write to the part has committed since its snapshot. Ends the hold.
+    /// `Confirmed`, if none of the part's ranges has committed anything since its snapshot. Ends the hold.
     #[n(6)]
     ConfirmPart(#[n(0)] Unique),
     /// `PartPage`.
@@ -64,7 +62,7 @@ pub enum Op {
         #[n(0)]
         part: Unique,
         #[n(1)]
-        from: Key,
+        span: Span,
         #[n(2)]
         folders: Option<Folders>,
         #[n(3)]
@@ -72,10 +70,16 @@ pub enum Op {
     },
     /// `Client(Done)`.
     #[n(8)]
-    KeepParts(#[n(0)] Vec<Unique>),
+    KeepPart(#[n(0)] Unique),
     /// `Client(Done)`.
     #[n(9)]
-    CloseParts(#[n(0)] Vec<Unique>),
+    ClosePart(#[n(0)] Unique),
+    /// `Spans`: what `OpenPart` would cover now.
+    #[n(40)]
+    Leads(#[n(0)] Span),
+    /// `ReadStates`, for those of the ranges that the callee can speak for.
+    #[n(41)]
+    ReadStates(#[n(0)] Vec<RangeId>),
     /// `Source`. The leader takes a snapshot, at `least_index` or later, for a replica to compare itself with.
     #[n(10)]
     OpenSource {
@@ -146,8 +150,17 @@ pub enum Reply {
     #[n(2)]
     Values(#[n(0)] Vec<Option<Value>>),
     #[n(3)]
-    Part(#[n(0)] Span),
-    /// `next` is `None` at the part's end.
+    Part(#[n(0)] Unique, #[n(1)] Vec<Span>),
+    #[n(40)]
+    Spans(#[n(0)] Vec<Span>),
+    #[n(41)]
+    ReadStates(#[n(0)] Vec<(RangeId, ReadState)>),
+    #[n(42)]
+    Confirmed {
+        #[n(0)]
+        writes_waited: bool,
+    },
+    /// `next` is `None` at the span's end.
     #[n(4)]
     PartPage {
         #[n(0)]

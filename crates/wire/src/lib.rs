@@ -97,7 +97,13 @@ impl Message {
         match self {
             Self::Group(message) if message.body.is_ordered() => Lane::Log,
             Self::Ping { .. } | Self::Pong { .. } | Self::Group(_) | Self::Route(_) => Lane::Control,
-            Self::Call { op: Op::ReadState(_) | Op::Locate(_) | Op::ConfirmPart(_), .. } => Lane::Control,
+            Self::Call { op: Op::ReadState(_) | Op::ReadStates(_) | Op::Locate(_), .. } => Lane::Control,
+            // Writes wait while a scan's cut is made.
+            Self::Call { op: Op::Leads(_) | Op::OpenPart { .. } | Op::ConfirmPart(_) | Op::ClosePart(_), .. }
+            | Self::Return {
+                result: Ok(Reply::Spans(_) | Reply::Part(..) | Reply::Confirmed { .. } | Reply::ReadStates(_)),
+                ..
+            } => Lane::Control,
             Self::Return {
                 result: Ok(Reply::ReadState(_) | Reply::Client(Response::Written(_) | Response::Done)),
                 ..

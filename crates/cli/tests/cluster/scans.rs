@@ -1,7 +1,9 @@
 //! Scans through the HTTP API.
 
 use crate::{harness::Cluster, http::kv};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
+use std::{thread, time::Duration};
 
 fn names(lines: &[Value]) -> Vec<&str> {
     lines.iter().filter_map(|line| line["key"].as_str().or(line["prefix"].as_str())).collect()
@@ -86,4 +88,41 @@ fn a_cursor_skips_ahead_at_its_own_point_in_time_and_a_given_time_is_kept() {
     let page = node.get(&format!("/v1/scan?values=true&limit=1&start=c&cursor={}", end["cursor"].as_str().unwrap()));
     let lines: Vec<_> = page.text().lines().collect();
     assert!(lines[0].contains("\"key\":\"c\"") && lines[0].contains(time) && lines[1] == "old", "{lines:?}");
+}
+
+#[test]
+fn forgotten_cursors_cost_no_put_its_space() {
+    let cluster = Cluster::start("--set capacity=128MiB");
+    let value = |seed: u64| {
+        let mut bytes = vec![0; 250_000];
+        StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+        bytes
+    };
+    thread::scope(|scope| {
+        let write = |writer: u64| {
+            let node = cluster.node(writer as u16 % 3 + 1);
+            scope.spawn(move || {
+                (0..64).for_each(|round| _ = node.put(&format!("{writer}/{}", round % 8), value(writer << 8 | round)));
+            })
+        };
+        let writers: Vec<_> = (0..16).map(write).collect();
+        while !writers.iter().all(|writer| writer.is_finished()) {
+            assert_eq!(cluster.node(1).get("/v1/scan?limit=1").status, 200);
+            thread::sleep(Duration::from_millis(300));
+        }
+    });
+}
+
+#[test]
+fn no_first_page_is_refused_for_the_cursors_that_are_open() {
+    let cluster = Cluster::start("--nodes 1");
+    for key in ["a", "b"] {
+        cluster.node(1).put(key, "");
+    }
+    thread::scope(|scope| {
+        for node in [(); 4].map(|()| cluster.node(1)) {
+            scope.spawn(move || (0..2500).for_each(|_| assert_eq!(node.get("/v1/scan?limit=1").status, 200)));
+        }
+    });
+    assert!(cluster.node(1).get("/metrics").text().contains("open_scans 10000"));
 }

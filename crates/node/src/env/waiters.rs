@@ -17,6 +17,7 @@ struct Call {
 pub struct Waiters {
     calls: BTreeMap<Unique, Call>,
     ticks: Vec<Sender<()>>,
+    timers: BTreeMap<Moment, Vec<Sender<()>>>,
     news: Vec<Sender<()>>,
     jobs: BTreeMap<JobId, Sender<Vec<Option<Value>>>>,
     computing: BTreeMap<WorkId, Sender<()>>,
@@ -39,6 +40,20 @@ impl Waiters {
         self.calls.retain(|_, call| now < call.deadline);
         self.ticks.clear();
         self.news.clear();
+    }
+
+    pub fn timer(&mut self, at: Moment) -> Receiver<()> {
+        channel(|sender| self.timers.entry(at).or_default().push(sender))
+    }
+
+    pub fn next_timer(&self) -> Option<Moment> {
+        self.timers.keys().next().copied()
+    }
+
+    pub fn on_time(&mut self, now: Moment) {
+        while let Some(due) = self.timers.first_entry().filter(|timer| *timer.key() <= now) {
+            due.remove();
+        }
     }
 
     pub fn news(&mut self) -> Receiver<()> {

@@ -124,7 +124,6 @@ fn apply_write(
             Outcome::Deleted
         }
     };
-    replicas.guards.on_write(&key);
     if let Some(receipt_key) = receipt_key {
         records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false });
     }

@@ -7,7 +7,7 @@ mod absent;
 mod apply;
 mod count;
 pub mod force;
-mod guards;
+pub mod holds;
 pub mod membership;
 mod merge;
 mod meter;

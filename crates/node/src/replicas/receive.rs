@@ -17,6 +17,10 @@ use std::collections::VecDeque;
 /// The disk must have room for the message's values.
 pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message: GroupMessage) -> Result<()> {
     let range = message.range;
+    if let Some(queue) = replicas.holds.queue_of(range).filter(|_| !message.body.is_ordered()) {
+        queue.push((from, message));
+        return Ok(());
+    }
     take_descriptor(replicas, env, from, &message)?;
     if replicas.is_rejoining() && !matches!(message.body, Body::Inquire { .. } | Body::InquireReply { .. }) {
         return Ok(());
@@ -82,6 +86,9 @@ fn take_descriptor(replicas: &mut Replicas, env: &mut Env, from: NodeId, message
 }
 
 pub fn on_peer_news(replicas: &mut Replicas, node: NodeId, news: PeerNews) {
+    if news != PeerNews::Up {
+        replicas.holds.on_lost(node);
+    }
     match news {
         PeerNews::Lost { was_up: true } => replicas.iter_mut().for_each(|replica| replica.group.on_down(node)),
         PeerNews::Restarted => replicas.iter_mut().for_each(|replica| replica.group.on_restart(node)),

@@ -54,7 +54,9 @@ pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
         return Ok(());
     }
     persist(replicas, env, range, VecDeque::new());
-    replicas.at(range).group.on_synced(env.store.synced());
+    if !replicas.holds.includes(range) {
+        replicas.at(range).group.on_synced(env.store.synced());
+    }
     apply::apply_committed(replicas, env, range)?;
     persist(replicas, env, range, VecDeque::new());
     let replica = replicas.at(range);

@@ -5,7 +5,7 @@
 use super::{
     absent::Absent,
     count::Count,
-    guards::Guards,
+    holds::Holds,
     replica::{Phase, Replica},
     watchers::Fate,
 };
@@ -55,7 +55,7 @@ pub enum Notice {
 
 #[derive(Default)]
 pub struct Replicas {
-    pub guards: Guards,
+    pub holds: Holds,
     pub(super) absent: Absent,
     by_range: BTreeMap<RangeId, Replica>,
     /// Those that own keys, by their first.
@@ -238,7 +238,7 @@ impl Replicas {
     pub fn begin_copy(&mut self, env: &mut Env, shape: Unique, snapshot: &RangeState) -> Served<Unique> {
         let (new, range) = (&snapshot.range, snapshot.range.id);
         let replica = self.in_shape(range, shape)?;
-        let (group, old_span) = (&replica.group, replica.range().span.clone());
+        let group = &replica.group;
         let behind = replica.phase() == Phase::Empty || replica.range().generation <= new.generation;
         let applying = replica.is_live() && group.applied().index < group.committed();
         if !behind || applying || replica.holds_last_state() || snapshot.applied.index < group.committed() {
@@ -254,8 +254,6 @@ impl Replicas {
         }
         self.await_copy(env, range);
         self.at(range).group.set_range(new.clone());
-        self.guards.on_change(&old_span);
-        self.guards.on_change(&new.span);
         self.owners.insert(new.span.start.clone(), range);
         self.notices.push(Notice::Disowned);
         self.dirty.insert(range);
@@ -307,7 +305,6 @@ impl Replicas {
         tracing::debug!(%range, "dropped a replica");
         if replica.phase() != Phase::Empty {
             self.owners.remove(&replica.range().span.start);
-            self.guards.on_change(&replica.range().span);
             self.notices.push(Notice::Disowned);
         }
         env.store.drop_group(range);

@@ -52,7 +52,6 @@ impl Ticker {
             led.extend(replica.group.is_leader().then_some(range));
             retained_bytes += replica.group.retained_bytes();
         }
-        replicas.guards.expire(now);
         busy.into_iter().for_each(|range| replicas.touch(range));
         partners.into_iter().for_each(|node| env.peers.watch(node));
         led.into_iter().for_each(|range| steer::steer(replicas, env, range));

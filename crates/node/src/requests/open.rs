@@ -55,7 +55,7 @@ impl Requests {
         let cx = &self.services.cx;
         match op {
             // It needs no task, and reads wait for it.
-            Op::ReadState(range) => cx.with(|replicas, env| env.answer(from, id, reads::read_state(replicas, range))),
+            Op::ReadState(range) => cx.with(|replicas, env| env.answer(from, id, reads::answer_state(replicas, range))),
             Op::Write { callee, .. } if !self.is_first_arrival(from, id, callee) => {}
             op => {
                 self.state.with(|state| state.calls += 1);

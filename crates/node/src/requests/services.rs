@@ -8,7 +8,7 @@ use crate::{
     recovery::{self, CatchUp, Repair, Snapshots},
     replicas::steer,
     routing::{Router, Who, response},
-    scans::{Parts, Scans},
+    scans::{self, Parts, Scans},
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
     writes::{Attempt, Forwarder, Leader},
@@ -16,7 +16,7 @@ use crate::{
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use oncekv_types::{Error, Formats, Key, NodeId, Request, Response, Span};
 use oncekv_wire::{Op, Reply};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 const DONE: Reply = Reply::Client(Response::Done);
 
@@ -51,7 +51,7 @@ impl Services {
         Self {
             feeds: Shared::default(),
             snapshots: Snapshots::new(cx.clone()),
-            scans: Scans::new(cx.clone(), router.clone()),
+            scans: Scans::new(cx.clone(), router.clone(), parts.clone()),
             checks: Arc::new(Checks::new(cx.clone())),
             reports: Arc::new(Reports::new(cx.clone(), router.clone(), metrics.clone())),
             coordination: Arc::new(Coordination::new(cx.clone(), router.clone(), forwarder.clone())),
@@ -81,17 +81,20 @@ impl Services {
             Request::Write(_) => unreachable!("a write finds its own way"),
             Request::Status => return self.coordination.status().await,
             Request::Get { ref key, .. } | Request::GetWithin { ref key, .. } => (key.clone(), Who::Reader),
-            Request::Scan { ref scan, .. } if scan.span.is_empty() => return Ok(Response::Page(Default::default())),
-            Request::Scan { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
+            Request::Scan { ref scan, .. } | Request::List { ref scan, .. } if scan.span.is_empty() => {
+                return Ok(Response::Page(Default::default()));
+            }
+            Request::Scan { ref scan, .. } => self.cx.env(|env| scans::coordinator(env, &scan.span)),
+            Request::List { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
             Request::StartCheck(ref span) => (span.start.clone(), Who::Leader),
             Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {
-                return self.at_node(cursor.node, request, Error::ScanGone).await;
+                return response(self.router.call_keeper(cursor.node, Op::Client(request), FIND_WITHIN).await?);
             }
             Request::PollCheck { node, .. }
             | Request::Table { node, .. }
             | Request::Replicas { node }
             | Request::ForceRange { node, .. } => {
-                return self.at_node(node, request, Error::Unavailable).await;
+                return self.at_node(node, request).await;
             }
             Request::Routes(_) | Request::ShareTable(_) | Request::Metrics | Request::RequireFormat(_) => {
                 return Box::pin(self.serve_client(request)).await;
@@ -100,12 +103,12 @@ impl Services {
         response(self.router.call(&key, who, self.cx.now() + FIND_WITHIN, Op::Client(request)).await?.1)
     }
 
-    async fn at_node(&self, node: NodeId, request: Request, if_lost: Error) -> Served<Response> {
+    async fn at_node(&self, node: NodeId, request: Request) -> Served<Response> {
         if !self.cx.env(|env| env.peers.knows(node)) {
-            return Err(if_lost.into());
+            return Err(Error::Unavailable.into());
         }
         match self.cx.call(node, Op::Client(request), self.cx.now() + ANSWER_WITHIN).await {
-            Err(Fail::Lost) => Err(if_lost.into()),
+            Err(Fail::Lost) => Err(Error::Unavailable.into()),
             other => response(other?),
         }
     }
@@ -124,23 +127,21 @@ impl Services {
             Op::LaterRoutes(ranges) => Ok(self.cx.env(|env| recovery::later_routes(env, &ranges))),
             Op::Locate(key) => Err(self.cx.elsewhere(&key)),
             Op::ReadState(range) => {
-                self.cx.with(|replicas, _| reads::read_state(replicas, range)).map_err(Fail::Refused)
+                self.cx.with(|replicas, _| reads::answer_state(replicas, range)).map_err(Fail::Refused)
             }
             Op::Fetch(wanted) => {
                 wanted.first().into_iter().for_each(|(key, _)| self.snapshots.keep(from, key));
                 self.repair.lend(wanted).await
             }
-            Op::OpenPart { part, span, hold } => self.parts.open(part, span, hold).await.map(Reply::Part),
-            Op::ConfirmPart(part) => self.parts.confirm(part).await.map(|()| DONE),
-            Op::ReadPart { part, from, folders, size } => self.parts.read(part, from, folders, size).await,
-            Op::KeepParts(parts) => {
-                self.parts.keep(&parts);
-                Ok(DONE)
-            }
-            Op::CloseParts(parts) => {
-                parts.into_iter().for_each(|part| self.parts.close(part));
-                Ok(DONE)
-            }
+            Op::ReadStates(ranges) => Ok(Reply::ReadStates(self.cx.with(|replicas, _| {
+                ranges.into_iter().filter_map(|range| Some((range, reads::read_state(replicas, range)?))).collect()
+            }))),
+            Op::Leads(span) => Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span)))),
+            Op::OpenPart { span, hold_us } => self.parts.open_held(&span, Duration::from_micros(hold_us)),
+            Op::ConfirmPart(part) => self.parts.confirm(part).await,
+            Op::ReadPart { part, span, folders, size } => self.parts.read(part, span, folders, size).await,
+            Op::KeepPart(part) => self.parts.keep(part).map(|_| DONE),
+            Op::ClosePart(part) => Ok(self.parts.close(part).map(|()| DONE)?),
             Op::OpenSource { range, replica, least_index } => self.snapshots.open(range, replica, least_index),
             Op::ListItems { source, from } => self.snapshots.list_items(source, from).await,
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
@@ -162,6 +163,7 @@ impl Services {
             Request::Get { key, value } => reads::get(&self.cx, &self.repair, key, value.then_some(u32::MAX)).await,
             Request::GetWithin { key, room_bytes } => reads::get(&self.cx, &self.repair, key, Some(room_bytes)).await,
             Request::Scan { scan, page } => self.scans.start(scan, page).await.map(Response::Page),
+            Request::List { scan, entries } => self.scans.list(scan, entries).await.map(Response::Page),
             Request::NextPage { cursor, page } => self.scans.next_page(cursor, page).await.map(Response::Page),
             Request::CloseScan(cursor) => {
                 self.scans.close(cursor.scan);

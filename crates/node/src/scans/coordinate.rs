@@ -1,144 +1,182 @@
-//! Coordinates a scan, so that it is one point in the commit order across all its ranges and pages.
-//!
-//! Every range takes a snapshot. Once all have, each confirms that no write to its part has committed since. The
-//! moment between those two rounds is then a point at which every snapshot was current. If one was disturbed, the
-//! next attempt has the leaders hold back writes to the span meanwhile.
+//! Keeps scans open, so that all the pages of each are read from one cut.
 
-use super::parts::GRACE;
+use super::{
+    cut::{Cut, Stretch, tell},
+    cutter::Cutter,
+    parts::{KEEP_EVERY, MAX_OPEN, Parts},
+};
 use crate::{
     cx::Cx,
     env::Env,
     routing::{Router, Who},
-    task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared, survive},
+    task::{FIND_WITHIN, Fail, Served, Shared},
 };
-use futures_util::future::join_all;
-use oncekv_types::{Cursor, Error, Folders, Key, Moment, NodeId, Page, PageSize, Scan, ScanEntry, Span, Unique};
+use lru::LruCache;
+use oncekv_types::{Cursor, Error, Key, Moment, Page, PageSize, Scan, ScanEntry, Span, Unique};
 use oncekv_wire::{Op, Refusal, Reply};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
-/// A page that has met only empty parts is sent after this many.
-const PARTS_PER_PAGE: usize = 64;
-
-#[derive(Clone)]
-struct PartAt {
-    node: NodeId,
-    id: Unique,
-    span: Span,
-}
+/// A page that has met only empty stretches is sent after this many.
+const STRETCHES_PER_PAGE: usize = 64;
+/// The parts and stretches of all open scans. They take about 100 bytes each.
+const MAX_WEIGHT: usize = 1 << 19;
+/// How many ranges a listing tries, in turn, until it has found enough.
+const LISTED_RANGES: [usize; 6] = [1, 2, 8, 64, 1024, usize::MAX];
 
 struct OpenScan {
-    /// In key order, with no gaps.
-    parts: Vec<PartAt>,
-    folders: Option<Folders>,
+    scan: Scan,
+    cut: Arc<Cut>,
+    weight: usize,
     used_at: Moment,
     kept_at: Moment,
+}
+
+struct OpenScans {
+    by_id: LruCache<Unique, OpenScan>,
+    weight: usize,
+}
+
+impl OpenScans {
+    /// No scan is refused: the one that has been unused for longest makes room.
+    fn insert(&mut self, env: &mut Env, scan: Scan, cut: Arc<Cut>) -> Unique {
+        let is_shared = self.by_id.peek_mru().is_some_and(|(_, last)| Arc::ptr_eq(&last.cut.stretches, &cut.stretches));
+        let weight = cut.parts.len() + if is_shared { 0 } else { cut.stretches.len() };
+        self.close_while(env, |open, _| open.by_id.len() >= MAX_OPEN || open.weight + weight > MAX_WEIGHT);
+        let (id, now) = (env.unique(), env.now.moment);
+        self.weight += weight;
+        self.by_id.put(id, OpenScan { scan, cut, weight, used_at: now, kept_at: now });
+        id
+    }
+
+    fn close(&mut self, env: &mut Env, id: Unique) {
+        if let Some(scan) = self.by_id.pop(&id) {
+            self.weight -= scan.weight;
+            scan.cut.release(env);
+        }
+    }
+
+    fn close_while(&mut self, env: &mut Env, must_go: impl Fn(&Self, &OpenScan) -> bool) {
+        while let Some((&id, _)) = self.by_id.peek_lru().filter(|(_, scan)| must_go(self, scan)) {
+            self.close(env, id);
+        }
+    }
+}
+
+/// Whom to send a scan to. Those of several ranges go to the last one's leader, where they can share cuts.
+pub fn coordinator(env: &Env, span: &Span) -> (Key, Who) {
+    match env.routes.before(&span.end).map(|last| &last.range.span.start) {
+        Some(last) if *last > span.start => (last.clone(), Who::Leader),
+        _ => (span.start.clone(), Who::Reader),
+    }
 }
 
 pub struct Scans {
     cx: Cx,
     router: Arc<Router>,
-    open: Shared<BTreeMap<Unique, OpenScan>>,
+    parts: Arc<Parts>,
+    cutter: Arc<Cutter>,
+    open: Shared<OpenScans>,
 }
 
 impl Scans {
-    pub fn new(cx: Cx, router: Arc<Router>) -> Self {
-        Self { cx, router, open: Shared::default() }
+    pub fn new(cx: Cx, router: Arc<Router>, parts: Arc<Parts>) -> Self {
+        let cutter = Arc::new(Cutter::new(cx.clone(), router.clone()));
+        Self { cx, router, parts, cutter, open: Shared::new(OpenScans { by_id: LruCache::unbounded(), weight: 0 }) }
     }
 
     pub fn on_tick(&self, env: &mut Env) {
         let (now, life) = (env.now.moment, env.settings.scan_life);
-        self.open.with(|open| {
-            let unused = open.extract_if(.., |_, scan| now - scan.used_at > life);
-            unused.for_each(|(_, scan)| tell(env, &scan.parts, Op::CloseParts));
-        });
+        self.open.with(|open| open.close_while(env, |_, scan| now - scan.used_at > life));
     }
 
     pub fn close(&self, id: Unique) {
-        if let Some(scan) = self.open.with(|open| open.remove(&id)) {
-            self.cx.env(|env| tell(env, &scan.parts, Op::CloseParts));
-        }
+        self.cx.env(|env| self.open.with(|open| open.close(env, id)));
     }
 
     pub async fn start(&self, scan: Scan, size: PageSize) -> Served<Page> {
-        let (deadline, mut hold) = (self.cx.now() + FIND_WITHIN, false);
-        let parts = loop {
-            let (parts, agreed) = self.attempt(&scan.span, hold, deadline).await;
-            if matches!(agreed, Ok(true)) {
-                break parts;
-            }
-            self.cx.env(|env| tell(env, &parts, Op::CloseParts));
-            if !agreed? && self.cx.now() >= deadline {
-                return Err(Error::Unavailable.into());
-            }
-            if std::mem::replace(&mut hold, true) {
-                self.cx.tick().await;
-            }
-        };
-        let (node, id, now) = self.cx.env(|env| (env.id, env.unique(), env.now.moment));
-        self.open.with(|open| open.insert(id, OpenScan { parts, folders: scan.folders, used_at: now, kept_at: now }));
-        let page = self.next_page(Cursor { node, scan: id, next: scan.span.start }, size).await;
+        let cursor = self.open(scan).await?;
+        let (id, page) = (cursor.scan, self.first_pages(cursor, size).await);
         if !page.as_ref().is_ok_and(|page| page.cursor.is_some()) {
             self.close(id);
         }
-        match page {
-            // Nothing has been sent yet, so the caller can simply start again.
-            Err(Fail::Refused(Refusal::Failed(Error::ScanGone))) => Err(Fail::Lost),
+        page
+    }
+
+    /// The span's first entries. They need no cursor, so only the ranges that hold them need be of one moment.
+    pub async fn list(&self, scan: Scan, wanted: u32) -> Served<Page> {
+        let mut entries = Vec::new();
+        for ranges in LISTED_RANGES {
+            let end = self.cx.env(|env| {
+                let beyond = env.routes.overlapping(&scan.span).nth(ranges);
+                beyond.map_or(&scan.span.end, |route| &route.range.span.start).clone()
+            });
+            let is_whole = end == scan.span.end;
+            let cursor = self.open(Scan { span: Span { end, ..scan.span.clone() }, ..scan.clone() }).await?;
+            let (id, found) = (cursor.scan, self.gather(cursor, wanted).await);
+            self.close(id);
+            entries = found?;
+            if is_whole || entries.len() >= wanted as usize {
+                break;
+            }
+        }
+        Ok(Page { entries, cursor: None })
+    }
+
+    async fn gather(&self, cursor: Cursor, wanted: u32) -> Served<Vec<ScanEntry>> {
+        let (mut entries, mut next) = (Vec::new(), Some(cursor));
+        while let Some(cursor) = next.filter(|_| entries.len() < wanted as usize) {
+            let size = PageSize { entries: wanted - entries.len() as u32, values: false, room_bytes: 0 };
+            let page = self.first_pages(cursor, size).await?;
+            entries.extend(page.entries);
+            next = page.cursor;
+        }
+        Ok(entries)
+    }
+
+    async fn open(&self, scan: Scan) -> Served<Cursor> {
+        let (own_id, (_, who)) = self.cx.env(|env| (env.id, coordinator(env, &scan.span)));
+        let part = if who == Who::Reader { self.parts.open_alone(&scan.span).await? } else { None };
+        let cut = match part {
+            Some(part) => {
+                let stretches = [Stretch { end: scan.span.end.clone(), node: own_id }].into();
+                Arc::new(Cut { stretches, parts: vec![(own_id, part)] })
+            }
+            None => self.cutter.cut(&scan.span).await?,
+        };
+        let next = scan.span.start.clone();
+        Ok(Cursor { node: own_id, scan: self.cx.env(|env| self.open.with(|open| open.insert(env, scan, cut))), next })
+    }
+
+    /// While nothing has been sent, the caller can simply start again, which beats waiting for a node.
+    async fn first_pages(&self, cursor: Cursor, size: PageSize) -> Served<Page> {
+        match self.page(cursor, size, Duration::ZERO).await {
+            Err(Fail::Refused(Refusal::Failed(Error::ScanGone | Error::Unavailable))) => Err(Fail::Lost),
             other => other,
         }
     }
 
-    /// Returns the parts that it opened, and whether they are of one point in time.
-    async fn attempt(&self, span: &Span, hold: bool, deadline: Moment) -> (Vec<PartAt>, Served<bool>) {
-        let pieces = self.cx.env(|env| pieces(env, span));
-        let opened = join_all(pieces.into_iter().map(|piece| self.open_piece(piece, hold, deadline))).await;
-        let (parts, results): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
-        let parts = parts.concat();
-        if let Err(fail) = results.into_iter().collect::<Served<()>>() {
-            return (parts, Err(fail));
-        }
-        if parts.len() == 1 && !hold {
-            return (parts, Ok(true));
-        }
-        let confirmed = join_all(parts.iter().map(|it| self.cx.call(it.node, Op::ConfirmPart(it.id), deadline))).await;
-        let agreed = confirmed.into_iter().try_fold(true, |all, reply| Ok(survive(reply)?.is_some() && all));
-        (parts, agreed)
-    }
-
-    /// A piece takes more than one part if its range has split.
-    async fn open_piece(&self, mut piece: Span, hold: bool, deadline: Moment) -> (Vec<PartAt>, Served<()>) {
-        let mut parts = Vec::new();
-        while !piece.is_empty() {
-            let (id, who) = (self.cx.env(Env::unique), if hold { Who::Leader } else { Who::Reader });
-            let op = Op::OpenPart { part: id, span: piece.clone(), hold };
-            match self.router.call(&piece.start, who, deadline, op).await {
-                Ok((node, Reply::Part(span))) => {
-                    piece.start = span.end.clone();
-                    parts.push(PartAt { node, id, span });
-                }
-                other => return (parts, other.and(Err(Fail::Lost))),
-            }
-        }
-        (parts, Ok(()))
-    }
-
     pub async fn next_page(&self, cursor: Cursor, size: PageSize) -> Served<Page> {
-        let deadline = self.cx.now() + ANSWER_WITHIN;
-        let (mut entries, mut from) = (Vec::new(), cursor.next.clone());
+        self.page(cursor, size, FIND_WITHIN).await
+    }
+
+    async fn page(&self, cursor: Cursor, size: PageSize, patience: Duration) -> Served<Page> {
+        let mut entries = Vec::new();
+        let Scan { span, folders } = self.use_scan(cursor.scan, |open| open.scan.clone())?;
+        let mut from = cursor.next.clone().max(span.start);
         for visited in 0.. {
-            let Some((part, folders)) = self.part_at(cursor.scan, &from)? else {
+            let Some((node, part, end)) = self.use_scan(cursor.scan, |open| open.cut.locate(&from))? else {
                 return Ok(Page { entries, cursor: None });
             };
             let room = size.entries.min(PageSize::MAX_ENTRIES).saturating_sub(entries.len() as u32);
-            if visited == PARTS_PER_PAGE || (visited > 0 && (room == 0 || (size.values && !entries.is_empty()))) {
+            if visited == STRETCHES_PER_PAGE || (visited > 0 && (room == 0 || (size.values && !entries.is_empty()))) {
                 break;
             }
-            let op = Op::ReadPart { part: part.id, from, folders, size: PageSize { entries: room, ..size } };
-            let (more, next) = match self.cx.call(part.node, op, deadline).await {
-                Ok(Reply::PartPage { entries, next }) => (entries, next),
-                Ok(_) | Err(Fail::Lost) => return Err(Error::ScanGone.into()),
-                Err(fail) => return Err(fail),
+            let (span, size) = (Span { start: from, end: end.clone() }, PageSize { entries: room, ..size });
+            let op = Op::ReadPart { part, span, folders: folders.clone(), size };
+            let Reply::PartPage { entries: more, next } = self.router.call_keeper(node, op, patience).await? else {
+                return Err(Error::ScanGone.into());
             };
-            // A folder may go on in the next parts.
+            // A folder may go on in the next stretches.
             let after_folder = match more.last() {
                 Some(ScanEntry::Folder(folder)) => folder.prefix_end(),
                 _ => Key::default(),
@@ -148,37 +186,22 @@ impl Scans {
                 from = next;
                 break;
             }
-            from = part.span.end.max(after_folder);
+            from = end.max(after_folder);
         }
         Ok(Page { entries, cursor: Some(Cursor { next: from, ..cursor }) })
     }
 
-    /// The scan's first part that ends after `key`.
-    fn part_at(&self, id: Unique, key: &Key) -> Served<Option<(PartAt, Option<Folders>)>> {
+    fn use_scan<T>(&self, id: Unique, look: impl FnOnce(&OpenScan) -> T) -> Served<T> {
         self.cx.env(|env| {
             self.open.with(|open| {
-                let scan = open.get_mut(&id).ok_or(Error::ScanGone)?;
+                let scan = open.by_id.get_mut(&id).ok_or(Error::ScanGone)?;
                 scan.used_at = env.now.moment;
-                if scan.used_at - scan.kept_at > GRACE / 2 {
+                if scan.used_at - scan.kept_at > KEEP_EVERY {
                     scan.kept_at = scan.used_at;
-                    tell(env, &scan.parts, Op::KeepParts);
+                    tell(env, &scan.cut.parts, Op::KeepPart);
                 }
-                let part = scan.parts.get(scan.parts.partition_point(|part| part.span.end <= *key));
-                Ok(part.map(|part| (part.clone(), scan.folders.clone())))
+                Ok(look(scan))
             })
         })
     }
-}
-
-fn tell(env: &mut Env, parts: &[PartAt], op: fn(Vec<Unique>) -> Op) {
-    let mut by_node = BTreeMap::<NodeId, Vec<Unique>>::new();
-    parts.iter().for_each(|part| by_node.entry(part.node).or_default().push(part.id));
-    by_node.into_iter().for_each(|(node, ids)| _ = env.call(node, op(ids)));
-}
-
-/// The span, cut where this node believes that ranges begin.
-fn pieces(env: &Env, span: &Span) -> Vec<Span> {
-    let cuts = env.routes.overlapping(span).map(|route| &route.range.span.start).filter(|&start| *start > span.start);
-    let bounds: Vec<_> = [&span.start].into_iter().chain(cuts).chain([&span.end]).collect();
-    bounds.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect()
 }

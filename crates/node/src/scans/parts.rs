@@ -1,36 +1,42 @@
-//! One range's part of a scan: a snapshot of the index, whose values stay readable until it is closed.
+//! This node's parts of scans: snapshots of the index, whose values stay readable until they are closed.
 
+use super::claims::{self, Claim};
 use crate::{
     cx::Cx,
     env::Env,
     reads,
     recovery::Repair,
-    task::{ANSWER_WITHIN, Served, Shared},
+    replicas::holds,
+    task::{Fail, Served, Shared},
 };
-use oncekv_replication::Command;
+use lru::LruCache;
+use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, PinId, Result, View};
 use oncekv_types::{Error, Folders, Key, Moment, PageSize, ScanEntry, Span, Unique};
 use oncekv_wire::Reply;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-const MAX_PARTS: usize = 8192;
-/// A hold only helps an attempt to succeed, so letting it lapse is always safe.
-const HOLD_AT_MOST: Duration = Duration::from_secs(1);
-/// Parts outlive their scan by this much, so that it need not refresh them with every page.
-pub const GRACE: Duration = Duration::from_secs(10);
+/// Of scans, and of parts. Beyond that, the one that has been unused for longest is closed.
+pub const MAX_OPEN: usize = 1 << 16;
+/// How often a scan that is in use tells its parts so.
+pub const KEEP_EVERY: Duration = Duration::from_secs(1);
+/// How often all parts are looked through for broken pins.
+const SWEEP_TICKS: u64 = 50;
 
-#[derive(Clone)]
 struct Part {
-    span: Span,
     view: View,
     pin: PinId,
     used_at: Moment,
+    /// Those that have yet to be confirmed.
+    claims: Option<Vec<Claim>>,
 }
 
 pub struct Parts {
     cx: Cx,
     repair: Arc<Repair>,
-    open: Shared<BTreeMap<Unique, Part>>,
+    open: Shared<LruCache<Unique, Part>>,
+    /// Pins share their spans while no leader changes.
+    last_spans: Shared<Arc<[Span]>>,
 }
 
 /// A page's entries without their values, where those are, and where the next page begins.
@@ -38,7 +44,7 @@ type Listing = (Vec<ScanEntry>, Vec<Located>, Option<Key>);
 
 impl Parts {
     pub fn new(cx: Cx, repair: Arc<Repair>) -> Self {
-        Self { cx, repair, open: Shared::default() }
+        Self { cx, repair, open: Shared::new(LruCache::unbounded()), last_spans: Shared::default() }
     }
 
     pub fn count(&self) -> u64 {
@@ -46,70 +52,90 @@ impl Parts {
     }
 
     pub fn on_tick(&self, env: &mut Env) {
-        let (now, life) = (env.now.moment, env.settings.scan_life + GRACE);
+        let life = env.settings.scan_life + 2 * KEEP_EVERY;
         self.open.with(|open| {
-            let ended = open.extract_if(.., |_, part| now - part.used_at > life || !env.store.is_pinned(part.pin));
-            ended.map(|(_, part)| part.pin).collect::<Vec<_>>().into_iter().for_each(|pin| env.store.unpin(pin));
+            while let Some((_, part)) = open.peek_lru() {
+                // The store breaks the oldest pin, which may be a backup's. So idle ones go before it comes to that.
+                let life = if env.store.pins_are_crowded() { life.min(2 * KEEP_EVERY) } else { life };
+                if env.now.moment - part.used_at <= life && env.store.is_pinned(part.pin) {
+                    break;
+                }
+                env.store.unpin(part.pin);
+                open.pop_lru();
+            }
+            if env.peers.tick().is_multiple_of(SWEEP_TICKS) {
+                let broken = open.iter().filter(|(_, part)| !env.store.is_pinned(part.pin));
+                Vec::from_iter(broken.map(|(&id, _)| id)).iter().for_each(|id| _ = open.pop(id));
+            }
         });
     }
 
-    /// With `hold`, this node leads the range, and briefly holds back writes to the span.
-    pub async fn open(&self, id: Unique, span: Span, hold: bool) -> Served<Span> {
-        if hold {
-            let barrier = self.cx.with(|replicas, env| {
-                let range = replicas.owner(&span.start).map(|replica| replica.range().clone());
-                let proposed = range.and_then(|it| Some((replicas.propose(env, it.id, Command::Barrier)?.1, it.span)));
-                let (barrier, held) = proposed.ok_or_else(|| env.elsewhere(&span.start))?;
-                replicas.guards.hold(id, span.intersection(&held), env.now.moment + HOLD_AT_MOST);
-                Served::Ok(barrier)
-            })?;
-            barrier.await.ok();
-        }
-        let span = reads::confirm(&self.cx, &span).await?;
+    /// A snapshot that is current by itself. `None` if the span reaches beyond one range.
+    pub async fn open_alone(&self, span: &Span) -> Served<Option<Unique>> {
+        let current = reads::confirm(&self.cx, span).await?;
+        Ok((current == *span).then(|| self.cx.env(|env| self.insert(env, [current].into(), None))))
+    }
+
+    /// A snapshot of all that this node leads within the span. Those ranges are held until it is confirmed.
+    pub fn open_held(&self, span: &Span, at_most: Duration) -> Served<Reply> {
         self.cx.with(|replicas, env| {
-            self.open.with(|open| {
-                if open.len() >= MAX_PARTS {
-                    return Err(Error::Overloaded.into());
+            let claims = claims::claims(replicas, env, span);
+            let (spans, ranges) = (claims::spans(&claims), Vec::from_iter(claims.iter().map(|claim| claim.range)));
+            if spans.is_empty() {
+                return Err(env.elsewhere(&span.start));
+            }
+            let shared = self.last_spans.with(|last| {
+                if **last != *spans {
+                    *last = spans.as_slice().into();
                 }
-                // A repeated message must not replace a snapshot that may already have been confirmed.
-                let part = open.entry(id).or_insert_with(|| {
-                    replicas.guards.guard(id, span.clone(), env.now.moment + ANSWER_WITHIN);
-                    let (pin, view) = env.store.pin(span.clone());
-                    Part { span, view, pin, used_at: env.now.moment }
-                });
-                Ok(part.span.clone())
-            })
+                last.clone()
+            });
+            let id = self.insert(env, shared, Some(claims));
+            ranges.into_iter().for_each(|range| replicas.holds.hold(range, id, env.now.moment, at_most));
+            Ok(Reply::Part(id, spans))
         })
     }
 
-    /// Succeeds only if the snapshot was still the span's committed state when this call began. Ends the hold.
-    pub async fn confirm(&self, id: Unique) -> Served<()> {
-        let span = self.use_part(id)?.span;
-        let current = reads::confirm(&self.cx, &span).await;
-        let unchanged = self.cx.with(|replicas, _| replicas.guards.release(id));
-        if current? == span && unchanged { self.use_part(id).map(drop) } else { Err(self.cx.elsewhere(&span.start)) }
-    }
-
-    /// A part that has gone, perhaps one already read, doesn't keep the others from being kept.
-    pub fn keep(&self, ids: &[Unique]) {
-        ids.iter().for_each(|&id| _ = self.use_part(id));
-    }
-
-    pub fn close(&self, id: Unique) {
-        self.cx.with(|replicas, env| {
-            replicas.guards.release(id);
-            self.open.with(|open| open.remove(&id)).into_iter().for_each(|part| env.store.unpin(part.pin));
+    fn insert(&self, env: &mut Env, spans: Arc<[Span]>, claims: Option<Vec<Claim>>) -> Unique {
+        let (id, (pin, view)) = (env.unique(), env.store.pin_all(spans));
+        self.open.with(|open| {
+            if open.len() >= MAX_OPEN {
+                open.pop_lru().into_iter().for_each(|(_, part)| env.store.unpin(part.pin));
+            }
+            open.put(id, Part { view, pin, used_at: env.now.moment, claims });
         });
+        id
     }
 
-    pub async fn read(&self, id: Unique, from: Key, folders: Option<Folders>, size: PageSize) -> Served<Reply> {
-        let Part { view, span, .. } = self.use_part(id)?;
-        let listing = move |view: &View| list(view, span.from(&from), folders, size);
+    /// Succeeds only if the snapshot was still its ranges' committed state when this call began. Ends the hold.
+    pub async fn confirm(&self, id: Unique) -> Served<Reply> {
+        let claims = self.open.with(|open| open.peek_mut(&id).and_then(|part| part.claims.take())).ok_or(Fail::Lost)?;
+        let (unchanged, writes_waited) = self.cx.with(|replicas, env| {
+            let unchanged = claims::unchanged(replicas, env, &claims);
+            let mut held = claims.iter().filter_map(|claim| replicas.get(claim.range));
+            let writes_waited = held.any(|replica| replica.group().uncommitted().next().is_some());
+            holds::release(replicas, env, id).map(|()| (unchanged, writes_waited))
+        })?;
+        claims::confirm(&self.cx, unchanged.ok_or(Fail::Lost)?).await?;
+        Ok(Reply::Confirmed { writes_waited })
+    }
+
+    pub fn close(&self, id: Unique) -> Result<()> {
+        let Some(part) = self.open.with(|open| open.pop(&id)) else { return Ok(()) };
+        self.cx.with(|replicas, env| {
+            env.store.unpin(part.pin);
+            if part.claims.is_some() { holds::release(replicas, env, id) } else { Ok(()) }
+        })
+    }
+
+    pub async fn read(&self, id: Unique, span: Span, folders: Option<Folders>, size: PageSize) -> Served<Reply> {
+        let view = self.keep(id)?;
+        let listing = move |view: &View| list(view, span, folders, size);
         let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
         }
-        self.use_part(id)?;
+        self.keep(id)?;
         let items =
             entries.iter().filter_map(|entry| if let ScanEntry::Item { item, .. } = entry { Some(item) } else { None });
         let mut values = reads::values(&self.cx, &self.repair, &items.collect::<Vec<_>>(), wanted).await?.into_iter();
@@ -126,13 +152,13 @@ impl Parts {
         Ok(Reply::PartPage { entries, next })
     }
 
-    /// Fails once its values may no longer be readable.
-    fn use_part(&self, id: Unique) -> Served<Part> {
+    /// Counts as a use. Fails once its values may no longer be readable.
+    pub fn keep(&self, id: Unique) -> Served<View> {
         self.cx.env(|env| {
             self.open.with(|open| {
                 let part = open.get_mut(&id).filter(|part| env.store.is_pinned(part.pin)).ok_or(Error::ScanGone)?;
                 part.used_at = env.now.moment;
-                Ok(part.clone())
+                Ok(part.view.clone())
             })
         })
     }

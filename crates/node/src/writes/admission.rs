@@ -133,7 +133,7 @@ impl Round {
         let Some(replica) = leading.filter(|replica| replica.serves() && replica.range().span.contains(key)) else {
             return Verdict::End(Fate::Void);
         };
-        if !replica.group().takes_proposals() || replicas.guards.holds_back(key) {
+        if !replica.group().takes_proposals() {
             return Verdict::Wait;
         }
         // Behind the split in the log it would be void, and its value would be written again in the new range.

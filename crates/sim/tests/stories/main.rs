@@ -17,6 +17,7 @@ mod reboots;
 mod replaced_disks;
 mod requests;
 mod reshaping;
+mod scans;
 #[cfg(feature = "next-format")]
 mod upgrades;
 

@@ -16,7 +16,7 @@ use crate::{
 use oncekv_types::{Key, Moment, Span};
 pub use pins::PinId;
 use pins::Pins;
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 const SIFT_EVERY: Duration = Duration::from_secs(1);
 
@@ -30,6 +30,7 @@ pub struct Freed {
 #[derive(Default)]
 pub struct Garbage {
     pins: Pins,
+    most_pinned_bytes: u64,
     sifted_at: Moment,
     /// For the next checkpoint.
     buried: Vec<Extent>,
@@ -80,8 +81,8 @@ impl Garbage {
         self.buried.iter().chain(&self.in_checkpoint).chain(unread).copied().chain(self.pins.extents())
     }
 
-    pub fn pin(&mut self, span: Span, batch: u64, footprint: Footprint) -> PinId {
-        self.pins.pin(span, batch, footprint)
+    pub fn pin(&mut self, spans: Arc<[Span]>, batch: u64, footprint: Footprint) -> PinId {
+        self.pins.pin(spans, batch, footprint)
     }
 
     pub fn is_pinned(&self, id: PinId) -> bool {
@@ -92,8 +93,15 @@ impl Garbage {
         self.pins.unpin(id);
     }
 
+    /// Whether pins have reached three quarters of either limit.
+    pub fn pins_are_crowded(&self, settings: &Settings) -> bool {
+        self.pins.held_bytes() > self.most_pinned_bytes / 4 * 3
+            || self.pins.memory_bytes() > settings.snapshot_bytes / 4 * 3
+    }
+
     /// Breaks pins until they hold no more than `most_bytes` of the disk, and no more memory than is allowed.
     pub fn limit_pins(&mut self, most_bytes: u64, settings: &Settings) {
+        self.most_pinned_bytes = most_bytes;
         while self.pins.held_bytes() > most_bytes {
             let extents = self.pins.break_costly();
             self.bury(&extents);

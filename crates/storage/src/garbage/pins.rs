@@ -1,4 +1,4 @@
-//! Keeps a snapshot's blobs readable, within one span, after they have been overwritten or moved.
+//! Keeps a snapshot's blobs readable, within some spans, after they have been overwritten or moved.
 //!
 //! A write is never compared with the pins. While there are any, dead extents are only listed. Now and then a job
 //! *sifts* the list: each extent goes to the newest pin that needs it, or is let go. When a pin ends, its extents
@@ -23,12 +23,20 @@ const COPY_MEMORY_BYTES: u64 = 3 << 10;
 pub struct PinId(u64);
 
 struct Pin {
-    span: Span,
+    /// In key order, and at least one.
+    spans: Arc<[Span]>,
     /// The last batch that was synced when it was made.
     batch: u64,
     generation: u64,
     /// Memory that no other snapshot shares.
     own_memory_bytes: u64,
+}
+
+impl Pin {
+    /// From its first key to its last.
+    fn reach(&self) -> Span {
+        Span { start: self.spans[0].start.clone(), end: self.spans[self.spans.len() - 1].end.clone() }
+    }
 }
 
 struct Dead {
@@ -92,14 +100,14 @@ pub struct Pins {
 }
 
 impl Pins {
-    pub fn pin(&mut self, span: Span, batch: u64, footprint: Footprint) -> PinId {
+    pub fn pin(&mut self, spans: Arc<[Span]>, batch: u64, footprint: Footprint) -> PinId {
         let (id, last) = (self.next, std::mem::replace(&mut self.last_footprint, footprint));
         let copied_bytes = ((footprint.changes - last.changes) * COPY_MEMORY_BYTES).min(footprint.bytes / 2);
         let (count, shared_bytes) = self.generations.entry(footprint.generation).or_default();
         let own_memory_bytes = if *count > 0 { copied_bytes } else { 0 };
         (*count, *shared_bytes) = (*count + 1, footprint.bytes.max(*shared_bytes));
         self.own_memory_bytes += own_memory_bytes;
-        self.pins.insert(id, Arc::new(Pin { span, batch, generation: footprint.generation, own_memory_bytes }));
+        self.pins.insert(id, Arc::new(Pin { spans, batch, generation: footprint.generation, own_memory_bytes }));
         self.next.0 += 1;
         id
     }
@@ -189,11 +197,12 @@ impl Pins {
     pub fn break_costly(&mut self) -> Vec<Extent> {
         let share_bytes = self.held_bytes / self.held.len().max(1) as u64;
         let Some((&id, _)) = self.held.iter().find(|(_, held)| held.bytes >= share_bytes) else { return Vec::new() };
-        let (span, mut extents) = (self.pins[&id].span.clone(), Vec::new());
-        let broken = Vec::from_iter(self.pins.range(..=id).filter(|(_, pin)| pin.span.overlaps(&span)).map(|it| *it.0));
+        let (span, mut extents) = (self.pins[&id].reach(), Vec::new());
+        let broken =
+            Vec::from_iter(self.pins.range(..=id).filter(|(_, pin)| pin.reach().overlaps(&span)).map(|it| *it.0));
         for other in broken {
-            // Any pin that needs an extent is no newer than its holder, and has its key in its span.
-            if span.covers(&self.pins[&other].span) {
+            // Any pin that needs an extent is no newer than its holder, and has its key within its reach.
+            if span.covers(&self.pins[&other].reach()) {
                 extents.extend(self.take_held(other).extents());
             }
             self.unpin(other);
@@ -202,21 +211,27 @@ impl Pins {
     }
 }
 
-/// A pin needs an extent if the key is in its span, and it was made after the index began to point there and before
+/// A pin needs an extent if the key is in its spans, and it was made after the index began to point there and before
 /// the extent died. So only the newest pin that is on the key and older than the death has to be asked.
 fn sift(mut dead: Vec<Dead>, pins: &imbl::OrdMap<PinId, Arc<Pin>>) -> Sifted {
     dead.sort_by_key(|dead| Reverse(dead.before));
     let (mut later, mut undecided, mut sifted) = (dead.into_iter().peekable(), BTreeMap::new(), Sifted::default());
-    for (&id, pin) in pins.iter().rev().filter(|(_, pin)| !pin.span.is_empty()) {
+    // Many pins have the same spans, and only the first after a death can find anything there.
+    let mut cleared = None;
+    for (&id, pin) in pins.iter().rev() {
         while let Some(dead) = later.next_if(|dead| dead.before > id) {
             undecided.entry(dead.key.clone()).or_insert_with(Vec::new).push(dead);
+            cleared = None;
         }
-        if undecided.is_empty() {
+        if undecided.is_empty() || cleared.replace(&pin.spans).is_some_and(|last| Arc::ptr_eq(last, &pin.spans)) {
             continue;
         }
-        let (span, mut held) = (Box::from(pin.span.start.raw())..Box::from(pin.span.end.raw()), List::default());
-        for dead in undecided.extract_if(span, |_, _| true).flat_map(|(_, dead)| dead) {
-            if dead.since_batch <= pin.batch { held.push(dead) } else { sifted.unneeded.push(dead.extent) }
+        let mut held = List::default();
+        for span in pin.spans.iter().filter(|span| !span.is_empty()) {
+            let keys = Box::from(span.start.raw())..Box::from(span.end.raw());
+            for dead in undecided.extract_if(keys, |_, _| true).flat_map(|(_, dead)| dead) {
+                if dead.since_batch <= pin.batch { held.push(dead) } else { sifted.unneeded.push(dead.extent) }
+            }
         }
         sifted.held.extend((held.bytes > 0).then_some((id, held)));
     }
@@ -229,8 +244,8 @@ mod tests {
     use super::*;
     use crate::disk::{Job, SegmentId, SegmentKind};
 
-    fn span(start: &str, end: &str) -> Span {
-        Span { start: Key::from_raw(start.as_bytes()), end: Key::from_raw(end.as_bytes()) }
+    fn span(start: &str, end: &str) -> Arc<[Span]> {
+        [Span { start: Key::from_raw(start.as_bytes()), end: Key::from_raw(end.as_bytes()) }].into()
     }
 
     /// Extents are told apart by a number.
@@ -267,6 +282,18 @@ mod tests {
     }
 
     #[test]
+    fn pins_that_share_several_spans_hold_nothing_between_them() {
+        let (pins, spans) = (&mut Pins::default(), Arc::<[_]>::from([span("a", "c"), span("x", "z")].concat()));
+        let older = pins.pin(spans.clone(), 1, Footprint::default());
+        kill(pins, "b", 1, 0);
+        let newer = pins.pin(spans, 1, Footprint::default());
+        assert!(kill(pins, "m", 2, 0) && kill(pins, "y", 3, 0));
+        assert_eq!(let_go(pins), [2]);
+        [older, newer].into_iter().for_each(|pin| pins.unpin(pin));
+        assert_eq!(let_go(pins), [1, 3]);
+    }
+
+    #[test]
     fn breaking_a_costly_pin_spares_newer_ones_and_those_on_other_keys() {
         let pins = &mut Pins::default();
         let ids = [span("x", "z"), span("a", "z"), span("a", "m")].map(|span| pins.pin(span, 1, Footprint::default()));
@@ -282,7 +309,7 @@ mod tests {
     #[test]
     fn many_pins_and_many_deaths_stay_within_the_memory_that_is_allowed() {
         let pins = &mut Pins::default();
-        (0..30_000).for_each(|_| _ = pins.pin(Span::all(), 1, Footprint::default()));
+        (0..30_000).for_each(|_| _ = pins.pin([Span::all()].into(), 1, Footprint::default()));
         (0..300_000).for_each(|number| _ = kill(pins, &number.to_string(), number, 0));
         assert_eq!((let_go(pins), pins.held_bytes()), (Vec::new(), 300_000 * 4096));
         assert!(pins.memory_bytes() < crate::Settings::new(4 << 30).snapshot_bytes / 4);

@@ -18,6 +18,7 @@ use crate::{
 use bytes::Bytes;
 use oncekv_types::{Epoch, Fingerprint, Item, Key, RangeId, Span, Value, Version};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// The log.
 impl Store {
@@ -149,7 +150,17 @@ impl Store {
 
     /// A snapshot, whose blobs within `span` stay readable while [`Store::is_pinned`].
     pub fn pin(&mut self, span: Span) -> (PinId, View) {
-        (self.garbage.pin(span, self.log.journal().synced().batch, self.index.footprint()), self.view().clone())
+        self.pin_all([span].into())
+    }
+
+    /// The same for one or more spans, in key order.
+    pub fn pin_all(&mut self, spans: Arc<[Span]>) -> (PinId, View) {
+        (self.garbage.pin(spans, self.log.journal().synced().batch, self.index.footprint()), self.view().clone())
+    }
+
+    /// Whether pins are close to being broken, for the space or the memory that they hold.
+    pub fn pins_are_crowded(&self) -> bool {
+        self.garbage.pins_are_crowded(&self.settings)
     }
 
     pub fn is_pinned(&self, id: PinId) -> bool {

@@ -68,6 +68,7 @@ fn requests() {
         Request::Scan { scan: Scan { span: span(), folders: folders() }, page: PAGE_SIZE },
         Request::NextPage { cursor: cursor(), page: PAGE_SIZE },
         Request::CloseScan(cursor()),
+        Request::List { scan: Scan { span: span(), folders: folders() }, entries: 1001 },
         Request::Status,
         Request::Routes(span()),
         Request::Metrics,

@@ -73,7 +73,7 @@ pub const BUGS: [Bug; 15] = [
     },
     Bug {
         name: "scan-at-different-moments",
-        edit: ("crates/node/src/scans/coordinate.rs", "if parts.len() == 1 && !hold {", "if !hold {"),
+        edit: ("crates/node/src/scans/cutter.rs", "if confirmed.is_none() {", "if cover.gap().is_some() {"),
     },
     Bug {
         name: "free-the-base",

@@ -1,0 +1,209 @@
+//! Makes a cut of several ranges, with three messages to each node that leads any of them.
+//!
+//! | Message | The node |
+//! |---|---|
+//! | `Leads` | Says what it leads. So no range is held while a leader is missing |
+//! | `OpenPart` | Takes one snapshot for all that it leads, and holds those ranges' commits |
+//! | `ConfirmPart` | Ends the hold, and proves that none of them has committed anything since the snapshot |
+//!
+//! At the moment between the last two rounds, every snapshot was its ranges' committed state. The hold only makes that
+//! likely: a lapse, a new leader, a split or a merge fails the confirmation, and the cut is tried again.
+
+use super::cut::{Cover, Cut, Stretch, tell};
+use crate::{
+    cx::Cx,
+    routing::Router,
+    task::{FIND_WITHIN, Served, Shared, survive},
+};
+use futures_channel::oneshot::{self, Sender};
+use futures_util::{
+    StreamExt,
+    future::{join_all, select},
+    stream::FuturesUnordered,
+};
+use oncekv_types::{Error, Key, NodeId, Span, Unique};
+use oncekv_wire::{Op, Reply};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
+
+/// A node is slow if it takes this many times as long as the median to answer. A hold lapses after as many round trips.
+const SLOW_FACTOR: u32 = 4;
+/// A shorter round trip counts as this long, since a busy node can be as late by chance.
+const LEAST_ROUND_TRIP: Duration = Duration::from_millis(2);
+/// The most that a call may take, and that a hold may last.
+const ROUND_AT_MOST: Duration = Duration::from_secs(2);
+/// After a cut that held writes up, the next waits this many times as long as they were held.
+const REST_FACTOR: u32 = 32;
+const REST_AT_MOST: Duration = Duration::from_secs(1);
+/// While a range has no leader.
+const ASK_AGAIN: Duration = Duration::from_millis(20);
+
+/// A scan's first key, and the way to give it its cut.
+type Waiting = (Key, Sender<Arc<Cut>>);
+
+pub struct Cutter {
+    cx: Cx,
+    router: Arc<Router>,
+    /// Scans that end at the same key share the next cut. Each queue has a task that serves it.
+    queues: Shared<BTreeMap<Key, Vec<Waiting>>>,
+    last_stretches: Shared<Arc<[Stretch]>>,
+}
+
+/// The nodes that lead a span between them, each with the time that it took to say so, the quickest first.
+type Leaders = Vec<(NodeId, Duration)>;
+
+impl Cutter {
+    pub fn new(cx: Cx, router: Arc<Router>) -> Self {
+        Self { cx, router, queues: Shared::default(), last_stretches: Shared::default() }
+    }
+
+    /// A cut of the span, and perhaps of keys before it, from after this call.
+    pub async fn cut(self: &Arc<Self>, span: &Span) -> Served<Arc<Cut>> {
+        let (sender, cut) = oneshot::channel();
+        self.queues.with(|queues| {
+            if !queues.contains_key(&span.end) {
+                self.cx.spawn(self.clone().serve_queue(span.end.clone()));
+            }
+            queues.entry(span.end.clone()).or_default().push((span.start.clone(), sender));
+        });
+        cut.await.map_err(|_| Error::Unavailable.into())
+    }
+
+    async fn serve_queue(self: Arc<Self>, end: Key) -> Served<()> {
+        loop {
+            let waiting = self.queues.with(|queues| queues.insert(end.clone(), Vec::new())).unwrap_or_default();
+            if waiting.is_empty() {
+                self.queues.with(|queues| queues.remove(&end));
+                return Ok(());
+            }
+            let held = self.serve(waiting, &end).await?;
+            self.cx.sleep_exactly((held * REST_FACTOR).min(REST_AT_MOST)).await;
+        }
+    }
+
+    /// Scans that get no cut in time are dropped. Returns how long it held writes up.
+    async fn serve(&self, mut waiting: Vec<Waiting>, end: &Key) -> Served<Duration> {
+        let (deadline, mut patience, mut held) = (self.cx.now() + FIND_WITHIN, SLOW_FACTOR, Duration::ZERO);
+        while self.cx.now() < deadline
+            && let Some(start) = waiting.iter().map(|(start, _)| start).min()
+        {
+            let mut span = Span { start: start.clone(), end: end.clone() };
+            let leaders = match self.find_leaders(&span).await? {
+                Ok(leaders) => leaders,
+                Err(gap) => {
+                    // Scans that begin after the gap must not fail with those that need it.
+                    let later = waiting.iter().map(|(start, _)| start).filter(|&start| *start > gap).min();
+                    span.start = later.unwrap_or(end).clone();
+                    let leaders = if span.is_empty() { None } else { self.find_leaders(&span).await?.ok() };
+                    let Some(leaders) = leaders else {
+                        self.await_leader(&gap).await;
+                        continue;
+                    };
+                    leaders
+                }
+            };
+            match self.attempt(&span, &leaders, patience, &mut held).await? {
+                Some(cut) => {
+                    let served = waiting.extract_if(.., |(start, _)| *start >= span.start);
+                    served.for_each(|(_, scan)| _ = scan.send(cut.clone()));
+                    self.cx.env(|env| cut.release(env));
+                }
+                None => patience = patience.saturating_mul(2),
+            }
+        }
+        Ok(held)
+    }
+
+    /// Asks every member, since a route's leader is only a guess. Fails with a key that none of them leads.
+    async fn find_leaders(&self, span: &Span) -> Served<Result<Leaders, Key>> {
+        let (began, members): (_, BTreeSet<_>) = self
+            .cx
+            .env(|env| (env.now.moment, env.routes.overlapping(span).flat_map(|route| route.range.nodes()).collect()));
+        let ask = |node| async move { (node, self.call(node, Op::Leads(span.clone())).await) };
+        let mut answers: FuturesUnordered<_> = members.into_iter().map(ask).collect();
+        let (mut cover, mut leaders) = (Cover::new(span), Vec::new());
+        while let Some(gap) = cover.gap() {
+            let Some((node, answer)) = answers.next().await else { return Ok(Err(gap.clone())) };
+            if let Some(Reply::Spans(spans)) = answer?
+                && !spans.is_empty()
+            {
+                cover.add(node, spans);
+                leaders.push((node, self.cx.now() - began));
+            }
+        }
+        Ok(Ok(leaders))
+    }
+
+    /// Waits a moment, and meanwhile has the key's route checked.
+    async fn await_leader(&self, key: &Key) {
+        let inquire = async {
+            let deadline = self.cx.now() + ROUND_AT_MOST;
+            self.router.await_other_route(key, self.router.find_leader(key, deadline).await?, deadline).await
+        };
+        select(pin!(inquire), pin!(self.cx.sleep_exactly(ASK_AGAIN))).await;
+    }
+
+    /// Holds lapse after `patience` round trips. Adds to `held` how long they held writes up.
+    async fn attempt(
+        &self,
+        span: &Span,
+        leaders: &Leaders,
+        patience: u32,
+        held: &mut Duration,
+    ) -> Served<Option<Arc<Cut>>> {
+        let usual = leaders[(leaders.len() - 1) / 2].1.max(LEAST_ROUND_TRIP);
+        let (quick, slow) = leaders.split_at(leaders.partition_point(|&(_, took)| took <= usual * SLOW_FACTOR));
+        let (mut cover, mut parts, mut began) = (Cover::new(span), Vec::new(), self.cx.now());
+        // Slow nodes go first, so that the others' writers don't wait for them.
+        for nodes in [slow, quick] {
+            let Some(&(_, longest)) = nodes.last() else { continue };
+            let hold_us = (longest.max(LEAST_ROUND_TRIP) * patience).min(ROUND_AT_MOST).as_micros() as u64;
+            began = self.cx.now();
+            let open = |&(node, _): &_| self.call(node, Op::OpenPart { span: span.clone(), hold_us });
+            for (&(node, _), answer) in nodes.iter().zip(join_all(nodes.iter().map(open)).await) {
+                if let Some(Reply::Part(part, spans)) = answer? {
+                    parts.push((node, part));
+                    cover.add(node, spans);
+                }
+            }
+        }
+        let took = self.cx.now() - began;
+        let confirmed = if cover.gap().is_none() { self.confirm(&parts).await? } else { None };
+        if confirmed != Some(false) {
+            *held += took;
+        }
+        if confirmed.is_none() {
+            self.cx.env(|env| tell(env, &parts, Op::ClosePart));
+            return Ok(None);
+        }
+        Ok(Some(Arc::new(Cut { stretches: self.share(cover.into_stretches()), parts })))
+    }
+
+    /// If all are confirmed: whether writes waited for any.
+    async fn confirm(&self, parts: &[(NodeId, Unique)]) -> Served<Option<bool>> {
+        let ask = |&(node, part): &_| self.call(node, Op::ConfirmPart(part));
+        let (mut answers, mut any_waited) = (parts.iter().map(ask).collect::<FuturesUnordered<_>>(), false);
+        while let Some(answer) = answers.next().await {
+            let Some(Reply::Confirmed { writes_waited }) = answer? else { return Ok(None) };
+            any_waited |= writes_waited;
+        }
+        Ok(Some(any_waited))
+    }
+
+    async fn call(&self, node: NodeId, op: Op) -> oncekv_storage::Result<Option<Reply>> {
+        survive(self.cx.call(node, op, self.cx.now() + ROUND_AT_MOST).await)
+    }
+
+    fn share(&self, stretches: Vec<Stretch>) -> Arc<[Stretch]> {
+        self.last_stretches.with(|last| {
+            if **last != *stretches {
+                *last = stretches.into();
+            }
+            last.clone()
+        })
+    }
+}

@@ -1,0 +1,171 @@
+//! Scans of many ranges: what they cost writers, and what they outlast.
+
+use crate::{fill, members, tell, version};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
+use oncekv_types::{Answer, Cursor, Key, Page, PageSize, Request, Response, Scan, Space, Span};
+use oncekv_wire::{Message, Op};
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+const KEYS: usize = 96;
+const PAGE: PageSize = PageSize { entries: 4, values: true, room_bytes: u32::MAX };
+
+/// On five nodes that all lead some of a dozen ranges or more, which then stay as they are.
+fn tell_on_many_ranges(story: impl Fn(&mut Cluster)) {
+    tell(Shape { nodes: 5, founders: 5, ..Shape::tiny() }, |cluster| {
+        fill(cluster, 0, 0..KEYS, 8000);
+        cluster.sleep(secs(30));
+        cluster.script.orders = Some(Vec::new());
+        cluster.sleep(secs(5));
+        assert!(cluster.routes(0).len() >= 12);
+        story(cluster);
+        cluster.set_load(None);
+        cluster.script = Default::default();
+    });
+}
+
+fn everything() -> Scan {
+    Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None }
+}
+
+fn first_page() -> Request {
+    Request::Scan { scan: everything(), page: PAGE }
+}
+
+#[track_caller]
+fn page(answer: Answer) -> Page {
+    match answer {
+        Ok(Response::Page(page)) => page,
+        other => panic!("no page in {other:?}"),
+    }
+}
+
+fn next_page(cursor: Cursor) -> Request {
+    Request::NextPage { cursor, page: PAGE }
+}
+
+fn overwrite_all_the_time(cluster: &mut Cluster) {
+    let (gap, value_bytes) = (ms(2)..ms(6), 8000..8001);
+    cluster.set_load(Some(Load {
+        gap,
+        keys: 0..KEYS,
+        write_percent: 100,
+        delete_percent: 0,
+        value_bytes,
+        ..Load::default()
+    }));
+}
+
+/// Of a put that is sent to its leader.
+fn put_time(cluster: &mut Cluster, leader: usize, key: &str) -> Duration {
+    let began = cluster.now;
+    version(cluster.put(leader, key, 8000));
+    cluster.now - began
+}
+
+/// A node that leads some keys, but not the last. So it takes part in scans of everything, and coordinates none.
+fn a_leader(cluster: &mut Cluster) -> (usize, String) {
+    let coordinator = members(cluster, "z")[0];
+    let mut leaders = (0..KEYS).rev().map(Load::key).map(|key| (members(cluster, &key)[0], key));
+    leaders.find(|&(leader, _)| leader != coordinator).unwrap()
+}
+
+#[test]
+fn a_slow_node_fails_no_scan_and_holds_up_no_other_leader() {
+    tell_on_many_ranges(|cluster| {
+        let (slow, _) = a_leader(cluster);
+        let mut keys = (0..KEYS).map(Load::key).map(|key| (members(cluster, &key)[0], key));
+        let (leader, key) = keys.find(|&(leader, _)| leader != slow).unwrap();
+        cluster.nodes().for_each(|to| cluster.conditions(slow, to).delay = ms(150)..ms(160));
+        overwrite_all_the_time(cluster);
+        for _ in 0..8 {
+            let scan = cluster.submit(leader, first_page());
+            while cluster.answer(scan).is_none() {
+                let took = put_time(cluster, leader, &key);
+                assert!(took < ms(100), "a put took {took:?}");
+            }
+            page(cluster.wait(scan));
+        }
+    });
+}
+
+#[test]
+fn a_scan_outlasts_a_leader_that_has_just_gone_silent() {
+    tell_on_many_ranges(|cluster| {
+        let (silent, _) = a_leader(cluster);
+        overwrite_all_the_time(cluster);
+        cluster.isolate(silent, Cut::Drop);
+        assert_eq!(page(cluster.call((silent + 1) % 5, first_page())).entries.len(), 4);
+    });
+}
+
+#[test]
+fn a_hold_that_nobody_ends_lapses_and_voids_the_cut() {
+    tell_on_many_ranges(|cluster| {
+        let ((leader, key), lost) = (a_leader(cluster), Rc::new(Cell::new(false)));
+        let has_been_lost = lost.clone();
+        cluster.script.censor = Some(Box::new(move |_, to, message| {
+            to == leader && matches!(message, Message::Call { op: Op::ConfirmPart(_), .. }) && !lost.replace(true)
+        }));
+        let scan = cluster.submit(0, first_page());
+        assert!(cluster.run_until(secs(1), |_| has_been_lost.get()));
+        let took = put_time(cluster, leader, &key);
+        assert!(took < ms(50), "a put took {took:?}");
+        page(cluster.wait(scan));
+    });
+}
+
+#[test]
+fn scans_that_come_together_share_a_cut_and_none_is_refused() {
+    tell_on_many_ranges(|cluster| {
+        overwrite_all_the_time(cluster);
+        let keys_only = Request::Scan { scan: everything(), page: PageSize { values: false, ..PAGE } };
+        let scans = Vec::from_iter((0..1000).map(|number| cluster.submit(number % 5, keys_only.clone())));
+        scans.into_iter().for_each(|scan| _ = page(cluster.wait(scan)));
+        assert!(cluster.nodes().all(|node| cluster.metrics(node).open_scans <= 10));
+    });
+}
+
+#[test]
+fn a_listing_needs_only_the_ranges_that_it_reads() {
+    tell_on_many_ranges(|cluster| {
+        let list = |entries| Request::List { scan: everything(), entries };
+        for entries in [1, 20, 70, 1001] {
+            assert_eq!(page(cluster.call(0, list(entries))).entries.len(), KEYS.min(entries as usize));
+        }
+        cluster.script.censor =
+            Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::Leads(_), .. })));
+        assert_eq!(page(cluster.call(0, list(1))).entries.len(), 1);
+        assert!(cluster.call(0, list(1001)).is_err());
+    });
+}
+
+#[test]
+fn connections_that_break_during_a_page_do_not_end_the_scan() {
+    tell_on_many_ranges(|cluster| {
+        let mut got = page(cluster.call(0, first_page()));
+        let mut entries = got.entries.len();
+        while let Some(cursor) = got.cursor {
+            let (keeper, asked) = (cluster.number(cursor.node), cluster.submit(entries % 5, next_page(cursor)));
+            cluster.sleep(Duration::from_micros(entries as u64 * 10));
+            cluster.nodes().filter(|&node| node != keeper).for_each(|node| cluster.break_connection(node, keeper));
+            got = page(cluster.wait(asked));
+            entries += got.entries.len();
+        }
+        assert_eq!(entries, KEYS);
+    });
+}
+
+#[test]
+fn a_scan_in_use_outlasts_overwrites_and_forgotten_cursors() {
+    tell_on_many_ranges(|cluster| {
+        let cursor = page(cluster.call(0, first_page())).cursor.unwrap();
+        for _ in 0..30 {
+            page(cluster.call(1, first_page()));
+            for part in 0..4 {
+                fill(cluster, 2, part * KEYS / 4..(part + 1) * KEYS / 4, 8000);
+                cluster.sleep(ms(400));
+                page(cluster.call(3, next_page(cursor.clone())));
+            }
+        }
+    });
+}
