@@ -67,6 +67,9 @@ pub enum Op {
         folders: Option<Folders>,
         #[n(3)]
         size: PageSize,
+        /// The client has had nothing yet, so this page can be refused at no cost to it.
+        #[n(4)]
+        is_first: bool,
     },
     /// `Client(Done)`.
     #[n(8)]

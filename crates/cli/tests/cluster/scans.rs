@@ -92,7 +92,7 @@ fn a_cursor_skips_ahead_at_its_own_point_in_time_and_a_given_time_is_kept() {
 
 #[test]
 fn forgotten_cursors_cost_no_put_its_space() {
-    let cluster = Cluster::start("--set capacity=128MiB");
+    let cluster = Cluster::start("--set storage.capacity=128MiB");
     let value = |seed: u64| {
         let mut bytes = vec![0; 250_000];
         StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);

@@ -139,7 +139,9 @@ impl Services {
             Op::Leads(span) => Ok(Reply::Spans(self.cx.with(|replicas, env| scans::led_spans(replicas, env, &span)))),
             Op::OpenPart { span, hold_us } => self.parts.open_held(&span, Duration::from_micros(hold_us)),
             Op::ConfirmPart(part) => self.parts.confirm(part).await,
-            Op::ReadPart { part, span, folders, size } => self.parts.read(part, span, folders, size).await,
+            Op::ReadPart { part, span, folders, size, is_first } => {
+                self.parts.read(part, span, folders, size, is_first).await
+            }
             Op::KeepPart(part) => self.parts.keep(part).map(|_| DONE),
             Op::ClosePart(part) => Ok(self.parts.close(part).map(|()| DONE)?),
             Op::OpenSource { range, replica, least_index } => self.snapshots.open(range, replica, least_index),

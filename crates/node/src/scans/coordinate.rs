@@ -149,18 +149,18 @@ impl Scans {
 
     /// While nothing has been sent, the caller can simply start again, which beats waiting for a node.
     async fn first_pages(&self, cursor: Cursor, size: PageSize) -> Served<Page> {
-        match self.page(cursor, size, Duration::ZERO).await {
+        match self.page(cursor, size, true).await {
             Err(Fail::Refused(Refusal::Failed(Error::ScanGone | Error::Unavailable))) => Err(Fail::Lost),
             other => other,
         }
     }
 
     pub async fn next_page(&self, cursor: Cursor, size: PageSize) -> Served<Page> {
-        self.page(cursor, size, FIND_WITHIN).await
+        self.page(cursor, size, false).await
     }
 
-    async fn page(&self, cursor: Cursor, size: PageSize, patience: Duration) -> Served<Page> {
-        let mut entries = Vec::new();
+    async fn page(&self, cursor: Cursor, size: PageSize, is_first: bool) -> Served<Page> {
+        let (mut entries, patience) = (Vec::new(), if is_first { Duration::ZERO } else { FIND_WITHIN });
         let Scan { span, folders } = self.use_scan(cursor.scan, |open| open.scan.clone())?;
         let mut from = cursor.next.clone().max(span.start);
         for visited in 0.. {
@@ -172,7 +172,7 @@ impl Scans {
                 break;
             }
             let (span, size) = (Span { start: from, end: end.clone() }, PageSize { entries: room, ..size });
-            let op = Op::ReadPart { part, span, folders: folders.clone(), size };
+            let op = Op::ReadPart { part, span, folders: folders.clone(), size, is_first };
             let Reply::PartPage { entries: more, next } = self.router.call_keeper(node, op, patience).await? else {
                 return Err(Error::ScanGone.into());
             };

@@ -21,7 +21,7 @@ use futures_util::{
     future::{join_all, select},
     stream::FuturesUnordered,
 };
-use oncekv_types::{Error, Key, NodeId, Span, Unique};
+use oncekv_types::{Error, Key, Moment, NodeId, Span, Unique};
 use oncekv_wire::{Op, Reply};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -42,8 +42,12 @@ const REST_AT_MOST: Duration = Duration::from_secs(1);
 /// While a range has no leader.
 const ASK_AGAIN: Duration = Duration::from_millis(20);
 
-/// A scan's first key, and the way to give it its cut.
-type Waiting = (Key, Sender<Arc<Cut>>);
+/// A scan that wants a cut. It is dropped at its deadline.
+struct Waiting {
+    start: Key,
+    deadline: Moment,
+    cut: Sender<Arc<Cut>>,
+}
 
 pub struct Cutter {
     cx: Cx,
@@ -63,59 +67,55 @@ impl Cutter {
 
     /// A cut of the span, and perhaps of keys before it, from after this call.
     pub async fn cut(self: &Arc<Self>, span: &Span) -> Served<Arc<Cut>> {
-        let (sender, cut) = oneshot::channel();
+        let ((cut, receiver), deadline) = (oneshot::channel(), self.cx.now() + REST_AT_MOST + FIND_WITHIN);
         self.queues.with(|queues| {
             if !queues.contains_key(&span.end) {
                 self.cx.spawn(self.clone().serve_queue(span.end.clone()));
             }
-            queues.entry(span.end.clone()).or_default().push((span.start.clone(), sender));
+            queues.entry(span.end.clone()).or_default().push(Waiting { start: span.start.clone(), deadline, cut });
         });
-        cut.await.map_err(|_| Error::Unavailable.into())
+        receiver.await.map_err(|_| Error::Unavailable.into())
     }
 
     async fn serve_queue(self: Arc<Self>, end: Key) -> Served<()> {
+        let (mut waiting, mut patience, mut held) = (Vec::<Waiting>::new(), SLOW_FACTOR, Duration::ZERO);
         loop {
-            let waiting = self.queues.with(|queues| queues.insert(end.clone(), Vec::new())).unwrap_or_default();
+            let now = self.cx.now();
+            if waiting.extract_if(.., |scan| now >= scan.deadline).count() > 0 {
+                patience = SLOW_FACTOR;
+            }
+            waiting.extend(self.queues.with(|queues| queues.insert(end.clone(), Vec::new())).unwrap_or_default());
             if waiting.is_empty() {
                 self.queues.with(|queues| queues.remove(&end));
                 return Ok(());
             }
-            let held = self.serve(waiting, &end).await?;
-            self.cx.sleep_exactly((held * REST_FACTOR).min(REST_AT_MOST)).await;
+            let Some((span, leaders)) = self.widest_led(&waiting, &end).await? else { continue };
+            let Some(cut) = self.attempt(&span, &leaders, patience, &mut held).await? else {
+                patience = patience.saturating_mul(2);
+                continue;
+            };
+            waiting.extract_if(.., |scan| scan.start >= span.start).for_each(|scan| _ = scan.cut.send(cut.clone()));
+            self.cx.env(|env| cut.release(env));
+            patience = SLOW_FACTOR;
+            self.cx.sleep_exactly((std::mem::take(&mut held) * REST_FACTOR).min(REST_AT_MOST)).await;
         }
     }
 
-    /// Scans that get no cut in time are dropped. Returns how long it held writes up.
-    async fn serve(&self, mut waiting: Vec<Waiting>, end: &Key) -> Served<Duration> {
-        let (deadline, mut patience, mut held) = (self.cx.now() + FIND_WITHIN, SLOW_FACTOR, Duration::ZERO);
-        while self.cx.now() < deadline
-            && let Some(start) = waiting.iter().map(|(start, _)| start).min()
-        {
-            let mut span = Span { start: start.clone(), end: end.clone() };
-            let leaders = match self.find_leaders(&span).await? {
-                Ok(leaders) => leaders,
+    /// The widest of the scans' spans that has all its leaders. So one that lacks a leader delays no narrower one.
+    async fn widest_led(&self, waiting: &[Waiting], end: &Key) -> Served<Option<(Span, Leaders)>> {
+        let starts = || waiting.iter().map(|scan| &scan.start);
+        let mut next = starts().min();
+        while let Some(start) = next {
+            let span = Span { start: start.clone(), end: end.clone() };
+            match self.find_leaders(&span).await? {
+                Ok(leaders) => return Ok(Some((span, leaders))),
                 Err(gap) => {
-                    // Scans that begin after the gap must not fail with those that need it.
-                    let later = waiting.iter().map(|(start, _)| start).filter(|&start| *start > gap).min();
-                    span.start = later.unwrap_or(end).clone();
-                    let leaders = if span.is_empty() { None } else { self.find_leaders(&span).await?.ok() };
-                    let Some(leaders) = leaders else {
-                        self.await_leader(&gap).await;
-                        continue;
-                    };
-                    leaders
+                    self.await_leader(&gap).await;
+                    next = starts().filter(|&start| *start > gap).min();
                 }
-            };
-            match self.attempt(&span, &leaders, patience, &mut held).await? {
-                Some(cut) => {
-                    let served = waiting.extract_if(.., |(start, _)| *start >= span.start);
-                    served.for_each(|(_, scan)| _ = scan.send(cut.clone()));
-                    self.cx.env(|env| cut.release(env));
-                }
-                None => patience = patience.saturating_mul(2),
             }
         }
-        Ok(held)
+        Ok(None)
     }
 
     /// Asks every member, since a route's leader is only a guess. Fails with a key that none of them leads.

@@ -3,8 +3,8 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `coordinate` | Keeps a scan open on one node, and puts its pages together |
-//! | `cutter` | Gets a *cut* of several ranges: snapshots on their leaders' nodes that were all current at one moment |
-//! | `parts` | Keeps and reads this node's snapshots |
+//! | `cutter`, `cut` | Makes and describes a *cut*: snapshots on several leaders' nodes, all current at one moment |
+//! | `parts`, `turns` | Keeps and reads this node's snapshots; decides which page the disk reads next |
 //! | `claims` | Finds the ranges that this node leads, and proves that they have committed nothing since |
 
 mod claims;
@@ -12,6 +12,7 @@ mod coordinate;
 mod cut;
 mod cutter;
 mod parts;
+mod turns;
 
 pub use claims::led_spans;
 pub use coordinate::{Scans, coordinator};

@@ -1,6 +1,9 @@
 //! This node's parts of scans: snapshots of the index, whose values stay readable until they are closed.
 
-use super::claims::{self, Claim};
+use super::{
+    claims::{self, Claim},
+    turns::Turns,
+};
 use crate::{
     cx::Cx,
     env::Env,
@@ -12,7 +15,7 @@ use crate::{
 use lru::LruCache;
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, PinId, Result, View};
-use oncekv_types::{Error, Folders, Key, Moment, PageSize, ScanEntry, Span, Unique};
+use oncekv_types::{Error, Folders, Item, Key, Moment, PageSize, ScanEntry, Span, Unique, Value};
 use oncekv_wire::Reply;
 use std::{sync::Arc, time::Duration};
 
@@ -35,6 +38,7 @@ pub struct Parts {
     cx: Cx,
     repair: Arc<Repair>,
     open: Shared<LruCache<Unique, Part>>,
+    turns: Shared<Turns>,
     /// Pins share their spans while no leader changes.
     last_spans: Shared<Arc<[Span]>>,
 }
@@ -44,7 +48,13 @@ type Listing = (Vec<ScanEntry>, Vec<Located>, Option<Key>);
 
 impl Parts {
     pub fn new(cx: Cx, repair: Arc<Repair>) -> Self {
-        Self { cx, repair, open: Shared::new(LruCache::unbounded()), last_spans: Shared::default() }
+        Self {
+            cx,
+            repair,
+            open: Shared::new(LruCache::unbounded()),
+            turns: Shared::default(),
+            last_spans: Shared::default(),
+        }
     }
 
     pub fn count(&self) -> u64 {
@@ -52,6 +62,7 @@ impl Parts {
     }
 
     pub fn on_tick(&self, env: &mut Env) {
+        self.turns.with(|turns| turns.on_tick(env.now.moment));
         let life = env.settings.scan_life + 2 * KEEP_EVERY;
         self.open.with(|open| {
             while let Some((_, part)) = open.peek_lru() {
@@ -128,17 +139,23 @@ impl Parts {
         })
     }
 
-    pub async fn read(&self, id: Unique, span: Span, folders: Option<Folders>, size: PageSize) -> Served<Reply> {
+    pub async fn read(
+        &self,
+        id: Unique,
+        span: Span,
+        folders: Option<Folders>,
+        size: PageSize,
+        is_first: bool,
+    ) -> Served<Reply> {
         let view = self.keep(id)?;
         let listing = move |view: &View| list(view, span, folders, size);
         let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
         }
-        self.keep(id)?;
         let items =
             entries.iter().filter_map(|entry| if let ScanEntry::Item { item, .. } = entry { Some(item) } else { None });
-        let mut values = reads::values(&self.cx, &self.repair, &items.collect::<Vec<_>>(), wanted).await?.into_iter();
+        let mut values = self.values(id, &items.collect::<Vec<_>>(), wanted, is_first).await?.into_iter();
         for entry in &mut entries {
             if let ScanEntry::Item { key, item, value } = entry {
                 *value = values.next().flatten();
@@ -150,6 +167,23 @@ impl Parts {
             }
         }
         Ok(Reply::PartPage { entries, next })
+    }
+
+    async fn values(
+        &self,
+        id: Unique,
+        items: &[&Item],
+        blobs: Vec<Located>,
+        is_first: bool,
+    ) -> Served<Vec<Option<Value>>> {
+        let (bytes, now) = (items.iter().map(|item| item.size_bytes()).sum(), self.cx.now());
+        self.turns.with(|turns| turns.begin(bytes, is_first, now)).await.map_err(|_| Error::Overloaded)?;
+        let values = match self.keep(id) {
+            Ok(_) => reads::values(&self.cx, &self.repair, items, blobs).await,
+            Err(gone) => Err(gone),
+        };
+        self.turns.with(|turns| turns.end(bytes));
+        values
     }
 
     /// Counts as a use. Fails once its values may no longer be readable.

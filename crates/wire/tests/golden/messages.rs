@@ -5,7 +5,7 @@ use crate::{
     requests::{PAGE_SIZE, folders, item, route, value, write},
 };
 use oncekv_golden::{Golden, samples::*};
-use oncekv_types::{BootId, Epoch, Error, Outcome, Position, RangeId, ReplicaId, Request, Response, ScanEntry, Unique};
+use oncekv_types::{BootId, Epoch, Error, Outcome, Position, RangeId, ReplicaId, Request, Response, ScanEntry};
 use oncekv_wire::*;
 
 const OTHER_POSITION: Position = Position { term: 1, index: 2 };
@@ -77,7 +77,7 @@ fn calls() {
         Op::Fetch(vec![(key(), id)]),
         Op::OpenPart { span: span(), hold_us: 8000 },
         Op::ConfirmPart(id),
-        Op::ReadPart { part: id, span: span(), folders: folders(), size: PAGE_SIZE },
+        Op::ReadPart { part: id, span: span(), folders: folders(), size: PAGE_SIZE, is_first: true },
         Op::KeepPart(id),
         Op::ClosePart(id),
         Op::Leads(span()),
