@@ -184,10 +184,10 @@ fn scans_that_have_begun_finish_while_new_ones_swamp_the_disks() {
         }));
         let mut got = page(cluster.call(0, first_page()));
         while let Some(cursor) = got.cursor {
-            let start = |number| Key::new(Space::User, &Load::key(number));
+            let key = |number| Key::new(Space::User, &Load::key(number));
             queued.set(0);
             for number in (0..24).cycle().take(60) {
-                let scan = Scan { span: everything().span.from(&start(number)), folders: None };
+                let scan = Scan { span: Span { start: key(number), end: key(24) }, folders: None };
                 cluster.submit(0, Request::Scan { scan, page: PAGE });
             }
             cluster.sleep(ms(100));
