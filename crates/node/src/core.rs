@@ -48,6 +48,7 @@ impl Core {
         }
         let cx = Cx::new(replicas, env, spawned);
         let (services, orphans) = (Arc::new(Services::new(cx.clone())), Arc::new(Orphans::new(cx.clone())));
+        cx.spawn(recovery::ask_about_leaderless_forever(cx.clone()));
         if rejoins {
             cx.spawn(recovery::rejoin(cx.clone()));
         }

@@ -2,6 +2,7 @@
 //!
 //! Two such nodes are a majority of the old range, and no vote or fence would stop them. So before its replicas take
 //! part, a node asks its peers what has become of their ranges. It waits only briefly, as any of them may be dead.
+//! Later it asks the same about any range that has no leader.
 
 use crate::{
     cx::Cx,
@@ -9,7 +10,7 @@ use crate::{
     replicas::{Replicas, membership},
     task::{Served, survive},
 };
-use futures_util::future::join_all;
+use futures_util::future::try_join_all;
 use oncekv_types::{Key, NodeId};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
@@ -32,19 +33,38 @@ fn questions(replicas: &Replicas, env: &mut Env) -> BTreeMap<NodeId, Vec<(Key, u
     questions
 }
 
-pub async fn rejoin(cx: Cx) -> Served<()> {
-    let (questions, deadline) = (cx.with(|replicas, env| questions(replicas, env)), cx.now() + PATIENCE);
-    let calls = questions.into_iter().map(|(node, ranges)| cx.call(node, Op::LaterRoutes(ranges), deadline));
-    for answer in join_all(calls).await {
-        if let Some(Reply::Routes(routes)) = survive(answer)? {
-            cx.env(|env| routes.iter().for_each(|route| env.learn(route)));
-        }
+async fn ask(cx: &Cx, node: NodeId, ranges: Vec<(Key, u64)>) -> Served<()> {
+    if let Some(Reply::Routes(routes)) = survive(cx.call(node, Op::LaterRoutes(ranges), cx.now() + PATIENCE).await)? {
+        cx.env(|env| routes.iter().for_each(|route| env.learn(route)));
     }
+    Ok(())
+}
+
+pub async fn rejoin(cx: Cx) -> Served<()> {
+    let questions = cx.with(|replicas, env| questions(replicas, env));
+    try_join_all(questions.into_iter().map(|(node, ranges)| ask(&cx, node, ranges))).await?;
     cx.with(|replicas, env| {
         membership::remove_obsolete(replicas, env);
         replicas.set_rejoining(false);
     });
     Ok(())
+}
+
+/// A replica learns that it has been removed from its range's members, or from placement. If all the members that it
+/// knows have died, and the range is placement's own, only a stranger can tell it.
+pub async fn ask_about_leaderless_forever(cx: Cx) -> Served<()> {
+    loop {
+        cx.sleep(PATIENCE).await;
+        let question = cx.with(|replicas, env| {
+            let leaderless = replicas.iter().filter(|replica| !replica.group().has_able_leader(&env.peers));
+            let ranges: Vec<_> = leaderless.map(|it| (it.range().span.start.clone(), it.range().generation)).collect();
+            let peers = env.peers.iter().map(|(node, _)| node).filter(|_| !ranges.is_empty());
+            Some((peers.choose(&mut env.rng)?, ranges))
+        });
+        if let Some((node, ranges)) = question {
+            ask(&cx, node, ranges).await?;
+        }
+    }
 }
 
 /// A peer's part.

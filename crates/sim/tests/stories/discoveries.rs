@@ -193,3 +193,22 @@ fn a_node_that_was_replaced_while_away_hands_over_the_last_intact_copy() {
         });
     }
 }
+
+#[test]
+fn a_former_leader_of_the_system_range_finds_out_though_all_its_members_have_died() {
+    let mut shape = Shape { nodes: 6, ..Shape::default() };
+    shape.settings.repair_after = secs(4);
+    tell(shape, |cluster| {
+        let [leader, one, other] = crate::members_of(cluster, &Key::default());
+        cluster.isolate(leader, Cut::Drop);
+        for dead in [one, other] {
+            cluster.sleep(secs(20));
+            cluster.destroy(dead);
+        }
+        cluster.sleep(secs(20));
+        cluster.heal_network();
+        cluster.sleep(secs(20));
+        let system = &cluster.routes(leader)[0].range;
+        assert!(system.member(cluster.id(one)).is_none(), "it still believes {system:?}");
+    });
+}

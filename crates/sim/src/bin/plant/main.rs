@@ -32,6 +32,12 @@ fn root() -> PathBuf {
 fn mirror(from: &Path, to: &Path) -> Result<()> {
     if from.is_dir() {
         fs::create_dir_all(to)?;
+        for entry in fs::read_dir(to)? {
+            let entry = entry?;
+            if !from.join(entry.file_name()).exists() {
+                if entry.path().is_dir() { fs::remove_dir_all(entry.path()) } else { fs::remove_file(entry.path()) }?;
+            }
+        }
         let wanted = |entry: &fs::DirEntry| !["target", ".git"].iter().any(|name| entry.file_name() == *name);
         for entry in fs::read_dir(from)?.filter(|entry| entry.as_ref().map_or(true, wanted)) {
             let name = entry?.file_name();
