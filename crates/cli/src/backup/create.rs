@@ -136,7 +136,8 @@ impl Options {
         plan.header.check_format()?;
         let is_same = plan.header.prefix == job.header.prefix && plan.header.since == job.header.since;
         ensure!(is_same, "it holds a backup that was begun with another prefix or another --since");
-        job.header = plan.header.clone();
+        // An id of their own, so that one part's archive can't stand for the backup in a chain.
+        job.header = Header { id: format!("{}-part", plan.header.id), ..plan.header.clone() };
         let manifest =
             Worker { repository: &repository, plan: &plan, job: &job, jobs }.run(|| self.registries(&job.client))?;
         drop(job);

@@ -177,6 +177,8 @@ fn a_backup_in_parts_outlives_its_process_and_a_node() {
     cluster.run("backup '' data/").fails_with("other files");
 
     let archive = &archives()[7];
+    cluster.run("backup '' next.tar --since all").text();
+    cluster.run(&format!("restore {} next.tar", archive.display())).fails_with("was not made with");
     for file in [archive.clone(), archive.with_extension("keys"), cluster.path("all/backup.json")] {
         let whole = fs::read(&file).unwrap();
         let mut damaged = whole.clone();
