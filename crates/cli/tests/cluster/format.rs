@@ -13,7 +13,12 @@ use std::{collections::BTreeMap, env, fs};
 const ONE_NODE: &str = "--nodes 1  --set storage.capacity=64MiB --set range.max_size=1MiB";
 const RECEIPT: [(&str, &str); 2] = [("Idempotency-Key", "first"), ("Content-Type", "text/markdown")];
 
-fn value(key: &str, size: usize) -> Vec<u8> {
+/// From format 2 on, the small values are noise. Compressed, they would be too few bytes to split or sort.
+fn value(format: u16, key: &str, size: usize) -> Vec<u8> {
+    if format >= 2 && key.starts_with("small/") {
+        let words = (0..).map(|word| oncekv_types::checksum(format!("{key}:{size}:{word}").as_bytes()));
+        return words.flat_map(|word| word.wrapping_mul(word | 1).to_le_bytes()).take(size).collect();
+    }
     format!("<{key}:{size}>").bytes().cycle().take(size).collect()
 }
 
@@ -30,14 +35,14 @@ fn late() -> [(String, usize); 5] {
 
 fn write_sample(cluster: &Cluster) {
     let node = cluster.node(1);
-    early().for_each(|(key, size)| drop(node.put(&key, value(&key, size))));
+    early().for_each(|(key, size)| drop(node.put(&key, value(2, &key, size))));
     assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200);
     node.put("once", "second body");
     cluster.until_status("it has split, sorted and checkpointed", |status| {
         status["ranges"].as_u64() > Some(2)
             && status["nodes"][0]["metrics"]["disk"]["freed_bytes_total"].as_u64() > Some(1 << 20)
     });
-    late().into_iter().for_each(|(key, size)| drop(node.put(&key, value(&key, size))));
+    late().into_iter().for_each(|(key, size)| drop(node.put(&key, value(2, &key, size))));
     assert_eq!(node.send("DELETE", &kv("small/100"), &[], b"").status, 204);
     cluster.kill(1);
 }
@@ -47,7 +52,7 @@ fn name_line(cluster: &Cluster) -> String {
     cluster.read("data/n1.toml").lines().find(|line| line.starts_with("cluster =")).unwrap().into()
 }
 
-fn check_sample(archive: &[u8]) {
+fn check_sample(format: u16, archive: &[u8]) {
     let mut cluster = Cluster::unstarted();
     cluster.try_start(ONE_NODE).unwrap();
     cluster.stop();
@@ -60,7 +65,7 @@ fn check_sample(archive: &[u8]) {
     until("it serves", || node.get("/v1/scan?prefix=").status == 200);
 
     let mut expected: BTreeMap<_, _> =
-        early().chain(late()).map(|(key, size)| (key.clone(), value(&key, size))).collect();
+        early().chain(late()).map(|(key, size)| (key.clone(), value(format, &key, size))).collect();
     expected.remove("small/100");
     expected.insert("once".into(), "second body".into());
     assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200, "a repeat gets its first answer");
@@ -74,7 +79,7 @@ fn check_sample(archive: &[u8]) {
 
 #[test]
 fn format_1_opens_whole() {
-    check_sample(include_bytes!("../formats/1.tar.gz"));
+    check_sample(1, include_bytes!("../formats/1.tar.gz"));
 }
 
 #[test]
@@ -92,7 +97,7 @@ fn a_sample_of_the_current_format_opens_whole() {
     if let Some(path) = env::var_os("ONCEKV_SAVE_SAMPLE") {
         fs::write(path, &archive).unwrap();
     }
-    check_sample(&archive);
+    check_sample(2, &archive);
 }
 
 /// An operator's commands may be upgraded before the nodes are.
