@@ -40,6 +40,9 @@ pub struct Entry {
     pub kept: bool,
 }
 
+/// The term of an append that comes from no leader: see [`Body::AskRelay`].
+pub const RELAY_TERM: u64 = 0;
+
 /// How far a follower can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(index_only)]
@@ -141,6 +144,13 @@ pub enum Body {
     /// A message was refused, as the incarnation that sent it has ended.
     #[n(11)]
     Fenced,
+    /// From a replica that is below its floor and has no leader. One that can't lead, as it is not whole, answers with
+    /// its entries after this one, in an append of [`RELAY_TERM`].
+    #[n(12)]
+    AskRelay {
+        #[n(0)]
+        after: Position,
+    },
 }
 
 /// What a member tells a replica in doubt.

@@ -10,7 +10,7 @@ use crate::{
 use oncekv_replication::{Command, Proposal, WriteCommand};
 use oncekv_storage::{Reading, Result, disk::JobId};
 use oncekv_types::{Key, NodeId, Position, RangeId, Value, Version};
-use oncekv_wire::{Body, GroupMessage, Message};
+use oncekv_wire::{Body, GroupMessage, Message, RELAY_TERM};
 use std::collections::{BTreeSet, VecDeque};
 
 /// How many messages' worth may be read or on the way to the network at once.
@@ -179,7 +179,8 @@ impl Parcel {
     fn seal(self, replicas: &mut Replicas, env: &Env, to: NodeId) -> Option<Message> {
         let Self { mut message, puts: unreadable, .. } = self;
         let group = replicas.get(message.range)?.group();
-        if !group.is_leader() || group.term() != message.term {
+        let relays = message.term == RELAY_TERM;
+        if !relays && (!group.is_leader() || group.term() != message.term) {
             return None;
         }
         if let Body::Append { after, commit, entries } = &mut message.body {
@@ -189,7 +190,7 @@ impl Parcel {
             if let Some(index) = indexes.find(|index| index > commit) {
                 entries.truncate((index - after.index - 1) as usize);
                 // Only what a voter lacks says where the log has to end. Any other member can wait.
-                if group.range().voters().any(|voter| voter == to) {
+                if !relays && group.range().voters().any(|voter| voter == to) {
                     steer::give_way(replicas, env, message.range, index);
                 }
             }

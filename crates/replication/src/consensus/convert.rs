@@ -39,7 +39,12 @@ pub fn to_raft(from: u64, to: u64, term: u64, body: Body) -> Option<Message> {
             (message.reject, message.commit_term, message.commit) = (!granted, commit.term, commit.index);
         }
         Body::TakeOver => message.msg_type = MsgTimeoutNow,
-        Body::Resign | Body::Inquire { .. } | Body::InquireReply { .. } | Body::Gone | Body::Fenced => return None,
+        Body::Resign
+        | Body::Inquire { .. }
+        | Body::InquireReply { .. }
+        | Body::Gone
+        | Body::Fenced
+        | Body::AskRelay { .. } => return None,
     }
     Some(message)
 }

@@ -7,6 +7,7 @@ mod convert;
 mod log;
 mod memory;
 mod progress;
+mod relay;
 
 use bytes::Bytes;
 use memory::MemoryLog;

@@ -3,8 +3,10 @@
 use super::Group;
 use crate::{Parked, Proposal, Surroundings, inquiry::may_vouch};
 use oncekv_types::{NodeId, Position, ReplicaId};
-use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState};
+use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState, RELAY_TERM};
 use rand::Rng;
+
+const ASK_RELAY_TICKS: u64 = 20;
 
 impl Group {
     /// Call ten times a second. Returns true if it stood for election.
@@ -14,6 +16,10 @@ impl Group {
             return false;
         }
         self.review_floor(around);
+        if around.tick().is_multiple_of(ASK_RELAY_TICKS) && self.needs_relay(around) {
+            let after = self.last();
+            self.raft.others().into_iter().for_each(|member| self.raft.say(member.replica, Body::AskRelay { after }));
+        }
         if self.is_leader() {
             self.adopt_commit(self.trust.proven());
             self.followers.tick(&mut self.raft, around);
@@ -74,7 +80,14 @@ impl Group {
                 let leads = term == self.term() && self.note_leader(from, around);
                 return leads && !self.reply_to_heartbeat(from, commit, trimmed, repairing);
             }
+            Body::AskRelay { .. } if self.whole => {}
+            Body::AskRelay { after } => self.raft.relay(from, after),
             Body::Append { .. } if !self.whole => {}
+            Body::Append { after, commit, entries } if term == RELAY_TERM => {
+                if self.needs_relay(around) {
+                    self.raft.take_relayed(after, commit, entries);
+                }
+            }
             Body::Append { .. } => {
                 self.raft.step(from, term, body);
                 self.note_leader(from, around);
@@ -180,6 +193,10 @@ impl Group {
         if !self.has_able_leader(around) {
             self.inquire(around);
         }
+    }
+
+    fn needs_relay(&self, around: &impl Surroundings) -> bool {
+        self.whole && self.last() < self.trust.floor() && !self.has_able_leader(around)
     }
 
     /// The latest entry that it knows to be committed, whether or not it holds it.

@@ -105,6 +105,7 @@ impl Cluster {
                 let step = self.group(id).begin_move(Some((add, Epoch(1))), Some(remove), &view);
                 self.take_step(id, step);
             }
+            ("damage", []) => self.group(id).set_whole(false),
             ("cut", []) => node.is_cut = true,
             ("stall" | "sync", []) => node.is_stalled = verb == "stall",
             ("save", []) => node.image = Some((node.disk.clone(), node.epoch)),

@@ -11,6 +11,7 @@
 //! | `cut N`, `heal` | Cuts a node off; ends all cuts |
 //! | `stall N`, `sync N` | Its disk stops syncing; goes on |
 //! | `kill N`, `start N`, `reboot N` | `reboot` starts it without its witness |
+//! | `damage N` | Its replica is no longer whole |
 //! | `save N` | Keeps an image of its disk |
 //! | `wipe N`, `roll-back N`, `put-back N` | Starts it empty; on that image; on that image with the witness of that time |
 //! | `status` | Shows each replica |
@@ -47,4 +48,15 @@ macro_rules! transcripts {
     )*};
 }
 
-transcripts![sync_before_send, failover, cut_off_leader, hand_over, move_replica, old_disk, fence, suspension, parking];
+transcripts![
+    sync_before_send,
+    failover,
+    cut_off_leader,
+    hand_over,
+    move_replica,
+    old_disk,
+    fence,
+    suspension,
+    parking,
+    relay
+];

@@ -59,6 +59,7 @@ pub fn message(from: NodeId, to: NodeId, message: &GroupMessage) -> String {
         Body::Resign => format!("I have resigned from term {term}"),
         Body::Inquire { .. } => "inquiry".into(),
         Body::InquireReply { log, .. } => format!("inquiry reply: term {term}, log to {}", position(log.last)),
+        Body::AskRelay { after } => format!("relay what follows {}", position(*after)),
         Body::Gone => "gone".into(),
         Body::Fenced => "you are fenced".into(),
     };

@@ -1,9 +1,9 @@
 //! An index that loses more than its parity covers.
 
-use crate::{fill, tell, version};
-use oncekv_sim::{Cluster, Load, Shape, secs};
+use crate::{fill, members, tell, time_to_write, version};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Error, Key, Response, Space};
+use oncekv_types::{Error, Key, Request, Response, Space};
 use std::ops::Range;
 
 const KEYS: usize = 48;
@@ -97,5 +97,25 @@ fn a_lone_node_serves_the_ranges_that_were_spared_and_keeps_its_last_writes() {
         assert!(matches!(cluster.get(0, &Load::key(KEYS - 1)), Ok(Response::Found { .. })));
         recover(cluster);
         assert_eq!(version(cluster.get(0, &Load::key(1))), last);
+    });
+}
+
+#[test]
+fn an_entry_that_only_an_incomplete_replica_has_is_handed_to_one_that_can_lead() {
+    tell(Shape::default(), |cluster| {
+        load(cluster);
+        let [leader, holder, other] = members(cluster, "k");
+        cluster.isolate(other, Cut::Drop);
+        cluster.machines[leader].stalled_until = cluster.now + secs(10);
+        let write = cluster.write("k", Some(40_000));
+        cluster.submit(leader, Request::Write(write));
+        cluster.sleep(ms(100));
+        cluster.cut_power(leader);
+        cluster.kill(holder);
+        cluster.machines[holder].media().ruin_index(items(8..12));
+        cluster.machines[holder].media().salvage_index(&mut cluster.dice);
+        cluster.end_faults();
+        assert!(time_to_write(cluster, other, "later") < secs(10));
+        version(cluster.get(other, "k"));
     });
 }

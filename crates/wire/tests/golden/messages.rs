@@ -62,6 +62,7 @@ fn groups() {
         Body::InquireReply { round: UNIQUE, log },
         Body::Gone,
         Body::Fenced,
+        Body::AskRelay { after: last },
     ]);
     insta::assert_snapshot!(golden);
 }
