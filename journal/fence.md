@@ -55,15 +55,26 @@ one a tick, and the rest served meanwhile.
 
 ## The second `recover`
 
-With a check that fails such runs, 8 of 1,200 needed one. There were three causes.
+With a check that fails such runs, 8 of 1,200 needed one, for the first three causes here. The last two each showed in
+about one run of a thousand.
 
 | Cause | Fix |
 |---|---|
 | With placement down, keys of which no survivor knew a range were left for a later preview | They are included, provided that the asked node has an address for every member that anyone names |
 | With placement down, the status called a node down that the asked one merely never pinged, so its copies went unseen | Every known node is asked |
 | A survivor lost power during the recovery, and ranges that had served until then waited for the dead node | None: it is a second fault, within the window of [reboots.md](reboots.md) |
+| A survivor that had missed a split refused to take the upper half, as its old replica still held those keys | It waits up to 3 s to hear that the lower half has been forced |
+| A former leader of the system range, whose members had all died, reported to itself for ever and never learnt a route | A replica with no leader asks some other node about its range each second |
 
-Afterwards 1 of 3,000 did, for the third cause.
+With the first two mended, 1 of 3,000 such runs needed one, for the third cause.
+
+## A log that nobody could lead with
+
+About one seed in 10,000 left a range leaderless for good. A follower had an entry that its leader lost in a power cut,
+and then became incomplete, through a merge that it couldn't apply or damage to its index. Its log was the others' floor,
+and it could not stand. Lowering the floor would be unsafe, as the leader may have committed the entry and been rolled
+back. Letting an incomplete replica lead would need a configuration that it hasn't applied. So it now relays its entries,
+with their values, to a replica that is below its floor. The model doesn't cover this.
 
 ## The model
 

@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// Less than the preview's probe of a range has waited.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// For news of a range that has just been forced on another node.
+const ROUTE_WITHIN: Duration = Duration::from_secs(3);
 
 /// Those with a leader too, so that no old copy is forced over keys that another range still serves.
 pub fn replica_states(replicas: &Replicas) -> Response {
@@ -28,6 +30,11 @@ pub fn replica_states(replicas: &Replicas) -> Response {
 }
 
 pub async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Response> {
+    // Ranges are forced in key order, so that replica goes once this node hears what became of its range.
+    let deadline = cx.now() + ROUTE_WITHIN;
+    while cx.now() < deadline && cx.with(|replicas, _| replicas::force::is_in_the_way(replicas, &lost)) {
+        cx.tick().await;
+    }
     let survivor = cx.with(|replicas, env| {
         // A leader may have survived without its majority.
         let replica = replicas.get(lost.id)?;

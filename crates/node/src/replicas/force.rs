@@ -14,12 +14,16 @@ use rand::RngExt;
 /// Far enough that no descriptor or entry of the lost members can be later.
 pub(super) const LEAP: u64 = 1 << 20;
 
+/// Whether a replica here still holds the lost range's first key, from before that range split off.
+pub fn is_in_the_way(replicas: &Replicas, lost: &Descriptor) -> bool {
+    replicas.owners_within(&lost.span).any(|other| other.id != lost.id && other.span.start < lost.span.start)
+}
+
 /// Makes a new range with the lost one's span, and whatever keys this node has there. Nothing that the lost members
 /// say, should they return, concerns it. It is durable once it is live.
 pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Served<RangeId> {
     let outdated = |other: &Descriptor| other.generation > lost.generation;
-    let in_the_way = |other: &Descriptor| other.id != lost.id && other.span.start < lost.span.start;
-    if replicas.owners_within(&lost.span).any(|other| outdated(other) || in_the_way(other)) {
+    if replicas.owners_within(&lost.span).any(outdated) || is_in_the_way(replicas, lost) {
         return Err(Error::Unavailable.into());
     }
     let (mut generation, mut term, mut last_index) = (lost.generation, 1, 0);
