@@ -10,12 +10,12 @@ use crate::{
     format::{self, Shelf, Table, rows},
     model::{Checkpoint, Extent, Record},
 };
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use extents::ExtentChanges;
 pub use extents::{Live, SegmentView};
 use itertools::{EitherOrBoth, Itertools};
-use minicbor::{Decode, Encode, encode::write::Writer};
-use oncekv_types::{Key, ShortBytes, Span};
+use minicbor::{Decode, Encode};
+use oncekv_types::{Key, ShortBytes, Span, format::encode_onto};
 use std::{cmp::Ordering, sync::Arc};
 
 /// What one change takes in memory, beyond its bytes.
@@ -179,6 +179,8 @@ pub struct Index {
     /// There are several after a commit has failed.
     frozen_extents: Vec<Arc<ExtentChanges>>,
     buffer: BytesMut,
+    /// The last row. Encoding into a vector is quicker.
+    encoded: Vec<u8>,
     fresh_bytes: u64,
     frozen_bytes: u64,
     freezes: u64,
@@ -193,6 +195,7 @@ impl Index {
             fresh_extents: ExtentChanges::default(),
             frozen_extents: Vec::new(),
             buffer: BytesMut::new(),
+            encoded: Vec::new(),
             fresh_bytes: 0,
             frozen_bytes: 0,
             freezes: 0,
@@ -225,13 +228,14 @@ impl Index {
     }
 
     pub fn insert(&mut self, table: Table, key: &[u8], row: &impl Encode<()>) {
-        if self.buffer.capacity() < 256 {
-            self.buffer = BytesMut::with_capacity(BUFFER_BYTES);
+        self.encoded.clear();
+        encode_onto(row, &mut self.encoded);
+        if self.buffer.capacity() < self.encoded.len() {
+            self.buffer = BytesMut::with_capacity(BUFFER_BYTES.max(self.encoded.len()));
         }
-        let key = tagged(table, key);
-        minicbor::encode(row, Writer::new((&mut self.buffer).writer())).expect("the buffer grows");
+        self.buffer.extend_from_slice(&self.encoded);
         let row = self.buffer.split().freeze();
-        self.change(key, Some(row));
+        self.change(tagged(table, key), Some(row));
     }
 
     /// For a row that is encoded already.

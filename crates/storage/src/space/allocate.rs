@@ -50,7 +50,8 @@ fn fill(hole_bytes: u32, sizes: &[u32], left: &mut VecDeque<usize>, laid: &mut V
     loop {
         let candidates = || left.iter().take(CANDIDATES).map(|&blob| sizes[blob]).enumerate();
         let after = laid.last().map(|&(blob, _)| sizes[blob]);
-        let packed = candidates().filter(|&(_, size)| can_pack(after, end, size) && end + size <= hole_bytes);
+        let packed = candidates().take_while(|_| !u32::is_multiple_of(end, BLOCK));
+        let packed = packed.filter(|&(_, size)| can_pack(after, end, size) && end + size <= hole_bytes);
         let packed = packed.min_by_key(|&(_, size)| padded(size) - size).map(|(at, _)| (at, end));
         let fresh =
             || candidates().find(|&(_, size)| padded(end) + size <= hole_bytes).map(|(at, _)| (at, padded(end)));

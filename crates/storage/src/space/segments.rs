@@ -46,7 +46,7 @@ impl Segment {
 
     /// How much of it is free, in percent, rounded up.
     pub fn emptiness(&self) -> u8 {
-        (u64::from(self.free()) * 100).div_ceil(self.size.max(1).into()) as u8
+        (self.free() / BLOCK * 100).div_ceil((self.size / BLOCK).max(1)) as u8
     }
 }
 
