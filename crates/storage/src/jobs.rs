@@ -35,7 +35,6 @@ pub enum Chore {
     Sort,
 }
 
-/// Since the start.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Written {
     pub bytes: u64,
@@ -45,7 +44,7 @@ pub struct Written {
 
 #[derive(Default)]
 pub struct Jobs {
-    running: BTreeMap<JobId, Task>,
+    running: BTreeMap<JobId, (Task, Written)>,
     unsent: Vec<(JobId, Job)>,
     started: u64,
     written: Written,
@@ -53,13 +52,14 @@ pub struct Jobs {
 
 impl Jobs {
     pub fn start(&mut self, job: Job, task: Task) -> JobId {
+        let mut writes = Written::default();
         if let Job::Write(runs) = &job {
-            self.written.bytes += runs.iter().map(|run| run.region.len_bytes).sum::<u64>();
-            self.written.operations += (runs.len() + runs.iter().map(|run| run.region.file).dedup().count()) as u64;
+            writes.bytes = runs.iter().map(|run| run.region.len_bytes).sum::<u64>();
+            writes.operations = (runs.len() + runs.iter().map(|run| run.region.file).dedup().count()) as u64;
         }
         self.started += 1;
         let id = JobId(self.started);
-        self.running.insert(id, task);
+        self.running.insert(id, (task, writes));
         self.unsent.push((id, job));
         id
     }
@@ -79,7 +79,10 @@ impl Jobs {
     }
 
     pub fn finish(&mut self, job: JobId) -> Task {
-        self.running.remove(&job).unwrap_or_else(|| panic!("{job:?} ended twice"))
+        let (task, writes) = self.running.remove(&job).unwrap_or_else(|| panic!("{job:?} ended twice"));
+        self.written.bytes += writes.bytes;
+        self.written.operations += writes.operations;
+        task
     }
 
     pub fn last(&self) -> JobId {
@@ -87,9 +90,10 @@ impl Jobs {
     }
 
     pub fn any(&self, wanted: impl Fn(Task) -> bool) -> bool {
-        self.running.values().any(|&task| wanted(task))
+        self.running.values().any(|&(task, _)| wanted(task))
     }
 
+    /// By the jobs that have ended.
     pub fn written(&self) -> Written {
         self.written
     }

@@ -8,7 +8,7 @@ use crate::jobs::Written;
 use std::{collections::VecDeque, fmt, time::Duration};
 
 /// A batch has stalled if it takes this much longer than twice the quickest.
-const STALL: Duration = Duration::from_millis(12);
+const STALL: Duration = Duration::from_millis(20);
 const RECENT_TICKS: usize = 5;
 /// A cap lets a tick's worth through at once, so a limit is what has been kept up for much longer.
 const SUSTAINED_TICKS: usize = 25;
@@ -37,7 +37,7 @@ pub struct Limits {
     quickest: Option<Duration>,
     stalled: bool,
     /// A bit for each of the last ticks, the latest lowest.
-    stalls: u8,
+    stalls: u16,
     /// The disk has run out of operations, with bytes to spare.
     capped_until: Duration,
     given_operations_per_s: Option<f64>,
@@ -59,14 +59,16 @@ impl Limits {
         if self.history.len() > SUSTAINED_TICKS + 1 {
             self.history.pop_front();
         }
-        self.stalls = self.stalls << 1 | u8::from(std::mem::take(&mut self.stalled));
+        self.stalls = self.stalls << 1 | u16::from(std::mem::take(&mut self.stalled));
         self.recent = self.rate_over(RECENT_TICKS);
         self.raise_to(self.rate_over(SUSTAINED_TICKS), 1.0);
         self.raise_to(self.recent, 0.8);
-        if !self.is_saturated() {
+        if !self.is_at_a_limit() {
             return;
         }
-        match self.used().bytes {
+        // A disk that has only just run out of bytes, or has just stopped, also has some to spare for a moment.
+        let bytes_per_s = self.recent.bytes.max(self.rate_over(2 * RECENT_TICKS).bytes);
+        match bytes_per_s / self.most.bytes {
             // What the disk does while it stalls with bytes to spare is its cap on operations.
             ..TO_SPARE if self.has_many_short_writes() => {
                 let weight = if self.recent.operations > self.most.operations { 0.3 } else { 0.03 };
@@ -104,6 +106,11 @@ impl Limits {
     /// A cap stalls the disk in nearly every tick, and a mere hiccup far less often.
     pub fn is_saturated(&self) -> bool {
         (self.stalls & 0b1111).count_ones() >= 3
+    }
+
+    /// A burst of other work, or a busy machine, can look like a cap for a moment. So the first time it takes longer.
+    pub fn is_at_a_limit(&self) -> bool {
+        self.is_saturated() && (self.operations_per_s().is_some() || (self.stalls & 0xfff).count_ones() >= 10)
     }
 
     /// Whether operations are about as near their limit as bytes are, or nearer.
@@ -144,6 +151,6 @@ impl fmt::Debug for Limits {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { recent, most, .. } = self;
         write!(f, "{:.0} of {:.0} bytes and ", recent.bytes, most.bytes)?;
-        write!(f, "{:.0} of {:.0} operations a second, stalls {:08b}", recent.operations, most.operations, self.stalls)
+        write!(f, "{:.0} of {:.0} operations a second, stalls {:016b}", recent.operations, most.operations, self.stalls)
     }
 }

@@ -83,10 +83,10 @@ fn bytes_are_spent_only_while_it_is_operations_that_run_out() {
 }
 
 #[test]
-fn a_hiccup_now_and_then_is_not_taken_for_a_cap() {
+fn a_burst_of_stalls_now_and_then_is_not_taken_for_a_cap() {
     let mut disk = Watched::new();
     for tick in 0..100 {
-        disk.tick(10_000_000, Written { bytes: 10_000_000, operations: 1000 }, tick % 5 < 2);
+        disk.tick(10_000_000, Written { bytes: 10_000_000, operations: 1000 }, tick % 20 < 8);
         assert!(disk.budget.thrift().spacing().is_zero() && disk.budget.thrift().joining().is_none());
     }
 }

@@ -39,7 +39,7 @@ impl Thrift {
         // What costs no bytes is given up last.
         let helps = limits.may_lack_operations() || (self.joining().is_some() && limits.has_many_short_writes());
         // Once the cap has been met, some room is kept below it.
-        self.spacing = match if limits.is_saturated() { 1.0 } else { limits.operations_used() } {
+        self.spacing = match if limits.is_at_a_limit() { 1.0 } else { limits.operations_used() } {
             0.8.. if helps => (self.spacing + 2 * SPACING_STEP).min(MOST_SPACING),
             0.7..0.8 => self.spacing,
             _ => self.spacing.saturating_sub(SPACING_STEP),

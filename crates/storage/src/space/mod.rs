@@ -157,7 +157,10 @@ impl Space {
     pub fn supply(&mut self, demand: Demand, sorting: bool, index: &Index, jobs: &mut Jobs) -> bool {
         // Sorting needs new files more, and may have just made way for one.
         let cramped = sorting && self.growable_bytes() < 2 * self.usual_segment_bytes() as i64;
-        let short_bytes = demand.total_bytes() - if cramped { self.totals().free } else { self.totals().roomy };
+        let Totals { free, roomy, roomy_percent, .. } = self.totals();
+        let aside = self.open.aside().filter_map(|id| self.segments.get(id));
+        let aside_bytes: i64 = aside.filter(|it| it.emptiness() >= roomy_percent).map(|it| i64::from(it.free())).sum();
+        let short_bytes = demand.total_bytes() - if cramped { free } else { roomy - aside_bytes };
         let mut short = short_bytes > 0 && !self.is_growing(SegmentKind::Log);
         if short {
             let least_bytes = (short_bytes as u64).min(self.settings.max_segment_bytes);

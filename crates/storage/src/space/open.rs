@@ -88,6 +88,10 @@ impl OpenSegments {
         self.least_hole_bytes = bytes;
     }
 
+    pub fn aside(&self) -> impl Iterator<Item = SegmentId> {
+        self.set_aside.iter().copied()
+    }
+
     pub fn set_aside(&mut self, id: SegmentId, aside: bool) {
         _ = if aside { self.set_aside.insert(id) } else { self.set_aside.remove(&id) };
     }
