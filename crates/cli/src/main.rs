@@ -111,7 +111,7 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let several = cores.min(MAX_WORKERS);
     let workers = match command {
-        Command::Serve(options) => options.threads.map_or((cores / 4).clamp(1, 8), usize::from),
+        Command::Serve(options) => options.threads.map_or((cores / 4).clamp(2, 8), usize::from),
         Command::Cp(options) if options.uploads() => several,
         Command::CheckBackup(_) => several,
         Command::Backup(_) | Command::Restore(_) | Command::Bench(_) => cores.min(2 * MAX_WORKERS),

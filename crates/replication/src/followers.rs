@@ -2,7 +2,7 @@
 //!
 //! Invariant: an acknowledgement counts only once the leader's own disk has the entry too.
 
-use crate::{Surroundings, consensus::Consensus, election::ticket};
+use crate::{Surroundings, consensus::Consensus, election::ticket, lag::Lag};
 use oncekv_types::{NodeId, Position, ReplicaId};
 use oncekv_wire::{Body, FollowerState};
 use std::collections::BTreeMap;
@@ -10,8 +10,6 @@ use std::collections::BTreeMap;
 const HEARTBEAT_TICKS: u64 = 2;
 /// For a follower that has everything.
 const IDLE_HEARTBEAT_TICKS: u64 = 80;
-/// How far a follower may trail before its range counts as short of a replica. A busy disk is often a second behind.
-const NEAR_TICKS: u64 = 15;
 const HANDOVER_TICKS: u64 = 10;
 
 /// What a leader knows of a follower, beyond Raft's progress.
@@ -29,9 +27,7 @@ struct Follower {
     matched_at_reply: u64,
     /// The commit index at the last two heartbeats. A follower that has the older of them keeps up.
     commits: [u64; 2],
-    /// A commit index that it had yet to reach at its last heartbeat, and the tick at which it was first told of that.
-    /// The tick is 0 until it has caught up once.
-    goal: (u64, u64),
+    lag: Lag,
 }
 
 #[derive(Default)]
@@ -53,7 +49,7 @@ impl Followers {
                 term: raft.term(),
                 urgent: true,
                 commits,
-                goal: (raft.committed(), 0),
+                lag: Lag::behind(raft.committed()),
                 ..Follower::default()
             };
         }
@@ -76,12 +72,17 @@ impl Followers {
         around.is_able(node) && (node == raft.node() || self.get(raft, node).is_some_and(sound))
     }
 
-    /// Whether it is sound, and at most [`NEAR_TICKS`] behind.
+    /// Whether it is sound, and [near](Lag::is_near).
     pub fn is_near(&self, raft: &Consensus, node: NodeId, around: &impl Surroundings) -> bool {
-        let near = |&Follower { goal: (index, since), .. }: &Follower| {
-            raft.matched(node) >= index || (since > 0 && around.tick() - since <= NEAR_TICKS)
-        };
+        let near = |follower: &Follower| follower.lag.is_near(raft.matched(node), around.tick());
         self.is_sound(raft, node, around) && (node == raft.node() || self.get(raft, node).is_some_and(near))
+    }
+
+    pub fn hold_writes_up(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
+        raft.range().voters().any(|node| {
+            let holds = |follower: &Follower| follower.lag.holds_writes_up(raft.matched(node), around.tick());
+            self.get(raft, node).is_some_and(holds) && self.is_sound(raft, node, around)
+        })
     }
 
     pub fn has_working_quorum(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
@@ -106,8 +107,8 @@ impl Followers {
 
     fn send_heartbeat(&mut self, raft: &mut Consensus, to: ReplicaId, now: u64) {
         let (commit, follower) = (raft.commit(), self.get_mut(raft, to));
-        if raft.matched_by(to).is_some_and(|matched| matched >= follower.goal.0) {
-            follower.goal = (commit.index, now);
+        if let Some(matched) = raft.matched_by(to) {
+            follower.lag.on_heartbeat(matched, commit.index, now);
         }
         (follower.heartbeat_at, follower.urgent, follower.commits) = (now, false, [follower.commits[1], commit.index]);
         raft.say(to, Body::Heartbeat { commit, trimmed: raft.trimmed() });
@@ -148,7 +149,7 @@ impl Followers {
             raft.probe_afresh(replica);
             let follower = self.get_mut(raft, replica);
             (follower.held_ack, follower.applied, follower.urgent) = (0, 0, true);
-            follower.goal = (raft.committed(), 0);
+            follower.lag = Lag::behind(raft.committed());
         }
     }
 

@@ -33,6 +33,7 @@ mod fence;
 mod followers;
 mod group;
 mod inquiry;
+mod lag;
 mod members;
 #[cfg(feature = "next-format")]
 mod next_format;

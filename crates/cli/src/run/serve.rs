@@ -21,7 +21,7 @@ pub struct Options {
     /// The node's settings, in TOML
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Threads for clients' and peers' connections [default: a quarter of the cores, from 1 to 8]
+    /// Threads for clients' and peers' connections [default: a quarter of the cores, from 2 to 8]
     #[arg(long, env = "ONCEKV_THREADS")]
     pub threads: Option<std::num::NonZero<usize>>,
 }

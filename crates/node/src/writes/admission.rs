@@ -152,8 +152,9 @@ impl Round {
             return Verdict::End(Fate::Refused(Error::NoSpace));
         }
         // As a proposal it could time out with its outcome unknown, where here it can still be refused.
-        let held_up =
-            replica.is_stuck(env.now.moment) || replica.range().voters().any(|it| feeds.holds_writes_up(env, it));
+        let held_up = replica.is_stuck(env.now.moment)
+            || replica.group().waits_for_a_follower(&env.peers)
+            || replica.range().voters().any(|it| feeds.holds_writes_up(env, it));
         if held_up || (self.waits_for_room && disk_bytes > 0) {
             return Verdict::Wait;
         }

@@ -300,6 +300,11 @@ impl Group {
         self.followers.is_near(&self.raft, node, around)
     }
 
+    /// Whether new writes should wait for a voter that is falling behind.
+    pub fn waits_for_a_follower(&self, around: &impl Surroundings) -> bool {
+        self.followers.hold_writes_up(&self.raft, around)
+    }
+
     /// Whether it would keep up, but that it may be any way behind.
     pub(crate) fn is_sound(&self, node: NodeId, around: &impl Surroundings) -> bool {
         self.followers.is_sound(&self.raft, node, around)

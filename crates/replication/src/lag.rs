@@ -1,0 +1,88 @@
+//! How far one follower trails its leader, in time, and whether writers should slow down for it.
+//!
+//! A majority can commit faster than the third replica can write. Left alone, that replica falls behind for good, and
+//! the range runs on two copies. So writers wait for a follower that is somewhat slower than the others, and never for
+//! one that is much slower or has stopped.
+
+/// How far a follower may trail before writes wait for it.
+const HOLD_TICKS: u64 = 6;
+/// How far it may trail before its range counts as short of a replica. A busy disk is often a second behind.
+const NEAR_TICKS: u64 = 15;
+/// Writes don't wait for a follower that is more than this many times slower than they came.
+const MAX_SLOWNESS: u64 = 3;
+
+/// The follower's goal is a commit index that it was told of. It gets the next when it has reached that one.
+#[derive(Default)]
+pub struct Lag {
+    goal: u64,
+    /// The tick at which the goal was set, or 0 until the follower has caught up once.
+    since: u64,
+    /// The goal before, and how many ticks' writes lie between the two.
+    start: u64,
+    span_ticks: u64,
+}
+
+impl Lag {
+    /// For a follower of which nothing is known yet.
+    pub fn behind(commit: u64) -> Self {
+        Self { goal: commit, ..Self::default() }
+    }
+
+    pub fn on_heartbeat(&mut self, matched: u64, commit: u64, now: u64) {
+        if matched >= self.goal {
+            let span_ticks = if self.since == 0 { 0 } else { now.saturating_sub(self.since) };
+            *self = Self { goal: commit, since: now, start: self.goal, span_ticks };
+        }
+    }
+
+    pub fn is_near(&self, matched: u64, now: u64) -> bool {
+        matched >= self.goal || (self.since > 0 && now - self.since <= NEAR_TICKS)
+    }
+
+    /// A follower that is far behind holds writes up in every other tick, so that none waits long.
+    pub fn holds_writes_up(&self, matched: u64, now: u64) -> bool {
+        let age_ticks = now - self.since;
+        if matched >= self.goal || age_ticks <= HOLD_TICKS {
+            return false;
+        }
+        let done_ticks = self.span_ticks * matched.saturating_sub(self.start) / (self.goal - self.start).max(1);
+        MAX_SLOWNESS * done_ticks >= age_ticks && (age_ticks <= NEAR_TICKS || now.is_multiple_of(2))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Writers offer 100 entries a tick. Returns how many were taken, and whether the follower ended near.
+    fn run(entries_at: impl Fn(u64) -> u64) -> (u64, bool) {
+        let (mut lag, mut commit, mut matched) = (Lag::behind(0), 0, 0);
+        for now in 1..=1000 {
+            if now % 2 == 0 {
+                lag.on_heartbeat(matched, commit, now);
+            }
+            commit += if lag.holds_writes_up(matched, now) { 0 } else { 100 };
+            matched = commit.min(matched + entries_at(now));
+        }
+        (commit, lag.is_near(matched, 1000) && commit - matched < 1500)
+    }
+
+    #[test]
+    fn writers_slow_down_to_a_follower_that_is_somewhat_slower() {
+        for speed in [60, 80, 95] {
+            let (taken, is_near) = run(|_| speed);
+            assert!(is_near && taken >= 950 * speed, "at {speed}, {taken} were taken; near: {is_near}");
+        }
+    }
+
+    #[test]
+    fn a_follower_that_stalled_catches_up_though_it_is_no_faster_than_the_writers() {
+        assert!(run(|now| if (100..150).contains(&now) { 0 } else { 100 }).1);
+    }
+
+    #[test]
+    fn nobody_waits_for_a_follower_that_keeps_up_or_is_hopeless() {
+        assert_eq!(run(|_| 100), (100_000, true));
+        assert_eq!(run(|_| 10), (100_000, false));
+    }
+}
