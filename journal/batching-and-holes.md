@@ -47,7 +47,7 @@ disks were 0.5 to 1 GiB, with their images in memory. Nodes and client shared fo
 
 Letting batches be 6 ms apart as well gave 36.2 and 36.8 on one node. The model had promised about a sixth more, and
 three nodes got 4% at best, so it was **not kept**. Our reading is that batches' headers and syncs take up the operations
-that are saved, since their spacing shrinks as soon as stalls do. It is worth another try on more cores.
+that are saved, since their spacing shrinks as soon as stalls do. It was [tried again](small-records.md), and kept.
 
 ## Where holes hurt scans
 

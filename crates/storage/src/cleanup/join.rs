@@ -121,7 +121,8 @@ impl Joiner {
     fn review(&mut self, tools: &mut Tools) {
         self.prepared.retain(|&id, prepared| {
             let segment = tools.space.segments().get(id).copied();
-            if tools.checkpoints.last().number < prepared.checkpoint && segment.is_some() {
+            // With nothing to free, no checkpoint may ever come.
+            if tools.checkpoints.last().number < prepared.checkpoint && tools.dying_bytes > 0 && segment.is_some() {
                 return true;
             }
             tools.space.set_aside(id, self.current.as_ref().is_some_and(|current| current.id == id));

@@ -157,10 +157,7 @@ impl Space {
     pub fn supply(&mut self, demand: Demand, sorting: bool, index: &Index, jobs: &mut Jobs) -> bool {
         // Sorting needs new files more, and may have just made way for one.
         let cramped = sorting && self.growable_bytes() < 2 * self.usual_segment_bytes() as i64;
-        let Totals { free, roomy, roomy_percent, .. } = self.totals();
-        let aside = self.open.aside().filter_map(|id| self.segments.get(id));
-        let aside_bytes: i64 = aside.filter(|it| it.emptiness() >= roomy_percent).map(|it| i64::from(it.free())).sum();
-        let short_bytes = demand.total_bytes() - if cramped { free } else { roomy - aside_bytes };
+        let short_bytes = demand.total_bytes() - if cramped { self.totals().free } else { self.roomy_bytes() };
         let mut short = short_bytes > 0 && !self.is_growing(SegmentKind::Log);
         if short {
             let least_bytes = (short_bytes as u64).min(self.settings.max_segment_bytes);
@@ -172,6 +169,13 @@ impl Space {
         }
         self.open.look_ahead(demand, &self.segments, index, jobs);
         short
+    }
+
+    /// What the log can count on: the free blocks of roomy segments that are not set aside.
+    fn roomy_bytes(&self) -> i64 {
+        let Totals { roomy, roomy_percent, .. } = self.totals();
+        let aside = self.open.aside().filter_map(|id| self.segments.get(id));
+        roomy - aside.filter(|it| it.emptiness() >= roomy_percent).map(|it| i64::from(it.free())).sum::<i64>()
     }
 
     pub fn is_growing(&self, kind: SegmentKind) -> bool {
@@ -221,7 +225,7 @@ impl Space {
     pub fn emptiest_spare(&self, least_percent: u8, keep_bytes: i64, promised_bytes: u64) -> Option<SegmentId> {
         let totals = self.totals();
         let is_spare = |&(id, segment): &(SegmentId, &Segment)| {
-            let like_it = if segment.emptiness() >= totals.roomy_percent { totals.roomy } else { totals.free };
+            let like_it = if segment.emptiness() >= totals.roomy_percent { self.roomy_bytes() } else { totals.free };
             let ready_in_it = self.open.holes(id).map_or(0, Holes::total_bytes);
             like_it - i64::from(segment.free()) >= keep_bytes
                 && self.ready_bytes() - u64::from(ready_in_it) >= promised_bytes
