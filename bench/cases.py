@@ -7,6 +7,7 @@ from functools import partial
 from urllib.request import urlopen
 
 from backups import backup
+from catch_up import catch_up
 from cluster import Cluster, Figures, Results
 from disk import run
 from scale import loss, scale
@@ -214,5 +215,6 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     **{f"{s}-delete": partial(delete, s) for s in SHAPES},
     **{f"{s}-uncapped-{n}x{w}": partial(uncapped, s, n, w) for s in RATES for n in (1, 3) for w in (32, 256)},
     **{f"{case.__name__}-{n}": partial(case, n) for case in (scale, loss, backup) for n in (3, 12, 40, 120)},
+    **{f"catch-up-{n}k": partial(catch_up, n * 1000) for n in (200, 1000, 2000, 10_000)},
     **{f"fio-{n}": partial(fio, n) for n in (1, 3)},
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_node::Event;
-use oncekv_wire::{Body, GroupMessage, Lane, MAX_HEAD_BYTES, Message, Op, Partial};
+use oncekv_wire::{Body, GroupMessage, Lane, MAX_HEAD_BYTES, Message, Op, Partial, Reply};
 use std::{ops::Range, time::Duration};
 
 /// Of one direction between two nodes.
@@ -150,6 +150,9 @@ impl Cluster {
         let delicate = match &message {
             Message::Call { op: Op::Freeze { .. }, .. } => Some("range: asked to freeze"),
             Message::Call { op: Op::OpenSource { .. }, .. } => Some("range: copy, for lack of a log"),
+            Message::Return { result: Ok(Reply::Source { changes_only: true, .. }), .. } => {
+                Some("range: copy of the changed keys only")
+            }
             Message::Group(GroupMessage { body: Body::TakeOver, .. }) => Some("range: hand-over"),
             _ => None,
         };

@@ -82,6 +82,7 @@ impl Shape {
             range_max_bytes: 64 * KIB,
             repair_after: secs(4),
             retained_log_bytes: 8 * KIB,
+            changed_keys_bytes: 16 * KIB,
             follower_lag_bytes: 128 * KIB,
             waiting_bytes: 512 * KIB,
             message_bytes: 16 * KIB,
@@ -109,6 +110,7 @@ impl Shape {
         settings.suspend_after = secs(dice.pick(&[2, 3, 6, 50]));
         settings.repair_after = secs(dice.pick(&[2, 4, 10]));
         settings.retained_log_bytes = dice.pick(&[1, 8, 256]) * KIB;
+        settings.changed_keys_bytes = dice.pick(&[1, 64, 64]) * KIB;
         settings.step_keys = dice.pick(&[2, 5, 100]);
         settings.receipt_life = dice.pick(&[secs(3), settings.receipt_life, settings.receipt_life]);
         settings.scan_life = secs(dice.pick(&[3, 60]));

@@ -92,8 +92,11 @@ pub enum Op {
         replica: ReplicaId,
         #[n(2)]
         least_index: u64,
+        /// The replica's item is right for each key that no entry after this one writes.
+        #[n(3)]
+        since: Option<Position>,
     },
-    /// `Items`.
+    /// `Items`, or `Changes` if the source lists only those.
     #[n(11)]
     ListItems {
         #[n(0)]
@@ -172,7 +175,23 @@ pub enum Reply {
         next: Option<Key>,
     },
     #[n(5)]
-    Source(#[n(0)] Unique, #[n(1)] Box<RangeState>),
+    Source {
+        #[n(0)]
+        source: Unique,
+        #[n(1)]
+        state: Box<RangeState>,
+        /// It lists only the keys that were written after `since`.
+        #[n(2)]
+        changes_only: bool,
+    },
+    /// A key with no item has been deleted.
+    #[n(50)]
+    Changes {
+        #[n(0)]
+        changes: Vec<(Key, Option<Item>)>,
+        #[n(1)]
+        next: Option<Key>,
+    },
     #[n(6)]
     Items {
         #[n(0)]

@@ -3,6 +3,8 @@
 //! It compares its keys and versions with a snapshot of the leader's, drops what the leader no longer has, and
 //! fetches only the values that it lacks. Meanwhile it is saved as incomplete, in the same checkpoints as those
 //! changes, so after a crash it compares again and keeps what it had already fetched.
+//!
+//! If the leader knows which keys were written after the replica's last applied entry, only those are compared.
 
 use super::repair::Repair;
 use crate::{
@@ -71,16 +73,19 @@ impl CatchUp {
 
     async fn copy(&self, range: RangeId, shape: Unique, leader: NodeId) -> Served<()> {
         let op = self.cx.with(|replicas, _| {
-            let group = replicas.in_shape(range, shape)?.group();
-            Served::Ok(Op::OpenSource { range, replica: group.replica(), least_index: group.committed() })
+            let own = replicas.in_shape(range, shape)?;
+            let (replica, least_index) = (own.group().replica(), own.least_snapshot());
+            Served::Ok(Op::OpenSource { range, replica, least_index, since: own.basis() })
         })?;
-        let Reply::Source(source, state) = self.cx.ask(leader, op).await? else { return Err(Fail::Lost) };
-        let shape = self.cx.with(|replicas, env| replicas.begin_copy(env, shape, &state))?;
+        let Reply::Source { source, state, changes_only } = self.cx.ask(leader, op).await? else {
+            return Err(Fail::Lost);
+        };
+        let shape = self.cx.with(|replicas, env| replicas.begin_copy(env, shape, &state, changes_only))?;
         let copy = Copy { range, shape, leader, source, span: state.range.span.clone() };
-        let count = self.copy_items(&copy).await?;
+        let count = if changes_only { self.copy_changes(&copy).await? } else { self.copy_items(&copy).await? };
         self.copy_receipts(&copy).await?;
         await_synced(&self.cx, range, shape).await?;
-        tracing::debug!(%range, keys = count.keys, "caught up");
+        tracing::debug!(%range, keys = count.keys, changes_only, "caught up");
         self.cx.with(|replicas, env| {
             replicas.finish_copy(env, shape, *state, count)?;
             Ok(spares::salvage(replicas, &mut env.store)?)
@@ -100,7 +105,7 @@ impl CatchUp {
             let Reply::Items { mut items, next } = self.cx.ask(copy.leader, op).await? else { return Err(Fail::Lost) };
             for (key, item) in &items {
                 count.replace(key, None, Some(item));
-                self.listed_bytes.with(|bytes| *bytes += (key.raw().len() + size_of::<Item>()) as u64);
+                self.note_listed(key);
             }
             let mut span = Span { start, end: next.clone().unwrap_or(copy.span.end.clone()) };
             while !span.is_empty() {
@@ -108,12 +113,31 @@ impl CatchUp {
                 let step = move |view: &View| (compare(view, &mut span, &mut items, limit), span, items);
                 let differences;
                 (differences, span, items) = self.cx.read_index(&view, step).await;
-                let needed = self.with_store(copy, |store| adopt(store, differences?))?;
+                let (needed, _) = self.with_store(copy, |store| adopt(store, differences?))?;
                 self.repair.copy(copy.leader, needed, || self.with_store(copy, |_| Ok(()))).await?;
             }
             from = next;
         }
         Ok(count)
+    }
+
+    async fn copy_changes(&self, copy: &Copy) -> Served<Count> {
+        let (mut count, mut from) = (Count::default(), Some(copy.span.start.clone()));
+        while let Some(start) = from {
+            let op = Op::ListItems { source: copy.source, from: start };
+            let Reply::Changes { changes, next } = self.cx.ask(copy.leader, op).await? else { return Err(Fail::Lost) };
+            changes.iter().for_each(|(key, _)| self.note_listed(key));
+            self.cx.warm(changes.iter().map(|(key, _)| key)).await?;
+            let (needed, added) = self.with_store(copy, |store| adopt(store, changes))?;
+            count = self.cx.with(|replicas, _| replicas.count_copied(copy.range, added));
+            self.repair.copy(copy.leader, needed, || self.with_store(copy, |_| Ok(()))).await?;
+            from = next;
+        }
+        Ok(count)
+    }
+
+    fn note_listed(&self, key: &Key) {
+        self.listed_bytes.with(|bytes| *bytes += (key.raw().len() + size_of::<Item>()) as u64);
     }
 
     async fn copy_receipts(&self, copy: &Copy) -> Served<()> {
@@ -149,11 +173,12 @@ fn compare(view: &View, span: &mut Span, listed: &mut Vec<(Key, Item)>, limit: u
     Ok(differences)
 }
 
-/// Returns the values that are needed.
-fn adopt(store: &mut Store, differences: Vec<Difference>) -> Result<Vec<Located>> {
-    let mut needed = Vec::new();
+/// Returns the values that are needed, and what the differences add to the range's count.
+fn adopt(store: &mut Store, differences: Vec<Difference>) -> Result<(Vec<Located>, Count)> {
+    let (mut needed, mut added) = (Vec::new(), Count::default());
     for (key, item) in differences {
         let old = store.view().item(&key)?;
+        added.replace(&key, old.as_ref().map(|old| &old.item), item.as_ref());
         match item {
             None => old.iter().for_each(|old| store.delete(&key, old)),
             Some(item) if old.as_ref().is_some_and(|old| old.item == item) => {}
@@ -161,7 +186,7 @@ fn adopt(store: &mut Store, differences: Vec<Difference>) -> Result<Vec<Located>
         }
         needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
     }
-    Ok(needed)
+    Ok((needed, added))
 }
 
 /// Makes the span's receipts from `from` to before `next` those listed.

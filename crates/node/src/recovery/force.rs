@@ -75,6 +75,7 @@ async fn gather(cx: &Cx, repair: &Repair, member: NodeId, span: &Span) -> Served
         };
         cx.warm(items.iter().map(|(key, _)| key)).await?;
         still_wanted()?;
+        cx.with(|replicas, env| replicas.disturb_copies(env, span));
         repair.copy(member, cx.env(|env| adopt_later(&mut env.store, items))?, still_wanted).await?;
         from = next;
     }

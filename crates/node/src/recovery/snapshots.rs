@@ -1,4 +1,5 @@
-//! The leader's side of catch-up: a snapshot of a range's keys and versions, listed a page at a time.
+//! The leader's side of catch-up: a snapshot of a range's keys and versions, listed a page at a time. It
+//! lists only the keys that the follower has missed, if the leader knows which those are.
 //!
 //! It pins no value. One that is overwritten meanwhile is simply not sent: the entries after the snapshot replace it.
 
@@ -10,9 +11,9 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_storage::View;
-use oncekv_types::{Key, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
+use oncekv_types::{Key, Moment, NodeId, Position, RangeId, ReplicaId, Span, Unique};
 use oncekv_wire::Reply;
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const IDLE_AT_MOST: Duration = Duration::from_secs(60);
 /// After the last page, for the follower to make its copy durable and ask for entries.
@@ -27,6 +28,8 @@ struct Snapshot {
     reader: Option<NodeId>,
     span: Span,
     view: View,
+    /// In order. If so, only these are listed.
+    missed: Option<Arc<[Key]>>,
 }
 
 pub struct Snapshots {
@@ -48,11 +51,17 @@ impl Snapshots {
         self.open.with(|open| open.values().filter(|it| it.range == range).map(|snapshot| snapshot.index).min())
     }
 
-    pub fn open(&self, range: RangeId, replica: ReplicaId, least_index: u64) -> Served<Reply> {
-        self.cx.with(|replicas, env| {
+    pub async fn open(
+        &self,
+        range: RangeId,
+        replica: ReplicaId,
+        least_index: u64,
+        since: Option<Position>,
+    ) -> Served<Reply> {
+        let (source, state, missed) = self.cx.with(|replicas, env| {
             let own = replicas.get(range).filter(|own| own.group().is_leader());
-            let state =
-                own.map(|own| own.state()).filter(|state| state.applied.index >= least_index).ok_or(Fail::Lost)?;
+            let own = own.filter(|own| own.group().applied().index >= least_index).ok_or(Fail::Lost)?;
+            let state = Box::new(own.state());
             let member = state.range.members.iter().find(|member| member.replica == replica).ok_or(Fail::Lost)?;
             let snapshot = Snapshot {
                 range,
@@ -62,6 +71,7 @@ impl Snapshots {
                 reader: Some(member.node),
                 span: state.range.span.clone(),
                 view: env.store.view().clone(),
+                missed: None,
             };
             // A repeat of this message takes another snapshot, so each has a name that only its own answer carries.
             let id = env.unique();
@@ -69,8 +79,16 @@ impl Snapshots {
                 open.retain(|_, old| (old.range, old.replica) != (range, replica));
                 open.insert(id, snapshot);
             });
-            Ok(Reply::Source(id, Box::new(state)))
-        })
+            Served::Ok((id, state, since.and_then(|since| own.applied_since(since))))
+        })?;
+        let span = state.range.span.clone();
+        let missed = match missed {
+            Some(missed) => self.cx.compute(move || missed.into_keys(&span).map(Arc::from)).await,
+            None => None,
+        };
+        let changes_only = missed.is_some();
+        self.open.with(|open| open.get_mut(&source).map(|snapshot| snapshot.missed = missed)).ok_or(Fail::Lost)?;
+        Ok(Reply::Source { source, state, changes_only })
     }
 
     /// A follower is fetching values from here on. At its pace, one page's may take long.
@@ -82,11 +100,19 @@ impl Snapshots {
 
     pub async fn list_items(&self, id: Unique, from: Key) -> Served<Reply> {
         let (view, span, limit) = self.use_snapshot(id)?;
-        let list = move |view: &View| {
-            page(view.items(&span.from(&from)).map(|row| row.map(|(key, record)| (key, record.item))), limit)
+        let missed = self.open.with(|open| open.get(&id)?.missed.clone());
+        let list = move |view: &View| match missed {
+            Some(keys) => {
+                let rest = &keys[keys.partition_point(|key| *key < from)..];
+                let look_up = |key: &Key| Ok((key.clone(), view.item(key)?.map(|record| record.item)));
+                page(rest.iter().map(look_up), limit).map(|(changes, next)| Reply::Changes { changes, next })
+            }
+            None => {
+                let items = view.items(&span.from(&from)).map(|row| row.map(|(key, record)| (key, record.item)));
+                page(items, limit).map(|(items, next)| Reply::Items { items, next })
+            }
         };
-        let (items, next) = self.cx.unless_stalled(self.cx.read_index(&view, list)).await??;
-        Ok(Reply::Items { items, next })
+        Ok(self.cx.unless_stalled(self.cx.read_index(&view, list)).await??)
     }
 
     pub async fn list_receipts(&self, id: Unique, from: Bytes) -> Served<Reply> {

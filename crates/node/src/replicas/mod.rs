@@ -5,6 +5,7 @@
 
 mod absent;
 mod apply;
+mod changes;
 mod count;
 pub mod force;
 pub mod holds;

@@ -1,8 +1,13 @@
 //! One replica, and the phases of its life.
 
-use super::{count::Count, meter::Meter, watchers::Watchers};
+use super::{
+    changes::{Changes, Missed},
+    count::Count,
+    meter::Meter,
+    watchers::Watchers,
+};
 use oncekv_replication::Group;
-use oncekv_types::{Descriptor, Key, Moment, NodeId, Route, Unique};
+use oncekv_types::{Descriptor, Key, Moment, NodeId, Position, Route, Unique};
 use oncekv_wire::{Merge, RangeState};
 use std::time::Duration;
 
@@ -50,12 +55,15 @@ impl Phase {
 
 pub struct Replica {
     pub(super) group: Group,
+    pub(super) changes: Changes,
     pub(super) meter: Meter,
     pub(super) watchers: Watchers,
     phase: Phase,
     merge: Merge,
     count: Count,
     shape: Unique,
+    /// While it copies only the keys that changed after its applied entry: the index of the snapshot.
+    copies_changes_to: Option<u64>,
     /// Whether the next checkpoint must save it.
     unsaved: bool,
     merge_changed_at: Moment,
@@ -78,12 +86,14 @@ impl Replica {
         group.set_whole(phase == Phase::Live);
         Self {
             group,
+            changes: Changes::default(),
             meter: Meter::default(),
             watchers: Watchers::default(),
             phase,
             merge,
             count,
             shape,
+            copies_changes_to: None,
             unsaved: true,
             merge_changed_at: now,
             aged_at: now,
@@ -126,6 +136,25 @@ impl Replica {
 
     pub fn state(&self) -> RangeState {
         RangeState { range: self.range().clone(), applied: self.group.applied(), merge: self.merge.clone() }
+    }
+
+    /// The entry, if any, such that its item is right for each key that no later entry writes.
+    pub fn basis(&self) -> Option<Position> {
+        (self.is_live() || self.copies_changes_to.is_some()).then(|| self.group.applied())
+    }
+
+    /// The least index of a snapshot that it can copy. An earlier one may not list all that an unfinished copy wrote.
+    pub fn least_snapshot(&self) -> u64 {
+        self.group.committed().max(self.copies_changes_to.unwrap_or(0))
+    }
+
+    pub(super) fn copy_changes_to(&mut self, index: u64) {
+        self.copies_changes_to = Some(index);
+    }
+
+    /// What it has applied after the entry, if that may still be known.
+    pub fn applied_since(&self, since: Position) -> Option<Missed> {
+        self.changes.since(&self.group, since)
     }
 
     pub fn is_live(&self) -> bool {
@@ -181,7 +210,7 @@ impl Replica {
             self.watchers = Watchers::default();
         }
         self.group.set_whole(phase == Phase::Live);
-        (self.phase, self.unsaved) = (phase, true);
+        (self.phase, self.copies_changes_to, self.unsaved) = (phase, None, true);
     }
 
     /// Its keys have changed other than by a write.

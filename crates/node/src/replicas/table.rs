@@ -234,14 +234,28 @@ impl Replicas {
         replica.reshape(env.unique(), replica.count());
     }
 
-    /// Makes the replica the owner of the snapshot's span, to copy it. Returns its new shape.
-    pub fn begin_copy(&mut self, env: &mut Env, shape: Unique, snapshot: &RangeState) -> Served<Unique> {
+    /// Keys of the span, which no complete replica owns, are about to change other than by a copy. Any starts afresh.
+    pub fn disturb_copies(&mut self, env: &mut Env, span: &Span) {
+        for range in Vec::from_iter(self.owners_within(span).map(|range| range.id)) {
+            self.await_copy(env, range);
+        }
+    }
+
+    /// Makes the replica the owner of the snapshot's span, to copy it, or only what has changed after its
+    /// [`Replica::basis`]. Returns its new shape.
+    pub fn begin_copy(
+        &mut self,
+        env: &mut Env,
+        shape: Unique,
+        snapshot: &RangeState,
+        changes_only: bool,
+    ) -> Served<Unique> {
         let (new, range) = (&snapshot.range, snapshot.range.id);
         let replica = self.in_shape(range, shape)?;
         let group = &replica.group;
         let behind = replica.phase() == Phase::Empty || replica.range().generation <= new.generation;
         let applying = replica.is_live() && group.applied().index < group.committed();
-        if !behind || applying || replica.holds_last_state() || snapshot.applied.index < group.committed() {
+        if !behind || applying || replica.holds_last_state() || snapshot.applied.index < replica.least_snapshot() {
             return Err(Fail::Lost);
         }
         let overlapping: Vec<_> = self.owners_within(&new.span).filter(|other| other.id != range).collect();
@@ -253,11 +267,23 @@ impl Replicas {
             self.remove(env, other, NEVER_AGAIN);
         }
         self.await_copy(env, range);
-        self.at(range).group.set_range(new.clone());
+        let replica = self.at(range);
+        if changes_only {
+            replica.copy_changes_to(snapshot.applied.index);
+            replica.count_mut().estimated |= replica.range().span != new.span;
+        }
+        replica.group.set_range(new.clone());
         self.owners.insert(new.span.start.clone(), range);
         self.notices.push(Notice::Disowned);
         self.dirty.insert(range);
         Ok(self.at(range).shape())
+    }
+
+    /// A copy of changes has added this much to the replica. Returns its count.
+    pub fn count_copied(&mut self, range: RangeId, added: Count) -> Count {
+        let count = self.at(range).count_mut();
+        *count = *count + added;
+        *count
     }
 
     /// Has the replica go on from the snapshot that it has copied, once a checkpoint has made that durable.

@@ -44,6 +44,7 @@ impl Ticker {
             replica.note_progress(now, false);
             if each_second {
                 replica.meter.roll(replica.is_live());
+                replica.changes.each_second(&replica.group, &env.peers);
                 partners.extend(replica.group.partners());
                 let route = env.routes.find(&replica.range().span.start).filter(|route| route.range.id == range);
                 route.into_iter().for_each(|route| replica.group.learn_members(&route.range));
@@ -58,7 +59,8 @@ impl Ticker {
         let limit_bytes = env.settings.retained_log_bytes;
         if retained_bytes > limit_bytes {
             // A log that a follower is about to need may grow until all are twice the limit.
-            trim_logs(replicas, limit_bytes / 8 * 7, |range| {
+            // Each step is small, since the keys of what it trims may have to be noted.
+            trim_logs(replicas, env, limit_bytes / 64 * 63, |range| {
                 needed_after(range).filter(|_| retained_bytes < 2 * limit_bytes)
             });
         }
@@ -69,10 +71,15 @@ impl Ticker {
     }
 }
 
-fn trim_logs(replicas: &mut Replicas, total_bytes: u64, needed_after: impl Fn(RangeId) -> Option<u64>) {
+fn trim_logs(replicas: &mut Replicas, env: &Env, total_bytes: u64, needed_after: impl Fn(RangeId) -> Option<u64>) {
     let keep_bytes = fair_share(replicas.iter().map(|replica| replica.group.retained_bytes()).collect(), total_bytes);
     for replica in replicas.iter_mut() {
-        replica.group.trim(needed_after(replica.range().id).unwrap_or(u64::MAX), keep_bytes);
+        let index = needed_after(replica.range().id).unwrap_or(u64::MAX);
+        replica.changes.trim(&mut replica.group, &env.peers, index, keep_bytes);
+    }
+    while replicas.iter().map(|replica| replica.changes.bytes()).sum::<u64>() > env.settings.changed_keys_bytes {
+        let largest = replicas.iter_mut().max_by_key(|replica| replica.changes.bytes());
+        largest.expect("some replica has those bytes").changes.forget();
     }
 }
 

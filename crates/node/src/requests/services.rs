@@ -144,7 +144,9 @@ impl Services {
             }
             Op::KeepPart(part) => self.parts.keep(part).map(|_| DONE),
             Op::ClosePart(part) => Ok(self.parts.close(part).map(|()| DONE)?),
-            Op::OpenSource { range, replica, least_index } => self.snapshots.open(range, replica, least_index),
+            Op::OpenSource { range, replica, least_index, since } => {
+                self.snapshots.open(range, replica, least_index, since).await
+            }
             Op::ListItems { source, from } => self.snapshots.list_items(source, from).await,
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
             Op::ListReceipts { source, from } => self.snapshots.list_receipts(source, from).await,

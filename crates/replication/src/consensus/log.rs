@@ -94,9 +94,9 @@ impl Consensus {
         self.raft.store().bytes()
     }
 
-    pub fn trim(&mut self, index: u64, keep_bytes: u64) {
+    pub fn trim(&mut self, index: u64, keep_bytes: u64) -> Vec<(Position, Bytes)> {
         let index = index.min(self.applied.index);
-        self.raft.mut_store().trim(index, keep_bytes);
+        self.raft.mut_store().trim(index, keep_bytes)
     }
 
     /// Goes on from a snapshot of the range as of `applied`. Returns the last index of the entries that it dropped.

@@ -53,14 +53,17 @@ impl MemoryLog {
         self.entries.push_back((position.term, command));
     }
 
-    /// Forgets entries up to `index` at most, until no more than `keep_bytes` are left.
-    pub fn trim(&mut self, index: u64, keep_bytes: u64) {
+    /// Forgets entries up to `index` at most, until no more than `keep_bytes` are left. Returns them.
+    pub fn trim(&mut self, index: u64, keep_bytes: u64) -> Vec<(Position, Bytes)> {
+        let mut forgotten = Vec::new();
         while self.trimmed.index < index && self.bytes > keep_bytes {
             let (term, command) = self.entries.pop_front().expect("some bytes are left");
             self.bytes -= weight(&command);
             self.trimmed = Position { term, index: self.trimmed.index + 1 };
+            forgotten.push((self.trimmed, command));
         }
         self.entries.shrink_to(2 * self.entries.len());
+        forgotten
     }
 }
 

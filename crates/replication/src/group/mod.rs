@@ -207,9 +207,29 @@ impl Group {
         self.raft.retained_bytes()
     }
 
-    /// Forgets applied entries, up to `index` at most. That frees no value.
-    pub fn trim(&mut self, index: u64, keep_bytes: u64) {
-        self.raft.trim(index, keep_bytes);
+    /// The last entry that it has forgotten.
+    pub fn trimmed(&self) -> Position {
+        self.raft.trimmed()
+    }
+
+    /// Known from [`Group::trimmed`] to [`Group::last`].
+    pub fn position(&self, index: u64) -> Option<Position> {
+        self.raft.position(index).filter(|_| (self.trimmed().index..=self.last().index).contains(&index))
+    }
+
+    /// The applied entries after `index`, which must not be below [`Group::trimmed`].
+    pub fn applied_after(&self, index: u64) -> impl Iterator<Item = (Position, &Bytes)> {
+        (index + 1..=self.applied().index).map(|index| self.raft.entry(index).expect("the log holds it"))
+    }
+
+    /// The last index that every member is known to have. Only a leader can tell.
+    pub fn least_matched(&self) -> Option<u64> {
+        self.is_leader().then(|| self.range().nodes().map(|node| self.raft.matched(node)).min())?
+    }
+
+    /// Forgets applied entries, up to `index` at most, and returns them. That frees no value.
+    pub fn trim(&mut self, index: u64, keep_bytes: u64) -> Vec<(Position, Bytes)> {
+        self.raft.trim(index, keep_bytes)
     }
 
     /// Goes on from a snapshot of the range as of `applied`. Returns the last index of the entries that it dropped.

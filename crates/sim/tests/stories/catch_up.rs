@@ -1,8 +1,9 @@
 //! Followers that fall behind the trimmed log.
 
 use crate::{failovers, fill, members, tell, time_to_write, version};
-use oncekv_sim::{Load, Shape, ms, secs};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
+use oncekv_wire::{Message, Reply};
 
 #[test]
 fn a_follower_that_missed_one_percent_is_sent_little_more_than_that() {
@@ -124,5 +125,86 @@ fn slow_reads_for_a_follower_s_catch_up_hold_up_no_write_and_cause_no_election()
             cluster.sleep(ms(200));
         }
         assert_eq!(failovers(cluster), before);
+    });
+}
+
+/// Kills a follower of many keys, and then overwrites 20 and deletes one, until the log has forgotten all but the last
+/// overwrites. Returns the follower.
+fn miss_changes(cluster: &mut Cluster, keys: usize) -> usize {
+    let [leader, follower, _] = members(cluster, "k");
+    fill(cluster, leader, 0..keys, 100);
+    cluster.sleep(secs(11));
+    cluster.kill(follower);
+    cluster.sleep(secs(2));
+    cluster.delete(leader, &Load::key(7)).unwrap();
+    fill(cluster, leader, 50..60, 100);
+    (0..20).for_each(|_| fill(cluster, leader, 90..100, 100));
+    cluster.sleep(secs(1));
+    follower
+}
+
+/// The bytes that the node is sent in order to catch up.
+fn bring_back(cluster: &mut Cluster, node: usize) -> u64 {
+    cluster.start(node);
+    cluster.wait_until_healthy();
+    cluster.metrics(node).catch_up_bytes_total
+}
+
+fn short_log() -> Shape {
+    let mut shape = Shape::default();
+    (shape.settings.retained_log_bytes, shape.settings.step_keys) = (8 << 10, 5);
+    shape.settings.repair_after = secs(600);
+    shape
+}
+
+/// For each of the 21 changes, a value and a listing.
+const CHANGES_BYTES: u64 = 21 * (100 + 200);
+
+#[test]
+fn catch_up_costs_what_changed_however_many_keys_did_not() {
+    for keys in [100, 1000] {
+        tell(short_log(), |cluster| {
+            let follower = miss_changes(cluster, keys);
+            let bytes = bring_back(cluster, follower);
+            assert!((2000..CHANGES_BYTES).contains(&bytes), "{bytes} bytes with {keys} keys");
+        });
+    }
+}
+
+#[test]
+fn a_later_leader_knows_what_changed_too() {
+    tell(short_log(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        let follower = miss_changes(cluster, 300);
+        cluster.isolate(leader, Cut::Drop);
+        cluster.start(follower);
+        time_to_write(cluster, follower, "k");
+        let bytes = cluster.metrics(follower).catch_up_bytes_total;
+        assert!((2000..CHANGES_BYTES).contains(&bytes), "{bytes} bytes");
+    });
+}
+
+#[test]
+fn a_copy_of_changes_that_is_cut_short_goes_on_without_listing_every_key() {
+    tell(short_log(), |cluster| {
+        let follower = miss_changes(cluster, 300);
+        let mut pages = 0;
+        cluster.script.censor = Some(Box::new(move |_, _, message| {
+            let is_page = matches!(message, Message::Return { result: Ok(Reply::Changes { .. }), .. });
+            pages += usize::from(is_page);
+            is_page && pages == 3
+        }));
+        let bytes = bring_back(cluster, follower);
+        assert!((2000..2 * CHANGES_BYTES).contains(&bytes), "{bytes} bytes");
+    });
+}
+
+#[test]
+fn with_more_changes_than_memory_allows_a_follower_compares_every_key() {
+    let mut shape = short_log();
+    shape.settings.changed_keys_bytes = 1000;
+    tell(shape, |cluster| {
+        let follower = miss_changes(cluster, 300);
+        assert!(bring_back(cluster, follower) > 300 * 50);
     });
 }

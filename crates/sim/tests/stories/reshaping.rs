@@ -102,6 +102,28 @@ fn a_replica_without_the_upper_range_acknowledges_no_merge_and_so_no_write_is_st
 }
 
 #[test]
+fn a_follower_that_missed_a_merge_gets_what_the_upper_range_s_log_wrote() {
+    for retained_log_bytes in [0, 2000] {
+        let mut shape = Shape::default();
+        (shape.settings.retained_log_bytes, shape.settings.repair_after) = (retained_log_bytes, secs(600));
+        tell(shape, |cluster| {
+            let (merge, upper) = split(cluster);
+            let ([leader, ..], [coordinator, ..]) = (members(cluster, LOW), members_of(cluster, &Key::default()));
+            let away = cluster.nodes().find(|node| ![leader, coordinator].contains(node)).unwrap();
+            cluster.kill(away);
+            cluster.sleep(secs(2));
+            time_to_write(cluster, leader, HIGH);
+            (0..40).for_each(|_| fill(cluster, leader, 0..1, 100));
+            order(cluster, merge, |cluster| range_of(cluster, HIGH).id != upper);
+            cluster.sleep(secs(1));
+            cluster.start(away);
+            cluster.wait_until_healthy();
+            cluster.verify().unwrap();
+        });
+    }
+}
+
+#[test]
 fn a_frozen_replica_that_falls_behind_does_not_copy() {
     let mut shape = Shape::default();
     shape.settings.retained_log_bytes = 0;

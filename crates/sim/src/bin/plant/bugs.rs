@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 15] = [
+pub const BUGS: [Bug; 16] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -110,5 +110,9 @@ pub const BUGS: [Bug; 15] = [
     Bug {
         name: "trust-salvaged-keys",
         edit: ("crates/node/src/replicas/salvage.rs", "replicas.await_copy(env, range);", ""),
+    },
+    Bug {
+        name: "overlook-a-changed-key",
+        edit: ("crates/node/src/replicas/changes.rs", "index > since.index &&", "index > since.index + 1 &&"),
     },
 ];

@@ -1,0 +1,194 @@
+//! Remembers which keys the trimmed part of a log wrote, so that a member that missed it need compare only those.
+//!
+//! Nothing is remembered while all members keep up. It is all in memory, and may be forgotten at any time: the member
+//! then compares every key. See `journal/catch-up.md`.
+//!
+//! A member that has applied an entry of this log has the right item for each key that no later entry writes. The one
+//! exception is a merge, which brings in keys that another log wrote, so no record reaches back across one.
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use oncekv_replication::{Command, Group, Proposal, Surroundings};
+use oncekv_types::{Key, Position, Span};
+
+/// What a key takes in the map, beyond its bytes.
+const KEY_OVERHEAD_BYTES: u64 = 100;
+/// Far longer than it takes to notice that a node is down.
+const MARK_TICKS: u64 = 50;
+/// A follower can't see when a member that has returned has caught up. It allows this long.
+const CATCH_UP_TICKS: u64 = 600;
+
+/// The keys that a stretch of a log wrote.
+#[derive(Clone)]
+struct Written {
+    /// The entry before the stretch, and then the first of each later term.
+    terms: Vec<Position>,
+    last: Position,
+    /// The index of the last entry that wrote each.
+    keys: OrdMap<Key, u64>,
+    bytes: u64,
+}
+
+impl Written {
+    fn after(position: Position) -> Self {
+        Self { terms: vec![position], last: position, keys: OrdMap::new(), bytes: 0 }
+    }
+
+    /// Takes the entry after its last.
+    fn add(&mut self, position: Position, command: &Bytes) {
+        if std::mem::replace(&mut self.last, position).term != position.term {
+            self.terms.push(position);
+        }
+        match Proposal::decode(command).map(|proposal| proposal.command) {
+            Some(Command::Write(write)) => {
+                let bytes = KEY_OVERHEAD_BYTES + write.key.raw().len() as u64;
+                self.bytes += self.keys.insert(write.key, position.index).map_or(bytes, |_| 0);
+            }
+            Some(Command::Absorb { .. }) => *self = Self::after(position),
+            _ => {}
+        }
+    }
+
+    /// Whether this very entry is in the stretch, or just before it.
+    fn includes(&self, position: Position) -> bool {
+        let first_of_term = self.terms.iter().rfind(|first| first.index <= position.index);
+        position.index <= self.last.index && first_of_term.is_some_and(|first| first.term == position.term)
+    }
+}
+
+#[derive(Default)]
+pub struct Changes {
+    written: Option<Written>,
+    /// The last two indexes that all members were seen to have. Only entries after the older are remembered. The newer
+    /// won't do, since a member that restarts knows an entry to be committed only from a later one.
+    marks: [u64; 2],
+    /// The last tick at which a member was down.
+    down_at: Option<u64>,
+}
+
+impl Changes {
+    pub fn bytes(&self) -> u64 {
+        self.written.as_ref().map_or(0, |written| written.bytes)
+    }
+
+    pub(super) fn forget(&mut self) {
+        self.written = None;
+    }
+
+    /// Call at each tick whose number is a multiple of ten.
+    pub(super) fn each_second(&mut self, group: &Group, around: &impl Surroundings) {
+        if is_any_down(group, around) {
+            self.down_at = Some(around.tick());
+        }
+        if around.tick().is_multiple_of(MARK_TICKS) && !is_any_down(group, around) {
+            let reached = group.applied().index.min(group.least_matched().unwrap_or(u64::MAX));
+            if reached > self.marks[1] {
+                self.marks = [self.marks[1], reached];
+            }
+        }
+        if !self.may_be_missed(group, around, group.trimmed().index) {
+            self.forget();
+        }
+    }
+
+    /// Whether some member may lack the entry.
+    fn may_be_missed(&self, group: &Group, around: &impl Surroundings, index: u64) -> bool {
+        let was_down = self.down_at.is_some_and(|at| around.tick() - at < CATCH_UP_TICKS);
+        is_any_down(group, around) || group.least_matched().map_or(was_down, |matched| matched < index)
+    }
+
+    /// Has the group forget applied entries, up to `index` at most, until `keep_bytes` are left.
+    pub(super) fn trim(&mut self, group: &mut Group, around: &impl Surroundings, index: u64, keep_bytes: u64) {
+        let mut previous = group.trimmed();
+        let entries = group.trim(index, keep_bytes);
+        if !self.may_be_missed(group, around, group.trimmed().index) {
+            return self.forget();
+        }
+        self.written.take_if(|written| written.last != previous);
+        for (position, command) in entries {
+            if self.written.is_some() || position.index > self.marks[0] {
+                self.written.get_or_insert_with(|| Written::after(previous)).add(position, &command);
+            }
+            previous = position;
+        }
+    }
+
+    /// What the group has applied after the entry, if that may still be known.
+    pub fn since(&self, group: &Group, since: Position) -> Option<Missed> {
+        let trimmed = group.trimmed();
+        let written = match &self.written {
+            _ if since.index > group.applied().index => return None,
+            _ if group.position(since.index) == Some(since) => Written::after(since),
+            Some(written) if written.last == trimmed && written.includes(since) => written.clone(),
+            _ => return None,
+        };
+        let kept = group.applied_after(written.last.index).map(|(position, command)| (position, command.clone()));
+        Some(Missed { since, kept: kept.collect(), written })
+    }
+}
+
+fn is_any_down(group: &Group, around: &impl Surroundings) -> bool {
+    group.range().nodes().any(|node| node != group.node() && !around.is_up(node))
+}
+
+/// All that a member has missed.
+pub struct Missed {
+    since: Position,
+    written: Written,
+    /// The entries after those.
+    kept: Vec<(Position, Bytes)>,
+}
+
+impl Missed {
+    /// Those within the span, in order, or `None` if a merge is among the entries. It takes a while.
+    pub fn into_keys(self, span: &Span) -> Option<Vec<Key>> {
+        let Self { since, mut written, kept } = self;
+        kept.iter().for_each(|(position, command)| written.add(*position, command));
+        let missed = written.keys.iter().filter(|&(key, &index)| index > since.index && span.contains(key));
+        written.includes(since).then(|| missed.map(|(key, _)| key.clone()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_replication::WriteCommand;
+    use oncekv_types::{Condition, Format, Unique};
+
+    fn at(term: u64, index: u64) -> Position {
+        Position { term, index }
+    }
+
+    /// From index 11 on, in term 1 and from index 13 in term 2. Each deletes a key, but `+` is a merge.
+    fn missed(entries: &str, since: Position) -> Option<String> {
+        let command = |name: char| match name {
+            '+' => Command::Absorb { generation: 1, frozen: at(1, 1) },
+            _ => Command::Write(WriteCommand {
+                key: Key::from_raw(&[name as u8]),
+                put: None,
+                condition: Condition::default(),
+                idempotency_key: None,
+            }),
+        };
+        let entry = |(index, name)| {
+            let proposal = Proposal { command: command(name), id: Unique::default() };
+            (at(1 + u64::from(index >= 13), index), proposal.encode(Format::NEWEST))
+        };
+        let kept = (11..).zip(entries.chars()).map(entry).collect();
+        let span = Span { start: Key::from_raw(b"a"), end: Key::from_raw(b"z") };
+        let keys = Missed { since, written: Written::after(at(1, 10)), kept }.into_keys(&span)?;
+        Some(keys.iter().map(|key| key.raw()[0] as char).collect())
+    }
+
+    #[test]
+    fn a_member_has_missed_each_key_of_the_span_that_a_later_entry_wrote() {
+        let since = [at(1, 10), at(1, 12), at(2, 14), at(2, 15)];
+        assert_eq!(since.map(|since| missed("cbcza", since).unwrap()), ["abc", "ac", "a", ""]);
+    }
+
+    #[test]
+    fn nothing_is_known_of_an_earlier_entry_another_history_or_the_time_before_a_merge() {
+        assert_eq!([at(1, 9), at(1, 13), at(2, 12), at(2, 16)].map(|it| missed("cbcza", it)), [const { None }; 4]);
+        assert_eq!([at(1, 12), at(2, 13)].map(|since| missed("ab+c", since)), [None, Some("c".into())]);
+    }
+}
