@@ -14,22 +14,18 @@ from cluster import Cluster, Figures, Results
 FULL = 0.4
 # The puts beside it, as a part of what the disks can write.
 BUSY = 0.3
-DRAFT_BYTES = 40_000
-SETTLE_S = 20
+MEAN_BYTES = 100_000
+# For placement to spread what was loaded.
+SETTLE_S = 30
 QUIET_S = 10
 
 
 def backup(nodes: int, cluster: Cluster) -> Results:
-    """Loads uncapped disks, caps them, and backs up into memory beside an open loop of puts."""
+    """Loads uncapped disks, caps them, and backs up into memory beside an open loop of overwrites."""
     cluster.start(nodes, capped=False)
     groups, mib_per_s = nodes / 3, cluster.options.disk_mib_s
     load_bytes = int(FULL * cluster.options.disk_gib * 2**30 * groups)
-    results = {"load": cluster.bench(f"--load={load_bytes} --steady=0 --prefix=cold/")["load"]}
-    time.sleep(SETTLE_S)
-    while cluster.status()["ranges_moving"]:
-        time.sleep(1)
-    for disk in cluster.disks:
-        disk.cap(mib_per_s)
+    results: Results = {}
     folder = Path(cluster.enter_context(tempfile.TemporaryDirectory(prefix="oncekv-", dir="/dev/shm")))
     times: dict[str, tuple[float, float, Figures]] = {}
 
@@ -38,24 +34,33 @@ def backup(nodes: int, cluster: Cluster) -> Results:
         report = json.loads(cluster.command(*words))
         times[name] = (began, time.time(), report)
 
+    def moved_bytes() -> int:
+        return sum(node["metrics"]["catch_up_bytes_total"] for node in cluster.status()["nodes"])
+
     def back_up() -> None:
+        moved_before = moved_bytes()
         before = [disk.counts()["read_bytes"] for disk in cluster.disks]
         timed("full", "backup", "", f"{folder}/full/")
         read_bytes = sorted(disk.counts()["read_bytes"] - was for disk, was in zip(cluster.disks, before, strict=True))
         results["read_MB"] = {"each_disk": [size // 10**6 for size in read_bytes]}
+        results["read_MB"]["for_moves"] = (moved_bytes() - moved_before) // 10**6
         timed("changes", "backup", "", f"{folder}/changes.tar", f"--since={folder}/full")
         timed("check", "check-backup", f"{folder}/full", f"{folder}/changes.tar")
 
     thread = threading.Thread(target=back_up)
 
     def each_second(figures: Figures) -> None:
-        if (figures["phase"], figures["second"]) == ("steady", QUIET_S):
+        second = figures["second"] if figures["phase"] == "steady" else 0
+        if second == SETTLE_S:
+            for disk in cluster.disks:
+                disk.cap(mib_per_s)
+        elif second == SETTLE_S + QUIET_S:
             thread.start()
 
-    rate = round(BUSY * mib_per_s * 2**20 * groups / DRAFT_BYTES)
-    seconds = QUIET_S + 10 + round(2 * load_bytes / nodes / (mib_per_s << 20))
-    puts = f"--workload=drafts --max=400KB --load={load_bytes // 20} --zipf=0 --mix=put=1"
-    results |= cluster.bench(f"{puts} --rate={rate} --duration={seconds}s --trace={folder}/ops.csv", each_second)
+    rate = round(BUSY * mib_per_s * 2**20 * groups / MEAN_BYTES)
+    seconds = SETTLE_S + QUIET_S + round(2 * load_bytes / nodes / (mib_per_s << 20))
+    puts = f"--load={load_bytes} --max=400KB --mean={MEAN_BYTES} --zipf=0 --mix=put=1 --rate={rate}"
+    results |= cluster.bench(f"{puts} --duration={seconds}s --trace={folder}/ops.csv", each_second)
     thread.join()
     with (folder / "ops.csv").open() as trace:
         ops = [(float(it["began_unix_s"]), float(it["seconds"])) for it in csv.DictReader(trace)]

@@ -33,8 +33,12 @@ lists the keys first. For values of 100 bytes that makes a backup take 1.5 times
 The first version read each part from its range's leader. With disks capped at 10 MiB/s, three nodes gave 21 MB/s and
 twelve gave 76: the node that led most was still being read when the others had finished. Reading from the least busy
 replica gave 32, and 86 and 97 in two runs, and every disk then read the same amount to within 6%. The ratio fell, since
-three nodes had more to gain. The twelve shared three cores of a busy machine, and read 22% more than the backup held; we
-did not find out why.
+three nodes had more to gain.
+
+On later code, twelve nodes gave 77 to 83 MB/s in four runs, against 31 to 33 for three: 2.4 to 2.7 times, where the goal is
+3. Every disk was at its cap, but together they read 1.4 to 1.5 times what the backup held (1.2 in an earlier run). We guessed
+that placement was still moving ranges, and counted: it moved 0 to 3 MB. The cause is not known. One difference is that many of the
+twelve nodes' replicas were written by moves, in key order, and none of the three's were.
 
 Machines agree through create-only files in the destination. Fixed shares (`--share 2/5`) would be simpler, but a dead
 machine's share would wait for an operator.
