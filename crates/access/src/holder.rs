@@ -1,7 +1,7 @@
 //! Ties a request to the stored key that it came with, so that it ends when that key is revoked.
 
 use crate::{Registry, access::Record};
-use oncekv_types::{Answer, Error, NameHash, Permit, Request, Response, Service, Write};
+use oncekv_types::{Answer, DeleteSpan, Error, NameHash, Permit, Request, Response, Service, Write};
 use std::{fmt, pin::Pin, sync::Arc};
 
 #[derive(Clone)]
@@ -45,10 +45,11 @@ impl Service for Guarded {
             // This node may be paused at any point. So a write's leader checks again, and so do we after a read.
             let request = match request {
                 Request::Write(write) => Request::Write(Write { permit, ..write }),
+                Request::DeleteSpan(delete) => Request::DeleteSpan(DeleteSpan { permit, ..delete }),
                 other => other,
             };
             let response = service.call(request).await?;
-            if !matches!(response, Response::Written(_) | Response::Done) {
+            if !matches!(response, Response::Written(_) | Response::Step(_) | Response::Done) {
                 holder.permit().await?;
             }
             Ok(response)

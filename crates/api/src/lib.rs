@@ -48,6 +48,16 @@ pub struct Skipped {
     pub skipped: Vec<String>,
 }
 
+/// The answer to `POST /v1/delete-prefix`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefixDeleted {
+    pub deleted: u64,
+    pub done: bool,
+    /// Where to go on, unless it is done.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+}
+
 /// One key of a scan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {

@@ -29,6 +29,7 @@
 #![warn(missing_docs)]
 
 mod builder;
+mod deletion;
 mod error;
 mod payload;
 mod read;
@@ -39,6 +40,7 @@ mod watch;
 mod write;
 
 pub use builder::Builder;
+pub use deletion::Deletion;
 pub use error::Error;
 pub use http::Method;
 pub use oncekv_api::Record;

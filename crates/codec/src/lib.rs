@@ -8,6 +8,7 @@
 //! | Plain | The value |
 //! | Compressed | One Zstandard frame |
 //! | Delta | See [`delta`] |
+//! | Rewritten | As plain, or as compressed |
 //!
 //! A result depends on nothing but the arguments, and no key's bytes are used for another's.
 
@@ -47,8 +48,10 @@ impl Ancestry {
     /// `None` if the item's base is so much larger than the next value that it isn't worth keeping or reading for it.
     pub fn of(item: &Item, next_size_bytes: u64) -> Option<Self> {
         let (base, spent_bytes) = match item.form {
-            Form::Plain => (Base { blob: item.blob(), expanded_bytes: None }, 0),
-            Form::Compressed { .. } => {
+            Form::Plain | Form::Rewritten { compressed: false, .. } => {
+                (Base { blob: item.blob(), expanded_bytes: None }, 0)
+            }
+            Form::Compressed { .. } | Form::Rewritten { compressed: true, .. } => {
                 (Base { blob: item.blob(), expanded_bytes: Some(item.fingerprint.size_bytes) }, 0)
             }
             Form::Delta { base, spent_bytes, .. } => (base, spent_bytes),
@@ -97,8 +100,12 @@ pub fn differ(value: &Value, ancestry: Ancestry, base_blob: &[u8]) -> Difference
 pub fn decode(fingerprint: Fingerprint, form: Form, blobs: &[Value]) -> Option<Value> {
     let size_bytes = fingerprint.size_bytes as usize;
     let bytes = match (form, blobs) {
-        (Form::Plain, [blob]) => return (blob.fingerprint() == fingerprint).then(|| blob.clone()),
-        (Form::Compressed { .. }, [blob]) => compress::expand(blob.bytes(), size_bytes)?,
+        (Form::Plain | Form::Rewritten { compressed: false, .. }, [blob]) => {
+            return (blob.fingerprint() == fingerprint).then(|| blob.clone());
+        }
+        (Form::Compressed { .. } | Form::Rewritten { compressed: true, .. }, [blob]) => {
+            compress::expand(blob.bytes(), size_bytes)?
+        }
         (Form::Delta { base, .. }, [blob, base_blob]) => {
             with_base(base, base_blob.bytes(), |old| delta::apply(old, blob.bytes(), size_bytes))??
         }

@@ -15,7 +15,7 @@ use serde_json::json;
 const MAX_JSON_BYTES: usize = 64 << 10;
 
 impl Api {
-    async fn read_json<T: DeserializeOwned>(&self, call: &Call, upload: Upload) -> Result<T, Failure> {
+    pub(crate) async fn read_json<T: DeserializeOwned>(&self, call: &Call, upload: Upload) -> Result<T, Failure> {
         let (bytes, _lease) = self.receive(call, upload).await?;
         if bytes.len() > MAX_JSON_BYTES {
             return Err(Failure::bad("bad_body", format!("this body may have at most {MAX_JSON_BYTES} bytes")));
@@ -73,14 +73,14 @@ impl Api {
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 
-    /// Passes on the requests that `verify` and `recover` are made of, in the form that this release gives them.
+    /// Passes on the requests that `verify`, `purge` and `recover` are made of, in the form that this release gives them.
     pub(crate) async fn maintain(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         use Request::*;
         call.grant.require(Role::Admin)?;
         let request = self.read_json(call, upload).await?;
         match &request {
-            Routes(span) | StartCheck(span) if !span.is_empty() => {}
-            PollCheck { .. } | Replicas { .. } => {}
+            Routes(span) | StartCheck(span) | DropBases(span) if !span.is_empty() => {}
+            PollCheck { .. } | Purge { .. } | Replicas { .. } => {}
             ForceRange { node, range } if !range.span.is_empty() => {
                 tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");
             }

@@ -11,12 +11,12 @@ pub fn encode(cursor: &Cursor) -> String {
     seal([&[FORMAT], &format::encode(cursor)[..]].concat())
 }
 
-fn seal(mut bytes: Vec<u8>) -> String {
+pub fn seal(mut bytes: Vec<u8>) -> String {
     bytes.extend(checksum(&bytes).to_le_bytes());
     URL_SAFE_NO_PAD.encode(bytes)
 }
 
-fn unseal(text: &str) -> Option<Vec<u8>> {
+pub fn unseal(text: &str) -> Option<Vec<u8>> {
     let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
     let (sealed, sum) = bytes.split_last_chunk()?;
     (checksum(sealed) == u64::from_le_bytes(*sum)).then(|| sealed.to_vec())

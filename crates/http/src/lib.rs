@@ -7,17 +7,21 @@ mod body;
 mod conditions;
 mod cursor;
 mod delete_many;
+mod delete_prefix;
 mod digests;
 mod failure;
 mod kv;
 mod metrics;
 mod page;
+mod pieces;
 mod query;
 mod receive;
 mod registries;
 mod routes;
 mod scan;
 mod traffic;
+
+pub use pieces::SweepParts;
 
 use body::Reply;
 use failure::Failure;
@@ -37,6 +41,7 @@ pub struct Api {
     buckets: Arc<dyn Exported>,
     traffic: Traffic,
     scan_holds: Arc<ScanHolds>,
+    collections: pieces::Collections,
 }
 
 /// A request whose sender is known.
@@ -55,9 +60,23 @@ impl Call {
 }
 
 impl Api {
-    pub fn new(service: Arc<dyn Service>, gate: Arc<Gate>, access: Access, buckets: Arc<dyn Exported>) -> Arc<Self> {
+    pub fn new(
+        service: Arc<dyn Service>,
+        gate: Arc<Gate>,
+        access: Access,
+        buckets: Arc<dyn Exported>,
+        sweep_parts: SweepParts,
+    ) -> Arc<Self> {
         let scan_holds = ScanHolds::new(service.clone());
-        Arc::new(Self { service, gate, access, buckets, traffic: Traffic::new(), scan_holds })
+        Arc::new(Self {
+            service,
+            gate,
+            access,
+            buckets,
+            traffic: Traffic::new(),
+            scan_holds,
+            collections: pieces::Collections::new(sweep_parts),
+        })
     }
 
     /// The handler for [`Gate::listen`].
@@ -105,7 +124,7 @@ impl Api {
         receive::check_headers(&head)?;
         let call = Call { query: Query::parse(uri.query())?, head, service: grant.guard(&self.service), grant };
         call.caller().answer_under(&call.grant);
-        if !matches!(path, "/v1/scan" | "/v1/routes" | "/v1/status") {
+        if !matches!(path, "/v1/scan" | "/v1/routes" | "/v1/status" | "/v1/delete-prefix") {
             call.query.finish()?;
         }
         let segments: Vec<&str> = path.splitn(4, '/').skip(1).collect();
@@ -115,6 +134,7 @@ impl Api {
             (["v1", "kv", key], "DELETE") => self.delete(&call, key).await,
             (["v1", "kv", _], _) => Err(Failure::method("GET, HEAD, PUT, DELETE")),
             (["v1", "delete"], "POST") => self.delete_many(&call, upload).await,
+            (["v1", "delete-prefix"], "POST") => self.delete_prefix(call).await,
             (["v1", "scan"], "GET") => self.scan(call).await,
             (["v1", "routes"], "GET") => self.routes(call).await,
             (["v1", "status"], "GET") => self.status_for(call).await,
@@ -138,7 +158,10 @@ impl Api {
             (["v1", "formats", format], "PUT") => self.require_format(&call, format).await,
             (["v1", "formats", _], _) => Err(Failure::method("PUT")),
             (["v1", "maintenance"], "POST") => self.maintain(&call, upload).await,
-            (["v1", "maintenance" | "delete"], _) => Err(Failure::method("POST")),
+            (["v1", "maintenance", "pieces"], "POST") => self.collect_pieces(&call, upload).await,
+            (["v1", "maintenance" | "delete" | "delete-prefix"] | ["v1", "maintenance", "pieces"], _) => {
+                Err(Failure::method("POST"))
+            }
             _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; keys are under /v1/kv/")),
         }
     }

@@ -27,7 +27,9 @@ pub fn check_headers(head: &Parts) -> Result<(), Failure> {
             "if-match" | "if-unmodified-since" if !names_key => "only keys have versions",
             "if-none-match" if !names_key && !reads => "only keys have versions",
             "if-unmodified-since" if !reads => "a date can't tell two writes in one second apart, so use If-Match",
-            IDEMPOTENCY_KEY if head.method == Method::POST && path != "/v1/delete" => "only puts and deletes keep one",
+            IDEMPOTENCY_KEY if head.method == Method::POST && !matches!(path, "/v1/delete" | "/v1/delete-prefix") => {
+                "only puts and deletes keep one"
+            }
             ATTRIBUTES if !reads && !names_key => "only values have attributes",
             _ => continue,
         };

@@ -25,7 +25,7 @@ pub fn operation(method: &Method, path: &str) -> &'static str {
         (true, "PUT") => "put",
         (true, "DELETE") => "delete",
         _ if path == "/v1/scan" => "scan",
-        _ if path == "/v1/delete" => "delete_many",
+        _ if matches!(path, "/v1/delete" | "/v1/delete-prefix") => "delete_many",
         _ => OTHER,
     }
 }

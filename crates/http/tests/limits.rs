@@ -29,7 +29,13 @@ impl Server {
         let (listener, token) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), admin.expose_token());
         let address = listener.local_addr().unwrap();
         let buckets = oncekv_access::Registry::<()>::start(store.clone(), "buckets");
-        let api = oncekv_http::Api::new(store.clone(), gate.clone(), Access::required(store.clone(), admin), buckets);
+        let api = oncekv_http::Api::new(
+            store.clone(),
+            gate.clone(),
+            Access::required(store.clone(), admin),
+            buckets,
+            Box::new(|| Box::pin(async { Ok(()) })),
+        );
         gate.listen(listener, None, move |request| api.clone().answer(request));
         Self { store, gate, address, token }
     }

@@ -12,6 +12,7 @@
 //! |---|---|
 //! | `node`, `core` | The tasks; the order in which events and work are dispatched |
 //! | `requests`, `stop` | Open requests from clients and peers; a clean stop |
+//! | `purge` | Runs of `purge` |
 //! | `cluster` | Reports to placement, and placement itself while this node runs it |
 //! | `scans`, `checks` | Open scans; runs of `verify` |
 //! | `writes`, `reads` | Writes that wait or are under way |
@@ -28,6 +29,7 @@ mod cx;
 mod env;
 mod io;
 mod node;
+mod purge;
 mod reads;
 mod records;
 mod recovery;

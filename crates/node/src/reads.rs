@@ -67,7 +67,7 @@ pub async fn get(cx: &Cx, repair: &Repair, key: Key, room_bytes: Option<u32>) ->
     }
     // Peers keep only current values, so it is lost only if the leader still has this version.
     cx.with(|replicas, env| {
-        let unchanged = env.store.view().item(&key)?.is_some_and(|now| now.item.version == record.item.version);
+        let unchanged = env.store.view().item(&key)?.is_some_and(|now| now.item == record.item);
         let leads = replicas.owner(&key).is_some_and(|replica| replica.group().is_leader());
         Err(if unchanged && leads { Error::Unreadable.into() } else { env.elsewhere(&key) })
     })

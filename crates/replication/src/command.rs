@@ -75,6 +75,22 @@ pub enum Command {
     /// Has each replica read the span, as of this entry.
     #[n(9)]
     Check(#[n(0)] Span),
+    /// Does nothing unless the range has all of the step's keys.
+    #[n(10)]
+    DeleteSpan(#[n(0)] SpanDeletion),
+}
+
+/// One step in deleting a span.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct SpanDeletion {
+    /// The keys that it stands for. Its receipt is filed under the first.
+    #[n(0)]
+    pub step: Span,
+    /// The part of those in which the leader found any. All the keys there are deleted.
+    #[n(1)]
+    pub found: Span,
+    #[n(2)]
+    pub idempotency_key: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]

@@ -1,7 +1,7 @@
 //! Pins the bytes of what a log holds. `oncekv_golden` has the rules.
 
 use oncekv_golden::{Golden, samples::*};
-use oncekv_replication::{Ballot, Command, Parked, Proposal, Put, WriteCommand};
+use oncekv_replication::{Ballot, Command, Parked, Proposal, Put, SpanDeletion, WriteCommand};
 use oncekv_types::{Condition, Epoch, Form, Format, NodeId, Position, RangeId, ReplicaId};
 use oncekv_wire::{Incarnation, Incarnations};
 
@@ -27,6 +27,7 @@ fn commands() {
         Command::Abandon { generation },
         Command::Age { generation, from: "r".into() },
         Command::Check(span()),
+        Command::DeleteSpan(SpanDeletion { step: span(), found: span(), idempotency_key: "i".into() }),
     ]);
     golden.record(Proposal { command: Command::Barrier, id: UNIQUE });
     insta::assert_snapshot!(golden);

@@ -90,6 +90,11 @@ impl S3 {
         self.store.buckets.exported()
     }
 
+    /// For a purge. Deletes at once the parts of uploads that have ended.
+    pub async fn sweep_parts(self: Arc<Self>) -> Result<(), String> {
+        self.store.drop_orphans().await.map_err(|error| error.to_string())
+    }
+
     /// The label that metrics count a request under.
     pub fn operation<B>(&self, request: &Request<B>) -> &'static str {
         let address = self.names.address(request.uri(), request.headers());

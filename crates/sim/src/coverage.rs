@@ -50,6 +50,7 @@ impl Coverage {
             Job::Punch(_) => "disk: punch",
             Job::Remove(_) => "disk: remove a file",
             Job::Commit(_) => "disk: checkpoint",
+            Job::Compact => "disk: index rewritten",
         });
     }
 

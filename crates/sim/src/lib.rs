@@ -33,6 +33,7 @@ pub use coverage::Coverage;
 pub use dice::{Dice, ms, secs, us};
 pub use disk::{Damage, Media};
 pub use machine::Machine;
+pub use nemesis::Nemesis;
 pub use network::{Conditions, Cut};
 pub use script::Script;
 pub use seeds::{Failure, Summary, logger, run, run_many};

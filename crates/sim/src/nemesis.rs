@@ -48,7 +48,7 @@ const BESIDE_DECAY: [&[&str]; 2] = [
 ];
 
 #[derive(Default)]
-pub(crate) struct Nemesis {
+pub struct Nemesis {
     decays: bool,
     /// The node that may have lost something since the cluster was last whole.
     victim: Option<usize>,

@@ -77,6 +77,9 @@ pub enum Job {
     /// Makes the changes durable in the index, all or none, and then visible through [`Disk::tables`].
     /// Only one runs at a time.
     Commit(Changes),
+    /// Rewrites the index, until none of its files holds a row that an earlier commit removed or replaced, even after
+    /// a crash. Snapshots can still be read, and commits go on meanwhile.
+    Compact,
     /// Looks these keys up in the index, so that the next lookup finds them cached.
     Warm(Vec<Bytes>),
     /// Work that reads the index, and so may wait for the disk.

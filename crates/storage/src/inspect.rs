@@ -107,7 +107,7 @@ impl Inspection {
             for (blob, slot) in record.blobs() {
                 let own = regions.by_ref().take(slot.place.extents().len()).collect();
                 if let Some(fault) = fault(&slot.place.0, blob.fingerprint, own)? {
-                    let what = if blob.version == record.item.version { "" } else { "its base: " };
+                    let what = if blob.version == record.item.blob().version { "" } else { "its base: " };
                     self.note_fault(format_args!("{:?}: {what}{fault}", key.name()));
                 }
             }

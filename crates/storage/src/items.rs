@@ -75,6 +75,12 @@ impl Items<'_> {
         Ok(record.filter(|record| record.slot(from.version).is_some_and(|slot| slot.is_at(&from.slot))))
     }
 
+    /// Those that are still where they were located.
+    pub fn only_live<T>(&self, blobs: Vec<(Located, T)>) -> Result<Vec<(Located, T)>> {
+        let if_live = |blob: (Located, T)| Ok(self.unchanged(&blob.0)?.map(|_| blob));
+        blobs.into_iter().map(if_live).filter_map(Result::transpose).collect()
+    }
+
     /// Points at a synced copy of a blob, unless it has been overwritten or moved since it was located.
     pub fn repoint(&mut self, from: &Located, to: Place) -> Result<()> {
         match self.unchanged(from)? {

@@ -22,6 +22,8 @@ pub enum Task {
     /// Frees memory.
     Drop,
     Repair,
+    /// Any step of an erasure.
+    Erase,
     /// The stages of a step of cleanup.
     Search(Chore),
     ReadFor(Chore),
@@ -87,6 +89,15 @@ impl Jobs {
 
     pub fn last(&self) -> JobId {
         JobId(self.started)
+    }
+
+    pub fn is_running(&self, job: JobId) -> bool {
+        self.running.contains_key(&job)
+    }
+
+    /// Whether this job and all before it have ended.
+    pub fn have_ended_through(&self, job: JobId) -> bool {
+        self.running.keys().next().is_none_or(|&oldest| oldest > job)
     }
 
     pub fn any(&self, wanted: impl Fn(Task) -> bool) -> bool {

@@ -55,6 +55,6 @@ pub use read::Reading;
 pub use room::Room;
 pub use salvage::Loss;
 pub use settings::Settings;
-pub use store::{Finished, Store};
+pub use store::{Erasing, Finished, Store};
 
 pub type Result<T> = std::result::Result<T, disk::DiskError>;

@@ -112,6 +112,14 @@ pub enum Form {
         #[n(2)]
         spent_bytes: u32,
     },
+    /// It was a delta, and has been stored again whole so that its base could go. That gave its blob a name of its own.
+    #[n(3)]
+    Rewritten {
+        #[n(0)]
+        blob: Blob,
+        #[n(1)]
+        compressed: bool,
+    },
 }
 
 impl Form {
@@ -120,6 +128,7 @@ impl Form {
         match self {
             Self::Plain => None,
             Self::Compressed { stored } | Self::Delta { stored, .. } => Some(stored),
+            Self::Rewritten { blob, .. } => Some(blob.fingerprint),
         }
     }
 
@@ -148,8 +157,11 @@ pub struct Blob {
 }
 
 impl Item {
-    /// What the item's own write stored.
+    /// What the item's own write stored, or the rewrite that has replaced that.
     pub fn blob(&self) -> Blob {
+        if let Form::Rewritten { blob, .. } = self.form {
+            return blob;
+        }
         Blob { version: self.version, fingerprint: self.form.stored().unwrap_or(self.fingerprint) }
     }
 
@@ -161,7 +173,7 @@ impl Item {
 
     /// The blob that the key's next delta would start from: a delta's base, or else its own.
     pub fn base_version(&self) -> Version {
-        if let Form::Delta { base, .. } = self.form { base.blob.version } else { self.version }
+        if let Form::Delta { base, .. } = self.form { base.blob.version } else { self.blob().version }
     }
 
     pub fn stored_bytes(&self) -> u64 {

@@ -2,8 +2,9 @@
 
 use crate::format;
 use crate::{
-    Attributes, ClusterStatus, Cursor, Descriptor, Format, Item, Key, NameHash, NodeId, NodeInfo, NodeMetrics, Page,
-    PageSize, Permit, Position, Route, Scan, Span, TableCopy, TableReport, Tally, Unique, Value, Version,
+    Attributes, ClusterStatus, Cursor, DeleteSpan, Descriptor, Format, Item, Key, NameHash, NodeId, NodeInfo,
+    NodeMetrics, Page, PageSize, Permit, Position, PurgeProgress, Route, Scan, Span, Step, TableCopy, TableReport,
+    Tally, Unique, Value, Version,
 };
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -210,6 +211,20 @@ pub enum Request {
         #[n(2)]
         own: Option<u64>,
     },
+    /// `Step`.
+    #[n(50)]
+    DeleteSpan(#[n(0)] DeleteSpan),
+    /// `Step`. Stores the span's first deltas again, whole, so that they need no earlier value. Clients see no change.
+    #[n(51)]
+    DropBases(#[n(0)] Span),
+    /// `Purge`. Has the node erase from its files all that was dead when it first got this `purge`.
+    #[n(52)]
+    Purge {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        purge: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -254,6 +269,10 @@ pub enum Response {
     Replicas(#[n(0)] Vec<ReplicaState>),
     #[n(30)]
     Table(#[n(0)] TableReport),
+    #[n(50)]
+    Step(#[n(0)] Step),
+    #[n(51)]
+    Purge(#[n(0)] PurgeProgress),
 }
 
 /// One replica's reading of a span at one log index. Replicas agree if they finish with equal digests.

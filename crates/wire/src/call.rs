@@ -5,7 +5,7 @@ use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use oncekv_types::{
     BootId, Descriptor, Error, Fingerprint, Folders, Item, Key, Outcome, PageSize, Position, RangeId, ReplicaId,
-    Report, Request, Response, Route, ScanEntry, Span, Unique, Update, Value, Version, Write,
+    Report, Request, Response, Route, ScanEntry, Span, Step, Unique, Update, Value, Version, Write,
 };
 
 /// Each variant names its [`Reply`].
@@ -276,6 +276,9 @@ pub struct Receipt {
     /// The next round of ageing removes it.
     #[n(2)]
     pub aged: bool,
+    /// For a step in deleting a span.
+    #[n(3)]
+    pub step: Option<Step>,
 }
 
 /// Encodes each receipt's key as a string of bytes.

@@ -3,6 +3,7 @@
 mod findings;
 pub mod keys;
 pub mod node;
+pub mod purge;
 pub mod recover;
 pub mod status;
 pub mod upgrade;
@@ -24,6 +25,13 @@ impl Map {
             Response::Routes { routes, nodes } => Ok(Self { routes, nodes }),
             other => bail!("expected routes, and got {other:?}"),
         }
+    }
+
+    /// Cuts the span where its ranges begin. The pieces cover all of it even if the routes are stale.
+    fn pieces(&self, span: &Span) -> Vec<Span> {
+        let cuts = self.routes.iter().map(|route| &route.range.span.start).filter(|&start| *start > span.start);
+        let cuts: Vec<_> = [&span.start].into_iter().chain(cuts).chain([&span.end]).collect();
+        cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect()
     }
 
     fn name(&self, node: NodeId) -> String {

@@ -61,10 +61,7 @@ impl Options {
         let span = self.prefix.map_or(Span::all(), |prefix| Span::prefix(Key::new(Space::User, &prefix)));
         let map = Map::fetch(cluster, span.clone()).await?;
         let down = status.nodes.iter().filter(|node| !node.up).map(|node| NodeId::of(&node.name)).collect();
-        // The routes only share out the work. The pieces cover the whole span even if the routes are stale.
-        let cuts = map.routes.iter().map(|route| &route.range.span.start).filter(|&start| *start > span.start);
-        let cuts: Vec<Key> = [&span.start].into_iter().chain(cuts).chain([&span.end]).cloned().collect();
-        let pieces = cuts.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() });
+        let pieces = map.pieces(&span);
 
         let bar = progress("{bar:30} {pos} of {len} ranges, {msg}, about {eta} left");
         bar.set_length(pieces.len() as u64);

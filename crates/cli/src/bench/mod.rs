@@ -9,7 +9,7 @@ mod trace;
 mod value;
 mod workload;
 
-use crate::{connect::Cluster, data::remove::delete_span, output::warn, run::told_to_stop};
+use crate::{connect::Cluster, data::remove, output::warn, run::told_to_stop};
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use driver::{Arrivals, Driver};
@@ -84,7 +84,7 @@ impl Options {
             return outcome;
         }
         tokio::select! {
-            deleted = delete_span(&cluster.client, &prefix, "") => outcome.and(deleted.map(drop)),
+            deleted = remove::finish(cluster.client.delete_prefix(&prefix)) => outcome.and(deleted.map(drop)),
             () = told_to_stop()? => Err(anyhow!("interrupted; `oncekv rm --prefix {prefix}` deletes the rest")),
         }
     }

@@ -5,6 +5,7 @@
 
 use super::{bind, logging, told_to_stop};
 use anyhow::{Context, Result};
+use futures_util::FutureExt;
 use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits};
 use oncekv_host::{Certificates, Config};
@@ -48,7 +49,9 @@ impl Options {
         let names =
             oncekv_s3::Names { domain: config.s3.domain.clone(), own: Some(config.http_address().host().into()) };
         let s3 = S3::start(host.service(), gate.clone(), access.clone(), names, config.s3.upload_lifetime);
-        let api = Api::new(host.service(), gate.clone(), access, s3.buckets());
+        let sweeper = s3.clone();
+        let sweep_parts = Box::new(move || sweeper.clone().sweep_parts().boxed());
+        let api = Api::new(host.service(), gate.clone(), access, s3.buckets(), sweep_parts);
         let counter = api.clone();
         gate.listen(s3_listener, tls.clone(), move |request| {
             let operation = s3.operation(&request);

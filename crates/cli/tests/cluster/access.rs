@@ -23,11 +23,15 @@ fn access_keys_limit_what_a_client_may_do() {
         ("GET", "/v1/keys"),
         ("PUT", "/v1/drains/n1"),
         ("POST", "/v1/maintenance"),
+        ("POST", "/v1/maintenance/pieces"),
+        ("POST", "/v1/delete-prefix?prefix=ada"),
+        ("POST", "/v1/delete-prefix?all=true"),
     ];
     for (method, path) in forbidden {
         assert_eq!(status(&writer, method, path), 403, "{method} {path}");
     }
     assert_eq!(status(&reader, "DELETE", &kv("ada/1")), 403);
+    assert_eq!([&reader, &writer].map(|key| status(key, "POST", "/v1/delete-prefix?prefix=ada/2")), [403, 200]);
     let bearer = format!("Bearer {}", writer["token"].as_str().unwrap());
     let outside =
         cluster.node(1).send("POST", "/v1/delete", &[("Authorization", &bearer)], br#"{"keys":["ada/1","zoe"]}"#);

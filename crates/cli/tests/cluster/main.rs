@@ -13,6 +13,7 @@ mod harness;
 mod headers;
 mod http;
 mod on_call;
+mod purge;
 mod revocation;
 mod scans;
 mod tar_archives;

@@ -113,7 +113,7 @@ impl RealDisk {
             Job::Read(_) => &self.reads,
             Job::Commit(_) => &self.commits,
             Job::Warm(_) | Job::Work(_) => &self.lookups,
-            Job::Create { .. } | Job::Punch(_) | Job::Remove(_) => &self.chores,
+            Job::Create { .. } | Job::Punch(_) | Job::Remove(_) | Job::Compact => &self.chores,
         };
         let disk = self.clone();
         pool.spawn(move || finished(disk.run(job)));
@@ -121,6 +121,7 @@ impl RealDisk {
 
     /// Once this returns, nothing touches the folder any more.
     pub fn close(&self) {
+        self.index.stop_merging();
         for pool in [&self.writes, &self.reads, &self.commits, &self.lookups, &self.chores] {
             pool.close();
         }
@@ -167,6 +168,7 @@ impl Disk for RealDisk {
             Job::Punch(regions) => regions.into_iter().try_for_each(|region| self.files.punch(region)),
             Job::Remove(file) => self.files.remove(file),
             Job::Commit(changes) => self.commit(&changes),
+            Job::Compact => self.index.compact(),
             Job::Warm(keys) => self.warm(&keys),
             Job::Work(work) => {
                 work.run();

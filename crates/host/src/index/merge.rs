@@ -12,10 +12,33 @@ use super::{
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_storage::disk::DiskError;
-use std::{sync::Arc, thread};
+use std::{ops::Range, sync::Arc, thread};
 
 /// Each table is laid out in memory and synced in one piece, and the log's writes wait behind that.
 const TABLE_BYTES: (u64, u64) = (2 << 20, 16 << 20);
+
+struct Merge {
+    id: MergeId,
+    inputs: Vec<Run>,
+    keep_tombstones: bool,
+    table_bytes: usize,
+}
+
+impl Merge {
+    fn begin(state: &mut State, window: Range<usize>) -> Self {
+        state.merges_begun += 1;
+        let (id, slots) = (MergeId(state.merges_begun), state.stack.slots());
+        let input_bytes: u64 = slots[window.clone()].iter().map(|slot| slot.shape().bytes).sum();
+        let merge = Self {
+            id,
+            inputs: slots[window.clone()].iter().map(|slot| slot.run.clone()).collect(),
+            keep_tombstones: window.end < slots.len(),
+            table_bytes: (input_bytes / 64).clamp(TABLE_BYTES.0, TABLE_BYTES.1) as usize,
+        };
+        state.stack.begin_merge(id, window);
+        merge
+    }
+}
 
 impl Shared {
     /// Gives each merge that is due a thread, so that small ones go on beside a large one.
@@ -23,20 +46,24 @@ impl Shared {
         while !state.closed && !state.merge_failed {
             let shapes = state.stack.slots().iter().map(Slot::shape).collect_vec();
             let Some(window) = policy::choose(&shapes, idle) else { return };
-            let input_bytes: u64 = shapes[window.clone()].iter().map(|shape| shape.bytes).sum();
-            let table_bytes = (input_bytes / 64).clamp(TABLE_BYTES.0, TABLE_BYTES.1) as usize;
-            let keep_tombstones = window.end < shapes.len();
-
-            state.merges_begun += 1;
-            let id = MergeId(state.merges_begun);
-            let inputs = state.stack.slots()[window.clone()].iter().map(|slot| slot.run.clone()).collect_vec();
-            state.stack.begin_merge(id, window);
-            let shared = self.clone();
-            self.merges.spawn(move || shared.finish_merge(id, shared.merge(id, inputs, keep_tombstones, table_bytes)));
+            let (merge, shared) = (Merge::begin(state, window), self.clone());
+            self.merges.spawn(move || shared.finish_merge(merge.id, shared.merge(merge)));
         }
     }
 
-    fn merge(&self, id: MergeId, inputs: Vec<Run>, keep_tombstones: bool, table_bytes: usize) -> Result<(), DiskError> {
+    /// Merges every run that has been committed so far, on this thread.
+    pub(super) fn merge_all(self: &Arc<Self>) -> Result<(), DiskError> {
+        let mut state = self.state.lock();
+        self.merge_ended.wait_while(&mut state, |state| state.stack.is_merging());
+        let all = 0..state.stack.slots().len();
+        let merge = Merge::begin(&mut state, all);
+        drop(state);
+        let (id, result) = (merge.id, self.merge(merge));
+        self.finish_merge(id, result.clone());
+        if self.state.lock().closed { Err(DiskError::Io("the node is stopping".into())) } else { result }
+    }
+
+    fn merge(&self, Merge { id, inputs, keep_tombstones, table_bytes }: Merge) -> Result<(), DiskError> {
         let age = inputs.iter().flat_map(|run| &run.tables).map(|table| table.label.age).max().unwrap_or(0);
         let mut entries = newest(inputs.into_iter().map(Run::into_entries))
             .filter_ok(|(_, value)| keep_tombstones || value.is_some())

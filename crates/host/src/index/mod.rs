@@ -23,7 +23,12 @@ mod writer;
 
 pub use salvage::salvage;
 
-use crate::{errors::io_error, pool::Pool, threads, twin::sync_folder};
+use crate::{
+    errors::{if_present, io_error},
+    pool::Pool,
+    threads,
+    twin::sync_folder,
+};
 use folder::TableFolder;
 use janitor::Chore;
 use manifest::Manifest;
@@ -163,9 +168,24 @@ impl Index {
         Ok(())
     }
 
+    /// Merges all the runs, and durably removes every table that has been replaced. A snapshot reads on from its open
+    /// files.
+    pub fn compact(&self) -> Result<(), DiskError> {
+        self.shared.merge_all()?;
+        let replaced = self.shared.state.lock().stack.replaced_files();
+        let removed = replaced.iter().try_for_each(|file| if_present(fs::remove_file(&file.path)).map(drop));
+        let folder = &self.shared.folder.path;
+        removed.and_then(|()| sync_folder(folder)).map_err(|error| io_error(folder.display(), error))
+    }
+
+    /// Each merge ends with its current step.
+    pub fn stop_merging(&self) {
+        self.shared.state.lock().closed = true;
+    }
+
     /// Waits for each merge to finish its step. Snapshots can still be read.
     pub fn close(&self) {
-        self.shared.state.lock().closed = true;
+        self.stop_merging();
         self.shared.merges.close();
         if let Some(janitor) = self.janitor.lock().take() {
             self.chores.send(Chore::Stop).expect("the janitor runs until it is told to stop");

@@ -3,6 +3,7 @@
 //! Invariant: a table is removed only once neither copy of the manifest can list it.
 
 use super::{
+    file::TableFile,
     folder::TableFolder,
     manifest::Manifest,
     policy::Shape,
@@ -10,7 +11,11 @@ use super::{
     table::Table,
 };
 use oncekv_storage::disk::DiskError;
-use std::{collections::HashSet, mem, sync::Arc};
+use std::{
+    collections::HashSet,
+    mem,
+    sync::{Arc, Weak},
+};
 
 /// Names one merge while the process runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +45,8 @@ pub struct Stack {
     slots: Vec<Slot>,
     /// The tables of a list whose writing failed. It may be on the disk all the same.
     unsettled: Option<Vec<Arc<Table>>>,
+    /// Those of tables that are no longer listed. Each lasts until its last reader has ended, and it has been removed.
+    replaced: Vec<Weak<TableFile>>,
 }
 
 impl Stack {
@@ -51,7 +58,7 @@ impl Stack {
         let slots: Vec<_> = runs.into_iter().map(|run| Slot { run, merge: None }).collect();
         let listed: HashSet<_> = tables(&slots).map(|table| table.label.number).collect();
         folder.sweep(|number| listed.contains(&number))?;
-        Ok(Self { manifest, slots, unsettled: None })
+        Ok(Self { manifest, slots, unsettled: None, replaced: Vec::new() })
     }
 
     pub fn slots(&self) -> &[Slot] {
@@ -106,9 +113,17 @@ impl Stack {
     }
 
     /// Spares those that are in use.
-    fn unlist<'a>(&self, unused: impl IntoIterator<Item = &'a Arc<Table>>) {
-        unused.into_iter().for_each(|table| table.set_listed(false));
-        tables(&self.slots).for_each(|table| table.set_listed(true));
+    fn unlist<'a>(&mut self, unused: impl IntoIterator<Item = &'a Arc<Table>>) {
+        let listed: HashSet<_> = tables(&self.slots).map(|table| table.label.number).collect();
+        self.replaced.retain(|file| file.strong_count() > 0);
+        for table in unused.into_iter().filter(|table| !listed.contains(&table.label.number)) {
+            table.set_listed(false);
+            self.replaced.push(Arc::downgrade(&table.file));
+        }
+    }
+
+    pub fn replaced_files(&self) -> Vec<Arc<TableFile>> {
+        self.replaced.iter().filter_map(Weak::upgrade).collect()
     }
 }
 

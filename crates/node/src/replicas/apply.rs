@@ -1,14 +1,16 @@
 //! Applies committed entries. A put only points its key at the value that the log has already written.
 
 use super::{
-    merge, receipts, split,
+    merge, receipts,
+    replica::Replica,
+    split,
     table::{Notice, Replicas},
     watchers::Fate,
 };
 use crate::{env::Env, records};
-use oncekv_replication::{Command, Proposal, Put, WriteCommand};
-use oncekv_storage::{Place, Result};
-use oncekv_types::{Descriptor, Form, Item, Outcome, Position, RangeId, Version};
+use oncekv_replication::{Command, Proposal, Put, SpanDeletion, WriteCommand};
+use oncekv_storage::{Place, Result, Store};
+use oncekv_types::{Descriptor, Form, Item, Outcome, Position, RangeId, Step, Version};
 use oncekv_wire::{Merge, Receipt};
 
 pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
@@ -47,6 +49,9 @@ fn apply(
         Command::Write(_) => {
             env.store.discard(place);
             return Ok(Fate::Void);
+        }
+        Command::DeleteSpan(deletion) if !replica.is_frozen() && replica.range().span.covers(&deletion.step) => {
+            return delete_span(replica, &mut env.store, deletion).map(Fate::Stepped);
         }
         Command::Barrier => {}
         Command::Check(span) if !replica.is_frozen() => {
@@ -107,6 +112,8 @@ fn apply_write(
             return Ok(Fate::Void);
         }
         Some(put) => {
+            // A rewrite's condition names the version, which stays.
+            let version = current.filter(|_| matches!(put.form, Form::Rewritten { .. })).unwrap_or(version);
             let item = Item {
                 version,
                 fingerprint: put.fingerprint,
@@ -125,9 +132,26 @@ fn apply_write(
         }
     };
     if let Some(receipt_key) = receipt_key {
-        records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false });
+        records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false, step: None });
     }
     Ok(Fate::Written(outcome))
+}
+
+fn delete_span(replica: &mut Replica, store: &mut Store, deletion: SpanDeletion) -> Result<Step> {
+    let receipt_key = receipts::key(&deletion.step.start, &deletion.idempotency_key);
+    if let Some(first) = records::receipt(store.view(), &receipt_key)?.and_then(|first| first.step) {
+        return Ok(first);
+    }
+    let (view, mut step) = (store.view().clone(), Step { keys: 0, next: deletion.step.end });
+    for row in view.items(&deletion.found) {
+        let (key, record) = row?;
+        replica.count_mut().replace(&key, Some(&record.item), None);
+        store.delete(&key, &record);
+        step.keys += 1;
+    }
+    let receipt = Receipt { body: None, outcome: Outcome::Deleted, aged: false, step: Some(step.clone()) };
+    records::save_receipt(store, &receipt_key, &receipt);
+    Ok(step)
 }
 
 /// A change of bounds or members, for the range's current generation. A node has one index, so none moves a value.

@@ -17,7 +17,7 @@ fn escape(key: &Key) -> Vec<u8> {
     key.raw().iter().flat_map(|&byte| [byte, 1].into_iter().take(if byte == 0 { 2 } else { 1 })).collect()
 }
 
-pub(super) fn key(key: &Key, idempotency_key: &str) -> Vec<u8> {
+pub fn key(key: &Key, idempotency_key: &str) -> Vec<u8> {
     [&escape(key)[..], &[0, 0], idempotency_key.as_bytes()].concat()
 }
 

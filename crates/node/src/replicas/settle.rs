@@ -115,6 +115,7 @@ pub fn current_part(
     settle(replicas, env, range)?;
     let touches = |command: &bytes::Bytes| match Proposal::decode(command).map(|proposal| proposal.command) {
         Some(Command::Write(write)) => span.contains(&write.key),
+        Some(Command::DeleteSpan(deletion)) => span.overlaps(&deletion.step),
         Some(Command::Barrier | Command::Age { .. } | Command::Check(_)) | None => false,
         Some(_) => true,
     };

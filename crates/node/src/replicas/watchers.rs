@@ -12,6 +12,7 @@ pub enum Fate {
     Aged {
         next: Option<bytes::Bytes>,
     },
+    Stepped(oncekv_types::Step),
     Applied,
     /// It did nothing, and never will.
     Void,

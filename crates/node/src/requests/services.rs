@@ -4,6 +4,7 @@ use crate::{
     checks::Checks,
     cluster::{Coordination, Metrics, Reports},
     cx::Cx,
+    purge::{self, Purges},
     reads,
     recovery::{self, CatchUp, Repair, Snapshots},
     replicas::steer,
@@ -11,7 +12,7 @@ use crate::{
     scans::{self, Parts, Scans},
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
-    writes::{Attempt, Forwarder, Leader},
+    writes::{Attempt, Forwarder, Leader, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
 use oncekv_types::{Error, Formats, Key, NodeId, Request, Response, Span};
@@ -33,6 +34,7 @@ pub struct Services {
     pub parts: Arc<Parts>,
     pub scans: Scans,
     pub checks: Arc<Checks>,
+    purges: Arc<Purges>,
     pub metrics: Arc<Metrics>,
     pub reports: Arc<Reports>,
     pub coordination: Arc<Coordination>,
@@ -48,11 +50,13 @@ impl Services {
         let forwarder = Arc::new(Forwarder::new(cx.clone(), router.clone(), leader.clone(), inbox.clone()));
         let parts = Arc::new(Parts::new(cx.clone(), repair.clone()));
         let metrics = Arc::new(Metrics::new(cx.clone(), catch_up.clone(), repair.clone(), parts.clone()));
+        let checks = Arc::new(Checks::new(cx.clone()));
         Self {
             feeds: Shared::default(),
             snapshots: Snapshots::new(cx.clone()),
             scans: Scans::new(cx.clone(), router.clone(), parts.clone()),
-            checks: Arc::new(Checks::new(cx.clone())),
+            purges: Arc::new(Purges::new(cx.clone(), router.clone(), checks.clone())),
+            checks,
             reports: Arc::new(Reports::new(cx.clone(), router.clone(), metrics.clone())),
             coordination: Arc::new(Coordination::new(cx.clone(), router.clone(), forwarder.clone())),
             cx,
@@ -86,11 +90,13 @@ impl Services {
             }
             Request::Scan { ref scan, .. } => self.cx.env(|env| scans::coordinator(env, &scan.span)),
             Request::List { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
-            Request::StartCheck(ref span) => (span.start.clone(), Who::Leader),
+            Request::DeleteSpan(delete) => return spans::forward(&self.cx, &self.router, delete).await,
+            Request::StartCheck(ref span) | Request::DropBases(ref span) => (span.start.clone(), Who::Leader),
             Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {
                 return response(self.router.call_keeper(cursor.node, Op::Client(request), FIND_WITHIN).await?);
             }
             Request::PollCheck { node, .. }
+            | Request::Purge { node, .. }
             | Request::Table { node, .. }
             | Request::Replicas { node }
             | Request::ForceRange { node, .. } => {
@@ -178,6 +184,14 @@ impl Services {
             Request::Metrics => Ok(Response::Metrics(Box::new(self.metrics.gather()))),
             Request::StartCheck(span) => self.checks.propose(span).await,
             Request::PollCheck { check, .. } => self.checks.poll(check).await,
+            // Boxed, so that a get doesn't carry their state about.
+            Request::DeleteSpan(delete) => {
+                Box::pin(spans::lead(&self.cx, &self.leader, delete)).await.map(Response::Step)
+            }
+            Request::DropBases(span) => {
+                Box::pin(purge::drop_bases(&self.cx, &self.repair, &self.leader, span)).await.map(Response::Step)
+            }
+            Request::Purge { purge, .. } => Ok(Response::Purge(self.purges.poll(purge).await)),
             Request::Replicas { .. } => Ok(self.cx.with(|replicas, _| recovery::replica_states(replicas))),
             Request::RequireFormat(required) => {
                 self.cx.env(|env| env.learn_formats(Formats { required, ..Formats::default() }));

@@ -161,7 +161,7 @@ impl Parts {
                 *value = values.next().flatten();
                 if value.is_none() {
                     let now = self.cx.env(|env| env.store.view().item(key))?;
-                    let current = now.is_some_and(|now| now.item.version == item.version);
+                    let current = now.is_some_and(|now| now.item == *item);
                     return Err(if current { Error::Unreadable } else { Error::ScanGone }.into());
                 }
             }

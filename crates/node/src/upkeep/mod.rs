@@ -5,5 +5,5 @@ mod orphans;
 mod survey;
 
 pub use ageing::age_receipts;
-pub use orphans::Orphans;
+pub use orphans::{Orphans, has_orphans};
 pub use survey::survey_forever;

@@ -107,6 +107,11 @@ impl Orphans {
     }
 }
 
+/// For a span that no replica here owns.
+pub fn has_orphans(store: &Store, gap: &Span) -> Result<bool> {
+    Ok(first_orphan(store, gap)?.is_some())
+}
+
 fn first_orphan(store: &Store, gap: &Span) -> Result<Option<Key>> {
     let item = store.view().items(gap).next().transpose()?.map(|(key, _)| key);
     let receipt = receipts::within(store.view(), gap, &[]).next().transpose()?.map(|(key, _)| receipts::owner(&key));

@@ -14,7 +14,7 @@ use crate::{
 };
 use oncekv_codec::Encoded;
 use oncekv_replication::{Put, WriteCommand};
-use oncekv_types::{Change, Error, Form, Moment, Outcome, RangeId, Version, Write};
+use oncekv_types::{Blob, Change, Condition, Error, Form, Item, Key, Moment, Outcome, RangeId, Value, Version, Write};
 use std::time::Duration;
 
 /// One try at a write, which only the leader of this range in this term may propose.
@@ -51,7 +51,25 @@ impl Leader {
     }
 
     async fn propose(&self, attempt: Attempt) -> Served<Outcome> {
-        let write = self.prepare(attempt).await?;
+        self.submit(self.prepare(attempt).await?).await
+    }
+
+    /// Gives the key's value a new blob that needs no base, unless its version has changed.
+    pub async fn rewrite(&self, key: &Key, item: Item, value: Value) -> Served<Outcome> {
+        let Encoded { blob, form } = self.cx.compute(move || oncekv_codec::compress(&value)).await;
+        let led = self.cx.with(|replicas, _| replicas.owner(key).map(|it| (it.range().id, it.group().term())));
+        let (range, term) = led.ok_or_else(|| self.cx.elsewhere(key))?;
+        let version = self.cx.env(|env| env.unique());
+        let form =
+            Form::Rewritten { blob: Blob { version, fingerprint: blob.fingerprint() }, compressed: !form.is_plain() };
+        let put =
+            Put { fingerprint: item.fingerprint, unix_ms: item.modified_unix_ms, attributes: item.attributes, form };
+        let condition = Condition::version(item.version);
+        let command = WriteCommand { key: key.clone(), put: Some(put), condition, idempotency_key: None };
+        self.submit(Ready { range, term, version, command, blob: Some(blob), since: self.cx.now() }).await
+    }
+
+    async fn submit(&self, write: Ready) -> Served<Outcome> {
         let (key, version) = (write.command.key.clone(), write.version);
         let is_delta = matches!(write.command.put, Some(Put { form: Form::Delta { .. }, .. }));
         if !is_delta {

@@ -11,6 +11,7 @@ mod forward;
 mod lead;
 mod permits;
 mod repeats;
+pub mod spans;
 
 pub use forward::Forwarder;
 pub use lead::{Attempt, Leader};

@@ -27,7 +27,7 @@ pub async fn keep_sweeping(store: Weak<Store>, lifetime: Duration) {
         let cutoff_unix_ms = now_unix_ms().saturating_sub(lifetime.as_millis() as u64);
         let swept = async {
             counts = store.drop_abandoned(&counts, cutoff_unix_ms).await?;
-            store.drop_orphans(under(PARTS, "")).await
+            store.drop_orphans().await
         };
         if let Err(error) = swept.await {
             tracing::warn!(%error, "a sweep of abandoned uploads was cut short");
@@ -82,8 +82,8 @@ impl Store {
         Ok(counts)
     }
 
-    async fn drop_orphans(&self, span: Span) -> S3Result {
-        let (mut parts, mut last) = (self.list_all(span), None);
+    pub async fn drop_orphans(&self) -> S3Result {
+        let (mut parts, mut last) = (self.list_all(under(PARTS, "")), None);
         while let Some((key, _)) = parts.try_next().await? {
             let (upload, _) = Upload::of_part(&key);
             if last.as_ref() != Some(&upload) && self.head(&upload.record()).await?.is_none() {

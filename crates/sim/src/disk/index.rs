@@ -40,6 +40,15 @@ impl Index {
         next
     }
 
+    pub fn forget_earlier_rows(&mut self) {
+        self.earlier.fill(self.rows.clone());
+    }
+
+    /// With those that are only remembered.
+    pub fn all_rows_ever(&self) -> impl Iterator<Item = &Bytes> {
+        self.earlier.iter().chain([&self.rows]).flat_map(Rows::values)
+    }
+
     /// All of the index, or a stretch of its rows.
     pub fn any_span(&self, dice: &mut Dice) -> LostSpan {
         let (all, rows) = (LostSpan::all(), self.rows.len());

@@ -87,6 +87,13 @@ impl Media {
         self.files.get(&FileId::Journal).into_iter().flat_map(|file| file.blocks.iter().flatten().cloned()).collect()
     }
 
+    /// Whether these bytes lie within one block or row, or could come back to one after a loss of power.
+    pub fn holds(&self, wanted: &[u8]) -> bool {
+        let files = self.files.values().chain(self.removed.values());
+        let blocks = files.flat_map(|file| file.blocks.iter().chain(file.unsynced.values())).flatten();
+        blocks.chain(self.index.all_rows_ever()).any(|bytes| bytes.windows(wanted.len()).any(|it| it == wanted))
+    }
+
     pub(super) fn usage(&self) -> Usage {
         Usage {
             free_bytes: self.room_bytes.saturating_sub(self.used_bytes()),
@@ -133,6 +140,10 @@ impl Media {
                     self.index = Arc::new(self.index.with(&changes));
                     self.sync_metadata();
                 })
+            }
+            Job::Compact => {
+                Arc::make_mut(&mut self.index).forget_earlier_rows();
+                Ok(())
             }
             Job::Warm(_) => Ok(()),
             Job::Work(work) => {

@@ -13,6 +13,7 @@ mod index_loss;
 mod later_formats;
 mod lost_disks;
 mod placement;
+mod purge;
 mod reboots;
 mod replaced_disks;
 mod requests;

@@ -15,6 +15,7 @@ mod scrub;
 mod search;
 mod sort;
 mod stretches;
+pub mod unpack;
 mod vacate;
 mod walk;
 

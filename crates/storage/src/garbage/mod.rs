@@ -89,6 +89,14 @@ impl Garbage {
         self.pins.is_pinned(id)
     }
 
+    pub fn newest_pin(&self) -> Option<PinId> {
+        self.pins.newest()
+    }
+
+    pub fn oldest_pin(&self) -> Option<PinId> {
+        self.pins.oldest()
+    }
+
     pub fn unpin(&mut self, id: PinId) {
         self.pins.unpin(id);
     }

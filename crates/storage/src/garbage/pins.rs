@@ -188,8 +188,16 @@ impl Pins {
         unneeded
     }
 
+    pub fn newest(&self) -> Option<PinId> {
+        self.pins.get_max().map(|&(id, _)| id)
+    }
+
+    pub fn oldest(&self) -> Option<PinId> {
+        self.pins.get_min().map(|&(id, _)| id)
+    }
+
     pub fn break_oldest(&mut self) {
-        self.pins.get_min().map(|&(id, _)| id).into_iter().for_each(|id| self.unpin(id));
+        self.oldest().into_iter().for_each(|id| self.unpin(id));
     }
 
     /// Breaks the oldest pin that holds its share or more, and the older ones that may need what it holds. Returns

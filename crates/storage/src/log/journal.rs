@@ -4,6 +4,7 @@ use crate::{
     disk::{BLOCK_BYTES, FileId, Region, Run},
     model::{Batch, JournalPoint},
 };
+use std::ops::Range;
 
 pub struct Journal {
     len_bytes: u64,
@@ -13,13 +14,15 @@ pub struct Journal {
     synced: JournalPoint,
     /// Where replay would start.
     tail_bytes: u64,
+    /// What the head last passed over, unwritten, to begin at the front again.
+    skipped: Range<u64>,
 }
 
 impl Journal {
     /// An empty one, whose first batch follows `batch`.
     pub fn new(len_bytes: u64, salt: u64, batch: u64) -> Self {
         let start = JournalPoint { batch, offset_bytes: 0 };
-        Self { len_bytes, salt, head: start, synced: start, tail_bytes: 0 }
+        Self { len_bytes, salt, head: start, synced: start, tail_bytes: 0, skipped: 0..0 }
     }
 
     pub fn salt(&self) -> u64 {
@@ -48,13 +51,20 @@ impl Journal {
         self.synced.offset_bytes - self.tail_bytes > self.len_bytes / 2
     }
 
+    /// Whether the file's byte at this offset belongs to a header that replay would need.
+    pub fn needs(&self, offset_bytes: u64) -> bool {
+        let at = self.tail_bytes + (offset_bytes + self.len_bytes - self.tail_bytes % self.len_bytes) % self.len_bytes;
+        offset_bytes < self.len_bytes && at < self.head.offset_bytes && !self.skipped.contains(&at)
+    }
+
     /// Puts the header at the head, or at the front if it would not fit before the end.
     pub fn append(&mut self, batch: &Batch) -> Run {
         let header = batch.encode(self.salt);
         let len_bytes = (header.len() as u64).next_multiple_of(BLOCK_BYTES);
         let mut at = self.head.offset_bytes;
         if at % self.len_bytes + len_bytes > self.len_bytes {
-            at = at.next_multiple_of(self.len_bytes);
+            self.skipped = at..at.next_multiple_of(self.len_bytes);
+            at = self.skipped.end;
         }
         self.head = JournalPoint { batch: batch.number, offset_bytes: at + len_bytes };
         assert!(

@@ -99,7 +99,7 @@ impl Record {
     /// With another slot for the blob of this version.
     pub(crate) fn with_slot(&self, version: Version, slot: Slot) -> Self {
         assert!(self.slot(version).is_some(), "{:?} has no blob {version}", self.item);
-        match version == self.item.version {
+        match version == self.item.blob().version {
             true => Self { item: self.item.clone(), own: slot, base: self.base.clone() },
             false => Self { item: self.item.clone(), own: self.own.clone(), base: Some(slot) },
         }

@@ -49,6 +49,12 @@ pub struct Found {
     pub faults: Vec<(usize, String)>,
 }
 
+impl Found {
+    pub fn into_intact(self) -> Vec<(Located, Value)> {
+        self.wanted.into_iter().zip(self.values).filter_map(|(blob, value)| Some((blob, value?))).collect()
+    }
+}
+
 pub struct Reads {
     cache: Cache,
     /// Blobs that the log has yet to sync. They can be read from nowhere else.

@@ -46,6 +46,7 @@ pub struct Files {
     /// Retired segments that may hold more of those.
     unsurveyed: BTreeSet<SegmentId>,
     survey: Option<Survey>,
+    has_left_files: bool,
 }
 
 impl Files {
@@ -59,6 +60,7 @@ impl Files {
             unpunched: BTreeMap::new(),
             unsurveyed: segments.retired().filter(has_dead).map(|(id, _)| id).collect(),
             survey: None,
+            has_left_files: false,
         }
     }
 
@@ -98,6 +100,20 @@ impl Files {
         self.survey.is_some() || self.resizing.iter().any(gives_back)
     }
 
+    pub fn is_working_on(&self, segment: SegmentId) -> bool {
+        use Resize::{Grow, Punch, Remove, Revive};
+        self.survey.as_ref().is_some_and(|survey| survey.id() == segment)
+            || self
+                .resizing
+                .iter()
+                .any(|&(_, Grow { id, .. } | Revive(id) | Punch { id, .. } | Remove(id))| id == segment)
+    }
+
+    /// Whether a file that no account lists any more could not be removed.
+    pub fn has_left_files(&self) -> bool {
+        self.has_left_files
+    }
+
     pub fn has_more_to_give_back(&self, segments: &Segments) -> bool {
         self.survey.is_some()
             || !(segments.emptied().is_none() && self.unsurveyed.is_empty() && self.unpunched.is_empty())
@@ -133,11 +149,17 @@ impl Files {
         let most_bytes = most_bytes.min(self.growable_bytes(segments));
         let fits = |(_, it): &(_, &Segment)| punched(it) > it.size / 4 && i64::from(punched(it)) <= most_bytes;
         let best = segments.retired().filter(fits).max_by_key(|(_, segment)| punched(segment));
-        let Some((id, &Segment { size, .. })) = best else { return false };
+        let Some((id, _)) = best else { return false };
+        self.fill_in(id, segments, jobs);
+        true
+    }
+
+    /// Has a segment's space reserved again, and then hands it to the log.
+    pub fn fill_in(&mut self, id: SegmentId, segments: &mut Segments, jobs: &mut Jobs) {
+        let size = segments[id].size;
         // From now on its dead blocks are not punched, but neither are they used yet.
         segments.set_state(id, State::Reserved);
         self.start(Resize::Revive(id), Job::Create { file: FileId::Segment(id), len_bytes: size.into() }, jobs);
-        true
     }
 
     /// Has a retired segment's holes punched out.
@@ -170,8 +192,7 @@ impl Files {
         }
         let Some(mut first) = self.unpunched.first_entry() else { return false };
         let id = *first.key();
-        let holes = std::iter::from_fn(|| first.get_mut().take(u32::MAX)).take(HOLES_PER_JOB);
-        let extents = Vec::from_iter(holes.map(|(offset, len)| Extent::between(id, offset, offset + len)));
+        let extents = next_to_punch(id, first.get_mut());
         if first.get().total_bytes() == 0 {
             first.remove();
         }
@@ -218,12 +239,19 @@ impl Files {
                 segments.set_backed(id, segments[id].backed.saturating_sub(bytes));
             }
             (Resize::Remove(id), result) => {
+                self.has_left_files |= result.is_err();
                 warn_of(resize, result);
                 segments.remove(id);
             }
         }
         Ok(None)
     }
+}
+
+/// Takes as many holes as one job should punch.
+pub fn next_to_punch(id: SegmentId, holes: &mut Holes) -> Vec<Extent> {
+    let taken = std::iter::from_fn(|| holes.take(u32::MAX)).take(HOLES_PER_JOB);
+    taken.map(|(offset, len)| Extent::between(id, offset, offset + len)).collect()
 }
 
 /// The blocks are dead either way, and the next start finds any that are still there.

@@ -10,6 +10,7 @@ mod holes;
 mod open;
 mod segments;
 mod survey;
+mod wipe;
 
 use crate::{
     Result, Settings,
@@ -25,6 +26,7 @@ use holes::Holes;
 pub use open::Demand;
 use open::OpenSegments;
 pub use segments::{Segment, Segments, State, Totals};
+pub use wipe::Wipe;
 
 /// Where blobs should go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

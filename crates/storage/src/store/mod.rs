@@ -1,9 +1,10 @@
 //! The store: its parts, and the dispatch of ticks and finished jobs among them.
 //!
-//! [`calls`] has what the node asks of it, and [`open`] how it starts.
+//! [`calls`] has what the node asks of it, [`open`] how it starts, and [`erase`] how it gets rid of dead bytes.
 
 mod audit;
 mod calls;
+mod erase;
 mod open;
 
 use crate::{
@@ -26,6 +27,8 @@ use crate::{
     salvage::Loss,
     space::{Demand, Space},
 };
+pub use erase::Erasing;
+use erase::Erasure;
 use oncekv_types::{DiskMetrics, Epoch, Moment, Value};
 use std::sync::Arc;
 
@@ -59,6 +62,7 @@ pub struct Store {
     log: Log,
     lookahead: Lookahead,
     cleanup: Cleanup,
+    erasure: Erasure,
     loss: Loss,
 }
 
@@ -79,10 +83,12 @@ impl Store {
     /// Starts whatever can be started, and returns the new jobs.
     pub fn flush(&mut self, now: Moment) -> Result<Vec<(JobId, Job)>> {
         self.now = now;
-        let (is_behind, index_bytes) = (self.is_behind(), self.space.usage().index_bytes);
+        let (is_behind, index_bytes) =
+            (self.is_behind() || self.erasure.has_the_journal(), self.space.usage().index_bytes);
         let look_ahead =
             |keys: &[&_], jobs: &mut _, task| self.lookahead.start(&self.index, index_bytes, keys, jobs, task);
         self.log.start_batches(now, is_behind, &self.budget, &mut self.space, &mut self.jobs, look_ahead);
+        self.erase()?;
         self.clean(Cleanup::flush);
         self.limit_pins();
         self.waiters.on_flush(self.prospects());
@@ -112,7 +118,7 @@ impl Store {
         let task = self.jobs.finish(job);
         match task {
             Task::Read => return Ok(Some(Finished::Read(self.finish_read(job, done)?.values))),
-            Task::ReadFor(chore) => self.finish_read(job, done).map(|found| self.write_for(chore, found))?,
+            Task::ReadFor(chore) => self.finish_read(job, done).map(|found| self.write_for(chore, found))??,
             Task::Freeze => {
                 done.into_result()?;
                 self.jobs.start(Job::Commit(self.frozen.take().expect("one was started").take()), Task::Checkpoint);
@@ -120,6 +126,7 @@ impl Store {
             Task::Checkpoint => self.finish_checkpoint(done.into_result())?,
             Task::Resize => self.space.on_resize(job, done.into_result())?,
             Task::Work => return done.into_result().map(|()| Some(Finished::Worked)),
+            Task::Erase => self.finish_erasure_job(job, done)?,
             Task::Drop => done.into_result()?,
             Task::Survey => done.into_result().and_then(|()| self.space.on_survey(job))?,
             Task::Sift => done.into_result().map(|()| self.garbage.on_sift())?,
@@ -166,13 +173,18 @@ impl Store {
     }
 
     /// Damaged blobs stay where they are, for repair.
-    fn write_for(&mut self, chore: Chore, Found { wanted, values, .. }: Found) {
-        let intact = Vec::from_iter(wanted.into_iter().zip(values).filter_map(|(from, value)| Some((from, value?))));
+    fn write_for(&mut self, chore: Chore, found: Found) -> Result<()> {
+        let mut intact = found.into_intact();
+        if self.erasure.is_under_way() {
+            // The copy of a dead blob could land in a file that has been erased already.
+            intact = self.items().only_live(intact)?;
+        }
         let bytes = self.bytes_for(&intact);
         match self.clean(|cleanup, tools| (bytes > 0).then(|| cleanup.target(chore, bytes, tools)).flatten()) {
             Some(to) => _ = self.rewrites.start(intact, to, Task::WriteFor(chore), &mut self.space, &mut self.jobs),
             None => self.clean(|cleanup, tools| cleanup.on_step_end(chore, tools)),
         }
+        Ok(())
     }
 
     fn bytes_for(&self, blobs: &[(Located, Value)]) -> u64 {
@@ -277,7 +289,7 @@ impl Store {
                 Task::Resize | Task::Survey | Task::Sift | Task::Freeze | Task::Checkpoint | Task::WriteFor(_)
             )
         };
-        self.garbage.pinned_bytes() > 0 || self.jobs.any(makes_room)
+        self.garbage.pinned_bytes() > 0 || self.erasure.has_a_segment() || self.jobs.any(makes_room)
     }
 
     /// With the index's.

@@ -78,6 +78,7 @@ impl Store {
             cleanup: Cleanup::new(last.scrub_from.clone()),
             checkpoints: Checkpoints::new(last),
             frozen: None,
+            erasure: super::Erasure::new(journal_bytes),
             lookahead: Default::default(),
             loss,
             settings,

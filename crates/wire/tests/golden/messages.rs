@@ -102,7 +102,8 @@ fn replies() {
     let mut golden = Golden::default();
     let (replica, commit) = (ReplicaId(1), Some(POSITION));
     let state = RangeState { range: descriptor(), applied: POSITION, merge: Merge::None };
-    let receipt = Receipt { body: Some(FINGERPRINT), outcome: Outcome::Deleted, aged: true };
+    let receipt = Receipt { body: Some(FINGERPRINT), outcome: Outcome::Deleted, aged: true, step: None };
+    golden.record(Receipt { step: Some(oncekv_types::Step { keys: 1, next: key() }), ..receipt.clone() });
     golden.variants([
         Reply::Client(Response::Done),
         Reply::ReadState(ReadState { replica, term: 2, generation: 3, commit, incarnations: incarnations() }),

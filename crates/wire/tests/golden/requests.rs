@@ -41,7 +41,12 @@ fn table() -> Box<TableCopy> {
 fn items_and_ranges() {
     let mut golden = Golden::default();
     let base = Base { blob: Blob { version: UNIQUE, fingerprint: value().fingerprint() }, expanded_bytes: Some(1) };
-    golden.variants([Form::Plain, COMPRESSED, Form::Delta { stored: FINGERPRINT, base, spent_bytes: 2 }]);
+    golden.variants([
+        Form::Plain,
+        COMPRESSED,
+        Form::Delta { stored: FINGERPRINT, base, spent_bytes: 2 },
+        Form::Rewritten { blob: base.blob, compressed: true },
+    ]);
     golden.record(item()).record(Item { form: Form::Plain, ..item() }).record(value()).record(route());
     golden.variants([
         Role::Voter,
@@ -80,6 +85,9 @@ fn requests() {
         Request::RequireFormat(Format(3)),
         Request::ShareTable(table()),
         Request::Table { node, table: NameHash::of("t"), own: Some(1) },
+        Request::DeleteSpan(DeleteSpan { span: span(), idempotency_key: "i".into(), permit: write().permit }),
+        Request::DropBases(span()),
+        Request::Purge { node, purge: 1 },
     ]);
     insta::assert_snapshot!(golden);
 }
@@ -107,7 +115,10 @@ fn answers() {
         Response::Check(CheckProgress { finished: true, read: TALLY, digest: 4, damaged: 5 }),
         Response::Replicas(vec![ReplicaState { range: descriptor(), last: POSITION, whole: true, tally: TALLY }]),
         Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()) }),
+        Response::Step(Step { keys: 1, next: key() }),
+        Response::Purge(PurgeProgress::Finished),
     ]);
+    golden.variants([PurgeProgress::UnderWay("u".into()), PurgeProgress::Finished, PurgeProgress::Failed("f".into())]);
     golden.variants([
         Error::Overloaded,
         Error::Unavailable,

@@ -1,0 +1,104 @@
+//! `purge`, judged by searching every file of every node; and deleting a prefix.
+
+use crate::{harness::Cluster, http::kv};
+use serde_json::json;
+use std::{collections::BTreeSet, fs, path::Path, thread};
+
+const MARK_BYTES: usize = 16;
+
+fn noise(size_bytes: usize) -> Vec<u8> {
+    let mut bytes = vec![0; size_bytes];
+    rand::fill(&mut bytes[..]);
+    bytes
+}
+
+/// Whether any file in the folder has the bytes.
+fn holds(folder: &Path, mark: &[u8]) -> bool {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).any(|path| match path.is_dir() {
+        true => holds(&path, mark),
+        // The node may have just removed it.
+        false => fs::read(path).is_ok_and(|bytes| memchr::memmem::find(&bytes, mark).is_some()),
+    })
+}
+
+/// The nodes that hold each mark.
+fn holders(cluster: &Cluster, marks: &[(String, Vec<u8>)]) -> Vec<(String, BTreeSet<u16>)> {
+    let nodes = |mark| (1..=3).filter(|node| holds(&cluster.path(&format!("data/n{node}")), mark)).collect();
+    marks.iter().map(|(what, mark)| (what.clone(), nodes(mark))).collect()
+}
+
+#[test]
+fn purge_leaves_no_dead_value_in_any_file_and_names_the_nodes_that_are_down() {
+    let mut cluster = Cluster::start("");
+    let (node, mut marks, mut live) = (&cluster.node(1), Vec::new(), Vec::new());
+    // In the index; in blocks shared with values that stay; in blocks of their own; and in pieces.
+    for (size_bytes, count) in [(200, 32), (1300, 32), (100_000, 4), (17 << 20, 1)] {
+        let mark = noise(MARK_BYTES);
+        let value = |number: usize| {
+            let mut value = noise(size_bytes);
+            if number.is_multiple_of(2) {
+                value[100..][..MARK_BYTES].copy_from_slice(&mark);
+            }
+            (format!("{size_bytes}/{number}"), value)
+        };
+        let values = Vec::from_iter((0..count).map(value));
+        thread::scope(|scope| values.iter().for_each(|(key, value)| _ = scope.spawn(move || node.put(key, value))));
+        live.extend(values.into_iter().skip(1).step_by(2));
+        marks.push((format!("{size_bytes}"), mark));
+    }
+    // Compression leaves a long stretch of noise as it is.
+    let (secret, text) = (noise(140_000), Vec::from_iter(noise(900_000).iter().map(|byte| b'a' + byte % 16)));
+    node.put("draft", [&secret, &text[..]].concat());
+    node.put("draft", &text);
+    live.push(("draft".into(), text));
+    marks.push(("base".into(), secret[100..][..MARK_BYTES].into()));
+
+    // A restart moves the small values from the journal into the index's tables.
+    assert!(cluster.stop());
+    cluster.try_start("").unwrap();
+    for (size_bytes, count) in [(200, 32), (1300, 32), (100_000, 4), (17 << 20, 1)] {
+        for key in (0..count).step_by(2).map(|number| format!("{size_bytes}/{number}")) {
+            match size_bytes {
+                100_000 => _ = node.put(&key, "overwritten"),
+                _ => assert_eq!(node.send("DELETE", &kv(&key), &[], b"").status, 204),
+            }
+        }
+    }
+    let read = |key: &str| {
+        let answer = cluster.node(2).get(&kv(key));
+        (answer.header("etag").to_owned(), answer.header("last-modified").to_owned(), answer.body)
+    };
+    let before = Vec::from_iter(live.iter().map(|(key, _)| read(key)));
+    let found = holders(&cluster, &marks);
+    assert!(found.iter().all(|(_, nodes)| nodes.len() >= 2), "{found:?}");
+
+    let report = cluster.run("purge --json").json();
+    assert_eq!((&report["purged"], &report["rewritten"]), (&json!(["n1", "n2", "n3"]), &json!(1)));
+    let found = holders(&cluster, &marks);
+    assert!(found.iter().all(|(_, nodes)| nodes.is_empty()), "{found:?}");
+    for ((key, value), before) in live.iter().zip(before) {
+        assert!(before.2 == *value && read(key) == before, "{key} has changed");
+    }
+    cluster.run("verify").text();
+
+    cluster.kill(3);
+    cluster.run("purge").fails_with("could not reach n3");
+}
+
+#[test]
+fn a_prefix_goes_in_one_request_and_its_repeat_spares_later_puts() {
+    let cluster = Cluster::start("");
+    let delete = |node, query: &str, text| {
+        cluster.node(node).send("POST", &format!("/v1/delete-prefix?{query}"), &[("Idempotency-Key", text)], b"")
+    };
+    ["a", "a/", "a/1", "a/\u{10ffff}", "a0", "b"].into_iter().for_each(|key| _ = cluster.node(1).put(key, "v"));
+    for query in ["", "prefix=", "start=a", "prefix=a&all=true", "prefix=a&cursor=x", "prefix=a&limit=1"] {
+        assert_eq!(delete(1, query, "bad").status, 400, "{query}");
+    }
+    assert_eq!(delete(1, "prefix=a/", "first").json(), json!({ "deleted": 3, "done": true }));
+    cluster.node(1).put("a/1", "later");
+    assert_eq!(delete(2, "prefix=a/", "first").json(), json!({ "deleted": 3, "done": true }));
+    assert_eq!(cluster.node(3).get(&kv("a/1")).text(), "later");
+    assert_eq!(delete(3, "prefix=a&start=a/&end=a0", "second").json()["deleted"], 1);
+    assert_eq!(cluster.run("rm --all").text(), "Deleted 3 keys\n");
+}

@@ -1,0 +1,73 @@
+//! Deletes a prefix. The cluster finds the keys, so none of them travels.
+
+use crate::{Client, Error, transport::Call};
+use http::{HeaderValue, Method};
+use oncekv_api::{IDEMPOTENCY_KEY, PrefixDeleted, encode};
+
+/// Deletes many keys in order, some thousands at a time. `await` it for their number, or [`Deletion::step`] through it.
+///
+/// A key that is written meanwhile stays only if the deletion has passed it. No retry goes over the same keys again.
+#[must_use = "nothing is deleted until it is awaited"]
+pub struct Deletion {
+    client: Client,
+    prefix: String,
+    query: String,
+    idempotency_key: HeaderValue,
+    cursor: Option<String>,
+    is_done: bool,
+}
+
+impl Client {
+    /// Deletes the keys that begin with `prefix`, which may not be empty.
+    pub fn delete_prefix(&self, prefix: &str) -> Deletion {
+        self.deletion(prefix, format!("prefix={}", encode(prefix)))
+    }
+
+    /// Deletes every key.
+    pub fn delete_all(&self) -> Deletion {
+        self.deletion("", "all=true".into())
+    }
+
+    fn deletion(&self, prefix: &str, query: String) -> Deletion {
+        let idempotency_key = format!("{:x}", rand::random::<u128>()).try_into().expect("it is only digits");
+        Deletion { client: self.clone(), prefix: prefix.into(), query, idempotency_key, cursor: None, is_done: false }
+    }
+}
+
+impl Deletion {
+    /// Only the keys before this one.
+    pub fn end(self, end: &str) -> Self {
+        Self { query: format!("{}&end={}", self.query, encode(end)), ..self }
+    }
+
+    /// Works for about a second, and gives the number of keys that went, or `None` once none is left. After an error,
+    /// it may be called again.
+    pub async fn step(&mut self) -> Result<Option<u64>, Error> {
+        if self.is_done {
+            return Ok(None);
+        }
+        let cursor = self.cursor.as_ref().map(|cursor| format!("&cursor={}", encode(cursor))).unwrap_or_default();
+        let path = format!("/v1/delete-prefix?{}{cursor}", self.query);
+        let mut call = Call { key: Some(self.prefix.clone()), repeatable: true, ..Call::new(Method::POST, path) };
+        call.headers.insert(IDEMPOTENCY_KEY, self.idempotency_key.clone());
+        let answer = self.client.0.fetch(&call).await?;
+        let PrefixDeleted { deleted, done, cursor } = serde_json::from_slice(answer.body()).map_err(Error::protocol)?;
+        (self.is_done, self.cursor) = (done, cursor);
+        Ok(Some(deleted))
+    }
+}
+
+impl IntoFuture for Deletion {
+    type Output = Result<u64, Error>;
+    type IntoFuture = std::pin::Pin<Box<dyn Future<Output = Self::Output> + Send>>;
+
+    fn into_future(mut self) -> Self::IntoFuture {
+        Box::pin(async move {
+            let mut total = 0;
+            while let Some(deleted) = self.step().await? {
+                total += deleted;
+            }
+            Ok(total)
+        })
+    }
+}

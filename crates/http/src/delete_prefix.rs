@@ -1,0 +1,57 @@
+//! Deletes the keys that begin with a prefix, step by step, for about a second. A cursor says where to go on.
+
+use crate::{
+    Api, Call,
+    body::{self, Reply},
+    cursor,
+    failure::Failure,
+    query::bad_query,
+    receive,
+};
+use oncekv_access::Role;
+use oncekv_api::PrefixDeleted;
+use oncekv_types::{DeleteSpan, Error, Key, Request, Response, Span};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// No step begins later, so that even one that sits out an election ends in time.
+const WORK_FOR: Duration = Duration::from_secs(1);
+
+impl Api {
+    pub(crate) async fn delete_prefix(&self, mut call: Call) -> Result<Reply, Failure> {
+        let mut rest = span(&mut call)?;
+        // Even without the client's, a step that reaches its leader twice must not delete twice.
+        let idempotency_key = receive::idempotency_key(&call.head.headers)?;
+        let idempotency_key = idempotency_key.unwrap_or_else(|| format!("{:x}", rand::random::<u128>()));
+        let (began, mut deleted) = (Instant::now(), 0);
+        while !rest.is_empty() {
+            let delete = DeleteSpan { span: rest.clone(), idempotency_key: idempotency_key.clone(), permit: None };
+            match call.service.call(Request::DeleteSpan(delete)).await {
+                Ok(Response::Step(step)) => (deleted, rest.start) = (deleted + step.keys, step.next),
+                Ok(other) => panic!("a delete was answered with {other:?}"),
+                Err(error) if deleted == 0 || error == Error::OutcomeUnknown => return Err(error.into()),
+                // Its status would say that nothing changed. The request that goes on from here can have it.
+                Err(_) => break,
+            }
+            if began.elapsed() >= WORK_FOR {
+                break;
+            }
+        }
+        let cursor = (!rest.is_empty()).then(|| cursor::seal(rest.start.raw().into()));
+        Ok(body::json(&PrefixDeleted { deleted, done: cursor.is_none(), cursor }))
+    }
+}
+
+fn span(call: &mut Call) -> Result<Span, Failure> {
+    let (all, given) = (call.query.flag("all")?, call.query.text("cursor"));
+    let (span, prefix_bytes) = call.query.span()?;
+    call.query.finish()?;
+    // As when a script's variable is not set.
+    if all == (prefix_bytes > 0) {
+        return Err(bad_query("give either a `prefix` that is not empty, or `all=true`"));
+    }
+    call.grant.require_span(Role::ReadWrite, &span)?;
+    let Some(given) = given else { return Ok(span) };
+    let next = cursor::unseal(&given).map(|raw| Key::from_raw(&raw)).filter(|next| span.contains(next));
+    Ok(span.from(&next.ok_or_else(|| bad_query("this `cursor` is not from a delete of this prefix"))?))
+}

@@ -1,0 +1,77 @@
+//! The first step of a purge: deletes the pieces of dead large values, and the parts of uploads that have ended.
+//!
+//! It outlasts a request, so the caller polls.
+
+use crate::{
+    Api, Call,
+    body::{self, Reply},
+    failure::Failure,
+};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use oncekv_access::Role;
+use oncekv_gate::Upload;
+use oncekv_types::{PurgeProgress, Service};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+const KEPT: usize = 16;
+const POLL_FOR: Duration = Duration::from_secs(1);
+
+type Collection = Shared<BoxFuture<'static, PurgeProgress>>;
+
+/// Deletes the parts that S3's ended uploads have left behind.
+pub type SweepParts = Box<dyn Fn() -> BoxFuture<'static, Result<(), String>> + Send + Sync>;
+
+pub struct Collections {
+    sweep_parts: SweepParts,
+    /// The latest first, each with the number of its purge.
+    runs: Mutex<VecDeque<(u64, Collection)>>,
+}
+
+impl Collections {
+    pub fn new(sweep_parts: SweepParts) -> Self {
+        Self { sweep_parts, runs: Mutex::default() }
+    }
+
+    fn find_or_begin(&self, purge: u64, service: &Arc<dyn Service>) -> Collection {
+        let mut runs = self.runs.lock().expect("no holder panics");
+        if let Some((_, run)) = runs.iter().find(|(other, _)| *other == purge) {
+            return run.clone();
+        }
+        let run = collect((self.sweep_parts)(), service.clone()).boxed().shared();
+        tokio::spawn(run.clone());
+        runs.truncate(KEPT - 1);
+        runs.push_front((purge, run.clone()));
+        run
+    }
+}
+
+async fn collect(sweep: impl Future<Output = Result<(), String>>, service: Arc<dyn Service>) -> PurgeProgress {
+    if let Err(reason) = sweep.await {
+        return PurgeProgress::Failed(reason);
+    }
+    match oncekv_large::collect_now(service).await {
+        Ok(unsettled) if unsettled.is_empty() => PurgeProgress::Finished,
+        Ok(unsettled) => PurgeProgress::Failed(format!(
+            "a put to {:?} was cut short as it committed; its pieces go within six minutes, or with its upload",
+            unsettled[0].name()
+        )),
+        Err(error) => PurgeProgress::Failed(error.to_string()),
+    }
+}
+
+impl Api {
+    /// The body is the number of the purge.
+    pub(crate) async fn collect_pieces(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        call.grant.require(Role::Admin)?;
+        let run = self.collections.find_or_begin(self.read_json(call, upload).await?, &self.service);
+        let ended = tokio::time::timeout(POLL_FOR, run).await;
+        Ok(body::json(&ended.unwrap_or_else(|_| PurgeProgress::UnderWay("deleting unused pieces".into()))))
+    }
+}

@@ -1,0 +1,60 @@
+//! A delta keeps an overwritten value as its base. So a leader stores each delta again, whole, under the same version.
+
+use crate::{cx::Cx, reads, recovery::Repair, task::Served, writes::Leader};
+use futures_util::future::join_all;
+use oncekv_storage::{Record, Result, View};
+use oncekv_types::{Error, Form, Key, Outcome, Span, Step, Version};
+
+/// How many rewrites one step has under way.
+const AT_ONCE: usize = 64;
+
+/// Takes one step. No key that it has passed has a base that was overwritten before the step began.
+pub async fn drop_bases(cx: &Cx, repair: &Repair, leader: &Leader, span: Span) -> Served<Step> {
+    let part = reads::confirm(cx, &span).await?;
+    let (view, limits) =
+        cx.env(|env| (env.store.view().clone(), (50 * env.settings.step_keys, 4 * env.settings.message_bytes)));
+    let (deltas, next) = cx.unless_stalled(cx.read_index(&view, move |view| list(view, part, limits))).await??;
+    let rewritten = join_all(deltas.iter().map(|(key, base)| drop_base(cx, repair, leader, key, *base))).await;
+    let keys = rewritten.into_iter().map(|rewritten| rewritten.map(u64::from)).sum::<Served<_>>()?;
+    Ok(Step { keys, next })
+}
+
+/// The first deltas with their bases, and where to go on.
+fn list(view: &View, span: Span, (most_keys, most_bytes): (usize, u64)) -> Result<(Vec<(Key, Version)>, Key)> {
+    let (mut deltas, mut bytes) = (Vec::new(), 0);
+    for (number, row) in view.items(&span).enumerate() {
+        let (key, Record { item, .. }) = row?;
+        if number == most_keys || deltas.len() == AT_ONCE || bytes >= most_bytes {
+            return Ok((deltas, key));
+        }
+        if matches!(item.form, Form::Delta { .. }) {
+            bytes += item.size_bytes();
+            deltas.push((key, item.base_version()));
+        }
+    }
+    Ok((deltas, span.end))
+}
+
+/// Returns whether it took a rewrite. A put that overtakes one may keep the base, but the next put won't.
+async fn drop_base(cx: &Cx, repair: &Repair, leader: &Leader, key: &Key, base: Version) -> Served<bool> {
+    let current = || {
+        let record = cx.with(|replicas, env| {
+            replicas.owner(key).filter(|own| own.serves()).ok_or_else(|| env.elsewhere(key))?;
+            Served::Ok(env.store.view().item(key)?)
+        })?;
+        Served::Ok(record.filter(|record| record.item.base_version() == base))
+    };
+    while let Some(record) = current()? {
+        let value = reads::values(cx, repair, &[&record.item], record.locate_all(key).collect()).await?.remove(0);
+        match value {
+            Some(value) => {
+                if let Outcome::Stored { .. } = leader.rewrite(key, record.item, value).await? {
+                    return Ok(true);
+                }
+            }
+            None if current()?.is_some_and(|now| now.item == record.item) => return Err(Error::Unreadable.into()),
+            None => {}
+        }
+    }
+    Ok(false)
+}

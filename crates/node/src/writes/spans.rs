@@ -1,0 +1,84 @@
+//! Deletes a span of keys, thousands with each entry.
+//!
+//! The leader only finds where a step ends. Each replica then deletes whatever keys the step has when its entry applies.
+//! The step's receipt says where the next begins, so a repeat takes the same steps however the ranges have changed.
+
+use super::Leader;
+use crate::{
+    cx::Cx,
+    reads, records,
+    replicas::{Fate, receipts},
+    routing::{Router, Who, response},
+    task::{FIND_WITHIN, Fail, Served},
+};
+use oncekv_replication::{Command, SpanDeletion};
+use oncekv_storage::{Result, View};
+use oncekv_types::{DeleteSpan, Error, Request, Response, Span, Step, checksum};
+use oncekv_wire::{Op, Refusal};
+
+/// A step holds up each replica's loop for about a microsecond a key, and reads the values that its index holds.
+const STEP_KEYS_FACTOR: usize = 4;
+
+/// The part of the node that a client gave the request to.
+pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan) -> Served<Response> {
+    let (start, deadline) = (delete.span.start.clone(), cx.now() + FIND_WITHIN);
+    router.find_leader(&start, deadline).await?;
+    match router.call(&start, Who::Leader, deadline, Op::Client(Request::DeleteSpan(delete))).await {
+        Ok((_, reply)) => response(reply),
+        Err(fatal @ Fail::Disk(_)) => Err(fatal),
+        Err(revoked @ Fail::Refused(Refusal::Failed(Error::Revoked))) => Err(revoked),
+        // An earlier try may have been proposed.
+        Err(_) => Err(Error::OutcomeUnknown.into()),
+    }
+}
+
+/// The leader's part. It may be served twice.
+pub async fn lead(cx: &Cx, leader: &Leader, delete: DeleteSpan) -> Served<Step> {
+    let id = cx.env(|env| env.unique());
+    if let Some(permit) = delete.permit {
+        leader.permits.with(|permits| permits.begin(id, permit))?;
+    }
+    let step = take_step(cx, delete).await;
+    leader.permits.with(|permits| permits.end(id));
+    step
+}
+
+async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, .. }: DeleteSpan) -> Served<Step> {
+    // No header can hold a zero byte, so this is no write's key.
+    let idempotency_key = format!("\0{:x}\0{idempotency_key}", checksum(span.end.raw()));
+    let part = reads::confirm(cx, &span).await?;
+    let (view, most_keys) = cx.env(|env| (env.store.view().clone(), STEP_KEYS_FACTOR * env.settings.step_keys));
+    let receipt_key = receipts::key(&span.start, &idempotency_key);
+    let look = move |view: &View| match records::receipt(view, &receipt_key)?.and_then(|first| first.step) {
+        Some(first) => Ok(Err(first)),
+        None => measure(view, part, most_keys).map(Ok),
+    };
+    let (step, found) = match cx.unless_stalled(cx.read_index(&view, look)).await?? {
+        Ok(spans) => spans,
+        Err(first) => return Ok(first),
+    };
+    let command = Command::DeleteSpan(SpanDeletion { step, found, idempotency_key });
+    let proposed = cx.with(|replicas, env| replicas.propose(env, replicas.owner(&span.start)?.range().id, command));
+    if let Some((_, fate)) = proposed
+        && let Ok(Fate::Stepped(step)) = fate.await
+    {
+        return Ok(step);
+    }
+    Err(cx.elsewhere(&span.start))
+}
+
+/// The first step, and the part of it that has keys. Replicas then needn't pass over what earlier deletes have left.
+fn measure(view: &View, mut step: Span, most_keys: usize) -> Result<(Span, Span)> {
+    let (mut first, mut last) = (None, None);
+    for (number, row) in view.items(&step.clone()).enumerate() {
+        let (key, _) = row?;
+        if number == most_keys {
+            step.end = key;
+            break;
+        }
+        first.get_or_insert_with(|| key.clone());
+        last = Some(key);
+    }
+    let found = Span { start: first.unwrap_or_default(), end: last.map(|key| key.successor()).unwrap_or_default() };
+    Ok((step, found))
+}

@@ -1,0 +1,198 @@
+//! Erasing dead values from the files, and deleting spans of keys.
+
+use crate::{members, tell, version};
+use oncekv_sim::{Cluster, Cut, Load, Nemesis, Shape, ms, secs};
+use oncekv_types::{
+    Change, DeleteSpan, Form, Item, Key, PageSize, PurgeProgress, Request, Response, Scan, Space, Span, Step, Value,
+    Write,
+};
+
+const MARK: &[u8] = b"\xffDEAD\x00\xfe";
+
+/// Noise, which is stored as it is. If it is doomed, every block of it has the mark.
+fn noise(cluster: &mut Cluster, key: &str, size_bytes: usize, doomed: bool) -> Request {
+    let mut bytes = Vec::from_iter((0..size_bytes).map(|_| cluster.dice.within(0..=u8::MAX)));
+    for chunk in bytes.chunks_mut(200).filter(|chunk| doomed && chunk.len() >= MARK.len()) {
+        chunk[..MARK.len()].copy_from_slice(MARK);
+    }
+    let value = Value::new(bytes.into());
+    let attributes = [("sum".into(), value.fingerprint().checksum.to_string())].into();
+    Request::Write(Write {
+        change: Change::Put { value, attributes, modified_unix_ms: None },
+        ..cluster.write(key, None)
+    })
+}
+
+fn holders(cluster: &Cluster, bytes: &[u8]) -> Vec<usize> {
+    cluster.nodes().filter(|&node| cluster.machines[node].media().holds(bytes)).collect()
+}
+
+fn insist(cluster: &mut Cluster, request: Request) -> Response {
+    cluster.eventually("no progress", |cluster| {
+        let node = cluster.any_node();
+        cluster.call(node, request.clone()).map_err(|error| error.to_string())
+    })
+}
+
+fn step(response: Response) -> Step {
+    let Response::Step(step) = response else { panic!("{response:?} is no step") };
+    step
+}
+
+/// As the command does.
+fn purge(cluster: &mut Cluster) {
+    let mut rest = Span::all();
+    while !rest.is_empty() {
+        rest.start = step(insist(cluster, Request::DropBases(rest.clone()))).next;
+    }
+    let purge = cluster.dice.within(0..=u64::MAX);
+    let mut left = Vec::from_iter(cluster.nodes());
+    while !left.is_empty() {
+        left.retain(|&node| match insist(cluster, Request::Purge { node: cluster.id(node), purge }) {
+            Response::Purge(PurgeProgress::UnderWay(_)) => true,
+            Response::Purge(PurgeProgress::Finished) => false,
+            other => panic!("n{node} gave {other:?}"),
+        });
+    }
+}
+
+fn reboot_all(cluster: &mut Cluster) {
+    cluster.nodes().for_each(|node| cluster.cut_power(node));
+    cluster.nodes().for_each(|node| cluster.start(node));
+}
+
+#[test]
+fn no_dead_byte_is_left_wherever_it_was() {
+    tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
+        // Those that are sent together share blocks.
+        let sizes = [300, 1300, 1300, 1500, 2500, 2500, 5000, 30_000];
+        let keys = Vec::from_iter((0..48).map(|number| (format!("p/{number:02}"), sizes[number % 8], number % 3 > 0)));
+        for keys in keys.chunks(8) {
+            let puts = Vec::from_iter(keys.iter().map(|(key, size, doomed)| noise(cluster, key, *size, *doomed)));
+            let sent = Vec::from_iter(puts.iter().map(|put| (cluster.submit(0, put.clone()), put)));
+            for (id, put) in sent {
+                if cluster.wait(id).is_err() {
+                    _ = insist(cluster, put.clone());
+                }
+            }
+        }
+        cluster.set_load(Some(Load::default()));
+        cluster.sleep(secs(6));
+        let scan = Scan { span: Span::prefix(Key::new(Space::User, "p/")), folders: None };
+        insist(cluster, Request::Scan { scan, page: PageSize { entries: 1, values: true, room_bytes: 1 << 20 } });
+
+        // It misses the deletes, and perhaps its ranges move away meanwhile.
+        cluster.isolate(3, Cut::Drop);
+        for (number, (key, ..)) in keys.iter().enumerate().filter(|(_, (.., doomed))| *doomed) {
+            let write = cluster.write(key, (number % 2 == 0).then_some(2000));
+            cluster.eventually("no progress", |cluster| {
+                cluster.call(0, Request::Write(write.clone())).map_err(|error| error.to_string())
+            });
+        }
+        let away = cluster.dice.pick(&[ms(0), secs(12)]);
+        cluster.sleep(away);
+        assert!(holders(cluster, MARK).len() >= 3);
+        cluster.heal_network();
+
+        purge(cluster);
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+        reboot_all(cluster);
+    });
+}
+
+#[test]
+fn a_delta_loses_its_base_and_keeps_its_version_and_time() {
+    let found = |cluster: &mut Cluster, node| match cluster.get(node, "k") {
+        Ok(Response::Found { item, value: Some(value) }) => (item, value),
+        other => panic!("it gave {other:?}"),
+    };
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        let saves = [Some(40_000), None, None].map(|new_bytes| cluster.save_draft("k", new_bytes));
+        version(cluster.call(a, Request::Write(saves[0].clone())));
+        let base = oncekv_codec::compress(&found(cluster, a).1).blob;
+        version(cluster.call(a, Request::Write(saves[1].clone())));
+        let (before, text) = found(cluster, a);
+        assert!(matches!(before.form, Form::Delta { .. }));
+
+        // It gets the rewrite late, and must not serve the delta from its cache.
+        found(cluster, c);
+        cluster.isolate(c, Cut::Drop);
+        assert_eq!(
+            step(cluster.call(b, Request::DropBases(Span::all().from(&Key::new(Space::User, "k")))).unwrap()).keys,
+            1
+        );
+        cluster.heal_network();
+        let first_block = &base.bytes()[..4096];
+        assert_eq!(holders(cluster, first_block).len(), 3);
+        purge(cluster);
+        assert_eq!(holders(cluster, first_block), [0; 0]);
+        for node in [a, b, c] {
+            let (after, value) = found(cluster, node);
+            assert_eq!((Item { form: before.form, ..after }, value), (before.clone(), text.clone()));
+        }
+
+        version(cluster.call(b, Request::Write(saves[2].clone())));
+        assert!(matches!(found(cluster, c).0.form, Form::Delta { .. }), "the rewritten value is a base like any other");
+        reboot_all(cluster);
+    });
+}
+
+#[test]
+fn purges_harm_nothing_whatever_goes_wrong() {
+    fn keep_purging(cluster: &mut Cluster, rounds: u64) {
+        let start = Key::new(Space::User, &Load::key(cluster.dice.within(0..48)));
+        let purges =
+            Vec::from_iter(cluster.nodes().map(|node| Request::Purge { node: cluster.id(node), purge: rounds }));
+        for request in purges.into_iter().chain([Request::DropBases(Span::all().from(&start))]) {
+            let via = cluster.any_node();
+            cluster.submit(via, request);
+        }
+        if rounds > 0 {
+            cluster.after(ms(250), move |cluster| keep_purging(cluster, rounds - 1));
+        }
+    }
+    tell(Shape { nodes: 4, text_percent: 40, ..Shape::tiny() }, |cluster| {
+        keep_purging(cluster, 80);
+        Nemesis::default().rampage(cluster);
+    });
+}
+
+#[test]
+fn a_repeated_delete_of_a_span_spares_later_puts_however_the_ranges_have_changed() {
+    // The history can't tell which keys a span had, so these are kept out of it.
+    let key = |name: &str| Key::new(Space::Internal, name);
+    let fill = |cluster: &mut Cluster, prefix: &str, count, size_bytes| {
+        for number in 0..count {
+            let write = Write { key: key(&format!("{prefix}{number:03}")), ..cluster.write("", Some(size_bytes)) };
+            insist(cluster, Request::Write(write));
+        }
+    };
+    let delete = |cluster: &mut Cluster, prefix: &str, text: &str| {
+        let (mut span, mut counts) = (Span::prefix(key(prefix)), Vec::new());
+        while !span.is_empty() {
+            let delete = DeleteSpan { span: span.clone(), idempotency_key: text.into(), permit: None };
+            let Step { keys, next } = step(insist(cluster, Request::DeleteSpan(delete)));
+            counts.push(keys);
+            span.start = next;
+        }
+        counts
+    };
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, "a/", 120, 1500);
+        ["a.", "a0"].into_iter().for_each(|neighbour| fill(cluster, neighbour, 1, 10));
+        let (victim, at) = (cluster.any_node(), cluster.dice.spread(ms(1)..ms(40)));
+        cluster.after(at, move |cluster| {
+            cluster.cut_power(victim);
+            cluster.start(victim);
+        });
+        let first = delete(cluster, "a/", "once");
+        assert!(first.iter().sum::<u64>() == 120 && first.len() > 5, "{first:?}");
+
+        cluster.sleep(secs(10));
+        fill(cluster, "a/", 70, 4000);
+        assert_eq!(delete(cluster, "a/", "once"), first);
+        assert_eq!(delete(cluster, "a/", "again").iter().sum::<u64>(), 70);
+        assert_eq!(delete(cluster, "a", "once").iter().sum::<u64>(), 2);
+    });
+}

@@ -1,0 +1,336 @@
+//! Erases from the files every blob that was dead when the erasure began, while the store goes on serving.
+//!
+//! | Where such bytes are | What becomes of them |
+//! |---|---|
+//! | In a block that a live blob shares | That blob moves |
+//! | In extents that a pin, the last checkpoint or a read still holds | The pin breaks; the others are waited for |
+//! | In free blocks | They are punched out |
+//! | In the journal | All that replay doesn't need is overwritten |
+//! | In the index's tables | They are rewritten |
+//!
+//! Each step is safe to crash in. Nothing is remembered of an erasure, so after a crash it has to begin again.
+
+use super::Store;
+use crate::{
+    Result,
+    cleanup::unpack,
+    disk::{BLOCK_BYTES, DiskError, Done, FileId, Job, JobId, Output, Region, Run, SegmentId},
+    garbage::PinId,
+    index::Live,
+    jobs::Task,
+    model::Located,
+    read::{Found, Reading, Source},
+    room::Room,
+    space::{Target, Wipe},
+};
+use bytes::Bytes;
+use oncekv_types::Moment;
+use std::{collections::VecDeque, time::Duration};
+
+/// For scans to end by themselves.
+const GRACE: Duration = Duration::from_secs(5);
+const STUCK_AFTER: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(50);
+/// The log waits while this much of the journal is overwritten.
+const JOURNAL_STEP_BYTES: u64 = 512 << 10;
+
+/// How far the last erasure has got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Erasing {
+    /// What it is doing, for an operator.
+    UnderWay(&'static str),
+    Finished,
+    Failed(String),
+}
+
+/// In order.
+enum Stage {
+    Begun,
+    Unpack,
+    /// Finds those of a segment's extents that have to move, and locates the next of them.
+    Locate(Output<Result<(VecDeque<Live>, Vec<Located>)>>),
+    Read(VecDeque<Live>),
+    Write(VecDeque<Live>),
+    Moved(VecDeque<Live>),
+    Unpin(Option<PinId>),
+    Sift,
+    Checkpoint(Option<u64>),
+    Choose,
+    Wipe(Wipe),
+    /// From this offset on.
+    Journal(u64),
+    SyncFolder,
+    Synced,
+    Ended,
+}
+
+impl Stage {
+    /// Whether its job syncs a file that the log writes to. If that fails, the log's own writes may be lost.
+    fn syncs_values(&self) -> bool {
+        matches!(self, Self::Journal(_) | Self::Synced) || matches!(self, Self::Wipe(wipe) if wipe.is_syncing())
+    }
+}
+
+pub(super) struct Erasure {
+    stage: Stage,
+    /// Those that the current pass has yet to visit.
+    segments: VecDeque<SegmentId>,
+    /// The next step waits for this job of its own, for all the jobs up to `after`, and until `resume_at`.
+    job: Option<JobId>,
+    after: JobId,
+    resume_at: Moment,
+    progress_at: Moment,
+    failure: Option<String>,
+    /// It may be longer than the ring, if the capacity has been lowered.
+    journal_file_bytes: u64,
+}
+
+impl Erasure {
+    pub fn new(journal_file_bytes: u64) -> Self {
+        let (stage, segments, at) = (Stage::Ended, VecDeque::new(), Moment::default());
+        Self {
+            stage,
+            segments,
+            job: None,
+            after: JobId(0),
+            resume_at: at,
+            progress_at: at,
+            failure: None,
+            journal_file_bytes,
+        }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        !matches!(self.stage, Stage::Ended)
+    }
+
+    /// If so no batch may begin, as its header could go where the zeros are going.
+    pub fn has_the_journal(&self) -> bool {
+        matches!(self.stage, Stage::Journal(_)) && self.job.is_some()
+    }
+
+    pub fn has_a_segment(&self) -> bool {
+        matches!(self.stage, Stage::Wipe(_))
+    }
+}
+
+impl Store {
+    /// None may be under way. Every entry that was appended before the last of those blobs died must have been taken.
+    pub fn start_erasing(&mut self) {
+        assert!(!self.erasure.is_under_way(), "two erasures at once");
+        self.erasure = Erasure { stage: Stage::Begun, ..Erasure::new(self.erasure.journal_file_bytes) };
+        self.await_all_jobs();
+    }
+
+    pub fn erasing(&self) -> Erasing {
+        Erasing::UnderWay(match self.erasure.stage {
+            Stage::Ended => return self.erasure.failure.clone().map_or(Erasing::Finished, Erasing::Failed),
+            Stage::Unpin(_) | Stage::Sift | Stage::Checkpoint(_) => "waiting for scans and a checkpoint",
+            Stage::Choose | Stage::Wipe(_) => "erasing free blocks",
+            Stage::Journal(_) => "erasing the journal",
+            Stage::SyncFolder | Stage::Synced => "rewriting the index",
+            _ => "moving values out of shared blocks",
+        })
+    }
+
+    /// Takes as many steps as it can without waiting.
+    pub(super) fn erase(&mut self) -> Result<()> {
+        while self.erasure.is_under_way() {
+            self.erasure.job.take_if(|job| !self.jobs.is_running(*job));
+            let Erasure { job, after, resume_at, .. } = self.erasure;
+            if job.is_some() || !self.jobs.have_ended_through(after) || self.now < resume_at {
+                break;
+            }
+            let stage = std::mem::replace(&mut self.erasure.stage, Stage::Ended);
+            self.erasure.stage = self.step(stage)?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, stage: Stage) -> Result<Stage> {
+        Ok(match stage {
+            Stage::Wipe(wipe) => self.wipe(wipe)?,
+            _ if self.erasure.failure.is_some() => Stage::Ended,
+            Stage::Begun => self.begin_pass(Stage::Unpack),
+            Stage::Unpack => self.unpack_next_segment(),
+            Stage::Locate(output) => self.read_located(output.take()?),
+            Stage::Read(_) | Stage::Write(_) => unreachable!("the end of its job moves it on"),
+            Stage::Moved(left) => self.locate(move || Ok(left)),
+            Stage::Unpin(newest) => self.unpin_through(newest),
+            Stage::Sift => {
+                self.garbage.sift(self.now, true, &self.settings, &mut self.jobs);
+                self.await_all_jobs();
+                Stage::Checkpoint(None)
+            }
+            Stage::Checkpoint(None) => Stage::Checkpoint(Some(self.request_checkpoint())),
+            Stage::Checkpoint(Some(number)) if self.checkpointed() < number => {
+                if self.checkpoints.has_failed() {
+                    self.erasure.failure = Some("the file system has no room for a checkpoint".into());
+                }
+                self.erasure.resume_at = self.now + PAUSE;
+                Stage::Checkpoint(Some(number))
+            }
+            Stage::Checkpoint(Some(_)) => {
+                // Extents come free once the reads have ended that began before it did.
+                self.await_all_jobs();
+                self.begin_pass(Stage::Choose)
+            }
+            Stage::Choose => self.wipe_next_segment(),
+            Stage::Journal(from) => self.overwrite_journal(from),
+            Stage::SyncFolder => {
+                // That makes the removal of files durable.
+                self.start_step(Job::Create { file: FileId::Journal, len_bytes: self.settings.journal_bytes });
+                // Cleanup may still be reading a blob that it located long ago, and must not get to copy it.
+                self.await_all_jobs();
+                Stage::Synced
+            }
+            Stage::Synced | Stage::Ended => {
+                let left = "a file of dead values could not be removed; see the node's log, and restart it";
+                self.erasure.failure = self.space.has_left_files().then(|| left.into());
+                Stage::Ended
+            }
+        })
+    }
+
+    pub(super) fn finish_erasure_job(&mut self, job: JobId, done: Done) -> Result<()> {
+        self.erasure.job = None;
+        if matches!(self.erasure.stage, Stage::Journal(_)) && self.log.next_batch_at(Duration::ZERO).is_some() {
+            // The log's turn.
+            self.erasure.resume_at = self.now + PAUSE;
+        }
+        self.erasure.stage = match std::mem::replace(&mut self.erasure.stage, Stage::Ended) {
+            Stage::Read(left) => self.finish_read(job, done).map(|found| self.write_found(found, left))?,
+            Stage::Write(left) => self.finish_rewrite(job, done).map(|()| Stage::Moved(left))?,
+            stage => {
+                match done.into_result() {
+                    Err(error) if stage.syncs_values() && error != DiskError::Full => return Err(error),
+                    result => self.erasure.failure = result.err().map(|error| error.to_string()),
+                }
+                stage
+            }
+        };
+        Ok(())
+    }
+
+    fn start_step(&mut self, job: Job) {
+        self.erasure.job = Some(self.jobs.start(job, Task::Erase));
+    }
+
+    fn await_all_jobs(&mut self) {
+        self.erasure.after = self.jobs.last();
+    }
+
+    /// Tries again shortly, unless it has got nowhere for long.
+    fn put_off(&mut self, obstacle: &str) {
+        self.erasure.resume_at = self.now + PAUSE;
+        if self.now - self.erasure.progress_at > STUCK_AFTER {
+            self.erasure.failure = Some(obstacle.into());
+        }
+    }
+
+    fn begin_pass(&mut self, stage: Stage) -> Stage {
+        self.erasure.segments = self.space.segments().iter().map(|(id, _)| id).collect();
+        self.erasure.progress_at = self.now;
+        stage
+    }
+
+    fn unpack_next_segment(&mut self) -> Stage {
+        self.erasure.progress_at = self.now;
+        let Some(id) = self.erasure.segments.pop_front() else { return Stage::Unpin(self.garbage.newest_pin()) };
+        let segment = self.index.segment(id);
+        self.locate(move || segment.live_extents().map(unpack::beside_dead_bytes))
+    }
+
+    fn locate(&mut self, left: impl FnOnce() -> Result<VecDeque<Live>> + Send + 'static) -> Stage {
+        let (view, limit_bytes) = (self.view().clone(), self.settings.step_bytes / 4);
+        let (job, output) = self.jobs.work(Task::Erase, move || {
+            let mut left = left()?;
+            unpack::next_blobs(&view, &mut left, limit_bytes).map(|blobs| (left, blobs))
+        });
+        self.erasure.job = Some(job);
+        Stage::Locate(output)
+    }
+
+    fn read_located(&mut self, (left, blobs): (VecDeque<Live>, Vec<Located>)) -> Stage {
+        match self.reads.start(blobs, Source::Disk, Task::Erase, &mut self.jobs).0 {
+            Reading::Started(job) => {
+                self.erasure.job = Some(job);
+                Stage::Read(left)
+            }
+            Reading::Ready(_) if left.is_empty() => Stage::Unpack,
+            Reading::Ready(_) => {
+                self.put_off("a damaged value has to be repaired first; see `oncekv status`");
+                Stage::Moved(left)
+            }
+        }
+    }
+
+    fn write_found(&mut self, found: Found, left: VecDeque<Live>) -> Stage {
+        let intact = found.into_intact();
+        if intact.is_empty() || self.room(self.bytes_for(&intact)) != Room::Now {
+            self.put_off("there is no room to move the values that share a block with a dead one");
+            return Stage::Moved(left);
+        }
+        let job = self.rewrites.start(intact, Target::Holes, Task::Erase, &mut self.space, &mut self.jobs);
+        (self.erasure.job, self.erasure.progress_at) = (Some(job), self.now);
+        Stage::Write(left)
+    }
+
+    /// Later pins can't need what is dead by now.
+    fn unpin_through(&mut self, newest: Option<PinId>) -> Stage {
+        while let Some(oldest) = self.garbage.oldest_pin().filter(|&oldest| Some(oldest) <= newest) {
+            if self.now - self.erasure.progress_at < GRACE {
+                self.erasure.resume_at = self.now + PAUSE;
+                return Stage::Unpin(newest);
+            }
+            self.garbage.unpin(oldest);
+        }
+        // A sift that is under way may give extents to those pins.
+        self.await_all_jobs();
+        Stage::Sift
+    }
+
+    fn wipe_next_segment(&mut self) -> Stage {
+        let Some(id) = self.erasure.segments.pop_front() else { return Stage::Journal(0) };
+        if self.space.segments().get(id).is_none() {
+            return Stage::Choose;
+        }
+        let Some((wipe, job)) = self.space.begin_wipe(id, self.log.queued_bytes(), &self.index, &mut self.jobs) else {
+            self.erasure.segments.push_back(id);
+            self.put_off("the disk is too busy and too full to spare a file");
+            return Stage::Choose;
+        };
+        self.erasure.job = Some(job);
+        Stage::Wipe(wipe)
+    }
+
+    fn wipe(&mut self, mut wipe: Wipe) -> Result<Stage> {
+        if self.erasure.failure.is_none() {
+            self.erasure.job = self.space.go_on_wiping(&mut wipe, &mut self.jobs)?;
+        }
+        if self.erasure.job.is_some() {
+            return Ok(Stage::Wipe(wipe));
+        }
+        self.space.end_wipe(wipe, &mut self.jobs);
+        self.erasure.progress_at = self.now;
+        Ok(Stage::Choose)
+    }
+
+    fn overwrite_journal(&mut self, from: u64) -> Stage {
+        let file_bytes = self.erasure.journal_file_bytes.max(self.settings.journal_bytes) / BLOCK_BYTES * BLOCK_BYTES;
+        if from >= file_bytes {
+            self.start_step(Job::Compact);
+            return Stage::SyncFolder;
+        }
+        let to = file_bytes.min(from + JOURNAL_STEP_BYTES);
+        let blocks = (from..to).step_by(BLOCK_BYTES as usize);
+        let unneeded = Vec::from_iter(blocks.filter(|&at| !self.log.journal().needs(at)));
+        let runs = unneeded.chunk_by(|at, next| at + BLOCK_BYTES == *next).map(|run| {
+            let len_bytes = run.len() as u64 * BLOCK_BYTES;
+            let region = Region { file: FileId::Journal, offset_bytes: run[0], len_bytes };
+            Run { region, parts: vec![(0, Bytes::from(vec![0; len_bytes as usize]))] }
+        });
+        self.start_step(Job::Write(runs.collect()));
+        Stage::Journal(to)
+    }
+}

@@ -1,0 +1,42 @@
+//! Work that goes through a span of keys in steps, and a node's part in a purge.
+
+use crate::{Key, Permit, Span};
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+/// Deletes the first keys of a span, at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct DeleteSpan {
+    #[n(0)]
+    pub span: Span,
+    /// For five minutes or more, another request for this span with the same text deletes nothing, and gets this one's
+    /// answer. So whoever repeats all the steps from the first takes the same steps.
+    #[n(1)]
+    pub idempotency_key: String,
+    /// As a write's.
+    #[n(2)]
+    pub permit: Option<Permit>,
+}
+
+/// One step through a span.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Step {
+    /// How many it changed.
+    #[n(0)]
+    pub keys: u64,
+    /// Where the next begins. After the last, that is the span's end.
+    #[n(1)]
+    pub next: Key,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(flat)]
+pub enum PurgeProgress {
+    /// What it is doing, for an operator.
+    #[n(0)]
+    UnderWay(#[n(0)] String),
+    #[n(1)]
+    Finished,
+    #[n(2)]
+    Failed(#[n(0)] String),
+}
