@@ -70,7 +70,7 @@ member. In ten clients' runs on 120 machines the slowest put took 0.5 to 2.9 s. 
 - The first 120-machine run was void: the clients finished loading 85 s apart, so the last was timed alone. They now agree on a minute.
 - The first repair seemed to take over 110 s. Under load some move always keeps a range "at risk" for a moment, so the end now comes from the routes.
   That run's p99 rose 1.6 to 2.1 times, over that longer stretch.
-- In two runs of four, one scan in 32,000 was broken off while the keys were read back at full speed. The cause was not found.
+- In two runs of four, one scan in 32,000 was broken off while the keys were read back at full speed. See [scans](scans-across-ranges.md#scans-that-were-broken-off).
 - `loss-120` on one machine got through the loss with no error. Reading the keys back then used up `fs.aio-max-nr`, as each reading thread
   takes 32 of it, and nodes exited. The run gave no figures, and was not repeated with a higher limit.
 - While 120 machines spread their first load, 38 leaders were replaced without a hand-over, though no peer was ever down. None was

@@ -76,6 +76,10 @@ pub const BUGS: [Bug; 16] = [
         edit: ("crates/node/src/scans/cutter.rs", "if confirmed.is_none() {", "if cover.gap().is_some() {"),
     },
     Bug {
+        name: "scan-under-deposed-leader",
+        edit: ("crates/node/src/scans/claims.rs", "while !open.is_empty() {", "while false {"),
+    },
+    Bug {
         name: "free-the-base",
         edit: (
             "crates/storage/src/items.rs",
