@@ -173,7 +173,9 @@ fn a_scan_in_use_outlasts_overwrites_and_forgotten_cursors() {
 
 #[test]
 fn scans_that_have_begun_finish_while_new_ones_swamp_the_disks() {
-    tell(Shape::default(), |cluster| {
+    let mut shape = Shape::default();
+    shape.settings.storage.cache_bytes = 32 << 10;
+    tell(shape, |cluster| {
         fill(cluster, 0, 0..24, 1 << 20);
         // Each read waits for all those before it, so a disk gives about 4 MiB a second.
         let queued = Rc::new(Cell::new(0));
@@ -192,6 +194,7 @@ fn scans_that_have_begun_finish_while_new_ones_swamp_the_disks() {
             }
             cluster.sleep(ms(100));
             got = page(cluster.call(0, next_page(cursor)));
+            assert!(queued.get() > 1, "the disk was not read");
             cluster.sleep(secs(10));
         }
         cluster.script = Default::default();
