@@ -141,10 +141,7 @@ impl Call<'_> {
 
     pub async fn abort_multipart_upload(&self, input: AbortMultipartUploadInput) -> Reply<AbortMultipartUploadOutput> {
         let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
-        self.store.drop_upload(&upload).await?;
-        if let Some(bundle) = bundle_of(&record) {
-            let _or_it_is_collected_later = self.large().discard(bundle).await;
-        }
+        self.store.abandon(&upload, &record).await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 

@@ -3,10 +3,12 @@
 //! No single clock decides that an upload is abandoned. It must be old by the time of day, and must also have sat
 //! through a lifetime of sweeps. A clock that jumps, by whatever amount, brings forward one sweep.
 
-use super::{PARTS, RECORDS, Upload, begun_unix_ms};
+use super::{PARTS, RECORDS, Upload, begun_unix_ms, bundle_of};
 use crate::{attributes::now_unix_ms, store::Store};
 use futures_util::TryStreamExt;
-use oncekv_types::{Change, Key, Space, Span};
+use oncekv_gate::Caller;
+use oncekv_large::Large;
+use oncekv_types::{Change, Item, Key, Space, Span};
 use s3s::S3Result;
 use std::{collections::HashMap, sync::Weak, time::Duration};
 
@@ -43,11 +45,23 @@ impl Store {
     pub async fn drop_uploads_in(&self, bucket: &str) {
         let dropped = async {
             let records = self.list_all(under(RECORDS, &format!("{bucket}/")));
-            records.try_for_each(|(key, _)| async move { self.drop_upload(&Upload::of_record(&key)).await }).await
+            records
+                .try_for_each(|(key, record)| async move { self.abandon(&Upload::of_record(&key), &record).await })
+                .await
         };
         if let Err(error) = dropped.await {
             tracing::warn!(%error, "a deleted bucket's uploads are left for the sweep");
         }
+    }
+
+    /// Drops an upload that will never be completed, and has its pieces go soon.
+    pub(super) async fn abandon(&self, upload: &Upload, record: &Item) -> S3Result {
+        self.drop_upload(upload).await?;
+        if let Some(bundle) = bundle_of(record) {
+            let large = Large::new(self.service.clone(), self.gate.clone(), Caller::default());
+            let _or_it_is_collected_later = large.discard(bundle).await;
+        }
+        Ok(())
     }
 
     /// Fails only if the upload may still be under way.
@@ -71,7 +85,7 @@ impl Store {
             let stored = record.attributes.get(SWEEPS).and_then(|count| count.parse().ok()).unwrap_or(0);
             let count = before.get(&key).map_or(0, |count| count + 1).max(stored);
             if count >= SWEEPS_IN_A_LIFETIME && begun_unix_ms(&key) < cutoff_unix_ms {
-                self.drop_upload(&Upload::of_record(&key)).await?;
+                self.abandon(&Upload::of_record(&key), &record).await?;
                 continue;
             }
             if count > stored {
