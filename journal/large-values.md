@@ -69,4 +69,8 @@ the stream went to 1.015 at 103 MB/s.
 | 100 puts of 30 MiB at once through one node, then 100 gets, then 500 readers that never read | All stored and read back; 321 MiB at the peak |
 | An upload begun on release 0.1.0, and finished after the upgrade | Right |
 
+Small values were compared just before and after the change, at a mean of 40 KB, on a machine too busy to compare speeds.
+Through HTTP the nodes took 11.5 to 13.5 CPU-seconds a GB before, and 12.8 to 13.0 after; through S3, 16.7 to 19.2 and 16.1
+to 19.6. They make no further call to the store.
+
 No value of 1 TiB has been stored.
