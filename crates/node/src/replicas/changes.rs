@@ -44,7 +44,8 @@ impl Written {
                 let bytes = KEY_OVERHEAD_BYTES + write.key.raw().len() as u64;
                 self.bytes += self.keys.insert(write.key, position.index).map_or(bytes, |_| 0);
             }
-            Some(Command::Absorb { .. }) => *self = Self::after(position),
+            // Neither names the keys that it changes.
+            Some(Command::Absorb { .. } | Command::DeleteSpan(_)) => *self = Self::after(position),
             _ => {}
         }
     }

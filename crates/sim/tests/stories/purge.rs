@@ -196,3 +196,22 @@ fn a_repeated_delete_of_a_span_spares_later_puts_however_the_ranges_have_changed
         assert_eq!(delete(cluster, "a", "once").iter().sum::<u64>(), 2);
     });
 }
+
+#[test]
+fn a_follower_that_misses_the_delete_of_a_span_does_not_keep_its_keys() {
+    let mut shape = Shape::default();
+    shape.settings.retained_log_bytes = 0;
+    tell(shape, |cluster| {
+        let ([a, _, c], key) = (members(cluster, "k"), Key::new(Space::Internal, "a/1"));
+        let write = Write { key: key.clone(), ..cluster.write("", Some(2000)) };
+        version(cluster.call(a, Request::Write(write)));
+        cluster.sleep(secs(1));
+        cluster.kill(c);
+        cluster.sleep(secs(2));
+        let delete = DeleteSpan { span: Span::prefix(key), idempotency_key: "once".into(), permit: None };
+        assert_eq!(step(cluster.call(a, Request::DeleteSpan(delete)).unwrap()).keys, 1);
+        version(cluster.put(a, "k", 2000));
+        cluster.sleep(secs(3));
+        cluster.start(c);
+    });
+}
