@@ -144,6 +144,7 @@ impl Site {
         // Unless a limit is set, space that others give back later is the node's to use.
         storage.capacity_bytes = self.limit_bytes();
         storage.scrub_bytes_per_s = config.storage.scrub.map_or(storage.scrub_bytes_per_s, |size| size.0);
+        storage.least_scrub_bytes_per_s = config.storage.scrub.map_or(storage.least_scrub_bytes_per_s, |size| size.0);
         settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);
         settings.repair_after = config.repair.after.unwrap_or(settings.repair_after);
         let compression = &mut settings.compression;

@@ -43,7 +43,9 @@ pub struct Settings {
     pub step_bytes: u64,
     /// What copies from peers and sorting get, however busy the disk is.
     pub least_copy_bytes_per_s: u64,
+    /// The scrub's pace, and the least that it slows to beside clients.
     pub scrub_bytes_per_s: u64,
+    pub least_scrub_bytes_per_s: u64,
     /// The pause between two rounds of the scrub.
     pub scrub_rest: Duration,
     /// The disk's cap on writes and syncs a second. With `None`, the store finds out for itself whether there is one.
@@ -55,6 +57,7 @@ pub struct Settings {
 impl Settings {
     pub fn new(capacity_bytes: u64) -> Self {
         let share = |parts: u64, least: u64, most: u64| (capacity_bytes / parts).clamp(least, most) / MIB * MIB;
+        let all_in_two_weeks = capacity_bytes / (14 * 24 * 3600);
         let roomy = capacity_bytes > 1024 * GIB;
         Self {
             capacity_bytes,
@@ -76,7 +79,8 @@ impl Settings {
             cold_after: Duration::from_secs(10),
             step_bytes: 2 * MIB,
             least_copy_bytes_per_s: MIB / 4,
-            scrub_bytes_per_s: (capacity_bytes / (14 * 24 * 3600)).max(4 * MIB),
+            scrub_bytes_per_s: all_in_two_weeks.max(4 * MIB),
+            least_scrub_bytes_per_s: all_in_two_weeks,
             scrub_rest: Duration::from_secs(60),
             operations_per_s: None,
             stall_after: Duration::from_millis(1500),

@@ -107,3 +107,19 @@ fn sorting_gets_a_share_beside_clients_until_the_disk_stalls() {
     };
     assert_eq!([sorted_mb_per_s(false), sorted_mb_per_s(true)], [13, 0]);
 }
+
+#[test]
+fn the_scrub_stands_back_on_a_slow_disk_that_clients_fill() {
+    let scrubbed_mb = |clients_mb: u64| {
+        let (mut disk, mut bytes) = (Watched::new(), 0);
+        for _ in 0..1000 {
+            disk.tick(clients_mb * 100_000, Written { bytes: clients_mb * 100_000, operations: 5 }, false);
+            while disk.budget.allows(User::Scrub) {
+                disk.budget.spend(User::Scrub, 10_000);
+                bytes += 10_000;
+            }
+        }
+        bytes / 1_000_000
+    };
+    assert_eq!([0, 10, 100].map(scrubbed_mb).map(|mb| mb / 10), [41, 6, 41]);
+}
