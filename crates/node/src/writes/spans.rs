@@ -16,8 +16,8 @@ use oncekv_storage::{Result, View};
 use oncekv_types::{DeleteSpan, Error, Request, Response, Span, Step, checksum};
 use oncekv_wire::{Op, Refusal};
 
-/// A step holds up each replica's loop for about a microsecond a key, and reads the values that its index holds.
-const STEP_KEYS_FACTOR: usize = 4;
+/// Times the usual keys of a step. Each holds up every replica's loop for two microseconds, and each step waits for a commit.
+const STEP_KEYS_FACTOR: usize = 8;
 
 /// The part of the node that a client gave the request to.
 pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan) -> Served<Response> {
@@ -70,8 +70,8 @@ async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, .. }: DeleteSpan
 /// The first step, and the part of it that has keys. Replicas then needn't pass over what earlier deletes have left.
 fn measure(view: &View, mut step: Span, most_keys: usize) -> Result<(Span, Span)> {
     let (mut first, mut last) = (None, None);
-    for (number, row) in view.items(&step.clone()).enumerate() {
-        let (key, _) = row?;
+    for (number, row) in view.keys(&step.clone()).enumerate() {
+        let key = row?;
         if number == most_keys {
             step.end = key;
             break;

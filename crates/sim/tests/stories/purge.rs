@@ -1,11 +1,12 @@
 //! Erasing dead values from the files, and deleting spans of keys.
 
-use crate::{members, tell, version};
+use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Cut, Load, Nemesis, Shape, ms, secs};
 use oncekv_types::{
     Change, DeleteSpan, Form, Item, Key, PageSize, PurgeProgress, Request, Response, Scan, Space, Span, Step, Value,
     Write,
 };
+use oncekv_wire::{Message, Op};
 
 const MARK: &[u8] = b"\xffDEAD\x00\xfe";
 
@@ -100,6 +101,44 @@ fn no_dead_byte_is_left_wherever_it_was() {
     });
 }
 
+/// The node doesn't learn of the deletes until it has been purging for a while.
+fn purge_one_that_is_misled(drained: bool) {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        let [a, _, c] = members(cluster, "k");
+        for (key, size_bytes) in [("k", 300), ("l", 30_000)] {
+            let put = noise(cluster, key, size_bytes, true);
+            version(cluster.call(a, put));
+        }
+        cluster.sleep(secs(1));
+        cluster.script.censor = Some(Box::new(move |from, to, message| match message {
+            Message::Call { op: Op::Vouch { .. }, .. } => from == c,
+            Message::Group(message) => !drained && to == c && message.body.is_ordered(),
+            _ => false,
+        }));
+        if drained {
+            cluster.set_draining(c, true);
+            cluster.eventually("not drained", |cluster| {
+                let replicas = cluster.call(a, Request::Replicas { node: cluster.id(c) });
+                (replicas == Ok(Response::Replicas(Vec::new()))).then_some(()).ok_or(format!("{replicas:?}"))
+            });
+        }
+        ["k", "l"].into_iter().for_each(|key| _ = cluster.delete(a, key).unwrap());
+        cluster.after(secs(10), |cluster| cluster.script.censor = None);
+        purge(cluster);
+        assert_eq!(holders(cluster, MARK), [0; 0]);
+    });
+}
+
+#[test]
+fn a_purge_waits_for_a_replica_that_is_behind() {
+    purge_one_that_is_misled(false);
+}
+
+#[test]
+fn a_purge_waits_for_the_keys_of_a_replica_that_has_moved_away() {
+    purge_one_that_is_misled(true);
+}
+
 #[test]
 fn a_delta_loses_its_base_and_keeps_its_version_and_time() {
     let found = |cluster: &mut Cluster, node| match cluster.get(node, "k") {
@@ -179,7 +218,7 @@ fn a_repeated_delete_of_a_span_spares_later_puts_however_the_ranges_have_changed
         counts
     };
     tell(Shape::tiny(), |cluster| {
-        fill(cluster, "a/", 120, 1500);
+        fill(cluster, "a/", 240, 800);
         ["a.", "a0"].into_iter().for_each(|neighbour| fill(cluster, neighbour, 1, 10));
         let (victim, at) = (cluster.any_node(), cluster.dice.spread(ms(1)..ms(40)));
         cluster.after(at, move |cluster| {
@@ -187,7 +226,7 @@ fn a_repeated_delete_of_a_span_spares_later_puts_however_the_ranges_have_changed
             cluster.start(victim);
         });
         let first = delete(cluster, "a/", "once");
-        assert!(first.iter().sum::<u64>() == 120 && first.len() > 5, "{first:?}");
+        assert!(first.iter().sum::<u64>() == 240 && first.len() > 5, "{first:?}");
 
         cluster.sleep(secs(10));
         fill(cluster, "a/", 70, 4000);
@@ -200,18 +239,21 @@ fn a_repeated_delete_of_a_span_spares_later_puts_however_the_ranges_have_changed
 #[test]
 fn a_follower_that_misses_the_delete_of_a_span_does_not_keep_its_keys() {
     let mut shape = Shape::default();
-    shape.settings.retained_log_bytes = 0;
+    (shape.settings.retained_log_bytes, shape.settings.repair_after) = (8 << 10, secs(600));
     tell(shape, |cluster| {
         let ([a, _, c], key) = (members(cluster, "k"), Key::new(Space::Internal, "a/1"));
         let write = Write { key: key.clone(), ..cluster.write("", Some(2000)) };
         version(cluster.call(a, Request::Write(write)));
-        cluster.sleep(secs(1));
+        fill(cluster, a, 0..100, 100);
+        cluster.sleep(secs(11));
         cluster.kill(c);
         cluster.sleep(secs(2));
         let delete = DeleteSpan { span: Span::prefix(key), idempotency_key: "once".into(), permit: None };
         assert_eq!(step(cluster.call(a, Request::DeleteSpan(delete)).unwrap()).keys, 1);
-        version(cluster.put(a, "k", 2000));
-        cluster.sleep(secs(3));
+        (0..20).for_each(|_| fill(cluster, a, 0..10, 100));
+        cluster.sleep(secs(1));
         cluster.start(c);
+        cluster.wait_until_healthy();
+        cluster.verify().unwrap();
     });
 }

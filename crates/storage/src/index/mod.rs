@@ -51,6 +51,11 @@ impl View {
         found.map(|row| row.and_then(|(key, row)| Ok((Key::from_raw(&key), rows::record(&row)?))))
     }
 
+    /// As [`View::items`], without decoding their records.
+    pub fn keys<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<Key>> + use<'a> {
+        self.range(Table::Items, span.start.raw(), Some(span.end.raw())).map_ok(|(key, _)| Key::from_raw(&key))
+    }
+
     /// The first keys in the span that have a blob waiting for repair.
     pub fn needing_repair(&self, span: &Span, limit: usize) -> Result<Vec<Key>> {
         let found = self.range(Table::Damaged, span.start.raw(), Some(span.end.raw()));
