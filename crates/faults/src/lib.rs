@@ -11,6 +11,7 @@ mod nemesis;
 mod record;
 mod scenarios;
 mod soak;
+mod text;
 mod timings;
 mod trial;
 mod upgrades;

@@ -2,7 +2,10 @@
 //!
 //! Each stays with one node whatever it answers, so that a node that is cut off keeps being asked.
 
-use crate::client::{BOTH, Change, Client, ScanPlan, Upload};
+use crate::{
+    client::{BOTH, Change, Client, ScanPlan, Upload},
+    text,
+};
 use oncekv_history::{Condition, Outcome, Span};
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::{
@@ -17,6 +20,8 @@ use std::{
 
 const FOLDERS: usize = 10;
 const KEYS_IN_FOLDER: usize = 16;
+/// Names one more key in each folder, which mostly holds text that is saved again and again.
+const DRAFT: &str = "draft";
 /// Well inside the five minutes for which an idempotency key is remembered.
 const REPLAY_WITHIN: Duration = Duration::from_secs(120);
 
@@ -81,6 +86,11 @@ impl Drop for Crowd {
     }
 }
 
+/// The drafts that [`Crowd::mixed`] saves through HTTP.
+pub fn drafts(prefix: &str) -> impl Iterator<Item = String> {
+    (0..FOLDERS).map(move |folder| format!("{prefix}http/f{folder}/{DRAFT}"))
+}
+
 fn is_definite(outcome: &Outcome) -> bool {
     !matches!(outcome, Outcome::Refused | Outcome::Unknown)
 }
@@ -124,13 +134,14 @@ impl User {
     }
 
     fn use_both(&mut self) -> bool {
-        let key = format!("{}k{}", self.both, self.rng.random_range(0..8));
+        let number = self.rng.random_range(0..10);
+        let key = format!("{}k{number}{}", self.both, if number < 8 { "" } else { DRAFT });
         let s3 = self.client.endpoint().s3.is_some() && self.rng.random();
         let change = match self.rng.random_range(0..20) {
             0 => return self.client.scan(&ScanPlan::whole(&self.both)).is_some(),
             1..10 => return (if s3 { self.client.s3_get(&key) } else { self.client.get(&key) }).is_some(),
             10..12 => Change::delete(&key),
-            _ => Change::put(&key, self.size_bytes()),
+            _ => self.put(&key),
         };
         is_definite(&if s3 { self.client.s3_write(&change) } else { self.client.write(&change) })
     }
@@ -141,6 +152,9 @@ impl User {
 
     /// The first key of each folder is hot, so that writes race on it and scans across folders meet writes.
     fn key(&mut self) -> String {
+        if self.rng.random_bool(0.25) {
+            return self.folder() + DRAFT;
+        }
         let number = if self.rng.random_bool(0.4) { 0 } else { self.rng.random_range(0..KEYS_IN_FOLDER) };
         format!("{}{}k{number:02}", self.folder(), if number % 4 == 3 { "sub/" } else { "" })
     }
@@ -148,15 +162,28 @@ impl User {
     fn size_bytes(&mut self) -> usize {
         let sizes = match self.rng.random_range(0..100) {
             0..5 => 8..2_000,
-            5..75 => 8_000..64_000,
+            5..20 => 2_000..8_000,
+            20..75 => 8_000..64_000,
             75..96 => 64_000..500_000,
             _ => 500_000..2_000_000,
         };
         self.rng.random_range(sizes)
     }
 
+    /// Any key may go from any form to any other: random bytes, new text, or an edit of its own passage.
+    fn put(&mut self, key: &str) -> Change {
+        let size_bytes = self.size_bytes();
+        match (self.rng.random_range(0..100), key.ends_with(DRAFT)) {
+            (0..3, _) => {
+                Change::put_value(key, text::passage(&mut SmallRng::seed_from_u64(rand::random()), size_bytes + 100))
+            }
+            (3..15, _) | (15..97, true) => Change::put_value(key, text::draft(key, &mut self.rng)),
+            _ => Change::put(key, size_bytes),
+        }
+    }
+
     fn write(&mut self, key: String, put: bool) -> bool {
-        let mut change = if put { Change::put(&key, self.size_bytes()) } else { Change::delete(&key) };
+        let mut change = if put { self.put(&key) } else { Change::delete(&key) };
         change.condition = match (self.rng.random_range(0..10), self.versions.get(&key)) {
             (0, _) if put => Condition::Absent,
             (1 | 2, Some(version)) => Condition::Version(version.clone()),
@@ -205,7 +232,7 @@ impl User {
         self.sent.retain(|(first_sent, _)| first_sent.elapsed() < REPLAY_WITHIN);
         let Some((_, mut change)) = self.sent.choose(&mut self.rng).cloned() else { return true };
         if !self.s3 && self.rng.random_bool(0.2) {
-            change.value = Change::put(&change.key, self.size_bytes()).value;
+            change.value = self.put(&change.key).value;
         }
         self.send(&self.client.at_next(), &change)
     }
@@ -226,9 +253,10 @@ impl User {
             return false;
         };
         if let Some(found) = answer {
-            if !self.s3 && !found.bytes.is_empty() && self.rng.random_bool(0.1) {
+            if !found.bytes.is_empty() && self.rng.random_bool(0.2) {
                 let start = self.rng.random_range(0..found.bytes.len());
-                self.client.get_part(&key, &found, start..self.rng.random_range(start..found.bytes.len()) + 1);
+                let part = start..self.rng.random_range(start..found.bytes.len()) + 1;
+                (if self.s3 { Client::s3_get_part } else { Client::get_part })(&self.client, &key, &found, part);
             }
             self.versions.insert(key, found.version);
         }

@@ -5,19 +5,20 @@
 
 use crate::{
     DEADLINE,
-    client::{Access, BUCKET, Client, Endpoint, ScanPlan},
+    client::{Access, BUCKET, Change, Client, Endpoint, ScanPlan},
     cluster::Shape,
     eventually,
-    load::{Crowd, Pace},
+    load::{self, Crowd, Pace},
     nemesis::{Fault, Nemesis},
     output_of,
     record::Record,
+    text,
     trial::{Bench, Trial},
 };
 use anyhow::{Context, Result, ensure};
 use oncekv_history::Span;
-use oncekv_types::DiskMetrics;
-use rand::{RngExt, seq::SliceRandom};
+use oncekv_types::{ClusterStatus, DiskMetrics};
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use std::{
     fs,
     num::NonZeroUsize,
@@ -32,6 +33,8 @@ use std::{
 const ROUND: Duration = Duration::from_secs(60);
 /// Long enough for a node to count its disk as idle, and start sorting.
 const LULL_MS: Range<u64> = 3_000..4_500;
+/// Compression alone can't bring a draft down to this share of its size.
+const DELTA_SHARE: f64 = 0.25;
 
 pub struct Soak {
     pub nodes: usize,
@@ -71,6 +74,9 @@ impl Soak {
                 drop(crowd);
                 crash_in_a_lull(trial, self.faults.contains(&Fault::PowerCut))?;
                 end_round(trial, round)?;
+                if !bench.settings.iter().any(|line| line.starts_with("compression")) {
+                    check_forms(trial, &prefix)?;
+                }
                 if !unfinished(&nemesis) {
                     break;
                 }
@@ -82,13 +88,41 @@ impl Soak {
     }
 }
 
+fn total(status: &ClusterStatus, figure: fn(&DiskMetrics) -> u64) -> u64 {
+    status.nodes.iter().map(|node| figure(&node.metrics.disk)).sum()
+}
+
+/// Fails unless the clients' text was compressed, and saves of their drafts are stored as deltas. Otherwise the round
+/// would have checked neither.
+fn check_forms(trial: &mut Trial, prefix: &str) -> Result<()> {
+    let ClusterStatus { live_bytes, stored_bytes, .. } = trial.settle()?;
+    ensure!(stored_bytes < live_bytes, "nothing was compressed: {live_bytes} bytes take {stored_bytes}");
+    let mut rng = SmallRng::seed_from_u64(trial.rng.random());
+    let saved_bytes = |client: &Client| client.healthy().map(|status| total(&status, |disk| disk.saved_bytes_total));
+    // A leader whose disk is slow to give a base stores the value whole, so one try proves nothing.
+    let share = trial.until(|client| {
+        let (before, mut sent_bytes) = (saved_bytes(client)?, 0);
+        for key in load::drafts(prefix) {
+            for _ in 0..4 {
+                let draft = text::draft(&key, &mut rng);
+                sent_bytes += draft.len();
+                client.must_write(&Change::put_value(&key, draft))?;
+            }
+        }
+        let share = saved_bytes(client)?.saturating_sub(before) as f64 / (sent_bytes * 3) as f64;
+        ensure!(share < DELTA_SHARE, "drafts are not stored as deltas: each replica logged {share:.2} of their size");
+        Ok(share)
+    })?;
+    trial.say(format_args!("{live_bytes} bytes take {stored_bytes}; saves of drafts took {share:.2} of their size"));
+    Ok(())
+}
+
 fn crash_in_a_lull(trial: &mut Trial, cut_power: bool) -> Result<()> {
     let lull = Duration::from_millis(trial.rng.random_range(LULL_MS));
     trial.wait(lull)?;
     let status = trial.until(Client::status)?;
-    let total =
-        |figure: fn(&DiskMetrics) -> u64| status.nodes.iter().map(|node| figure(&node.metrics.disk)).sum::<u64>();
-    let (freed, rewritten) = (total(|disk| disk.freed_bytes_total), total(|disk| disk.rewritten_bytes_total));
+    let freed = total(&status, |disk| disk.freed_bytes_total);
+    let rewritten = total(&status, |disk| disk.rewritten_bytes_total);
     let ranges = status.ranges;
     trial.say(format_args!("kill all in a lull: {ranges} ranges; {freed} bytes freed, {rewritten} rewritten"));
     let nodes: Vec<_> = trial.cluster.all().collect();

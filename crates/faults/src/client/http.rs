@@ -1,6 +1,6 @@
 //! The requests of the HTTP API.
 
-use super::{Change, Client, Exchange, Found};
+use super::{Change, Client, Exchange, Found, with_range};
 use anyhow::{Context, Result, ensure};
 use oncekv_api::{RouteHint, RouteHints, ScanLine, encode, encode_pairs};
 use oncekv_history::{Action, Condition, Entry, Outcome, Scan, Seen, Span};
@@ -78,17 +78,8 @@ impl Client {
         self.add_get(key, self.send(self.on_key("GET", key), &[]))
     }
 
-    /// Reads a part of a value that was just read whole, and compares them if it is still the same version.
     pub fn get_part(&self, key: &str, whole: &Found, part: Range<usize>) {
-        let range = format!("bytes={}-{}", part.start, part.end - 1);
-        let sent = self.send(self.on_key("GET", key).header("range", range), &[]);
-        if let Some(reply) = self.accepted(&sent, &[206, 404, 416])
-            && reply.whole
-            && reply.etag().as_ref() == Some(&whole.version)
-            && reply.body != whole.bytes[part.clone()]
-        {
-            self.record.wrong(format_args!("bytes {part:?} of {key:?} differ from the whole of {}", whole.version));
-        }
+        self.check_part(&self.send(with_range(self.on_key("GET", key), &part), &[]), whole, part);
     }
 
     /// Gives the entries if the scan reached its end. One that did not is recorded as far as it went.

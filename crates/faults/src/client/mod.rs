@@ -63,6 +63,10 @@ impl Change {
         static SERIAL: LazyLock<AtomicU64> = LazyLock::new(|| AtomicU64::new(rand::random()));
         let mut value = vec![0; size_bytes];
         SmallRng::seed_from_u64(SERIAL.fetch_add(1, Ordering::Relaxed)).fill_bytes(&mut value);
+        Self::put_value(key, value)
+    }
+
+    pub fn put_value(key: &str, value: Vec<u8>) -> Self {
         Self { value: Some(value.into()), ..Self::delete(key) }
     }
 
@@ -92,6 +96,10 @@ impl Change {
 /// Each value has a content type of its own, which must stay with it.
 fn content_type(value: &[u8]) -> String {
     format!("application/x-{:016x}", Body::of(value).checksum)
+}
+
+fn with_range(request: Builder, part: &Range<usize>) -> Builder {
+    request.header("range", format!("bytes={}-{}", part.start, part.end - 1))
 }
 
 struct Reply {
@@ -245,6 +253,18 @@ impl Client {
         self.add(&sent.during, Action::Get { key: key.into(), found: seen });
         let bytes = sent.reply.ok()?.body;
         Some(found.map(|found| Found { bytes, ..found }))
+    }
+
+    /// Compares a part with the value that was just read whole, if it is still the same version.
+    fn check_part(&self, sent: &Exchange, whole: &Found, part: Range<usize>) {
+        if let Some(reply) = self.accepted(sent, &[206, 404, 416])
+            && reply.whole
+            && reply.etag().as_ref() == Some(&whole.version)
+            && reply.body != whole.bytes[part.clone()]
+        {
+            let request = &sent.request;
+            self.record.wrong(format_args!("bytes {part:?} of {request} differ from the whole of {}", whole.version));
+        }
     }
 
     /// The reply to a read, if it has one of these statuses. Any other must be a refusal.

@@ -3,10 +3,10 @@
 //! An object's ETag stands for its version. That works because no two values are the same, and because keys that are
 //! used through S3 are not recorded through HTTP.
 
-use super::{Client, Exchange, Found, Silence};
+use super::{Client, Exchange, Found, Silence, with_range};
 use oncekv_history::{Action, Entry, Scan, Seen, Span};
 use rusty_s3::{Bucket, S3Action, UrlStyle, actions::ListObjectsV2};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 use ureq::http::{Request, request::Builder};
 
 /// Every key of a run begins with this and a slash.
@@ -42,11 +42,16 @@ impl Client {
         sent.reply.is_ok_and(|reply| matches!(reply.status, 200 | 409))
     }
 
+    fn get_object(&self, key: &str) -> Builder {
+        signed("GET", self.bucket().get_object(Some(&self.access.credentials()), object(key)))
+    }
+
     pub fn s3_get(&self, key: &str) -> Option<Option<Found>> {
-        self.add_get(
-            key,
-            self.s3_send(signed("GET", self.bucket().get_object(Some(&self.access.credentials()), object(key))), &[]),
-        )
+        self.add_get(key, self.s3_send(self.get_object(key), &[]))
+    }
+
+    pub fn s3_get_part(&self, key: &str, whole: &Found, part: Range<usize>) {
+        self.check_part(&self.s3_send(with_range(self.get_object(key), &part), &[]), whole, part);
     }
 
     /// Reads one page, since only a page is one point in time. Gives its entries if it is the only one.
