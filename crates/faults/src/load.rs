@@ -249,15 +249,8 @@ impl User {
     }
 
     fn get(&mut self, key: String) -> bool {
-        let Some(answer) = (if self.s3 { self.client.s3_get(&key) } else { self.client.get(&key) }) else {
-            return false;
-        };
+        let Some(answer) = self.client.get_and_part(&key, self.s3, 0.2, &mut self.rng) else { return false };
         if let Some(found) = answer {
-            if !found.bytes.is_empty() && self.rng.random_bool(0.2) {
-                let start = self.rng.random_range(0..found.bytes.len());
-                let part = start..self.rng.random_range(start..found.bytes.len()) + 1;
-                (if self.s3 { Client::s3_get_part } else { Client::get_part })(&self.client, &key, &found, part);
-            }
             self.versions.insert(key, found.version);
         }
         true

@@ -78,8 +78,8 @@ impl Client {
         self.add_get(key, self.send(self.on_key("GET", key), &[]))
     }
 
-    pub fn get_part(&self, key: &str, whole: &Found, part: Range<usize>) {
-        self.check_part(&self.send(with_range(self.on_key("GET", key), &part), &[]), whole, part);
+    pub(super) fn get_part(&self, key: &str, part: &Range<usize>) -> Exchange {
+        self.send(with_range(self.on_key("GET", key), part), &[])
     }
 
     /// Gives the entries if the scan reached its end. One that did not is recorded as far as it went.

@@ -14,7 +14,7 @@ pub use s3_writes::Upload;
 
 use crate::record::Record;
 use oncekv_history::{Action, Body, Condition, Entry, Operation, Outcome, Seen, Write};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
 use std::{
     borrow::Cow,
     io::{ErrorKind, Read},
@@ -32,6 +32,8 @@ use ureq::{
 
 /// Longer than any answer may take to begin, so that a late one is seen to be late.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// A longer value is kept in pieces.
+pub const LARGE_BYTES: usize = 16 << 20;
 
 /// Names the folder whose keys are used through both APIs. Those name versions differently, so in the record a value's
 /// checksum stands for its version.
@@ -195,7 +197,9 @@ impl Client {
         let response = self.agent.run(limited.build());
         let during = sent_us..self.record.now_us();
         let status = response.as_ref().ok().map(|response| response.status().as_u16());
-        self.record.count(self.node, during.clone(), status, &described);
+        // The bound on an answer runs from the request's last byte. Only a large value's comes much after its first.
+        let timed_from_us = if body.len() > LARGE_BYTES { during.end } else { during.start };
+        self.record.count(self.node, timed_from_us..during.end, status, &described);
         let reply = match response {
             Ok(response) => {
                 let ((head, stream), mut body) = (response.into_parts(), Vec::new());
@@ -209,7 +213,7 @@ impl Client {
         Exchange { during, reply, request: described }
     }
 
-    fn add(&self, during: &Range<u64>, mut action: Action) {
+    pub fn add(&self, during: &Range<u64>, mut action: Action) {
         name_by_content(&mut action);
         self.record.add(Operation { client: self.id, sent_us: during.start, answered_us: during.end, action });
     }
@@ -253,6 +257,18 @@ impl Client {
         self.add(&sent.during, Action::Get { key: key.into(), found: seen });
         let bytes = sent.reply.ok()?.body;
         Some(found.map(|found| Found { bytes, ..found }))
+    }
+
+    /// Gets a value through either API and then, with these odds, a part of it.
+    pub fn get_and_part(&self, key: &str, s3: bool, odds: f64, rng: &mut SmallRng) -> Option<Option<Found>> {
+        let answer = if s3 { self.s3_get(key) } else { self.get(key) }?;
+        if let Some(found) = answer.as_ref().filter(|found| !found.bytes.is_empty() && rng.random_bool(odds)) {
+            let start = rng.random_range(0..found.bytes.len());
+            let part = start..rng.random_range(start..found.bytes.len()) + 1;
+            let sent = if s3 { self.s3_get_part(key, &part) } else { self.get_part(key, &part) };
+            self.check_part(&sent, found, part);
+        }
+        Some(answer)
     }
 
     /// Compares a part with the value that was just read whole, if it is still the same version.

@@ -50,8 +50,8 @@ impl Client {
         self.add_get(key, self.s3_send(self.get_object(key), &[]))
     }
 
-    pub fn s3_get_part(&self, key: &str, whole: &Found, part: Range<usize>) {
-        self.check_part(&self.s3_send(with_range(self.get_object(key), &part), &[]), whole, part);
+    pub(super) fn s3_get_part(&self, key: &str, part: &Range<usize>) -> Exchange {
+        self.s3_send(with_range(self.get_object(key), part), &[])
     }
 
     /// Reads one page, since only a page is one point in time. Gives its entries if it is the only one.

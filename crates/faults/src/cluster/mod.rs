@@ -143,6 +143,14 @@ impl Cluster {
         Ok(node)
     }
 
+    pub fn bench(&self) -> &Bench {
+        &self.bench
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     pub fn all(&self) -> Range<usize> {
         0..self.nodes.len()
     }

@@ -1,16 +1,20 @@
 //! Named stories, each of which puts one promise where it is most likely to break.
 
+mod backups;
 mod capacity;
+mod large;
 mod lasting;
 mod placement;
 mod quorum;
 mod repair;
 mod replaced;
+mod sorting;
 
-use crate::{Bench, Fault, Pace, Soak, client::Change, cluster::name, trial::Trial};
+use crate::{Bench, Fault, Pace, Soak, client::Change, cluster::name, nemesis::Nemesis, trial::Trial};
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use std::time::Duration;
+use rand::seq::SliceRandom;
+use std::time::{Duration, Instant};
 
 const MEMORY_BOUND_BYTES: u64 = 512 << 20;
 /// Enough for two cores.
@@ -62,6 +66,12 @@ pub enum Scenario {
     OldRetries,
     /// While a follower is frozen, cut off or dead, the others stay within their disks and memory. Takes minutes
     LongAbsence,
+    /// Values over 16 MiB stay linearizable and whole under faults, and their unused pieces go. Takes minutes
+    LargeValues,
+    /// Backups that are taken and restored under faults hold what the store held. Takes minutes
+    Backups,
+    /// Crashes while small values are being sorted lose and revive nothing. Takes minutes
+    Sorting,
 }
 
 impl Scenario {
@@ -96,11 +106,28 @@ impl Scenario {
             Self::NoPlacement => placement::no_majority(&secure),
             Self::OldRetries => lasting::old_retries(bench),
             Self::LongAbsence => lasting::long_absence(bench),
+            Self::LargeValues => large::large_values(bench),
+            Self::Backups => backups::backups(bench),
+            Self::Sorting => sorting::sorting(bench),
         }
     }
 }
 
 impl Trial {
+    /// Makes faults of every kind but `Fill`, and waits until the cluster has recovered.
+    fn strike_for(&mut self, time: Duration) -> Result<()> {
+        let (began, mut nemesis, mut faults) =
+            (Instant::now(), Nemesis::default(), Fault::possible(self.cluster.bench()));
+        faults.retain(|&fault| fault != Fault::Fill);
+        faults.shuffle(&mut self.rng);
+        for &fault in faults.iter().cycle().take_while(|_| began.elapsed() < time) {
+            nemesis.strike(self, fault, "")?;
+        }
+        self.say(format_args!("faults: {:?}", nemesis.drawn));
+        nemesis.cure(self)?;
+        self.settle().map(drop)
+    }
+
     fn check_memory(&self, node: usize) -> Result<()> {
         let peak_bytes = self.cluster.peak_memory_bytes(node)?;
         self.say(format_args!("{} held at most {} MiB", name(node), peak_bytes >> 20));
