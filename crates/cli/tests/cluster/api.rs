@@ -125,11 +125,19 @@ fn status_routes_and_metrics_tell_the_truth() {
     {
         assert!(metrics.lines().any(|found| found == line), "{line} is not in {metrics}");
     }
+}
+
+#[test]
+fn every_metric_that_an_alert_names_is_served() {
+    // Some describe certificates.
+    let cluster = Cluster::start("--nodes 1 --secure --set tls.clients=false --set auth.required=false");
+    let node = cluster.node(1);
+    node.put("k", "value");
+    node.get("/v1/status");
+    let metrics = [node.get("/metrics").text(), node.get("/metrics/cluster").text()].concat();
     let alerts = include_str!("../../../../docs/alerts.yml");
     for name in alerts.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| word.starts_with("oncekv_")) {
-        // A cluster without TLS has no certificate.
-        let is_there = metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name));
-        assert_eq!(is_there, !name.contains("certificate"), "an alert needs {name}");
+        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "an alert needs {name}");
     }
 }
 

@@ -5,7 +5,7 @@
 
 use crate::{
     harness::{Cluster, until},
-    http::kv,
+    http::{Node, kv},
 };
 use flate2::{Compression, read::GzDecoder, write::GzEncoder};
 use std::{collections::BTreeMap, env, fs};
@@ -33,8 +33,28 @@ fn late() -> [(String, usize); 5] {
         .map(|(key, size)| (key.into(), size))
 }
 
+/// From format 2 on, the index and the journal each have one of these, as a delta from a compressed base.
+const DRAFTS: [&str; 2] = ["draft/early", "draft/late"];
+
+fn draft(key: &str, last_line: &str) -> Vec<u8> {
+    let lines = (0..2000).map(|line| format!("{:x}\n", oncekv_types::checksum(format!("{key}:{line}").as_bytes())));
+    lines.chain([last_line.into()]).collect::<String>().into()
+}
+
+fn save_twice(node: &Node, key: &str) {
+    let saved_bytes = || node.get("/v1/status").json()["nodes"][0]["metrics"]["disk"]["saved_bytes_total"].as_u64();
+    // A leader that is slow to find the base stores the value whole.
+    until("a save is a delta", || {
+        node.put(key, draft(key, "first"));
+        let before = saved_bytes().unwrap();
+        node.put(key, draft(key, "second"));
+        saved_bytes().unwrap() - before < 1000
+    });
+}
+
 fn write_sample(cluster: &Cluster) {
     let node = cluster.node(1);
+    save_twice(&node, DRAFTS[0]);
     early().for_each(|(key, size)| drop(node.put(&key, value(2, &key, size))));
     assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200);
     node.put("once", "second body");
@@ -43,6 +63,7 @@ fn write_sample(cluster: &Cluster) {
             && status["nodes"][0]["metrics"]["disk"]["freed_bytes_total"].as_u64() > Some(1 << 20)
     });
     late().into_iter().for_each(|(key, size)| drop(node.put(&key, value(2, &key, size))));
+    save_twice(&node, DRAFTS[1]);
     assert_eq!(node.send("DELETE", &kv("small/100"), &[], b"").status, 204);
     cluster.kill(1);
 }
@@ -66,6 +87,7 @@ fn check_sample(format: u16, archive: &[u8]) {
 
     let mut expected: BTreeMap<_, _> =
         early().chain(late()).map(|(key, size)| (key.clone(), value(format, &key, size))).collect();
+    expected.extend(DRAFTS.iter().filter(|_| format >= 2).map(|&key| (key.into(), draft(key, "second"))));
     expected.remove("small/100");
     expected.insert("once".into(), "second body".into());
     assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200, "a repeat gets its first answer");

@@ -73,6 +73,27 @@ fn a_flipped_bit_in_any_byte_of_a_table_is_mended() {
     }
 }
 
+/// A lookup goes by filters, which a read of all rows never looks at.
+#[test]
+fn no_damage_makes_a_lookup_give_a_wrong_answer() {
+    let (scratch, model, tables) = two_tables(400);
+    let whole = snapshot(&scratch);
+    for (table, len_bytes) in tables.iter().flat_map(|table| [(table, 1), (table, 12_000)]) {
+        for at in (0..whole[table].len() - len_bytes).step_by(499) {
+            overwrite(table, at, &Vec::from_iter(whole[table][at..][..len_bytes].iter().map(|byte| !byte)));
+            let opened = scratch.open();
+            for key in (0..400).step_by(7).map(key) {
+                match opened.as_ref().map_err(Clone::clone).and_then(|disk| disk.tables().get(&key)) {
+                    Err(DiskError::IndexDamaged(_)) if len_bytes > 1 => {}
+                    found => assert_eq!(found, Ok(model.get(&key).cloned()), "{len_bytes} bytes at {at}"),
+                }
+            }
+            drop(opened);
+            put_back(&scratch, &whole);
+        }
+    }
+}
+
 #[test]
 fn the_scrub_mends_what_nobody_reads_and_brings_back_removed_files() {
     let (scratch, _, [old, new]) = two_tables(2000);
