@@ -23,7 +23,8 @@ pub fn large_put(key: &str, rng: &mut SmallRng) -> Change {
 }
 
 pub fn large_values(bench: &Bench) -> Result<()> {
-    bench.trial(Shape::sized(4, "1GiB", "16MiB"), |trial| {
+    // Each crash starts the collectors' counts again, so there must be room for all that is put meanwhile.
+    bench.trial(Shape::sized(4, "8GiB", "16MiB"), |trial| {
         trial.client.must_make_bucket()?;
         trial.client.must_write(&large_put("faults/http/cold", &mut trial.rng))?;
         let (mut crowd, uploads) = (Crowd::default(), Arc::new(Mutex::new(Vec::new())));
@@ -54,7 +55,7 @@ pub fn large_values(bench: &Bench) -> Result<()> {
                     9..12 => drop(client.scan(&ScanPlan { page_size: Some(1), ..ScanPlan::whole("faults/http/") })),
                     _ => drop(client.get_and_part(&key, s3, 1.0, &mut rng)),
                 }
-                thread::sleep(Duration::from_millis(300));
+                thread::sleep(Duration::from_millis(600));
             });
         }
         trial.strike_for(Duration::from_secs(150))?;
