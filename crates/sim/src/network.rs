@@ -149,6 +149,9 @@ impl Cluster {
     pub(crate) fn send(&mut self, from: Life, to: usize, message: Message, addressed: bool) {
         let delicate = match &message {
             Message::Call { op: Op::Freeze { .. }, .. } => Some("range: asked to freeze"),
+            Message::Call { op: Op::OpenSource { range, since: Some(basis), .. }, .. } if basis.range != *range => {
+                Some("range: copy, after a missed split")
+            }
             Message::Call { op: Op::OpenSource { .. }, .. } => Some("range: copy, for lack of a log"),
             Message::Return { result: Ok(Reply::Source { changes_only: true, .. }), .. } => {
                 Some("range: copy of the changed keys only")

@@ -92,9 +92,8 @@ pub enum Op {
         replica: ReplicaId,
         #[n(2)]
         least_index: u64,
-        /// The replica's item is right for each key that no entry after this one writes.
         #[n(3)]
-        since: Option<Position>,
+        since: Option<Basis>,
     },
     /// `Items`, or `Changes` if the source lists only those.
     #[n(11)]
@@ -279,6 +278,16 @@ pub struct Receipt {
     /// For a step in deleting a span.
     #[n(3)]
     pub step: Option<Step>,
+}
+
+/// A node has the right item for each of some keys, unless an entry after this one has written the key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Basis {
+    /// The range that has the keys now, or one that it has split off from.
+    #[n(0)]
+    pub range: RangeId,
+    #[n(1)]
+    pub applied: Position,
 }
 
 /// Encodes each receipt's key as a string of bytes.

@@ -4,7 +4,7 @@
 //! fetches only the values that it lacks. Meanwhile it is saved as incomplete, in the same checkpoints as those
 //! changes, so after a crash it compares again and keeps what it had already fetched.
 //!
-//! If the leader knows which keys were written after the replica's last applied entry, only those are compared.
+//! If the leader knows which keys were written after the last entry that was applied to them here, only those are compared.
 
 use super::repair::Repair;
 use crate::{
@@ -72,15 +72,17 @@ impl CatchUp {
     }
 
     async fn copy(&self, range: RangeId, shape: Unique, leader: NodeId) -> Served<()> {
-        let op = self.cx.with(|replicas, _| {
+        let (op, since) = self.cx.with(|replicas, _| {
             let own = replicas.in_shape(range, shape)?;
             let (replica, least_index) = (own.group().replica(), own.least_snapshot());
-            Served::Ok(Op::OpenSource { range, replica, least_index, since: own.basis() })
+            let since = replicas.basis(own).map(|(basis, _)| basis);
+            Served::Ok((Op::OpenSource { range, replica, least_index, since }, since))
         })?;
         let Reply::Source { source, state, changes_only } = self.cx.ask(leader, op).await? else {
             return Err(Fail::Lost);
         };
-        let shape = self.cx.with(|replicas, env| replicas.begin_copy(env, shape, &state, changes_only))?;
+        let since = since.filter(|_| changes_only);
+        let shape = self.cx.with(|replicas, env| replicas.begin_copy(env, shape, &state, since))?;
         let copy = Copy { range, shape, leader, source, span: state.range.span.clone() };
         let count = if changes_only { self.copy_changes(&copy).await? } else { self.copy_items(&copy).await? };
         self.copy_receipts(&copy).await?;

@@ -6,13 +6,13 @@
 use crate::{
     cx::Cx,
     records::page,
-    replicas::receipts,
+    replicas::{changes::Missed, receipts},
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
 use oncekv_storage::View;
-use oncekv_types::{Key, Moment, NodeId, Position, RangeId, ReplicaId, Span, Unique};
-use oncekv_wire::Reply;
+use oncekv_types::{Key, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
+use oncekv_wire::{Basis, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const IDLE_AT_MOST: Duration = Duration::from_secs(60);
@@ -56,7 +56,7 @@ impl Snapshots {
         range: RangeId,
         replica: ReplicaId,
         least_index: u64,
-        since: Option<Position>,
+        since: Option<Basis>,
     ) -> Served<Reply> {
         let (source, state, missed) = self.cx.with(|replicas, env| {
             let own = replicas.get(range).filter(|own| own.group().is_leader());
@@ -79,7 +79,7 @@ impl Snapshots {
                 open.retain(|_, old| (old.range, old.replica) != (range, replica));
                 open.insert(id, snapshot);
             });
-            Served::Ok((id, state, since.and_then(|since| own.applied_since(since))))
+            Served::Ok((id, state, since.and_then(|since| Missed::since(replicas, range, since))))
         })?;
         let span = state.range.span.clone();
         let missed = match missed {

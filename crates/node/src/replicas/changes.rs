@@ -4,18 +4,21 @@
 //! then compares every key. See `journal/catch-up.md`.
 //!
 //! A member that has applied an entry of this log has the right item for each key that no later entry writes. The one
-//! exception is a merge, which brings in keys that another log wrote, so no record reaches back across one.
+//! exception is a merge, which brings in keys that another log wrote, so no record reaches back across one. A range
+//! that split off goes on from its parent's log, so a member that missed the split is told of the keys of both.
 
+use super::table::Replicas;
 use bytes::Bytes;
 use imbl::OrdMap;
 use oncekv_replication::{Command, Group, Proposal, Surroundings};
-use oncekv_types::{Key, Position, Span};
+use oncekv_types::{Key, Position, RangeId, Span};
+use oncekv_wire::Basis;
 
 /// What a key takes in the map, beyond its bytes.
 const KEY_OVERHEAD_BYTES: u64 = 100;
 /// Far longer than it takes to notice that a node is down.
 const MARK_TICKS: u64 = 50;
-/// A follower can't see when a member that has returned has caught up. It allows this long.
+/// For a member that has returned. Only a leader can see it catch up, and not in the ranges that have split off.
 const CATCH_UP_TICKS: u64 = 600;
 
 /// The keys that a stretch of a log wrote.
@@ -65,11 +68,17 @@ pub struct Changes {
     marks: [u64; 2],
     /// The last tick at which a member was down.
     down_at: Option<u64>,
+    /// The range that this one split off from, and the entry that did so.
+    origin: Option<(RangeId, Position)>,
 }
 
 impl Changes {
     pub fn bytes(&self) -> u64 {
         self.written.as_ref().map_or(0, |written| written.bytes)
+    }
+
+    pub(super) fn note_origin(&mut self, parent: RangeId, split: Position) {
+        self.origin = Some((parent, split));
     }
 
     pub(super) fn forget(&mut self) {
@@ -95,7 +104,7 @@ impl Changes {
     /// Whether some member may lack the entry.
     fn may_be_missed(&self, group: &Group, around: &impl Surroundings, index: u64) -> bool {
         let was_down = self.down_at.is_some_and(|at| around.tick() - at < CATCH_UP_TICKS);
-        is_any_down(group, around) || group.least_matched().map_or(was_down, |matched| matched < index)
+        was_down || is_any_down(group, around) || group.least_matched().is_some_and(|matched| matched < index)
     }
 
     /// Has the group forget applied entries, up to `index` at most, until `keep_bytes` are left.
@@ -115,7 +124,7 @@ impl Changes {
     }
 
     /// What the group has applied after the entry, if that may still be known.
-    pub fn since(&self, group: &Group, since: Position) -> Option<Missed> {
+    fn since(&self, group: &Group, since: Position) -> Option<Stretch> {
         let trimmed = group.trimmed();
         let written = match &self.written {
             _ if since.index > group.applied().index => return None,
@@ -124,7 +133,7 @@ impl Changes {
             _ => return None,
         };
         let kept = group.applied_after(written.last.index).map(|(position, command)| (position, command.clone()));
-        Some(Missed { since, kept: kept.collect(), written })
+        Some(Stretch { since, kept: kept.collect(), written })
     }
 }
 
@@ -132,17 +141,47 @@ fn is_any_down(group: &Group, around: &impl Surroundings) -> bool {
     group.range().nodes().any(|node| node != group.node() && !around.is_up(node))
 }
 
-/// All that a member has missed.
-pub struct Missed {
+/// All that a member has missed of a range: in its own log, and in those that it split off from.
+pub struct Missed(Vec<Stretch>);
+
+impl Missed {
+    /// `None` if this node doesn't know.
+    pub fn since(replicas: &Replicas, mut range: RangeId, basis: Basis) -> Option<Self> {
+        let (mut stretches, mut split_at) = (Vec::new(), u64::MAX);
+        loop {
+            let replica = replicas.get(range).filter(|replica| replica.is_live())?;
+            if range == basis.range {
+                stretches.push(replica.changes.since(&replica.group, basis.applied)?);
+                return (basis.applied.index < split_at).then_some(Self(stretches));
+            }
+            let (parent, split) = replica.changes.origin.filter(|(_, split)| split.index < split_at)?;
+            stretches.push(replica.changes.since(&replica.group, split)?);
+            (range, split_at) = (parent, split.index);
+        }
+    }
+
+    /// Those within the span, in order, or `None` if a merge is among the entries. It takes a while.
+    pub fn into_keys(self, span: &Span) -> Option<Vec<Key>> {
+        let mut keys = Vec::new();
+        for stretch in self.0 {
+            keys.append(&mut stretch.into_keys(span)?);
+        }
+        keys.sort();
+        keys.dedup();
+        Some(keys)
+    }
+}
+
+/// All that one log has applied after an entry.
+struct Stretch {
     since: Position,
     written: Written,
     /// The entries after those.
     kept: Vec<(Position, Bytes)>,
 }
 
-impl Missed {
-    /// Those within the span, in order, or `None` if a merge is among the entries. It takes a while.
-    pub fn into_keys(self, span: &Span) -> Option<Vec<Key>> {
+impl Stretch {
+    fn into_keys(self, span: &Span) -> Option<Vec<Key>> {
         let Self { since, mut written, kept } = self;
         kept.iter().for_each(|(position, command)| written.add(*position, command));
         let missed = written.keys.iter().filter(|&(key, &index)| index > since.index && span.contains(key));
@@ -177,7 +216,7 @@ mod tests {
         };
         let kept = (11..).zip(entries.chars()).map(entry).collect();
         let span = Span { start: Key::from_raw(b"a"), end: Key::from_raw(b"z") };
-        let keys = Missed { since, written: Written::after(at(1, 10)), kept }.into_keys(&span)?;
+        let keys = Stretch { since, written: Written::after(at(1, 10)), kept }.into_keys(&span)?;
         Some(keys.iter().map(|key| key.raw()[0] as char).collect())
     }
 

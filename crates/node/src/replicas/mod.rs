@@ -5,10 +5,11 @@
 
 mod absent;
 mod apply;
-mod changes;
+pub mod changes;
 mod count;
 pub mod force;
 pub mod holds;
+mod leftovers;
 pub mod membership;
 mod merge;
 mod meter;

@@ -1,14 +1,9 @@
 //! One replica, and the phases of its life.
 
-use super::{
-    changes::{Changes, Missed},
-    count::Count,
-    meter::Meter,
-    watchers::Watchers,
-};
+use super::{changes::Changes, count::Count, meter::Meter, watchers::Watchers};
 use oncekv_replication::Group;
-use oncekv_types::{Descriptor, Key, Moment, NodeId, Position, Route, Unique};
-use oncekv_wire::{Merge, RangeState};
+use oncekv_types::{Descriptor, Key, Moment, NodeId, Route, Unique};
+use oncekv_wire::{Basis, Merge, RangeState};
 use std::time::Duration;
 
 /// Entries that have waited this long, with none committing, are stuck. A change is then proposed again.
@@ -62,8 +57,8 @@ pub struct Replica {
     merge: Merge,
     count: Count,
     shape: Unique,
-    /// While it copies only the keys that changed after its applied entry: the index of the snapshot.
-    copies_changes_to: Option<u64>,
+    /// While it copies only the keys that changed: since when, and the index of the snapshot.
+    copied_changes: Option<(Basis, u64)>,
     /// Whether the next checkpoint must save it.
     unsaved: bool,
     merge_changed_at: Moment,
@@ -93,7 +88,7 @@ impl Replica {
             merge,
             count,
             shape,
-            copies_changes_to: None,
+            copied_changes: None,
             unsaved: true,
             merge_changed_at: now,
             aged_at: now,
@@ -138,23 +133,19 @@ impl Replica {
         RangeState { range: self.range().clone(), applied: self.group.applied(), merge: self.merge.clone() }
     }
 
-    /// The entry, if any, such that its item is right for each key that no later entry writes.
-    pub fn basis(&self) -> Option<Position> {
-        (self.is_live() || self.copies_changes_to.is_some()).then(|| self.group.applied())
+    /// How far its keys are known to be right, if they are.
+    pub(super) fn basis(&self) -> Option<Basis> {
+        let own = Basis { range: self.range().id, applied: self.group.applied() };
+        if self.is_live() { Some(own) } else { self.copied_changes.map(|(basis, _)| basis) }
     }
 
     /// The least index of a snapshot that it can copy. An earlier one may not list all that an unfinished copy wrote.
     pub fn least_snapshot(&self) -> u64 {
-        self.group.committed().max(self.copies_changes_to.unwrap_or(0))
+        self.group.committed().max(self.copied_changes.map_or(0, |(_, index)| index))
     }
 
-    pub(super) fn copy_changes_to(&mut self, index: u64) {
-        self.copies_changes_to = Some(index);
-    }
-
-    /// What it has applied after the entry, if that may still be known.
-    pub fn applied_since(&self, since: Position) -> Option<Missed> {
-        self.changes.since(&self.group, since)
+    pub(super) fn copy_changes(&mut self, since: Basis, to_index: u64) {
+        self.copied_changes = Some((since, to_index));
     }
 
     pub fn is_live(&self) -> bool {
@@ -210,7 +201,7 @@ impl Replica {
             self.watchers = Watchers::default();
         }
         self.group.set_whole(phase == Phase::Live);
-        (self.phase, self.copies_changes_to, self.unsaved) = (phase, None, true);
+        (self.phase, self.copied_changes, self.unsaved) = (phase, None, true);
     }
 
     /// Its keys have changed other than by a write.

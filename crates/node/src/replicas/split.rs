@@ -51,6 +51,7 @@ pub(super) fn split(
     }
     let child = replicas.at(id);
     child.meter = meter;
+    child.changes.note_origin(range, position);
     if led {
         child.group.stand(&env.peers);
     }

@@ -6,6 +6,7 @@ use super::{
     absent::Absent,
     count::Count,
     holds::Holds,
+    leftovers::Leftovers,
     replica::{Phase, Replica},
     watchers::Fate,
 };
@@ -18,7 +19,7 @@ use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Ballot, Command, Group, Proposal};
 use oncekv_storage::{PinId, Store, View};
 use oncekv_types::{Descriptor, Epoch, Key, Moment, NodeId, Position, RangeId, ReplicaId, Span, Unique};
-use oncekv_wire::{GroupMessage, RangeState};
+use oncekv_wire::{Basis, GroupMessage, RangeState};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// As the least id of a range's next replica here: there will be none.
@@ -56,6 +57,7 @@ pub enum Notice {
 #[derive(Default)]
 pub struct Replicas {
     pub holds: Holds,
+    pub leftovers: Leftovers,
     pub(super) absent: Absent,
     by_range: BTreeMap<RangeId, Replica>,
     /// Those that own keys, by their first.
@@ -205,6 +207,7 @@ impl Replicas {
             ballot.cleared = Epoch::default();
         }
         if phase != Phase::Empty {
+            self.leftovers.forget(&range.span);
             self.owners.insert(range.span.start.clone(), id);
         }
         let log = env.store.groups().get(&id).filter(|_| phase != Phase::Empty);
@@ -236,19 +239,29 @@ impl Replicas {
 
     /// Keys of the span, which no complete replica owns, are about to change other than by a copy. Any starts afresh.
     pub fn disturb_copies(&mut self, env: &mut Env, span: &Span) {
+        self.leftovers.forget(span);
         for range in Vec::from_iter(self.owners_within(span).map(|range| range.id)) {
             self.await_copy(env, range);
         }
     }
 
-    /// Makes the replica the owner of the snapshot's span, to copy it, or only what has changed after its
-    /// [`Replica::basis`]. Returns its new shape.
+    /// How far the keys here are known to be right, from the start of the replica's span to the key given.
+    pub fn basis<'a>(&'a self, replica: &'a Replica) -> Option<(Basis, &'a Key)> {
+        let span = &replica.range().span;
+        match replica.phase() {
+            Phase::Empty => self.leftovers.basis_at(&span.start),
+            _ => replica.basis().map(|basis| (basis, &span.end)),
+        }
+    }
+
+    /// Makes the replica the owner of the snapshot's span, to copy it, or only what has changed `since` its
+    /// [`Replicas::basis`]. Returns its new shape.
     pub fn begin_copy(
         &mut self,
         env: &mut Env,
         shape: Unique,
         snapshot: &RangeState,
-        changes_only: bool,
+        since: Option<Basis>,
     ) -> Served<Unique> {
         let (new, range) = (&snapshot.range, snapshot.range.id);
         let replica = self.in_shape(range, shape)?;
@@ -263,14 +276,27 @@ impl Replicas {
         if !overlapping.iter().all(|other| new.span.contains(&other.span.start) && other.generation < new.generation) {
             return Err(Fail::Lost);
         }
-        for other in overlapping.into_iter().map(|other| other.id).collect::<Vec<_>>() {
-            self.remove(env, other, NEVER_AGAIN);
+        let absorbed = Vec::from_iter(overlapping.into_iter().map(|other| other.id));
+        let holds = |since: Basis| {
+            // A live replica may have applied more since it asked.
+            self.basis(replica)
+                .is_some_and(|(basis, end)| (replica.is_live() || basis == since) && new.span.end <= *end)
+        };
+        let (may_copy, old_basis) = (since.is_none_or(holds), replica.basis());
+        let (old_span, was_empty) = (replica.range().span.clone(), replica.phase() == Phase::Empty);
+        self.leftovers.forget(&new.span);
+        if !may_copy {
+            return Err(Fail::Lost);
+        }
+        absorbed.into_iter().for_each(|other| self.remove(env, other, NEVER_AGAIN));
+        if let Some(basis) = old_basis {
+            self.leftovers.add(Span { start: new.span.end.clone(), end: old_span.end.clone() }, basis);
         }
         self.await_copy(env, range);
         let replica = self.at(range);
-        if changes_only {
-            replica.copy_changes_to(snapshot.applied.index);
-            replica.count_mut().estimated |= replica.range().span != new.span;
+        if let Some(since) = since {
+            replica.copy_changes(since, snapshot.applied.index);
+            replica.count_mut().estimated |= was_empty || old_span != new.span;
         }
         replica.group.set_range(new.clone());
         self.owners.insert(new.span.start.clone(), range);

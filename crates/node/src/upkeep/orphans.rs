@@ -97,6 +97,7 @@ impl Orphans {
                     self.suspect();
                     return Ok(false);
                 }
+                replicas.leftovers.forget(span);
                 drop_some(&mut env.store, span)
             })?;
             if !more {

@@ -208,3 +208,20 @@ fn with_more_changes_than_memory_allows_a_follower_compares_every_key() {
         assert!(bring_back(cluster, follower) > 300 * 50);
     });
 }
+
+#[test]
+fn ranges_that_split_off_while_a_follower_was_away_cost_it_what_changed_too() {
+    let mut shape = short_log();
+    shape.settings.range_max_keys = 300;
+    tell(shape, |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        let follower = miss_changes(cluster, 300);
+        fill(cluster, leader, 280..290, 100);
+        fill(cluster, leader, 300..302, 100);
+        cluster.sleep(secs(3));
+        assert!(cluster.routes(leader).len() > 2, "the range should have split");
+        fill(cluster, leader, 290..300, 100);
+        let bytes = bring_back(cluster, follower);
+        assert!((4000..2 * CHANGES_BYTES).contains(&bytes), "{bytes} bytes");
+    });
+}

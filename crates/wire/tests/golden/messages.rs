@@ -83,7 +83,12 @@ fn calls() {
         Op::ClosePart(id),
         Op::Leads(span()),
         Op::ReadStates(vec![range]),
-        Op::OpenSource { range, replica: ReplicaId(3), least_index: 4, since: Some(POSITION) },
+        Op::OpenSource {
+            range,
+            replica: ReplicaId(3),
+            least_index: 4,
+            since: Some(oncekv_wire::Basis { range, applied: POSITION }),
+        },
         Op::ListItems { source: id, from: key() },
         Op::ListReceipts { source: id, from: "r".into() },
         Op::Freeze { range, generation },
