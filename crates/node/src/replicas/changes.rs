@@ -18,7 +18,7 @@ use oncekv_wire::Basis;
 const KEY_OVERHEAD_BYTES: u64 = 100;
 /// Far longer than it takes to notice that a node is down.
 const MARK_TICKS: u64 = 50;
-/// For a member that has returned. Only a leader can see it catch up, and not in the ranges that have split off.
+/// How long a record goes on after a member has returned. Only a leader sees it catch up, and only in its own range.
 const CATCH_UP_TICKS: u64 = 600;
 
 /// The keys that a stretch of a log wrote.
@@ -103,7 +103,7 @@ impl Changes {
 
     /// Whether some member may lack the entry.
     fn may_be_missed(&self, group: &Group, around: &impl Surroundings, index: u64) -> bool {
-        let was_down = self.down_at.is_some_and(|at| around.tick() - at < CATCH_UP_TICKS);
+        let was_down = self.written.is_some() && self.down_at.is_some_and(|at| around.tick() - at < CATCH_UP_TICKS);
         was_down || is_any_down(group, around) || group.least_matched().is_some_and(|matched| matched < index)
     }
 
