@@ -23,7 +23,8 @@ def overwrite(address: str, keys: list[str]) -> None:
         for key in keys * WRITES_PER_KEY:
             connection.request("PUT", f"/v1/kv/{quote(key)}", random.randbytes(VALUE_BYTES))
             answer = connection.getresponse()
-            if (body := answer.read()) and answer.status >= 300:
+            body = answer.read()
+            if answer.status >= 300:
                 raise RuntimeError(body)
 
 

@@ -49,7 +49,18 @@ impl Written {
             }
             // Neither names the keys that it changes.
             Some(Command::Absorb { .. } | Command::DeleteSpan(_)) => *self = Self::after(position),
-            _ => {}
+            // No wildcard, since a new command that changes items must not be passed over.
+            Some(
+                Command::Barrier
+                | Command::Age { .. }
+                | Command::Check(_)
+                | Command::Reconfigure { .. }
+                | Command::Split { .. }
+                | Command::Intend { .. }
+                | Command::Freeze { .. }
+                | Command::Abandon { .. },
+            )
+            | None => {}
         }
     }
 

@@ -3,6 +3,7 @@
 use crate::{failovers, fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
+use oncekv_types::{DeleteSpan, Key, Request, Space, Span, Write};
 use oncekv_wire::{Message, Reply};
 
 #[test]
@@ -223,5 +224,31 @@ fn ranges_that_split_off_while_a_follower_was_away_cost_it_what_changed_too() {
         fill(cluster, leader, 290..300, 100);
         let bytes = bring_back(cluster, follower);
         assert!((4000..2 * CHANGES_BYTES).contains(&bytes), "{bytes} bytes");
+    });
+}
+
+#[test]
+fn a_follower_that_missed_the_deletion_of_a_span_drops_its_keys() {
+    // The history can't tell which keys a span had, so these are kept out of it.
+    let key = |name: &str| Key::new(Space::Internal, name);
+    let put = |cluster: &mut Cluster, node, name: &str| {
+        let write = Write { key: key(name), ..cluster.write("", Some(100)) };
+        version(cluster.call(node, Request::Write(write)));
+    };
+    let delete = |cluster: &mut Cluster, node, prefix: &str| {
+        let delete = DeleteSpan { span: Span::prefix(key(prefix)), idempotency_key: prefix.into(), permit: None };
+        cluster.call(node, Request::DeleteSpan(delete)).unwrap();
+    };
+    tell(short_log(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        ["a", "b1", "b2", "b3", "c"].into_iter().for_each(|name| put(cluster, leader, name));
+        let follower = miss_changes(cluster, 300);
+        delete(cluster, leader, "b");
+        put(cluster, leader, "b2");
+        // A repeat does nothing.
+        delete(cluster, leader, "b");
+        bring_back(cluster, follower);
+        cluster.verify().unwrap();
+        delete(cluster, leader, "");
     });
 }
