@@ -153,7 +153,7 @@ impl Cluster {
                 Some("range: copy, after a missed split")
             }
             Message::Call { op: Op::OpenSource { .. }, .. } => Some("range: copy, for lack of a log"),
-            Message::Return { result: Ok(Reply::Source { changes_only: true, .. }), .. } => {
+            Message::Return { result: Ok(Reply::Source { changes_only: Some(_), .. }), .. } => {
                 Some("range: copy of the changed keys only")
             }
             Message::Group(GroupMessage { body: Body::TakeOver, .. }) => Some("range: hand-over"),

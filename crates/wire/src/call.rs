@@ -5,7 +5,7 @@ use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use oncekv_types::{
     BootId, Descriptor, Error, Fingerprint, Folders, Item, Key, Outcome, PageSize, Position, RangeId, ReplicaId,
-    Report, Request, Response, Route, ScanEntry, Span, Step, Unique, Update, Value, Version, Write,
+    Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
 };
 
 /// Each variant names its [`Reply`].
@@ -102,6 +102,9 @@ pub enum Op {
         source: Unique,
         #[n(1)]
         from: Key,
+        /// Asks for `Items` in any case, up to here.
+        #[n(2)]
+        end: Option<Key>,
     },
     /// `Receipts`. The last page closes the source.
     #[n(12)]
@@ -179,9 +182,9 @@ pub enum Reply {
         source: Unique,
         #[n(1)]
         state: Box<RangeState>,
-        /// It lists only the keys that were written after `since`.
+        /// If so, it lists only the keys that were written after `since`.
         #[n(2)]
-        changes_only: bool,
+        changes_only: Option<Outline>,
     },
     /// A key with no item has been deleted.
     #[n(50)]
@@ -278,6 +281,19 @@ pub struct Receipt {
     /// For a step in deleting a span.
     #[n(3)]
     pub step: Option<Step>,
+}
+
+/// What a replica needs to know beside the keys that were written.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Outline {
+    /// Any key in these may have been deleted.
+    #[n(0)]
+    pub deleted: Vec<Span>,
+    /// Of the whole range.
+    #[n(1)]
+    pub tally: Tally,
+    #[n(2)]
+    pub is_estimated: bool,
 }
 
 /// A node has the right item for each of some keys, unless an entry after this one has written the key.

@@ -16,7 +16,7 @@ use crate::{
 use bytes::Bytes;
 use oncekv_storage::{Located, Place, Result, Store, View};
 use oncekv_types::{Item, Key, NodeId, RangeId, Span, Unique};
-use oncekv_wire::{Op, Receipt, Reply};
+use oncekv_wire::{Op, Outline, Receipt, Reply};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -81,13 +81,16 @@ impl CatchUp {
         let Reply::Source { source, state, changes_only } = self.cx.ask(leader, op).await? else {
             return Err(Fail::Lost);
         };
-        let since = since.filter(|_| changes_only);
+        let since = since.filter(|_| changes_only.is_some());
         let shape = self.cx.with(|replicas, env| replicas.begin_copy(env, shape, &state, since))?;
         let copy = Copy { range, shape, leader, source, span: state.range.span.clone() };
-        let count = if changes_only { self.copy_changes(&copy).await? } else { self.copy_items(&copy).await? };
+        let count = match changes_only {
+            Some(outline) => self.copy_changes(&copy, outline).await?,
+            None => self.copy_items(&copy, &copy.span).await?,
+        };
         self.copy_receipts(&copy).await?;
         await_synced(&self.cx, range, shape).await?;
-        tracing::debug!(%range, keys = count.keys, changes_only, "caught up");
+        tracing::debug!(%range, keys = count.keys, ?since, "caught up");
         self.cx.with(|replicas, env| {
             replicas.finish_copy(env, shape, *state, count)?;
             Ok(spares::salvage(replicas, &mut env.store)?)
@@ -99,23 +102,24 @@ impl CatchUp {
         self.cx.with(|replicas, env| replicas.in_shape(copy.range, copy.shape).and_then(|_| Ok(step(&mut env.store)?)))
     }
 
-    async fn copy_items(&self, copy: &Copy) -> Served<Count> {
-        let (mut count, mut from) = (Count::default(), Some(copy.span.start.clone()));
+    /// Compares every key in that part of the range.
+    async fn copy_items(&self, copy: &Copy, part: &Span) -> Served<Count> {
+        let (mut count, mut from) = (Count::default(), Some(part.start.clone()));
         let limit = self.cx.env(|env| 4 * env.settings.step_keys);
         while let Some(start) = from {
-            let op = Op::ListItems { source: copy.source, from: start.clone() };
+            let op = Op::ListItems { source: copy.source, from: start.clone(), end: Some(part.end.clone()) };
             let Reply::Items { mut items, next } = self.cx.ask(copy.leader, op).await? else { return Err(Fail::Lost) };
             for (key, item) in &items {
                 count.replace(key, None, Some(item));
                 self.note_listed(key);
             }
-            let mut span = Span { start, end: next.clone().unwrap_or(copy.span.end.clone()) };
+            let mut span = Span { start, end: next.clone().unwrap_or(part.end.clone()) };
             while !span.is_empty() {
                 let view = self.with_store(copy, |store| Ok(store.view().clone()))?;
                 let step = move |view: &View| (compare(view, &mut span, &mut items, limit), span, items);
                 let differences;
                 (differences, span, items) = self.cx.read_index(&view, step).await;
-                let (needed, _) = self.with_store(copy, |store| adopt(store, differences?))?;
+                let needed = self.with_store(copy, |store| adopt(store, differences?))?;
                 self.repair.copy(copy.leader, needed, || self.with_store(copy, |_| Ok(()))).await?;
             }
             from = next;
@@ -123,19 +127,21 @@ impl CatchUp {
         Ok(count)
     }
 
-    async fn copy_changes(&self, copy: &Copy) -> Served<Count> {
-        let (mut count, mut from) = (Count::default(), Some(copy.span.start.clone()));
+    async fn copy_changes(&self, copy: &Copy, outline: Outline) -> Served<Count> {
+        for span in &outline.deleted {
+            self.copy_items(copy, span).await?;
+        }
+        let mut from = Some(copy.span.start.clone());
         while let Some(start) = from {
-            let op = Op::ListItems { source: copy.source, from: start };
+            let op = Op::ListItems { source: copy.source, from: start, end: None };
             let Reply::Changes { changes, next } = self.cx.ask(copy.leader, op).await? else { return Err(Fail::Lost) };
             changes.iter().for_each(|(key, _)| self.note_listed(key));
             self.cx.warm(changes.iter().map(|(key, _)| key)).await?;
-            let (needed, added) = self.with_store(copy, |store| adopt(store, changes))?;
-            count = self.cx.with(|replicas, _| replicas.count_copied(copy.range, added));
+            let needed = self.with_store(copy, |store| adopt(store, changes))?;
             self.repair.copy(copy.leader, needed, || self.with_store(copy, |_| Ok(()))).await?;
             from = next;
         }
-        Ok(count)
+        Ok(Count::from_tally(outline.tally, outline.is_estimated))
     }
 
     fn note_listed(&self, key: &Key) {
@@ -175,12 +181,11 @@ fn compare(view: &View, span: &mut Span, listed: &mut Vec<(Key, Item)>, limit: u
     Ok(differences)
 }
 
-/// Returns the values that are needed, and what the differences add to the range's count.
-fn adopt(store: &mut Store, differences: Vec<Difference>) -> Result<(Vec<Located>, Count)> {
-    let (mut needed, mut added) = (Vec::new(), Count::default());
+/// Returns the values that are needed.
+fn adopt(store: &mut Store, differences: Vec<Difference>) -> Result<Vec<Located>> {
+    let mut needed = Vec::new();
     for (key, item) in differences {
         let old = store.view().item(&key)?;
-        added.replace(&key, old.as_ref().map(|old| &old.item), item.as_ref());
         match item {
             None => old.iter().for_each(|old| store.delete(&key, old)),
             Some(item) if old.as_ref().is_some_and(|old| old.item == item) => {}
@@ -188,7 +193,7 @@ fn adopt(store: &mut Store, differences: Vec<Difference>) -> Result<(Vec<Located
         }
         needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
     }
-    Ok((needed, added))
+    Ok(needed)
 }
 
 /// Makes the span's receipts from `from` to before `next` those listed.

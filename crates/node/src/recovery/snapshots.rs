@@ -12,7 +12,7 @@ use crate::{
 use bytes::Bytes;
 use oncekv_storage::View;
 use oncekv_types::{Key, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
-use oncekv_wire::{Basis, Reply};
+use oncekv_wire::{Basis, Outline, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const IDLE_AT_MOST: Duration = Duration::from_secs(60);
@@ -58,7 +58,7 @@ impl Snapshots {
         least_index: u64,
         since: Option<Basis>,
     ) -> Served<Reply> {
-        let (source, state, missed) = self.cx.with(|replicas, env| {
+        let (source, state, count, missed) = self.cx.with(|replicas, env| {
             let own = replicas.get(range).filter(|own| own.group().is_leader());
             let own = own.filter(|own| own.group().applied().index >= least_index).ok_or(Fail::Lost)?;
             let state = Box::new(own.state());
@@ -79,14 +79,19 @@ impl Snapshots {
                 open.retain(|_, old| (old.range, old.replica) != (range, replica));
                 open.insert(id, snapshot);
             });
-            Served::Ok((id, state, since.and_then(|since| Missed::since(replicas, range, since))))
+            Served::Ok((id, state, own.count(), since.and_then(|since| Missed::since(replicas, range, since))))
         })?;
-        let span = state.range.span.clone();
+        let (span, most_spans) = (state.range.span.clone(), self.cx.env(|env| env.settings.step_keys));
         let missed = match missed {
-            Some(missed) => self.cx.compute(move || missed.into_keys(&span).map(Arc::from)).await,
+            Some(missed) => self.cx.compute(move || missed.within(&span)).await,
             None => None,
         };
-        let changes_only = missed.is_some();
+        let (missed, deleted) = missed
+            .filter(|(_, deleted)| deleted.len() <= most_spans)
+            .map(|(keys, deleted)| (Arc::from(keys), deleted))
+            .unzip();
+        let changes_only =
+            deleted.map(|deleted| Outline { deleted, tally: count.tally(), is_estimated: count.estimated });
         self.open.with(|open| open.get_mut(&source).map(|snapshot| snapshot.missed = missed)).ok_or(Fail::Lost)?;
         Ok(Reply::Source { source, state, changes_only })
     }
@@ -98,9 +103,10 @@ impl Snapshots {
         self.open.with(|open| open.values_mut().filter(is_read).for_each(|snapshot| snapshot.expires = expires));
     }
 
-    pub async fn list_items(&self, id: Unique, from: Key) -> Served<Reply> {
-        let (view, span, limit) = self.use_snapshot(id)?;
-        let missed = self.open.with(|open| open.get(&id)?.missed.clone());
+    pub async fn list_items(&self, id: Unique, from: Key, end: Option<Key>) -> Served<Reply> {
+        let (view, mut span, limit) = self.use_snapshot(id)?;
+        let missed = self.open.with(|open| open.get(&id)?.missed.clone()).filter(|_| end.is_none());
+        span.end = end.unwrap_or(span.end);
         let list = move |view: &View| match missed {
             Some(keys) => {
                 let rest = &keys[keys.partition_point(|key| *key < from)..];

@@ -9,8 +9,8 @@
 
 use super::table::Replicas;
 use bytes::Bytes;
-use imbl::OrdMap;
-use oncekv_replication::{Command, Group, Proposal, Surroundings};
+use imbl::{OrdMap, Vector};
+use oncekv_replication::{Command, Group, Proposal, SpanDeletion, Surroundings};
 use oncekv_types::{Key, Position, RangeId, Span};
 use oncekv_wire::Basis;
 
@@ -29,12 +29,14 @@ struct Written {
     last: Position,
     /// The index of the last entry that wrote each.
     keys: OrdMap<Key, u64>,
+    /// The spans that it may have deleted, each with its entry's index.
+    deleted: Vector<(Span, u64)>,
     bytes: u64,
 }
 
 impl Written {
     fn after(position: Position) -> Self {
-        Self { terms: vec![position], last: position, keys: OrdMap::new(), bytes: 0 }
+        Self { terms: vec![position], last: position, keys: OrdMap::new(), deleted: Vector::new(), bytes: 0 }
     }
 
     /// Takes the entry after its last.
@@ -47,8 +49,11 @@ impl Written {
                 let bytes = KEY_OVERHEAD_BYTES + write.key.raw().len() as u64;
                 self.bytes += self.keys.insert(write.key, position.index).map_or(bytes, |_| 0);
             }
-            // Neither names the keys that it changes.
-            Some(Command::Absorb { .. } | Command::DeleteSpan(_)) => *self = Self::after(position),
+            Some(Command::DeleteSpan(SpanDeletion { found, .. })) => {
+                self.bytes += 2 * KEY_OVERHEAD_BYTES + (found.start.raw().len() + found.end.raw().len()) as u64;
+                self.deleted.push_back((found, position.index));
+            }
+            Some(Command::Absorb { .. }) => *self = Self::after(position),
             // No wildcard, since a new command that changes items must not be passed over.
             Some(
                 Command::Barrier
@@ -171,15 +176,22 @@ impl Missed {
         }
     }
 
-    /// Those within the span, in order, or `None` if a merge is among the entries. It takes a while.
-    pub fn into_keys(self, span: &Span) -> Option<Vec<Key>> {
-        let mut keys = Vec::new();
-        for stretch in self.0 {
-            keys.append(&mut stretch.into_keys(span)?);
+    /// The keys written, in order, and the spans deleted. `None` if a merge is among the entries. It takes a while.
+    pub fn within(self, span: &Span) -> Option<(Vec<Key>, Vec<Span>)> {
+        let (mut keys, mut spans) = (Vec::new(), Vec::new());
+        for Stretch { since, mut written, kept } in self.0 {
+            kept.iter().for_each(|(position, command)| written.add(*position, command));
+            if !written.includes(since) {
+                return None;
+            }
+            let missed = written.keys.iter().filter(|&(key, &index)| index > since.index && span.contains(key));
+            keys.extend(missed.map(|(key, _)| key.clone()));
+            let deleted = written.deleted.iter().filter(|(_, index)| *index > since.index);
+            spans.extend(deleted.map(|(deleted, _)| deleted.intersection(span)).filter(|part| !part.is_empty()));
         }
         keys.sort();
         keys.dedup();
-        Some(keys)
+        Some((keys, spans))
     }
 }
 
@@ -189,15 +201,6 @@ struct Stretch {
     written: Written,
     /// The entries after those.
     kept: Vec<(Position, Bytes)>,
-}
-
-impl Stretch {
-    fn into_keys(self, span: &Span) -> Option<Vec<Key>> {
-        let Self { since, mut written, kept } = self;
-        kept.iter().for_each(|(position, command)| written.add(*position, command));
-        let missed = written.keys.iter().filter(|&(key, &index)| index > since.index && span.contains(key));
-        written.includes(since).then(|| missed.map(|(key, _)| key.clone()).collect())
-    }
 }
 
 #[cfg(test)]
@@ -227,7 +230,7 @@ mod tests {
         };
         let kept = (11..).zip(entries.chars()).map(entry).collect();
         let span = Span { start: Key::from_raw(b"a"), end: Key::from_raw(b"z") };
-        let keys = Stretch { since, written: Written::after(at(1, 10)), kept }.into_keys(&span)?;
+        let (keys, _) = Missed(vec![Stretch { since, written: Written::after(at(1, 10)), kept }]).within(&span)?;
         Some(keys.iter().map(|key| key.raw()[0] as char).collect())
     }
 

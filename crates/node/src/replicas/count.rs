@@ -28,6 +28,11 @@ impl Count {
         *self = *self + count(new) - count(old);
     }
 
+    pub fn from_tally(Tally { keys, bytes, stored_bytes, internal_keys }: Tally, estimated: bool) -> Self {
+        let [keys, bytes, stored_bytes, internal_keys] = [keys, bytes, stored_bytes, internal_keys].map(|it| it as i64);
+        Self { keys, bytes, stored_bytes, internal_keys, estimated }
+    }
+
     /// An estimate of one side of a split.
     pub fn half(self) -> Self {
         let [keys, bytes, stored_bytes, internal_keys] = self.numbers().map(|count| count / 2);

@@ -283,33 +283,25 @@ impl Replicas {
                 .is_some_and(|(basis, end)| (replica.is_live() || basis == since) && new.span.end <= *end)
         };
         let (may_copy, old_basis) = (since.is_none_or(holds), replica.basis());
-        let (old_span, was_empty) = (replica.range().span.clone(), replica.phase() == Phase::Empty);
+        let old_end = replica.range().span.end.clone();
         self.leftovers.forget(&new.span);
         if !may_copy {
             return Err(Fail::Lost);
         }
         absorbed.into_iter().for_each(|other| self.remove(env, other, NEVER_AGAIN));
         if let Some(basis) = old_basis {
-            self.leftovers.add(Span { start: new.span.end.clone(), end: old_span.end.clone() }, basis);
+            self.leftovers.add(Span { start: new.span.end.clone(), end: old_end }, basis);
         }
         self.await_copy(env, range);
         let replica = self.at(range);
         if let Some(since) = since {
             replica.copy_changes(since, snapshot.applied.index);
-            replica.count_mut().estimated |= was_empty || old_span != new.span;
         }
         replica.group.set_range(new.clone());
         self.owners.insert(new.span.start.clone(), range);
         self.notices.push(Notice::Disowned);
         self.dirty.insert(range);
         Ok(self.at(range).shape())
-    }
-
-    /// A copy of changes has added this much to the replica. Returns its count.
-    pub fn count_copied(&mut self, range: RangeId, added: Count) -> Count {
-        let count = self.at(range).count_mut();
-        *count = *count + added;
-        *count
     }
 
     /// Has the replica go on from the snapshot that it has copied, once a checkpoint has made that durable.

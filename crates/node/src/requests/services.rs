@@ -153,7 +153,7 @@ impl Services {
             Op::OpenSource { range, replica, least_index, since } => {
                 self.snapshots.open(range, replica, least_index, since).await
             }
-            Op::ListItems { source, from } => self.snapshots.list_items(source, from).await,
+            Op::ListItems { source, from, end } => self.snapshots.list_items(source, from, end).await,
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
             Op::ListReceipts { source, from } => self.snapshots.list_receipts(source, from).await,
             Op::Freeze { range, generation } => {

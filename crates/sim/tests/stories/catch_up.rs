@@ -247,7 +247,7 @@ fn a_follower_that_missed_the_deletion_of_a_span_drops_its_keys() {
         put(cluster, leader, "b2");
         // A repeat does nothing.
         delete(cluster, leader, "b");
-        bring_back(cluster, follower);
+        assert!(bring_back(cluster, follower) < 2 * CHANGES_BYTES);
         cluster.verify().unwrap();
         delete(cluster, leader, "");
     });
