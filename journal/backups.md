@@ -37,8 +37,8 @@ three nodes had more to gain.
 
 On later code, twelve nodes gave 77 to 83 MB/s in four runs, against 31 to 33 for three: 2.4 to 2.7 times, where the goal is
 3. Every disk was at its cap, but together they read 1.4 to 1.5 times what the backup held (1.2 in an earlier run). We guessed
-that placement was still moving ranges, and counted: it moved 0 to 3 MB. The cause is not known. One difference is that many of the
-twelve nodes' replicas were written by moves, in key order, and none of the three's were.
+that placement was still moving ranges, and counted: it moved 0 to 3 MB. It was the scrub, whose 4 MiB a second is two fifths of such a disk. It now slows
+beside clients: 107 MB/s, against 82 just before (one run each, on a busy machine).
 
 Machines agree through create-only files in the destination. Fixed shares (`--share 2/5`) would be simpler, but a dead
 machine's share would wait for an operator.

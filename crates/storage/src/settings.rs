@@ -80,7 +80,7 @@ impl Settings {
             step_bytes: 2 * MIB,
             least_copy_bytes_per_s: MIB / 4,
             scrub_bytes_per_s: all_in_two_weeks.max(4 * MIB),
-            least_scrub_bytes_per_s: all_in_two_weeks,
+            least_scrub_bytes_per_s: all_in_two_weeks.max(MIB),
             scrub_rest: Duration::from_secs(60),
             operations_per_s: None,
             stall_after: Duration::from_millis(1500),

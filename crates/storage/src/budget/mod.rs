@@ -8,7 +8,7 @@
 //! | Copies from peers | What clients leave of half the disk, and at least an eighth of what clients write |
 //! | Joining holes | What clients leave of 85% of the disk, but never far from what [`thrift`] asks for |
 //! | Sorting | What clients leave of 70% of the disk, and at least a third of their traffic. Nothing beside copies, or while the disk stalls |
-//! | The scrub | Its set pace. It slows to what clients leave of 70% of the disk, or a sixteenth of their traffic, but no further than its least |
+//! | The scrub | Its set pace. Beside clients, a sixteenth of their traffic, between its least pace and that |
 //!
 //! Operations are not shared out. While the disk is short of them, [`thrift`] has the log spend fewer.
 
@@ -203,10 +203,8 @@ impl Budget {
                 Some(share.max(self.settings.least_copy_bytes_per_s as f64))
             }
             User::Scrub => {
-                let share = beside(&self.traffic, 0.7, 1.0 / 16.0).filter(|_| !self.is_idle()).unwrap_or(f64::INFINITY);
-                Some(
-                    share.max(self.settings.least_scrub_bytes_per_s as f64).min(self.settings.scrub_bytes_per_s as f64),
-                )
+                let share = if self.is_idle() { u64::MAX } else { self.traffic.per_s / 16 };
+                Some(share.max(self.settings.least_scrub_bytes_per_s).min(self.settings.scrub_bytes_per_s) as f64)
             }
         }
     }

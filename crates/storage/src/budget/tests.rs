@@ -121,5 +121,5 @@ fn the_scrub_stands_back_on_a_slow_disk_that_clients_fill() {
         }
         bytes / 1_000_000
     };
-    assert_eq!([0, 10, 100].map(scrubbed_mb).map(|mb| mb / 10), [41, 6, 41]);
+    assert_eq!([0, 10, 100].map(scrubbed_mb).map(|mb| mb / 10), [41, 10, 41]);
 }
