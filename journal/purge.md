@@ -1,0 +1,47 @@
+# Purge, and deleting a prefix
+
+## The problem
+
+Searching a node's files for a deleted value's bytes found them, for as long as nothing else was written there. And
+`rm -r` listed keys and sent them back in batches, each key an entry of its own: 25,000 a second.
+
+## Erasing
+
+| Choice | Options | Why |
+|---|---|---|
+| Free blocks | Write zeros; copy the live values out and remove the file; punch and reserve again | Zeros cost the free space, and copying the live space: for 5 TB at 105 MB/s, 13 hours. A punch costs a call for each hole. It leaves the bytes on the device, but so does every file that cleanup has ever removed |
+| A block shared with a live value | Write the block again with the dead part zeroed; move the live value | A torn write would harm an acknowledged value. Moving needs no cascade: what it leaves in the next block is a copy of a value that was live |
+| The journal | Push the head round the ring once; overwrite what replay doesn't need | The head passes over the ring's end when a header doesn't fit, so a lap leaves old bytes. The same gap can lie between tail and head, which is why the journal remembers it |
+| Replaced index tables | Wait for their readers; unlink them at once | A follower's catch-up can hold a snapshot for hours. Tables stay open, so unlinking costs their readers nothing |
+| A delta's base | Put the value again; store a new blob under the same version; name the new blob | A put changes the ETag and the time. Caches and peers rely on a version's bytes never changing. So `Form::Rewritten` names its own blob, and the rewrite is an ordinary conditional write, with the same shipping, spares and repair |
+| Knowing that a replica is current | A read's confirmation; an entry | A follower that is always a little behind never passes the first. A check of one key is an entry whose arrival each replica already reports |
+
+Two cases were found by reasoning, not by a test. Cleanup may read a blob that has just died and copy it into a file that
+has been erased, so during an erasure it looks again before it writes. And an unapplied entry may share a block with a dead
+blob, so a node applies what it has stored before it erases.
+
+The simulator's stories search its disks, with what a power cut could bring back. Each fails when one part is turned off:
+moving out of shared blocks, breaking pins, punching, the journal, the index, waiting for a replica, waiting for orphans.
+The first story alone missed the last three, as its traffic overwrote the small journal and its replicas caught up too fast.
+600 random runs also passed with a purge begun on every node each 400 ms.
+
+## Deleting a prefix
+
+| Option | Cost a key | Verdict |
+|---|---|---|
+| An entry for each key, from inside the node | As a small put | Saves only the listing |
+| An entry that lists keys and versions | 40 bytes of journal, and a lookup of 7 to 14 us | Short of the goal by its lookups alone |
+| A tombstone for the span | None at first | Every read, count, snapshot and space account would have to know of it |
+| **An entry that names a span of some thousand keys** | One step of an iterator, and one removal | Chosen |
+
+A step's receipt is filed under its first key, and says where the next begins. So a repeat follows the same chain through
+any splits and merges, and deletes nothing. That is also why steps go one at a time: with several ranges at once, a
+repeat after a merge would begin steps at other keys, and delete later puts.
+
+On three cores that other work kept busy, a million keys took 6.5 to 9.8 s with steps of 4,000, and 7.9 to 8.9 s with
+steps of 8,000 and a listing that decodes no record. The noise was greater than the difference. The nodes spent 4 to 5 us
+a key each, so those cores could give 220,000 a second at best. No one function had more than 6% of that. Listing the
+next step while this one commits is the next thing to try.
+
+Catch-up by changed keys reads them from the log, and at first passed over this entry, which names none. A follower that
+had been away then kept the deleted keys. A story now shows that it doesn't.
