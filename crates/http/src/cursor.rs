@@ -1,14 +1,14 @@
-//! A scan's cursor as text: URL-safe Base64 of a format byte, the cursor, and a checksum of both.
+//! A scan's cursor as text: URL-safe Base64 of a format byte, the cursor with its scan's span, and a checksum.
 //!
 //! The checksum catches damage, not forgery. So nothing in a cursor is trusted: see `scan::confine`.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use oncekv_types::{Cursor, checksum, format};
+use oncekv_types::{Cursor, Span, checksum, format};
 
 const FORMAT: u8 = 2;
 
-pub fn encode(cursor: &Cursor) -> String {
-    seal([&[FORMAT], &format::encode(cursor)[..]].concat())
+pub fn encode(cursor: &Cursor, span: &Span) -> String {
+    seal([&[FORMAT], &format::encode(&(cursor, span))[..]].concat())
 }
 
 pub fn seal(mut bytes: Vec<u8>) -> String {
@@ -22,7 +22,7 @@ pub fn unseal(text: &str) -> Option<Vec<u8>> {
     (checksum(sealed) == u64::from_le_bytes(*sum)).then(|| sealed.to_vec())
 }
 
-pub fn decode(text: &str) -> Option<Cursor> {
+pub fn decode(text: &str) -> Option<(Cursor, Span)> {
     format::decode(unseal(text)?.strip_prefix(&[FORMAT])?).ok()
 }
 
@@ -50,12 +50,13 @@ mod tests {
 
         #[test]
         fn a_cursor_comes_back(cursor in cursors()) {
-            prop_assert_eq!(decode(&encode(&cursor)), Some(cursor));
+            let span = Span::all().from(&cursor.next);
+            prop_assert_eq!(decode(&encode(&cursor, &span)), Some((cursor, span)));
         }
 
         #[test]
         fn a_changed_or_shortened_cursor_is_refused(cursor in cursors(), at: Index, other in "[!-~]") {
-            let text = encode(&cursor);
+            let text = encode(&cursor, &Span::all());
             let at = at.index(text.len());
             let changed = format!("{}{other}{}", &text[..at], &text[at + 1..]);
             prop_assert_eq!(decode(&changed).is_some(), changed == text);
@@ -65,7 +66,7 @@ mod tests {
         #[test]
         fn forged_bytes_never_give_more_than_they_hold(fields in vec(any::<u8>(), 0..40)) {
             let forged = decode(&seal([&[FORMAT], &fields[..]].concat()));
-            prop_assert!(forged.is_none_or(|cursor| cursor.next.raw().len() < fields.len()));
+            prop_assert!(forged.is_none_or(|(cursor, _)| cursor.next.raw().len() < fields.len()));
         }
     }
 }

@@ -28,7 +28,7 @@ impl Api {
     pub(crate) async fn scan(&self, mut call: Call) -> Result<Reply, Failure> {
         let (values, attributes) = (call.query.flag("values")?, call.query.flag("attributes")?);
         let limit = call.query.parsed::<NonZeroU64>("limit", "a number above 0")?.map(u64::from);
-        let start = start(&mut call.query, &call.grant)?;
+        let (start, span) = start(&mut call.query, &call.grant)?;
         call.query.finish()?;
         let content_type = if values { "application/octet-stream" } else { "application/x-ndjson" };
         if matches!(&start, Start::New(scan) if scan.span.is_empty()) {
@@ -36,13 +36,13 @@ impl Api {
         }
         let (large, allowed) = (self.large(&call), call.grant.span());
         let (_hold, resumed) = match &start {
-            Start::New(scan) => (values.then(|| large.hold(scan.span.clone())), None),
+            Start::New(_) => (values.then(|| large.hold(span.clone())), None),
             Start::Resume(cursor) => (None, Some(cursor.scan)),
         };
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
         // Even without values, since a later page may ask for them.
-        let page_hold = resumed.map(|scan| self.scan_holds.hold(scan, allowed.clone()));
-        let writer = Writer { pages, allowed, attributes, count: 0, _hold, page_hold };
+        let page_hold = resumed.map(|scan| self.scan_holds.hold(scan, span.intersection(&allowed)));
+        let writer = Writer { pages, span, allowed, attributes, count: 0, _hold, page_hold };
         // The first step can still fail with a status of its own.
         let (first, writer) = writer.step().await?;
         let later = stream::try_unfold(writer, async |writer| match writer {
@@ -56,16 +56,17 @@ impl Api {
     }
 }
 
-fn start(query: &mut Query, grant: &Grant) -> Result<Start, Failure> {
+/// Also gives the span of the whole scan.
+fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span), Failure> {
     if let Some(text) = query.text("cursor") {
         if cursor::is_outdated(&text) {
             return Err(oncekv_types::Error::ScanGone.into());
         }
-        let mut cursor =
+        let (mut cursor, span) =
             cursor::decode(&text).ok_or(Failure::bad("bad_cursor", "this is no cursor that a scan gave out"))?;
         cursor.next = cursor.next.max(Key::new(Space::User, &query.bound("start")?));
         grant.require_key(Role::ReadOnly, &cursor.next)?;
-        return Ok(Start::Resume(cursor));
+        return Ok((Start::Resume(cursor), span));
     }
     let (span, prefix_bytes) = query.span()?;
     grant.require_span(Role::ReadOnly, &span)?;
@@ -74,7 +75,7 @@ fn start(query: &mut Query, grant: &Grant) -> Result<Start, Failure> {
     if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix.len()) {
         return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
     }
-    Ok(Start::New(Scan { span, folders }))
+    Ok((Start::New(Scan { span: span.clone(), folders }), span))
 }
 
 /// A forged cursor can name someone else's scan, so every key is checked on its way out.
@@ -109,6 +110,7 @@ impl Chunk {
 
 struct Writer {
     pages: Pages,
+    span: Span,
     allowed: Span,
     attributes: bool,
     count: u64,
@@ -125,7 +127,8 @@ impl Writer {
         let rest = self.pages.rest().await?;
         self.page_hold.filter(|_| rest.is_none()).inspect(PageHold::note_last_page);
         rest.iter().try_for_each(|cursor| confine(&self.allowed, &cursor.next))?;
-        Ok((vec![Chunk::Ready(end_line(self.count, rest.as_ref().map(cursor::encode)))], None))
+        let cursor = rest.map(|cursor| cursor::encode(&cursor, &self.span));
+        Ok((vec![Chunk::Ready(end_line(self.count, cursor))], None))
     }
 
     fn chunks(&mut self, mut batch: Batch) -> Result<Vec<Chunk>, Error> {

@@ -5,8 +5,8 @@ use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits, MAX_HEAD_BYTES};
 use oncekv_memstore::MemStore;
 use oncekv_types::{
-    Change, Cursor, Error, Key, MAX_VALUE_BYTES, PageSize, Request, Response, Scan, Service, Space, Span, Value, Write,
-    checksum,
+    Change, Cursor, Error, Key, MAX_VALUE_BYTES, PageSize, Request, Response, Scan, ScanEntry, Service, Space, Span,
+    Value, Write, checksum, format,
 };
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
@@ -147,6 +147,27 @@ async fn a_scan_is_closed_when_it_ends_or_its_client_leaves() {
     until(|| server.store.open_scans() == 0).await;
 }
 
+/// A hold on more would keep every large value that is replaced anywhere, for as long as anyone turns pages.
+#[tokio::test]
+async fn later_pages_hold_the_large_values_of_their_own_scan_only() {
+    let server = Server::start(Limits::default()).await;
+    for number in 0..5 {
+        server.store(user(&format!("ada/{number}")), 1).await;
+    }
+    let mut query = "prefix=ada/".to_string();
+    for _ in 0..3 {
+        let page = server.ask(&format!("GET /v1/scan?limit=1&{query}"), b"").await;
+        query = format!("cursor={}", page.split_once("\"cursor\":\"").unwrap().1.split_once('"').unwrap().0);
+    }
+    let holds = Request::Scan {
+        scan: Scan { span: Span::prefix(Key::new(Space::Internal, "")), folders: None },
+        page: PageSize { entries: 10, values: true, room_bytes: u32::MAX },
+    };
+    let Ok(Response::Page(page)) = server.store.call(holds).await else { panic!("the scan failed") };
+    let [ScanEntry::Item { value: Some(held), .. }] = &page.entries[..] else { panic!("the holds are {page:?}") };
+    assert_eq!(format::decode::<Span>(held.bytes()).unwrap(), Span::prefix(user("ada/")));
+}
+
 #[tokio::test]
 async fn a_forged_cursor_reaches_neither_another_prefix_nor_the_system() {
     let mut server = Server::start(Limits::default()).await;
@@ -167,7 +188,7 @@ async fn a_forged_cursor_reaches_neither_another_prefix_nor_the_system() {
         [(2, Key::default(), "403"), (2, user("zoe/"), "403"), (2, user("ada/"), "410"), (1, user("zoe/"), "410")];
     for (format, next, expected) in forgeries {
         let mut bytes = vec![format];
-        oncekv_types::format::encode_onto(&Cursor { next, ..page.cursor.clone().unwrap() }, &mut bytes);
+        format::encode_onto(&(Cursor { next, ..page.cursor.clone().unwrap() }, Span::all()), &mut bytes);
         bytes.extend(checksum(&bytes).to_le_bytes());
         let text = server.ask(&format!("GET /v1/scan?cursor={}", URL_SAFE_NO_PAD.encode(bytes)), b"").await;
         assert!(status(&text) == expected && !text.contains("zoe") && !text.contains("secret"), "{text}");
