@@ -66,5 +66,5 @@ through its own `get`; holding a `Version` would have cured their waits, but not
 - **Damage is told from failure.** A bad checksum, a short file or a missing one makes the node fetch its data anew. Any
   other error from the system, such as too many open files, only stops the node.
 
-`crates/host/tests/disk.rs` kills a committing process twenty times, flips a bit in every byte of a table and every bit
+`crates/host/tests/disk/` kills a committing process twenty times, flips a bit in every byte of a table and every bit
 of a manifest, and holds snapshots across merges.
