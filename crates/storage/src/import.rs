@@ -3,7 +3,7 @@
 //! It does no I/O. The caller commits the changes, in order, to an empty index. The journal's old contents are void.
 
 use crate::{
-    disk::{BLOCK_BYTES, Changes, SegmentId, Witness},
+    disk::{Changes, SegmentId, Witness},
     format::{Shelf, Table, rows},
     index::{Empty, Index},
     model::{Checkpoint, Entry, GroupLog, JournalPoint, Place, Record, Slot},
@@ -43,12 +43,6 @@ impl Import {
             self.checkpoint.missing_values += 1;
         }
         self.index.insert(Table::Items, key.raw(), &rows::RecordRow::from(&record));
-    }
-
-    /// Says how long a file should be, so that the store notices if it has been cut short. It is optional.
-    pub fn segment(&mut self, id: SegmentId, blocks: u32) {
-        let (size_bytes, _) = self.segments.entry(id).or_default();
-        *size_bytes = (blocks * BLOCK_BYTES as u32).max(*size_bytes);
     }
 
     /// `row` is encoded already.

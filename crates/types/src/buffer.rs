@@ -25,10 +25,6 @@ impl ValueBuffer {
         Self { memory, start }
     }
 
-    pub fn filled_bytes(&self) -> usize {
-        self.memory.len() - self.start
-    }
-
     /// Where the next bytes go.
     pub fn end(&mut self) -> &mut impl BufMut {
         &mut self.memory

@@ -130,11 +130,6 @@ impl Group {
         self.trust.inquiry().map_or(Vec::new(), |inquiry| inquiry.awaited())
     }
 
-    /// Whether it holds a durable, consistent copy of the range, and so takes and applies entries.
-    pub fn is_whole(&self) -> bool {
-        self.whole
-    }
-
     pub fn set_whole(&mut self, whole: bool) {
         if !whole {
             self.resign();
