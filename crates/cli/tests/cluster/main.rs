@@ -4,6 +4,7 @@ mod access;
 mod api;
 mod backups;
 mod bad_input;
+mod client;
 mod commands;
 mod crowds;
 mod damage;
