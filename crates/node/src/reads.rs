@@ -18,7 +18,7 @@ use oncekv_wire::{Op, ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
 pub fn read_state(replicas: &Replicas, range: RangeId) -> Option<ReadState> {
-    let replica = replicas.get(range).filter(|_| !replicas.is_rejoining());
+    let replica = replicas.get(range).filter(|_| !replicas.is_held_back(range));
     replica.and_then(|replica| replica.group().read_state())
 }
 

@@ -11,7 +11,7 @@ use crate::{
     task::{Served, survive},
 };
 use futures_util::future::try_join_all;
-use oncekv_types::{Key, NodeId};
+use oncekv_types::{Key, NodeId, RouteTable};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{collections::BTreeMap, time::Duration};
@@ -35,7 +35,14 @@ fn questions(replicas: &Replicas, env: &mut Env) -> BTreeMap<NodeId, Vec<(Key, u
 
 async fn ask(cx: &Cx, node: NodeId, ranges: Vec<(Key, u64)>) -> Served<()> {
     if let Some(Reply::Routes(routes)) = survive(cx.call(node, Op::LaterRoutes(ranges), cx.now() + PATIENCE).await)? {
-        cx.env(|env| routes.iter().for_each(|route| env.learn(route)));
+        cx.with(|replicas, env| {
+            let mut table = RouteTable::default();
+            for route in &routes {
+                table.learn(route);
+                env.learn(route);
+            }
+            membership::retire(replicas, &table);
+        });
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{env::Env, records};
 use oncekv_storage::Result;
-use oncekv_types::{Descriptor, Position, ReplicaId, Route};
+use oncekv_types::{Descriptor, Position, ReplicaId, Route, RouteTable};
 use oncekv_wire::{Merge, RangeState};
 
 /// Makes sure of a replica for a descriptor that names this node, unless it is one that has been removed.
@@ -54,19 +54,34 @@ fn awaits_absorption(replicas: &Replicas, env: &Env, upper: &Replica) -> bool {
     upper.phase().is_complete() && replicas.owner_below(&range.span.start).is_some_and(absorbs)
 }
 
-/// Removes the replicas that the routes show to be obsolete. Returns whether to look again even if no route changes.
+/// Stops the replicas whose first keys a peer's routes give to other ranges.
+///
+/// This node's own table may not show that, as a later route for any of a route's keys displaces all of it.
+pub fn retire(replicas: &mut Replicas, routes: &RouteTable) {
+    for replica in replicas.iter_mut() {
+        let own = replica.range();
+        let heir = routes.find(&own.span.start).map(|route| &route.range);
+        replica.retired |= heir.is_some_and(|heir| heir.id != own.id && heir.generation > own.generation);
+    }
+}
+
+/// Removes the replicas that the routes show to be obsolete. Returns whether there were any.
 pub fn remove_obsolete(replicas: &mut Replicas, env: &mut Env) -> bool {
-    let (mut obsolete, mut spared) = (Vec::new(), false);
+    let (mut obsolete, mut spared) = (Vec::new(), Vec::new());
     for replica in replicas.iter() {
         let (range, own) = (replica.range(), replica.group.replica());
-        match superseded(env, range, own) {
-            Some(later) if later.range.id == range.id => obsolete.push((range.id, ReplicaId(own.0 + 1))),
-            Some(_) if awaits_absorption(replicas, env, replica) => spared = true,
-            Some(_) => obsolete.push((range.id, NEVER_AGAIN)),
-            None if range.member(env.id).is_none() => obsolete.push((range.id, ReplicaId(own.0 + 1))),
-            None => {}
+        let later = superseded(env, range, own);
+        if replica.retired || later.is_some_and(|later| later.range.id != range.id) {
+            if awaits_absorption(replicas, env, replica) {
+                spared.push(range.id);
+            } else {
+                obsolete.push((range.id, NEVER_AGAIN));
+            }
+        } else if later.is_some() || range.member(env.id).is_none() {
+            obsolete.push((range.id, ReplicaId(own.0 + 1)));
         }
     }
+    spared.iter().for_each(|&range| replicas.at(range).retired = true);
     obsolete.iter().for_each(|&(range, least_next)| replicas.remove(env, range, least_next));
-    spared || !obsolete.is_empty()
+    !obsolete.is_empty()
 }

@@ -22,7 +22,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         return Ok(());
     }
     take_descriptor(replicas, env, from, &message)?;
-    if replicas.is_rejoining() && !matches!(message.body, Body::Inquire { .. } | Body::InquireReply { .. }) {
+    if replicas.is_held_back(range) && !matches!(message.body, Body::Inquire { .. } | Body::InquireReply { .. }) {
         return Ok(());
     }
     let mut values = VecDeque::new();

@@ -53,6 +53,8 @@ pub struct Replica {
     pub(super) changes: Changes,
     pub(super) meter: Meter,
     pub(super) watchers: Watchers,
+    /// Whether another range has taken over its first key. It is then kept only to be absorbed, and doesn't act.
+    pub(super) retired: bool,
     phase: Phase,
     merge: Merge,
     count: Count,
@@ -84,6 +86,7 @@ impl Replica {
             changes: Changes::default(),
             meter: Meter::default(),
             watchers: Watchers::default(),
+            retired: false,
             phase,
             merge,
             count,

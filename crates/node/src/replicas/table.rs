@@ -113,6 +113,11 @@ impl Replicas {
         self.rejoining
     }
 
+    /// Whether the range may have been given up, so that its replica must not vote, acknowledge or confirm a read.
+    pub fn is_held_back(&self, range: RangeId) -> bool {
+        self.rejoining || self.get(range).is_some_and(|replica| replica.retired)
+    }
+
     pub fn set_rejoining(&mut self, rejoining: bool) {
         self.rejoining = rejoining;
     }

@@ -29,7 +29,7 @@ impl Ticker {
         needed_after: impl Fn(RangeId) -> Option<u64>,
     ) -> Result<Elections> {
         let changes = Some(env.routes.changes());
-        if self.routes_checked != changes {
+        if self.routes_checked != changes || replicas.iter().any(|replica| replica.retired) {
             self.routes_checked = changes.filter(|_| !membership::remove_obsolete(replicas, env));
         }
         let (now, each_second) = (env.now.moment, env.peers.tick().is_multiple_of(10));
@@ -38,7 +38,7 @@ impl Ticker {
         let (mut led, mut busy, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
         for replica in replicas.iter_mut() {
             let range = replica.range().id;
-            elections.stood += u64::from(replica.group.tick(&env.peers, may_stand, &mut env.rng));
+            elections.stood += u64::from(replica.group.tick(&env.peers, may_stand && !replica.retired, &mut env.rng));
             elections.failovers += replica.group.take_failovers();
             replica.watchers.expire(now);
             replica.note_progress(now, false);
