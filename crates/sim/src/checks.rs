@@ -14,6 +14,15 @@ fn user_keys() -> Span {
     Span::prefix(Key::new(Space::User, ""))
 }
 
+/// A node that is nearly full can become so with no put, as its index grows.
+fn is_healthy_but_for_space(status: &ClusterStatus) -> bool {
+    let mut metrics = status.nodes.iter().filter(|node| node.up).map(|node| &node.metrics);
+    let is_whole = status.complete
+        && status.ranges_at_risk + status.ranges_unavailable == 0
+        && metrics.clone().all(|it| it.replicas_recovering == 0 && it.disk.missing_values == 0);
+    status.health == Health::Healthy || (is_whole && metrics.any(|it| it.disk.full))
+}
+
 impl Cluster {
     /// Tries until it works, and fails the run with the last excuse if it doesn't in time.
     pub fn eventually<T>(&mut self, check: &str, mut attempt: impl FnMut(&mut Self) -> Result<T, String>) -> T {
@@ -37,9 +46,13 @@ impl Cluster {
     }
 
     pub(crate) fn healthy_status(&mut self) -> Result<ClusterStatus, String> {
+        self.settled_status(|status| status.health == Health::Healthy)
+    }
+
+    fn settled_status(&mut self, is_good: fn(&ClusterStatus) -> bool) -> Result<ClusterStatus, String> {
         let node = self.any_node();
         let status = self.status(node).ok_or("placement can't be reached")?;
-        if status.health == Health::Healthy && status.ranges_moving == 0 {
+        if is_good(&status) && status.ranges_moving == 0 {
             return Ok(status);
         }
         let nodes = status.nodes.iter().map(|node| {
@@ -159,7 +172,7 @@ impl Cluster {
         let stored = |entry: &ScanEntry| if let ScanEntry::Item { item, .. } = entry { item.stored_bytes() } else { 0 };
         let (bytes, stored_bytes) = (entries.iter().map(size).sum(), entries.iter().map(stored).sum());
         let scanned = Tally { keys: entries.len() as u64, bytes, stored_bytes, internal_keys: 0 };
-        let status = self.healthy_status()?;
+        let status = self.settled_status(is_healthy_but_for_space)?;
         if let Some(node) = status.nodes.iter().find(|node| node.up && node.metrics.replicas != node.replicas) {
             return Err(format!(
                 "{} keeps {} replicas, and should have {}",
@@ -212,6 +225,7 @@ impl Cluster {
         let keys = self.written_keys();
         let few: Vec<_> = keys.iter().step_by(keys.len().div_ceil(6).max(1)).cloned().collect();
         self.write_each(if self.is_short_of_space() { &keys } else { &few }, None);
+        self.wait_until_healthy();
         self.write_each(&few, Some(5000));
     }
 
