@@ -62,8 +62,14 @@ one run of 20 to 50 s that began right after the load, on a build from while thi
 | `text-drafts`, which used up the cores | 244; 262 | 0.26; 0.25 | 99; 52 |
 | The same with 15 GB of text | 239 | 0.33 | 74 |
 | `autosave`, which used up the cores | 321 | 0.078 | 27 |
-| 8 KiB at 42 MB/s; 16 KiB at 60, in an open loop | | 1.67; 1.45 | **69**; 41 |
+| 8 KiB with no cap on operations, which used up the cores. Nothing was moved | 64 | **1.13** | 24 |
+| 8 KiB in an open loop, before and after a cap took a second to be believed | 42 | 1.67; 1.56 | 69; 29 |
+| 16 KiB in an open loop | 60 | 1.45 | 41 |
+| `autosave` in an open loop | 217 | 0.090 | 41 |
 | `sorting-under-load`: 111 KiB for each read | 40 | 1.26 | 12 |
+
+With no cap on operations the goal was 1.10. Batches stay small while the disk keeps up, and their headers are our guess for
+most of the rest: the modelled disk, which runs out of bytes, gives 1.07.
 
 An open loop moves more than a closed one. It has bytes to spare, and keeps a fifth of the operations in reserve.
 
