@@ -38,9 +38,9 @@ A step's receipt is filed under its first key, and says where the next begins. S
 any splits and merges, and deletes nothing. That is also why steps go one at a time: with several ranges at once, a
 repeat after a merge would begin steps at other keys, and delete later puts.
 
-On three cores that other work kept busy, a million keys took 6.5 to 9.8 s with steps of 4,000, and 7.9 to 8.9 s with
-steps of 8,000 and a listing that decodes no record. The noise was greater than the difference. The nodes spent 4 to 5 us
-a key each, so those cores could give 220,000 a second at best. No one function had more than 6% of that. Listing the
+On three cores that other work kept busy, a million keys took 6.5 to 9.8 s with steps of 4,000, and 6.2 to 8.9 s with
+steps of 8,000 and a listing that decodes no record. The noise was greater than the difference. The nodes spent 3.4 to 4.6 us
+a key each, so those cores could give 220,000 to 290,000 a second at best. No one function had more than 6% of that. Listing the
 next step while this one commits is the next thing to try.
 
 Catch-up by changed keys reads them from the log, and at first passed over this entry, which names none. A follower that
