@@ -81,7 +81,7 @@ impl Settings {
             repair_after,
             placement: oncekv_placement::Settings::new(range_max_bytes, range_max_keys, repair_after),
             compression: Compression::default(),
-            base_cache_bytes: if capacity_bytes > 1 << 40 { 512 * MIB } else { 96 * MIB },
+            base_cache_bytes: if capacity_bytes > 1 << 40 { 512 * MIB } else { 56 * MIB },
             retained_log_bytes: (capacity_bytes / 512).clamp(4 * MIB, 64 * MIB),
             changed_keys_bytes: (capacity_bytes / 256).clamp(8 * MIB, 128 * MIB),
             follower_lag_bytes: 16 * MIB,

@@ -2,7 +2,7 @@
 //!
 //! A majority can commit faster than the third replica can write. Left alone, that replica falls behind for good, and
 //! the range runs on two copies. So writers wait for a follower that is somewhat slower than the others, and never for
-//! one that is much slower or has stopped.
+//! one that is gaining on them, is much slower or has stopped.
 
 /// How far a follower may trail before writes wait for it.
 const HOLD_TICKS: u64 = 6;
@@ -46,7 +46,9 @@ impl Lag {
             return false;
         }
         let done_ticks = self.span_ticks * matched.saturating_sub(self.start) / (self.goal - self.start).max(1);
-        MAX_SLOWNESS * done_ticks >= age_ticks && (age_ticks <= NEAR_TICKS || now.is_multiple_of(2))
+        let (is_gaining, is_hopeless) = (4 * done_ticks > 5 * age_ticks, MAX_SLOWNESS * done_ticks < age_ticks);
+        let is_far = age_ticks.max(self.span_ticks) > NEAR_TICKS;
+        !is_gaining && !is_hopeless && (!is_far || now.is_multiple_of(2))
     }
 }
 
@@ -84,5 +86,13 @@ mod tests {
     fn nobody_waits_for_a_follower_that_keeps_up_or_is_hopeless() {
         assert_eq!(run(|_| 100), (100_000, true));
         assert_eq!(run(|_| 10), (100_000, false));
+    }
+
+    #[test]
+    fn nobody_waits_for_a_follower_that_is_quickly_making_up_for_an_outage() {
+        let mut lag = Lag::behind(0);
+        lag.on_heartbeat(0, 100, 1);
+        lag.on_heartbeat(100, 10_100, 101);
+        assert!((0..70).all(|ticks| !lag.holds_writes_up(100 + 140 * ticks, 101 + ticks)));
     }
 }
