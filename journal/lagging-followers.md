@@ -13,7 +13,8 @@ nodes a leader feeds each follower about 2 MB/s, so that is many seconds, and th
 | Commit only when all three have the entry | Not built. One sick disk would stop its ranges |
 | A lower bound in bytes | Not built. The right number depends on the size of the cluster |
 | Wait while a follower is 0.6 to 1.5 s behind, and give up after that | Reasoned only. After one stall of 2 s, a follower that is no faster than the writers never returns |
-| **Wait while it is over 0.6 s behind and at least a third as fast as the writes came; past 1.5 s, in every other tick** | Kept: `replication/src/lag.rs` |
+| Wait while it is over 0.6 s behind and at least a third as fast as the writes came; past 1.5 s, in every other tick | Built, and run on 120 machines. But when a killed node returned, the worst second's put p99 was 609 ms, against 98 for the release. Sparing a follower that is gaining left 608, 60 and 76 |
+| **The same from 0.5 s, sparing a follower that is gaining, and with every fourth tick open** | Kept: `replication/src/lag.rs` |
 
 A stopped or crippled follower makes too little progress to hold anyone up, so it needs no rule of its own.
 

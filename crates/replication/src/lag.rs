@@ -5,7 +5,7 @@
 //! one that is gaining on them, is much slower or has stopped.
 
 /// How far a follower may trail before writes wait for it.
-const HOLD_TICKS: u64 = 6;
+const HOLD_TICKS: u64 = 5;
 /// How far it may trail before its range counts as short of a replica. A busy disk is often a second behind.
 const NEAR_TICKS: u64 = 15;
 /// Writes don't wait for a follower that is more than this many times slower than they came.
@@ -39,7 +39,7 @@ impl Lag {
         matched >= self.goal || (self.since > 0 && now - self.since <= NEAR_TICKS)
     }
 
-    /// A follower that is far behind holds writes up in every other tick, so that none waits long.
+    /// Writes pass in every fourth tick, so that none waits long, and in every other while the follower is far behind.
     pub fn holds_writes_up(&self, matched: u64, now: u64) -> bool {
         let age_ticks = now - self.since;
         if matched >= self.goal || age_ticks <= HOLD_TICKS {
@@ -47,8 +47,8 @@ impl Lag {
         }
         let done_ticks = self.span_ticks * matched.saturating_sub(self.start) / (self.goal - self.start).max(1);
         let (is_gaining, is_hopeless) = (4 * done_ticks > 5 * age_ticks, MAX_SLOWNESS * done_ticks < age_ticks);
-        let is_far = age_ticks.max(self.span_ticks) > NEAR_TICKS;
-        !is_gaining && !is_hopeless && (!is_far || now.is_multiple_of(2))
+        let open_every_ticks = if age_ticks.max(self.span_ticks) > NEAR_TICKS { 2 } else { 4 };
+        !is_gaining && !is_hopeless && !now.is_multiple_of(open_every_ticks)
     }
 }
 
