@@ -1,7 +1,7 @@
 # The baseline
 
 The baseline is commit **`aec3f09`**, the first that ran as a cluster. Later versions are timed against it in
-[Performance](../docs/performance.md#against-the-baseline). It already wrote new values into dead values' blocks.
+[the first release's figures](first-release-figures.md#against-the-baseline). It already wrote new values into dead values' blocks.
 
 Three nodes on reference disks load 2 GB of `documents`, and then overwrite 10 GB, more than the disks hold:
 

@@ -1,7 +1,7 @@
 # How long each feature takes, through each interface
 
 The aim was to set each one beside its physical limit, and to close the worst gaps. The current figures are in
-[Performance](../docs/performance.md#each-interface).
+[the first release's figures](first-release-figures.md#each-interface).
 
 ## Method, and how far to trust it
 

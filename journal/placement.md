@@ -2,7 +2,7 @@
 
 The problem: keep up to 1,000 nodes and 200,000 ranges repaired and balanced from one node's thread, over messages that
 may be lost, without spending the disk bandwidth that the store exists to save. Today's figures are in
-[Sizing](../docs/sizing.md). Those below marked "model" are from the model cluster in `crates/placement/tests`.
+[the first release's figures](first-release-figures.md). Those below marked "model" are from the model cluster in `crates/placement/tests`.
 
 ## Decisions
 
