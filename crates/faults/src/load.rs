@@ -91,6 +91,10 @@ pub fn drafts(prefix: &str) -> impl Iterator<Item = String> {
     (0..FOLDERS).map(move |folder| format!("{prefix}http/f{folder}/{DRAFT}"))
 }
 
+fn key_in(folder: &str, number: usize) -> String {
+    format!("{folder}{}k{number:02}", if number % 4 == 3 { "sub/" } else { "" })
+}
+
 fn is_definite(outcome: &Outcome) -> bool {
     !matches!(outcome, Outcome::Refused | Outcome::Unknown)
 }
@@ -116,6 +120,7 @@ impl User {
         match self.rng.random_range(0..100) {
             0..40 => self.write(key, true),
             40..48 => self.write(key, false),
+            48 if !self.s3 && self.rng.random_bool(0.3) => self.delete_folder(),
             48 => self.delete_many(),
             49..53 => self.replay(),
             53..81 => self.get(key),
@@ -131,6 +136,12 @@ impl User {
             Some(version) if self.rng.random() => self.client.delete_version(&keys[0], version),
             _ => self.client.delete_many(&keys),
         }
+    }
+
+    fn delete_folder(&mut self) -> bool {
+        let folder = self.folder();
+        let keys = (0..KEYS_IN_FOLDER).map(|number| key_in(&folder, number));
+        self.client.delete_prefix(&folder, keys.chain([folder.clone() + DRAFT]))
     }
 
     fn use_both(&mut self) -> bool {
@@ -156,7 +167,7 @@ impl User {
             return self.folder() + DRAFT;
         }
         let number = if self.rng.random_bool(0.4) { 0 } else { self.rng.random_range(0..KEYS_IN_FOLDER) };
-        format!("{}{}k{number:02}", self.folder(), if number % 4 == 3 { "sub/" } else { "" })
+        key_in(&self.folder(), number)
     }
 
     fn size_bytes(&mut self) -> usize {

@@ -1,8 +1,8 @@
 //! The requests of the HTTP API.
 
-use super::{Change, Client, Exchange, Found, with_range};
+use super::{Change, Client, Exchange, Found, Reply, with_range};
 use anyhow::{Context, Result, ensure};
-use oncekv_api::{RouteHint, RouteHints, ScanLine, encode, encode_pairs};
+use oncekv_api::{PrefixDeleted, RouteHint, RouteHints, ScanLine, encode, encode_pairs};
 use oncekv_history::{Action, Condition, Entry, Outcome, Scan, Seen, Span};
 use oncekv_types::ClusterStatus;
 use serde_json::{Value, json};
@@ -57,6 +57,17 @@ impl Client {
     pub fn delete_many(&self, keys: &[String]) -> bool {
         let sent = self.send(self.request("POST", "/v1/delete"), json!({ "keys": keys }).to_string().as_bytes());
         let outcomes: Vec<_> = keys.iter().map(|key| self.add_write(&Change::delete(key), &sent, |_| None)).collect();
+        outcomes.iter().all(|outcome| *outcome == Outcome::Deleted)
+    }
+
+    /// `keys` are all that can be under the prefix. Says whether they are gone.
+    pub fn delete_prefix(&self, prefix: &str, keys: impl Iterator<Item = String>) -> bool {
+        let sent = self.send(self.request("POST", &format!("/v1/delete-prefix?prefix={}", encode(prefix))), &[]);
+        let is_done = |reply: &Reply| serde_json::from_slice(&reply.body).is_ok_and(|it: PrefixDeleted| it.done);
+        let fate = |reply: &Reply| {
+            (reply.status == 200).then(|| if is_done(reply) { Outcome::Deleted } else { Outcome::Unknown })
+        };
+        let outcomes: Vec<_> = keys.map(|key| self.add_write(&Change::delete(&key), &sent, fate)).collect();
         outcomes.iter().all(|outcome| *outcome == Outcome::Deleted)
     }
 

@@ -13,15 +13,16 @@ use crate::{
         files::{self, Harm, Part},
         name,
     },
+    eventually,
     trial::Trial,
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use oncekv_history::Outcome;
 use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
 };
-use std::{collections::BTreeMap, thread, time::Duration};
+use std::{collections::BTreeMap, process::Stdio, thread, time::Duration};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Fault {
@@ -55,6 +56,8 @@ pub enum Fault {
     Fill,
     /// A node is drained for a while, if the cluster has over three
     Drain,
+    /// `oncekv purge` runs to its end, or until some nodes crash or lose power
+    Purge,
     /// Some or all nodes lose power, and their drives lose or tear what was not flushed. Needs --disks
     PowerCut,
     /// A node's drive stops answering for a while. Needs --disks
@@ -167,6 +170,24 @@ impl Trial {
         self.revive(nodes)
     }
 
+    /// It may fail. Whatever it has rewritten or erased by then, no live value may change.
+    fn purge(&mut self, node: usize) -> Result<()> {
+        let mut command = self.client.at(node).command(&self.binary, &["purge"]);
+        let mut purge = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        let patience =
+            Duration::from_millis(if self.rng.random_bool(0.3) { 60_000 } else { self.rng.random_range(0..8_000) });
+        let exit = eventually(patience, || purge.try_wait()?.context("it is still running"));
+        let mut interrupt = || {
+            let nodes = self.some_nodes(self.cluster.all().len());
+            if self.cluster.bench().disks.is_some() { self.cut_power(&nodes) } else { self.crash(&nodes, false) }?;
+            self.revive(&nodes)
+        };
+        let interrupted = if exit.is_ok() { Ok(()) } else { interrupt() };
+        purge.kill()?;
+        self.say(format_args!("  purge ended with {}", purge.wait()?));
+        interrupted
+    }
+
     fn fill(&mut self, prefix: &str) -> Result<()> {
         let fill = |filler: usize| {
             let (client, mut keys) = (self.client.at(filler), Vec::new());
@@ -271,6 +292,7 @@ impl Nemesis {
                 trial.until(|client| client.call("DELETE", &path)).map(drop)
             }
             Fault::Drain => Ok(()),
+            Fault::Purge => trial.purge(node),
             Fault::PowerCut => trial.power_cuts(),
             Fault::StallDisk => trial.stall_disk(node),
             Fault::FailDisk => {
