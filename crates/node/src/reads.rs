@@ -31,7 +31,7 @@ pub fn answer_state(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusa
 /// that part that was committed before this call.
 pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
     let (range, mut states, asked) = cx.with(|replicas, env| {
-        let replica = replicas.owner(&span.start).filter(|replica| replica.serves());
+        let replica = replicas.owner(&span.start).filter(|it| it.serves() && !replicas.is_held_back(it.range().id));
         let led = replica.and_then(|replica| Some((replica.group(), replica.group().leader()?)));
         let (group, leader) = led.ok_or_else(|| env.elsewhere(&span.start))?;
         let range = group.range().clone();

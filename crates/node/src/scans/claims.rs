@@ -24,7 +24,8 @@ pub fn claims(replicas: &Replicas, env: &Env, span: &Span) -> Vec<Claim> {
     let claim = |range: &Descriptor| {
         let replica = replicas.get(range.id).filter(|replica| replica.serves() && replica.group().is_leader())?;
         let group = Some(replica.group()).filter(|group| group.has_working_quorum(&env.peers))?;
-        let commit = group.read_state()?.commit.filter(|commit| commit.index == group.applied().index)?;
+        let commit =
+            reads::read_state(replicas, range.id)?.commit.filter(|commit| commit.index == group.applied().index)?;
         let end = absorbed(replicas, env, replica).unwrap_or(range).span.end.clone();
         Some(Claim { range: range.id, span: span.intersection(&Span { start: range.span.start.clone(), end }), commit })
     };
