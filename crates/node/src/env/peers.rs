@@ -16,10 +16,14 @@ const PING_TICKS: u64 = 3;
 const DOWN_AFTER_TICKS: u64 = 16;
 /// How long a peer is still pinged after it was last needed.
 const WATCH_TICKS: u64 = 100;
+/// How long a silent peer is pinged at one of two addresses before the other is tried.
+const ADDRESS_TICKS: u64 = 50;
 
 #[derive(Default)]
 struct Peer {
     info: NodeInfo,
+    /// Where else it may be, while placement and a process of that name disagree. Placement says each thing only once.
+    rival: Option<NodeInfo>,
     /// As last heard. The epoch outlives this node's restarts.
     vitals: Vitals,
     up: bool,
@@ -176,8 +180,14 @@ impl Peers {
             return;
         }
         let peer = self.all.entry(node).or_default();
+        if !first_hand {
+            peer.rival = (peer.up && peer.info != info).then(|| info.clone());
+        }
         if peer.info != info && (first_hand || !peer.up) {
-            peer.info = info.clone();
+            let old = std::mem::replace(&mut peer.info, info.clone());
+            if first_hand && old != NodeInfo::default() {
+                peer.rival = peer.rival.take().filter(|rival| *rival != info).or(Some(old));
+            }
             self.effects.push(Effect::Meet(info));
             self.unsaved.insert(node);
         }
@@ -220,9 +230,19 @@ impl Peers {
             if now - answered >= DOWN_AFTER_TICKS {
                 self.lose(node);
             }
+            if now > answered && (now - answered).is_multiple_of(ADDRESS_TICKS) {
+                self.try_rival(node);
+            }
             if now >= ping_at && now < watched_until {
                 self.ping(node);
             }
+        }
+    }
+
+    fn try_rival(&mut self, node: NodeId) {
+        if let Some(Peer { info, rival: Some(rival), .. }) = self.all.get_mut(&node) {
+            std::mem::swap(info, rival);
+            self.effects.push(Effect::Meet(info.clone()));
         }
     }
 
@@ -246,6 +266,7 @@ impl Peers {
         if !std::mem::replace(&mut peer.up, true) {
             tracing::debug!(peer = peer.info.name, "a peer is up");
             self.news.push((from, PeerNews::Up));
+            self.unsaved.extend(peer.rival.is_some().then_some(from));
         }
         if old.epoch != vitals.epoch {
             self.unsaved.insert(from);
@@ -326,6 +347,36 @@ mod tests {
         peers.on_link_down(node);
         peers.on_pong(node, ping, vitals(2));
         assert!(!peers.is_up(node));
+    }
+
+    /// The addresses that the host is given during that many ticks.
+    fn addresses_tried(peers: &mut Peers, node: NodeId, ticks: u64) -> Vec<String> {
+        peers.drain_effects().for_each(drop);
+        for _ in 0..ticks {
+            peers.watch(node);
+            peers.on_tick(false, 0, false);
+        }
+        let address = |effect| if let Effect::Meet(info) = effect { Some(info.peer_address) } else { None };
+        peers.drain_effects().filter_map(address).collect()
+    }
+
+    #[test]
+    fn a_silent_peer_is_sought_both_where_placement_and_where_its_predecessor_said() {
+        let at = |address: &str| NodeInfo { name: "n2".into(), peer_address: address.into(), ..NodeInfo::default() };
+        for predecessor_speaks_last in [false, true] {
+            let (mut peers, node) = with_one_peer();
+            peers.meet(at("old"), true);
+            let ping = last_ping(&mut peers);
+            peers.on_pong(node, ping, vitals(2));
+            peers.meet(at("new"), false);
+            if predecessor_speaks_last {
+                peers.meet(at("new"), true);
+                peers.meet(at("old"), true);
+            }
+            assert_eq!(addresses_tried(&mut peers, node, 2 * ADDRESS_TICKS), ["new", "old"]);
+            peers.meet(at("new"), false);
+            assert_eq!(addresses_tried(&mut peers, node, 2 * ADDRESS_TICKS), [""; 0]);
+        }
     }
 
     #[test]
