@@ -56,8 +56,9 @@ impl Checkpoints {
     }
 
     pub fn request(&mut self) -> u64 {
-        self.wanted = self.covering_now();
-        self.wanted
+        // After a failure this is lower than what was promised while that one ran.
+        self.wanted = self.wanted.max(self.covering_now());
+        self.covering_now()
     }
 
     pub fn is_due(&self, now: Moment, pressure: Pressure, settings: &Settings) -> bool {
@@ -120,5 +121,18 @@ mod tests {
         checkpoints.finish(now, false);
         assert_eq!(checkpoints.last().number, 1);
         assert!(!checkpoints.is_due(now, CALM, &settings) && checkpoints.is_due(now + RETRY_AFTER, CALM, &settings));
+    }
+
+    #[test]
+    fn a_request_outlives_a_failed_checkpoint_and_a_later_request() {
+        let (mut checkpoints, now) = (Checkpoints::default(), Moment::default());
+        let first = || Checkpoint { number: 1, ..Checkpoint::default() };
+        checkpoints.start(first());
+        assert_eq!(checkpoints.request(), 2);
+        checkpoints.finish(now, false);
+        assert_eq!(checkpoints.request(), 1);
+        checkpoints.start(first());
+        checkpoints.finish(now, true);
+        assert!(checkpoints.is_due(now, CALM, &Settings::new(1 << 30)));
     }
 }
