@@ -26,10 +26,11 @@ impl Consensus {
 
     /// Does nothing unless its log ends just before them.
     pub fn take_relayed(&mut self, after: Position, commit: u64, entries: Vec<Entry>) {
-        let Some(term) = entries.last().map(|last| last.term).filter(|_| self.is_follower() && after == self.last())
-        else {
-            return;
-        };
+        let fits = (self.is_follower() || self.is_pre_candidate()) && after == self.last();
+        let Some(term) = entries.last().map(|last| last.term).filter(|_| fits) else { return };
+        if self.is_pre_candidate() {
+            self.step_down();
+        }
         if term > self.term() {
             self.abstain(term);
         }

@@ -195,8 +195,9 @@ impl Group {
         }
     }
 
+    /// A replica that can't lead may have a longer log, which sets this one's floor or denies it a vote.
     fn needs_relay(&self, around: &impl Surroundings) -> bool {
-        self.whole && self.last() < self.trust.floor() && !self.has_able_leader(around)
+        self.whole && !self.is_leader() && !self.has_able_leader(around)
     }
 
     /// The latest entry that it knows to be committed, whether or not it holds it.
