@@ -5,7 +5,7 @@
 //! of the new bytes to take, where a piece of the base starts, and its length.
 //!
 //! Zstandard can make deltas itself, but it indexes every byte of the base. Edits leave long stretches alone, so a
-//! sparse index finds nearly as much in less time, at any size: see `journal/compression.md`.
+//! sparse index finds nearly as much, and in a large value in a third of the time: see `journal/compression.md`.
 
 use crate::compress;
 use bytes::Bytes;

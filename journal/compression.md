@@ -1,0 +1,67 @@
+# Compression and deltas
+
+## The problem
+
+Random values were at 98% of the disk's speed, and text got no more: 99 MB/s, and 1.06 bytes written for each. Most saves
+are text that has barely changed. The goals were 280 MB/s for new text, and 500 for autosaves.
+
+## Where to do it
+
+| Option | Verdict |
+|---|---|
+| Each replica compresses what it stores | Not built. Three times the CPU, and the network gains nothing |
+| The node that a client reaches | Not built. It doesn't know the key's earlier value |
+| **The leader, once, off its loop, and it decodes the result before it proposes it** | Kept. The check adds a third to the cost, and keeps a coder's bug from all three copies |
+| A chain of deltas, each against the last | Not built. A get would read the chain, and one damaged link lose the rest |
+| **One delta against the last whole value** | Kept. A delta grows with each save, so the value is stored whole again when that is cheaper |
+
+## Coders
+
+`cargo run --release -p oncekv-codec --example coders -- FILE`, on 49 MB of prose, markup, JSON and source. Deltas are after 25
+small edits. Cells are the stored share, and CPU-seconds a GB on one core of a VM. One run.
+
+| | 8 KB | 40 KB | 2 MB |
+|---|---|---|---|
+| The sample that spots random bytes | 0.15 s | 0.04 s | 0.001 s |
+| Zstandard 1 | 0.259, 4.9 s | 0.213, 3.6 s | 0.174, 2.1 s |
+| Zstandard 3 | 0.252, 6.1 s | 0.203, 4.6 s | 0.157, 4.3 s |
+| **Zstandard 1, and the check** | 6.7 s | 4.9 s | 3.9 s |
+| Decoding | 2.1 s | 1.4 s | 0.6 s |
+| Zstandard 3 with the base as its prefix | 0.111, 4.4 s | 0.027, 1.9 s | 0.0006, 1.9 s |
+| The same, with decoding the base added, and no check | 6.4 s | 3.2 s | 2.5 s |
+| **Our matcher, with decoding the base and the check** | 0.153, 7.3 s | 0.030, 3.1 s | 0.0007, 0.8 s |
+
+We expected our matcher to win at every size. It wins clearly on large values, by the cost of a check at 40 KB, and at 8 KB it
+stores over a third more. Zstandard's own deltas would be the simpler choice for small values.
+
+## What each gains
+
+Reference disks, with three nodes and the client on 8 cores, which text uses up. Runs of 30 s at `07c332f`. Within a row the settings took turns
+on one machine. Cells are MB/s (written).
+
+| Workload | Neither | Compression alone | With deltas |
+|---|---|---|---|
+| `autosave` | 99 (1.06), on the release | 291, 290 (0.27) | 332, 310 (0.08) |
+| `text-drafts` | 99 (1.06), on the release | 269, 220 (0.25) | 217, 225 (0.25) |
+| Random `drafts` | 101.1, 100.9 (1.04) | | 101.0 (1.04) |
+
+- Deltas cut autosaves' bytes to under a third. At 0.27, compression alone would stop at about 390 MB/s on these disks.
+- On new text they cost less than these machines can show: the same setting gave 269 and 220. A range where bases
+  don't help tries one overwrite in fifty.
+- Before [small records](small-records.md) were packed, on a quieter machine, `autosave` gave 390 (0.086) and `text-drafts` 281 (0.27), both at the cap on
+  operations.
+
+## Memory
+
+The limit is 512 MiB a node. Peaks are in MiB.
+
+| | `autosave` | Disks full of text | Speed |
+|---|---|---|---|
+| 96 MiB of bases | 510 to 521 | 531 | |
+| 56 MiB of bases | 465 to 503 | 495, 536 | No change that shows |
+| And the allocator gives pages back sooner | 476 to 491 | | Not kept |
+| 56 MiB, with huge pages, in shorter runs | 438 to 482 | 427 to 465 | |
+| **The same without huge pages**, taking turns | 385 to 442 | 439 | Text: no change that shows. 8 KiB in memory: 3% fewer puts |
+
+[An earlier trial](cpu.md) had found that going without huge pages cost 30% more CPU. It was made on a busy machine, and nine pairs of
+`documents` on an uncapped disk now give the same speed, but for one.
