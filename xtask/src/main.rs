@@ -13,12 +13,11 @@ const CHECK: [&str; 3] = [
     "test --workspace --locked --no-fail-fast",
 ];
 
-/// Each release is installed into a folder of its own, since both are built under one name.
-const UPGRADE: [&str; 4] = [
+/// This release is installed apart, since the next is built under the same name. `--workspace` keeps the libraries'
+/// features as they are for the other tests, so that only our own crates are built again.
+const UPGRADE: [&str; 2] = [
     "install --path crates/cli --root target/this --debug --locked --force --quiet",
-    "install --path crates/cli --root target/next --debug --locked --force --quiet --features next-format",
-    "run --package oncekv-faults --locked -- --binary target/next/bin/oncekv upgrade --from target/this/bin/oncekv",
-    "test --package oncekv-sim --test stories --locked --features next-format upgrades",
+    "test --workspace --locked --no-fail-fast --features next-format --test upgrade --test stories upgrades",
 ];
 
 fn main() -> ExitCode {
