@@ -57,7 +57,7 @@ The limit is 512 MiB a node. Peaks are in MiB.
 
 | | `autosave` | Disks full of text | Speed |
 |---|---|---|---|
-| 96 MiB of bases | 510 to 521 | 531 | |
+| 96 MiB of bases | 510 to 521; 517 to 563 on 32 cores | 531 | |
 | 56 MiB of bases | 465 to 503 | 495, 536 | No change that shows |
 | And the allocator gives pages back sooner | 476 to 491 | | Not kept |
 | 56 MiB, with huge pages, in shorter runs | 438 to 482 | 427 to 465 | |
