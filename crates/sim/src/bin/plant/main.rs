@@ -88,6 +88,7 @@ fn hunt(bug: &Bug, options: &Options) -> Result<Option<String>> {
     let ran = cargo("run").args(["--", "--max-failures", "1", "--seeds", &seeds, "--threads", &threads]).output()?;
     let report = String::from_utf8_lossy(&ran.stdout);
     let Some(failure) = report.lines().find(|line| line.starts_with("seed ")) else { return Ok(None) };
+    ensure!(!failure.contains(": hung: "), "{failure}, which a busy machine can cause, so it doesn't count");
     let seed = failure.split(' ').nth(1).unwrap_or_default().parse()?;
     ensure!(oncekv_sim::run(seed).is_ok(), "seed {seed} fails without the bug too");
     Ok(Some(failure.chars().take(140).collect()))
