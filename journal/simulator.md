@@ -22,7 +22,7 @@ The promises have to hold under overlapping faults that a test on real processes
 
 ## Bugs found
 
-No seed has shown a wrong answer from the unplanted code. The first bug in this table lost an acknowledged value, in one of the first 25,000 seeds. The others cost availability or space, and the one about a merge left acknowledged writes out of reach.
+The first bug in this table lost an acknowledged value, in one of the first 25,000 seeds. The others cost availability or space, and the one about a merge left acknowledged writes out of reach.
 
 | What happened | Fix |
 |---|---|
@@ -104,7 +104,30 @@ On 942d6bf, 99,999 of seeds 0 to 99,999 passed. Seed 61824 ran out of time in Po
 
 On d9389d8, seed 87738 made the simulator's own copy of `recover` panic: a tenth of a second after the system range had begun empty, the status listed no node as up. The command refuses then, and now the copy does too. All 100,000 passed on 31a5e08.
 
-On d9389d8, seed 87738 panicked in the simulator's own preview of a recovery, when the status listed no node yet. It now refuses as the command does, and the run still has to recover within 90 s.
+## A stale read after `recover`
+
+Seed 173 on f6c76b4 gave a wrong answer, in one run of 3,000; 25,000 seeds on 21c7221 did not. Two disks that had been given up started together, asked their peers, and rightly heard that all their ranges had been forced. But one range was about to be absorbed by its lower neighbour, and such a replica is kept, as the merge needs its keys. For a tick or two the pair were its majority, and served an old value.
+
+| Option | Verdict |
+|---|---|
+| Remove replicas until none is left to remove | Mends this seed, but not a lower neighbour that is alive and merely behind |
+| Never keep a replica whose heir's generation has leapt | A true merge into a once-forced range leaps too, and its followers would all lose their copies |
+| Keep it, but let it take no part | Chosen. A merge needs only its keys and its log |
+
+Reading showed a relative. The route table drops a whole route when a later one overlaps any of it, so the heir's route could be refused, and the old replica never found obsolete. Answers are now held against the replicas directly. Each of the two has a story that gives a stale read without the fix.
+
+The first version of that fix made a node spin in one seed of 3,000: a scan claimed such a replica's keys by one test, failed to confirm them by another, and tried again without waiting. Both now use the same one.
+
+## Four that never became healthy
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 462 on 21c7221, 3649 on bd9c3c8 | A nearly full node was healthy, and then turned full with no put, in seed 462 by 124 bytes. The status was right, and the check wrong to demand health before it would count keys | Counts are compared if a full node is the only complaint. The cluster must be healthy once keys have been deleted, which was not checked before. Deleting first would have left nothing to count |
+| 2628 | A second machine took a name, and its predecessor spoke to a third node once more. Placement names an address only once, so that node kept the old one for good | A silent peer is sought at both addresses in turn. Going back to placement's alone would fail while placement is the one that is behind |
+| 4051 | Beside a suspended voter, an incomplete replica with the longer log denied its vote to the only whole one, which had no floor and so asked for no relay | Any whole replica without a leader asks |
+| 16067 | A checkpoint failed for lack of space. A later request lowered the wanted number, and a copied replica waited for a checkpoint that the idle node never made | The number only rises |
+
+The first two seeds pass with only the check changed, on their own commits. The last three faults each have a test of their own, since a seed's course moves with the source.
 
 ## What is left
 
