@@ -30,6 +30,9 @@ replica that was salvaged, or that restarted in the middle of a copy, names no e
 
 A copy that is cut short keeps its starting point in memory, but must then get a snapshot at least as late as the last.
 Otherwise it could keep an item from that snapshot's future.
+That rule alone stuck a range in 2 of 100,000 seeds: the leader died, and its successor held the snapshot's last entry but
+could not commit it without this follower, which takes no entry until it has copied. So the follower now names that entry
+as committed in its answers to heartbeats. Comparing every key instead would also have worked, but slowly, with the range down.
 
 The log is now trimmed by 1/64 of its limit at a time, where it was 1/8, to keep each step of noting short.
 

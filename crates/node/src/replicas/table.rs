@@ -303,6 +303,7 @@ impl Replicas {
             replica.copy_changes(since, snapshot.applied.index);
         }
         replica.group.set_range(new.clone());
+        replica.group.note_snapshot(snapshot.applied);
         self.owners.insert(new.span.start.clone(), range);
         self.notices.push(Notice::Disowned);
         self.dirty.insert(range);

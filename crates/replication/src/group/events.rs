@@ -246,7 +246,8 @@ impl Group {
             true => FollowerState::Sound,
         };
         let applied = if can_follow { self.committed().min(self.raft.persisted()) } else { 0 };
-        self.raft.say(leader, Body::HeartbeatReply { state, applied, lacks, commit: self.known_commit() });
+        let commit = self.known_commit().max(self.snapshot);
+        self.raft.say(leader, Body::HeartbeatReply { state, applied, lacks, commit });
         can_follow
     }
 

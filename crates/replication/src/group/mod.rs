@@ -22,6 +22,8 @@ pub struct Group {
     unreadable: Unreadable,
     /// While false, it only votes.
     whole: bool,
+    /// The last applied entry of the latest snapshot that it has begun to copy.
+    snapshot: Position,
 }
 
 impl Group {
@@ -50,6 +52,7 @@ impl Group {
             fence,
             unreadable: Unreadable::default(),
             whole: false,
+            snapshot: Position::default(),
         }
     }
 
@@ -181,6 +184,12 @@ impl Group {
         if self.is_leader() && commit.index <= self.raft.persisted() {
             self.raft.commit_to(commit);
         }
+    }
+
+    /// It has begun to copy a snapshot as of this entry, and may be unable to go on from an earlier one. So it tells its
+    /// leaders that the entry is committed: a new one may need this very replica's acknowledgement to find that out.
+    pub fn note_snapshot(&mut self, applied: Position) {
+        self.snapshot = self.snapshot.max(applied);
     }
 
     /// The entries that are not known to be committed.

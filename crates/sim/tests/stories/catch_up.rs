@@ -4,7 +4,7 @@ use crate::{failovers, fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
 use oncekv_types::{DeleteSpan, Key, Request, Space, Span, Write};
-use oncekv_wire::{Message, Reply};
+use oncekv_wire::{Body, GroupMessage, Message, Reply};
 
 #[test]
 fn a_follower_that_missed_one_percent_is_sent_little_more_than_that() {
@@ -197,6 +197,30 @@ fn a_copy_of_changes_that_is_cut_short_goes_on_without_listing_every_key() {
         }));
         let bytes = bring_back(cluster, follower);
         assert!((2000..2 * CHANGES_BYTES).contains(&bytes), "{bytes} bytes");
+    });
+}
+
+#[test]
+fn a_copy_of_changes_goes_on_under_a_leader_that_had_not_heard_of_the_last_commit() {
+    tell(short_log(), |cluster| {
+        let [leader, _, other] = members(cluster, "k");
+        let follower = miss_changes(cluster, 300);
+        let mut has_put = false;
+        cluster.script.censor = Some(Box::new(move |from, to, message| match message {
+            _ if from != leader => false,
+            Message::Return { result: Ok(Reply::Changes { .. }), .. } => true,
+            Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) if to == other && !has_put => {
+                has_put = entries.iter().any(|entry| entry.value.is_some());
+                false
+            }
+            _ => to == other && has_put,
+        }));
+        version(cluster.put(leader, "k", 100));
+        cluster.start(follower);
+        cluster.sleep(ms(800));
+        cluster.kill(leader);
+        cluster.script.censor = None;
+        assert!(time_to_write(cluster, follower, "k") < secs(10));
     });
 }
 
