@@ -59,6 +59,3 @@ has had keys leaves them out by default, or it would undo revocations.
   another thread: a check of 1 GB took 2.8 s, and 0.23 s with the file read directly.
 - Moving the archive's writer to a thread of its own first cost 55,000 context switches a GB, and made a backup 1.7 times as
   slow. A task now reads ahead in batches of 2 MiB.
-
-The extra reads with twelve nodes turned out to be the scrub, at 4 MiB/s of a 10 MiB/s disk. It now slows beside clients, and
-twelve nodes give 3.5 times what three do.
