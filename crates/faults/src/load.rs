@@ -55,6 +55,11 @@ impl Crowd {
     /// Uses keys under `prefix`: `http/` through HTTP and, if the nodes have it, `s3/` through S3 and `both/` through
     /// either.
     pub fn mixed(client: &Client, prefix: &str, pace: Pace, seed: u64) -> Self {
+        Self::mixed_with(client, prefix, pace, seed, true)
+    }
+
+    /// Release 0.1.0 can't delete a prefix.
+    pub fn mixed_with(client: &Client, prefix: &str, pace: Pace, seed: u64, deletes_prefixes: bool) -> Self {
         let mut crowd = Self::default();
         for id in 0..pace.clients {
             // Among each node's clients, the second is impatient and the third speaks S3.
@@ -67,7 +72,7 @@ impl Crowd {
             let prefix = format!("{prefix}{}/", if s3 { "s3" } else { "http" });
             let rng = SmallRng::seed_from_u64(seed.wrapping_add(id as u64));
             let (versions, sent, abandoned) = Default::default();
-            let mut user = User { client, prefix, both, s3, rng, versions, sent, abandoned };
+            let mut user = User { client, prefix, both, s3, deletes_prefixes, rng, versions, sent, abandoned };
             crowd.add(move || {
                 let answered = user.step();
                 let rest_ms = if answered { user.rng.random_range(0..=pace.rest_ms * 2) } else { 50 };
@@ -104,6 +109,7 @@ struct User {
     prefix: String,
     both: String,
     s3: bool,
+    deletes_prefixes: bool,
     rng: SmallRng,
     /// The last version seen of each key.
     versions: BTreeMap<String, String>,
@@ -120,7 +126,7 @@ impl User {
         match self.rng.random_range(0..100) {
             0..40 => self.write(key, true),
             40..48 => self.write(key, false),
-            48 if !self.s3 && self.rng.random_bool(0.3) => self.delete_folder(),
+            48 if self.deletes_prefixes && !self.s3 && self.rng.random_bool(0.3) => self.delete_folder(),
             48 => self.delete_many(),
             49..53 => self.replay(),
             53..81 => self.get(key),

@@ -133,7 +133,8 @@ impl Bench {
         Bench { binary: earlier.into(), ..self.clone() }.trial(Shape::small(4), |trial| {
             trial.binary.clone_from(&self.binary);
             trial.client.must_make_bucket()?;
-            let crowd = Crowd::mixed(&trial.client, "faults/", Pace { clients: 12, rest_ms: 2 }, trial.rng.random());
+            let pace = Pace { clients: 12, rest_ms: 2 };
+            let crowd = Crowd::mixed_with(&trial.client, "faults/", pace, trial.rng.random(), false);
             trial.client.must_write_all(&puts("faults/http/doc/", 600, 30_000))?;
 
             trial.say("starting the new release too early");
