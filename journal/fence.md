@@ -76,6 +76,10 @@ and it could not stand. Lowering the floor would be unsafe, as the leader may ha
 back. Letting an incomplete replica lead would need a configuration that it hasn't applied. So it now relays its entries,
 with their values, to a replica that is below its floor. The model doesn't cover this.
 
+Two seeds in 100,000 then had such an entry's value damaged as well. Only a leader noted that an entry was unreadable, so
+the relay stopped short of it for ever, and it stayed the others' floor. A replica that relays now notes it too, and gives
+way by the same rule.
+
 ## The model
 
 A first version let two disks fence each other in turns, and had 1.1 million states with no change of members at all.

@@ -87,6 +87,11 @@ pub fn give_way(replicas: &mut Replicas, env: &Env, range: RangeId, index: u64) 
     replicas.touch(range);
 }
 
+/// The same, for a replica that relays the entry since it can't lead.
+pub fn give_up_relay(replicas: &mut Replicas, range: RangeId, index: u64) {
+    replicas.at(range).group.note_unrelayed(index);
+}
+
 /// Whether it leads, and no change of its bounds or members is under way.
 pub fn may_reshape(replica: &Replica, env: &Env) -> bool {
     replica.may_steer(env.now.moment)

@@ -10,7 +10,7 @@ use crate::{
 use oncekv_replication::{Command, Proposal, WriteCommand};
 use oncekv_storage::{Reading, Result, disk::JobId};
 use oncekv_types::{Key, NodeId, Position, RangeId, Value, Version};
-use oncekv_wire::{Body, GroupMessage, Message, RELAY_TERM};
+use oncekv_wire::{Body, Entry, GroupMessage, Message, RELAY_TERM};
 use std::collections::{BTreeSet, VecDeque};
 
 /// How many messages' worth may be read or on the way to the network at once.
@@ -78,8 +78,7 @@ impl Feed {
                 bytes += entry.command.len() as u64;
                 entries.push(entry);
             }
-            let last =
-                entries.last().map(|entry| Position { term: entry.term, index: after.index + entries.len() as u64 });
+            let last = last_of(after, &entries);
             let message = GroupMessage { body: Body::Append { after, commit, entries }, ..message.clone() };
             self.waiting_bytes += bytes;
             self.waiting.push_back(Parcel { message, puts, bytes, reading: None });
@@ -184,19 +183,30 @@ impl Parcel {
             return None;
         }
         if let Body::Append { after, commit, entries } = &mut message.body {
+            // No term vouches for a relay. A leader may have overwritten its entries while their values were read.
+            if relays && last_of(*after, entries).is_some_and(|last| group.position(last.index) != Some(last)) {
+                return None;
+            }
             // A follower takes a put without its value only as committed.
             *commit = group.committed();
             let mut indexes = unreadable.iter().map(|(at, ..)| after.index + 1 + *at as u64);
             if let Some(index) = indexes.find(|index| index > commit) {
                 entries.truncate((index - after.index - 1) as usize);
                 // Only what a voter lacks says where the log has to end. Any other member can wait.
-                if !relays && group.range().voters().any(|voter| voter == to) {
-                    steer::give_way(replicas, env, message.range, index);
+                if group.range().voters().any(|voter| voter == to) {
+                    match relays {
+                        true => steer::give_up_relay(replicas, message.range, index),
+                        false => steer::give_way(replicas, env, message.range, index),
+                    }
                 }
             }
         }
         Some(Message::Group(message))
     }
+}
+
+fn last_of(after: Position, entries: &[Entry]) -> Option<Position> {
+    entries.last().map(|entry| Position { term: entry.term, index: after.index + entries.len() as u64 })
 }
 
 #[cfg(test)]

@@ -146,6 +146,14 @@ impl Group {
         self.trust.end_review();
     }
 
+    /// The same, for an entry that it was asked to relay. It will be asked again, which must not undo what it has
+    /// learned of the others' logs meanwhile.
+    pub fn note_unrelayed(&mut self, index: u64) {
+        if self.unreadable.entry(&self.raft).is_none_or(|noted| index < noted.index) {
+            self.note_unreadable(index);
+        }
+    }
+
     /// Its part in confirming a read: see [`crate::confirmed_commit`].
     pub fn read_state(&self) -> Option<ReadState> {
         (!self.is_in_doubt()).then(|| ReadState {

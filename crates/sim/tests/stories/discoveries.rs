@@ -2,6 +2,7 @@
 
 use crate::{fill, members, route, spoil, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
+use oncekv_storage::disk::LostSpan;
 use oncekv_types::{Change, Error, Key, Request, Response, Space, Value};
 use oncekv_wire::{Body, GroupMessage, Message};
 
@@ -58,6 +59,17 @@ fn nobody_waits_for_an_uncommitted_entry_that_is_lost_with_its_disk() {
 fn nobody_waits_for_an_uncommitted_entry_that_is_damaged() {
     tell(Shape::default(), |cluster| {
         let nodes = strand_a_damaged_put(cluster, 0);
+        cluster.end_faults();
+        write_past_the_damage(cluster, nodes);
+    });
+}
+
+#[test]
+fn nobody_waits_for_a_damaged_entry_on_a_replica_that_cannot_lead() {
+    tell(Shape::default(), |cluster| {
+        let nodes @ [leader, ..] = strand_a_damaged_put(cluster, 1);
+        cluster.machines[leader].may_fail = true;
+        cluster.machines[leader].media().ruin_index(LostSpan { start: "k".into(), end: "l".into() });
         cluster.end_faults();
         write_past_the_damage(cluster, nodes);
     });
