@@ -2,7 +2,7 @@
 
 The list below was drawn from the project's goals and its manual, without reading the node's code. The checks use only HTTP, S3, the commands, signals, the drive and the data folder's file names. [docs/faults.md](../docs/faults.md) describes them.
 
-Unless marked, a run was on 4 to 7 cores of one 32-core virtual machine, beside builds and benchmarks (load average 20 to 250). No physical machine lost power.
+Unless marked, a run was on 4 to 7 cores of one 32-core virtual machine, beside builds and benchmarks (load average 20 to 250). No physical machine lost power. The first sections are about release 0.1.0, and [the last](#release-020) about 0.2.0.
 
 ## The promises
 
@@ -121,3 +121,65 @@ Each node had a virtual machine with one core and ext4, and `oncekv-faults clien
 | 77cdba0 | 3 nodes | 13 cuts of one node, 5 of all, 13 partitions | 43,237 | Passed; 32 waited over 10 s |
 | 942d6bf | 5 nodes, secure, both APIs | 16 cuts of one node, 7 of them long enough for repair; 4 of all; 9 pauses; 13 partitions | 79,989 | Passed; 70 waited |
 | 07ba0fd | 3 nodes, secure | 6 cuts of all, and 5 of one. Two of those came back with an old or empty disk, while the only other holder of the latest writes was cut off | 69,941 | Passed; 17 waited |
+
+## Release 0.2.0
+
+These were dev builds, with up to six clusters at once on six cores, at a load average of 20 to 190. No run was longer than 15 minutes.
+
+Every value in the load used to be random bytes, so no fault had met a compressed value or a delta. The load now has text, drafts that are saved with small edits, values of 2 to 8 KB, ranged gets through both APIs, and prefix deletes. Each round fails unless the stored bytes are fewer than the live ones, and further saves of its drafts log under a quarter of their size. They logged 0.02 to 0.12 in the rounds that were looked at. One build also logged each form: in its first 40 s under faults, 453 puts were compressed and 377 were deltas.
+
+Promises 1 to 21 and 24 to 28 were checked again, and held. These are new:
+
+| # | Promise | Check | Result |
+|---|---|---|---|
+| 29 | Clients see neither compression nor deltas: in gets, ranges, scans and copies, through any fault | `soak` | Held |
+| 30 | Packing and sorting lose and revive nothing | `soak`; `sorting`, which crashes or cuts power within 200 ms of seeing a node rewrite | Held, 30 times |
+| 31 | A value over 16 MiB appears with one write, and is read as one version | `large-values` | Held |
+| 32 | Its unused pieces go, and no others | The same | **Too late, until fix I** |
+| 33 | An archive, or a chain, is one point in time. In parts, each key has a value that it had meanwhile. A failed backup passes no check | `backups`: what is restored goes into the record as a read | Held for 153 backups; 16 more failed, and none of those passed |
+| 34 | Purge changes no live value or version, and is safe to interrupt | The fault `purge` | Held for 75, of which 16 ran to success |
+| 35 | A prefix delete is a delete of each key | `soak` | Held |
+| 36 | A disk or process that returns after it was replaced or given up is harmless | `replaced-disk`, `hung-node`, `given-up`; `soak` | Held |
+| 37 | A reboot doesn't wait for a node that is long silent, nor a clean one for a crashed one | `late-reboot`, `clean-reboot` | Held |
+| 38 | Format 1 opens whole, even if its conversion loses power | `migrate` | Held |
+
+Not checked: 22 and 23, which need a quiet machine; XFS; separate machines; `upgrade`; that purge has erased anything; backups to a bucket, with `--join`, or of access keys; values over 20 MB; a prefix delete of several steps or with an idempotency key; a revocation during a fault. No bug was planted to show that the three new scenarios can fail.
+
+### What failed
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| I | `large-values` filled four disks of 1 GiB with 1.7 GB for one key, and they stayed full for 90 s after the last fault. In soaks, live bytes rose from 25 to 291 MB in 15 minutes, for the same number of keys | A scan's later pages held every key that its access key could read. One that a crash had left took 70 s to expire, counted anew after each restart, and kept all pieces in the cluster until then. Reopened, the kept folders shrank to 60 MB after 80 s | 117753a: a cursor carries its scan's span. Soaks now stay at 30 to 75 MB |
+| J | `migrate` got 400 for prefix deletes | The check's own mistake: release 0.1.0 has none | It sends none |
+
+After I, `large-values` got disks of 8 GiB and half the pace. Its scans do cover the keys that it overwrites, and the collectors still count from each restart or change of leader, so about 2 GB of dead pieces is still there when its faults end. It takes five more minutes until the last have gone. A cluster whose nodes restart every minute may collect little.
+
+No run gave a wrong byte, a stale read, a lost write or a torn scan.
+
+### Runs
+
+| Commit | Command | Requests | Result |
+|---|---|---|---|
+| 21c7221 | `--seed 1 soak --time 15m` | 210,237 | Passed, with 98 faults; it showed I |
+| 21c7221 | `--seed 2 soak --nodes 3 --time 8m --disks ext4`, with the disks' faults | 110,437 | Passed, with 42 cuts |
+| 21c7221 | `large-values`; `backups`; `sorting` | | **Failure I**; the other two passed |
+| 07c332f with fix I | `--seed 3 soak --time 14m`; `--seed 4` on four nodes, everything | 259,669 | Passed, with 158 faults |
+| 117753a | Two soaks of 8 minutes with purges | 143,222 | Passed |
+| 698b132 | `--seed 11 soak --time 13m` | 183,123 | **Passed**, with 73 faults |
+| 698b132 | `--seed 12 soak --nodes 4 --time 13m --disks ext4`, everything | 166,086 | **Passed**, with 81 faults and 25 cuts |
+| 698b132 | `--seed 17 soak --nodes 3 --time 8m --disks ext4 --faults power-cut,purge` | 110,046 | **Passed**, with 67 cuts |
+| 698b132 | Every scenario but `every-fault`, which the soaks contain; `migrate --disks ext4` | | All 24 passed; **failure J**, then passed |
+| 8955792 | `--seed 19 soak --nodes 4 --time 4m --disks ext4` | 59,604 | **Passed**, with 28 faults |
+
+### Tests that changed with the release
+
+| Test | Verdict |
+|---|---|
+| The budget's long line, from 100 clients to 30 | Rightly replaced: a wait now ends after 5 s, and a new test counts who of 100 gets in |
+| The flood of unknown keys; `MemStore::delay`; a batch delete's 200; `one_node_alone…`; the learner's entry; a node that loses its index | As strict, or stricter |
+| Damage to the index | It had lost all lookups, and so the filters. They are back |
+| The metrics that alerts name | The certificates' were checked against no node. Now all are |
+| The current format's sample | As strict. It had no delta, and now has two |
+| The simulator's counts beside a full node | Rightly replaced: health is still demanded, once keys are deleted |
+| The simulator's `Damage::Index` | **Weaker**: such a disk is no longer checked for values that it damages itself, since a salvaged row may point at reused blocks |
+| A repair's estimate | **Weaker**: it may be three times too short. At twice it fails, saying 22 s with 55 s left |
