@@ -133,3 +133,10 @@ The first two seeds pass with only the check changed, on their own commits. The 
 
 - Several bugs each showed in about one seed of 25,000 to 100,000, and one only after 100,000 had passed. Clean seeds don't rule out others like them.
 - Those that lost data, stranded it or stopped a node each have a story that fails without the fix. Most of those about space, and seed 60283's loop of moves, are covered only by random runs.
+
+## Open: seed 80347
+
+100,000 seeds at a0cfd12 left six clusters unhealthy, from four causes that are fixed. At 06c6900 one does. A split's upper half has not had a
+leader yet when one of its nodes has rebooted and another dies. The rebooted replica stays in doubt, which is [the known window](reboots.md). But placement has
+never heard of the new range, so it counts no replica on the dead node and logs that repair is done. Status is rightly unavailable. Whether the operator's
+step ends it has not been tried; the run doesn't take that step, probably because of that count.
