@@ -133,7 +133,10 @@ fn every_metric_that_an_alert_names_is_served() {
     let cluster = Cluster::start("--nodes 1 --secure --set tls.clients=false --set auth.required=false");
     let node = cluster.node(1);
     node.put("k", "value");
-    node.get("/v1/status");
+    // The cluster's metrics show what the node last reported, which at first may lack its certificate.
+    cluster.until_status("the node has reported its certificate", |status| {
+        status["nodes"][0]["metrics"]["front_ends"]["certificate_seconds_left"].is_number()
+    });
     let metrics = [node.get("/metrics").text(), node.get("/metrics/cluster").text()].concat();
     let alerts = include_str!("../../../../docs/alerts.yml");
     for name in alerts.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| word.starts_with("oncekv_")) {
