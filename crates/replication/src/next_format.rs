@@ -1,4 +1,4 @@
-//! Format 3 of the made-up next release, with which upgrades are tested. No real release is built with it.
+//! Format 4 of the made-up next release, with which upgrades are tested. No real release is built with it.
 //!
 //! It adds a command, for a plain delete, and a field, for a put's content type. A replica that skipped either would
 //! differ from its peers.
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{Condition, Format, Key, Unique, format};
 
-const FORMAT: Format = Format(3);
+const FORMAT: Format = Format(4);
 const CONTENT_TYPE: &str = "content-type";
 
 #[derive(Encode, Decode, CborLen)]
@@ -28,7 +28,7 @@ enum NewCommand {
     Delete(#[n(0)] Key),
 }
 
-/// `None` if the bytes are to be those of format 2.
+/// `None` if the bytes are to be those of an earlier format.
 pub fn encode(proposal: &Proposal, active: Format) -> Option<Bytes> {
     let (Command::Write(write), id) = (&proposal.command, proposal.id) else { return None };
     let mut write = Some(write).filter(|_| active >= FORMAT)?.clone();
@@ -39,7 +39,7 @@ pub fn encode(proposal: &Proposal, active: Format) -> Option<Bytes> {
     Some(format::encode(&Later { command: Command::Write(write), id, content_type }))
 }
 
-/// `None` if the bytes use nothing of format 3.
+/// `None` if the bytes use nothing of format 4.
 pub fn decode(bytes: &[u8]) -> Option<Proposal> {
     if let Ok(Later { command: NewCommand::Delete(key), id, .. }) = format::decode(bytes) {
         return Some(Proposal { command: Command::Write(plain_delete(key)), id });

@@ -17,7 +17,8 @@ pub struct Format(#[n(0)] pub u16);
 
 impl Format {
     pub const OLDEST: Self = Self(2);
-    pub const NEWEST: Self = Self(if cfg!(feature = "next-format") { 3 } else { 2 });
+    pub const THIRD: Self = Self(3);
+    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(4) } else { Self::THIRD };
 }
 
 impl fmt::Display for Format {
