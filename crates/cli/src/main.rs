@@ -1,15 +1,14 @@
 //! The `oncekv` binary: `run` starts nodes, `data`, `backup` and `admin` are clients of a cluster, and `bench` measures one.
 
 mod admin;
-mod backup;
-mod bench;
-mod connect;
 mod data;
-mod output;
 mod run;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
+use oncekv_backup as backup;
+use oncekv_bench as bench;
+use oncekv_command::{connect, output};
 use std::{io, process::ExitCode};
 use tokio::runtime::{Builder, Runtime};
 

@@ -3,10 +3,10 @@
 use super::folder_prefix;
 use crate::{
     connect::Cluster,
-    output::{counted, progress, say},
+    output::{counted, say},
 };
 use anyhow::{Context, Result, ensure};
-use oncekv_client::Deletion;
+use oncekv_command::transfer::finish_deletion;
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -46,17 +46,7 @@ impl Options {
             let own = client.delete_prefix(key).end(&format!("{key}\0")).await;
             deleted += own.with_context(|| format!("the key {key:?} itself (`rm -r {prefix}` leaves it out)"))?;
         }
-        deleted += finish(if self.all { client.delete_all() } else { client.delete_prefix(&prefix) }).await?;
+        deleted += finish_deletion(if self.all { client.delete_all() } else { client.delete_prefix(&prefix) }).await?;
         cluster.report(json!({ "deleted": deleted }), format_args!("Deleted {}", counted(deleted, "key")))
     }
-}
-
-/// Shows its progress, and returns how many keys it deleted.
-pub async fn finish(mut deletion: Deletion) -> Result<u64> {
-    let bar = progress("{spinner} deleted {human_pos} keys in {elapsed}");
-    let stopped = || format!("stopped after {}", counted(bar.position(), "key"));
-    while let Some(deleted) = deletion.step().await.with_context(stopped)? {
-        bar.inc(deleted);
-    }
-    Ok(bar.position())
 }

@@ -9,12 +9,10 @@ pub mod secrets;
 pub mod serve;
 
 use anyhow::{Context, Result};
+use oncekv_command::told_to_stop;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::net::SocketAddr;
-use tokio::{
-    net::{TcpListener, TcpSocket},
-    signal::unix::{SignalKind, signal},
-};
+use tokio::net::{TcpListener, TcpSocket};
 
 /// Enough for a burst of new clients. The kernel may allow less.
 const BACKLOG: u32 = 4096;
@@ -23,17 +21,6 @@ const BACKLOG: u32 = 4096;
 pub fn allow_many_files() -> Result<()> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).context("can't raise the open file limit")
-}
-
-/// Ends at Ctrl-C or SIGTERM. Neither kills the process from this call on.
-pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }
 
 fn bind(setting: &str, address: SocketAddr) -> Result<TcpListener> {

@@ -1,24 +1,22 @@
 //! `restore`. It replaces no value unless told to, and a damaged backup changes nothing.
 
-use super::{
+use crate::{
     archive::{Saved, Value},
     chain::{Chain, Place},
-    check::check,
-    for_each, retrying, run_blocking, wait,
-};
-use crate::{
-    connect::Cluster,
-    data::{
-        stream::put_reader,
-        transfer::{Meter, Totals, Uploads},
-    },
-    output::{counted, warn},
+    check::{check, check_storable},
+    threads::{for_each, retrying, run_blocking, wait},
 };
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use oncekv_access::Credentials;
 use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries};
-use oncekv_client::{Client, Download, Error, MAX_OBJECT_BYTES, Method, Write};
+use oncekv_client::{Client, Download, Error, Method, Write};
+use oncekv_command::{
+    connect::Cluster,
+    output::{counted, warn},
+    stream::put_reader,
+    transfer::{Meter, Totals, Uploads},
+};
 use oncekv_types::{Key, REPLICAS};
 use std::{
     io::Read,
@@ -73,12 +71,6 @@ enum Existing {
     Compare,
     Keep,
     Overwrite,
-}
-
-pub fn check_storable(key: &str, size: u64) -> Result<()> {
-    Key::user(key).with_context(|| format!("{key:?}"))?;
-    ensure!(size <= MAX_OBJECT_BYTES, "{key:?} is larger than the 1 TiB that a value may have");
-    Ok(())
 }
 
 impl Options {

@@ -1,6 +1,10 @@
 //! Cuts a backup into parts. Each lies within one range, so that it is read from one node's own disk.
 
-use super::{archive::Header, for_each, retrying, save::Span, wait};
+use crate::{
+    archive::Header,
+    span::Span,
+    threads::{for_each, retrying, wait},
+};
 use anyhow::Result;
 use oncekv_api::{RouteHints, encode, unescape};
 use oncekv_client::{Client, Entry, Method};

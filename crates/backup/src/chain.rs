@@ -2,7 +2,7 @@
 //!
 //! The last listing says which values still count, so each key is handed over once, in no need of any order.
 
-use super::{
+use crate::{
     archive::{Saved, Summary, Value},
     listing::Walk,
     source::{Backup, Use},

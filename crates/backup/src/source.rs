@@ -1,13 +1,13 @@
 //! Opens a backup of any kind, wherever it is, as a list of archives.
 
-use super::{
+use crate::{
     archive::{self, Header, Reader, Saved, Summary, Value},
     foreign,
     listing::{self, Line},
+    manifest::{self, MANIFEST, Manifest, PLAN},
     members::{Input, Members},
-    parts::{self, MANIFEST, Manifest, PLAN},
     repository::Repository,
-    save::Span,
+    span::Span,
     spool::Spool,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -40,7 +40,7 @@ pub struct Backup {
 }
 
 enum Archives {
-    Parts(Repository, Vec<parts::Part>),
+    Parts(Repository, Vec<manifest::Part>),
     File {
         path: PathBuf,
         foreign: Option<foreign::Names>,
@@ -159,7 +159,7 @@ impl Backup {
         };
         let (part, mut bytes) = (&parts[number], Vec::new());
         repository.read(&part.listing())?.read_to_end(&mut bytes)?;
-        ensure!(parts::listing_checksum(&bytes) == part.listing_checksum, "{} is damaged", part.listing());
+        ensure!(manifest::listing_checksum(&bytes) == part.listing_checksum, "{} is damaged", part.listing());
         Ok(Box::new(Cursor::new(bytes)))
     }
 

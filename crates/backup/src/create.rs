@@ -1,25 +1,26 @@
 //! `backup`. Whatever its kind, a backup that has not been finished is never taken for one that has.
 
-use super::{
+use crate::{
     archive::{FORMAT, Header, Summary},
+    manifest::{MANIFEST, PLAN},
     members::BUFFER_BYTES,
-    parts::{LOOK_EVERY, MANIFEST, PLAN, Worker},
+    parts::{LOOK_EVERY, Worker},
     plan::Plan,
     repository::Repository,
-    run_blocking,
-    save::{Job, Span},
+    save::Job,
     source::{Backup, Use},
-    wait,
-};
-use crate::{
-    connect::Cluster,
-    data::transfer::Meter,
-    output::{counted, warn},
+    span::Span,
+    threads::{run_blocking, wait},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use oncekv_api::Registries;
 use oncekv_client::{Client, Method};
+use oncekv_command::{
+    connect::Cluster,
+    output::{counted, warn},
+    transfer::Meter,
+};
 use std::{
     fs::File,
     io::{self, BufWriter, IsTerminal},

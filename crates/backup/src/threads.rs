@@ -1,27 +1,8 @@
-//! Backups: `backup`, `restore` and `check-backup`.
-//!
-//! A backup is one archive, or a repository with an archive for each span of keys. Archives are read and written by
-//! blocking code on threads of their own, which [`wait`] for the cluster.
+//! Archives are read and written by blocking code on threads of their own, which [`wait`] for the cluster.
 
-mod archive;
-mod chain;
-pub mod check;
-pub mod create;
-mod foreign;
-mod listing;
-mod members;
-mod parts;
-mod plan;
-mod queues;
-mod repository;
-pub mod restore;
-mod save;
-mod source;
-mod spool;
-
-use crate::output::warn;
 use anyhow::{Result, anyhow};
 use oncekv_client::Error;
+use oncekv_command::output::warn;
 use std::{
     sync::atomic::{AtomicBool, Ordering},
     thread,
@@ -32,20 +13,20 @@ use tokio::runtime::Handle;
 /// A part is given up after this many failures in a row, which outlast a node's restart.
 const ATTEMPTS: u32 = 10;
 
-fn wait<T>(future: impl IntoFuture<Output = T>) -> T {
+pub fn wait<T>(future: impl IntoFuture<Output = T>) -> T {
     Handle::current().block_on(future.into_future())
 }
 
 /// Runs `work` on a thread that may block. If we are told to stop, it is abandoned.
-async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::select! {
         ended = tokio::task::spawn_blocking(work) => ended?,
-        () = crate::run::told_to_stop()? => Err(anyhow!("interrupted")),
+        () = oncekv_command::told_to_stop()? => Err(anyhow!("interrupted")),
     }
 }
 
 /// Has `jobs` threads work on what `next` gives them. After a failure, none takes any more.
-fn in_parallel<T, R: Send>(
+pub fn in_parallel<T, R: Send>(
     jobs: usize,
     next: impl Fn() -> Option<T> + Sync,
     work: impl Fn(T) -> Result<R> + Sync,
@@ -64,13 +45,13 @@ fn in_parallel<T, R: Send>(
 }
 
 /// [`in_parallel`], for tasks that are known beforehand.
-fn for_each<T: Sync, R: Send>(jobs: usize, tasks: &[T], work: impl Fn(&T) -> Result<R> + Sync) -> Result<Vec<R>> {
+pub fn for_each<T: Sync, R: Send>(jobs: usize, tasks: &[T], work: impl Fn(&T) -> Result<R> + Sync) -> Result<Vec<R>> {
     let taken = std::sync::atomic::AtomicUsize::new(0);
     in_parallel(jobs.min(tasks.len()), || tasks.get(taken.fetch_add(1, Ordering::Relaxed)), work)
 }
 
 /// Begins `work` again after a failure of the cluster that may pass.
-fn retrying<T>(mut work: impl FnMut() -> Result<T>) -> Result<T> {
+pub fn retrying<T>(mut work: impl FnMut() -> Result<T>) -> Result<T> {
     let may_pass = |error: &(dyn std::error::Error + 'static)| {
         // A failure inside a value's stream comes wrapped.
         let inner = error.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());

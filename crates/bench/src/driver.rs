@@ -8,10 +8,10 @@ use super::{
     value,
     workload::{Kind, Op, Workload},
 };
-use crate::{connect::Cluster, output::warn};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use oncekv_client::{Entry, Error, Write};
+use oncekv_command::{connect::Cluster, output::warn};
 use oncekv_types::REPLICAS;
 use std::{
     sync::{Arc, Mutex, MutexGuard},

@@ -3,46 +3,25 @@
 //! Changes are found by comparing versions with the earlier backup's listing, so no clock is trusted. Their values are
 //! read through the cursor of the scan that listed them, and so belong to the same point.
 
-use super::{
+use crate::{
     archive::{self, Ending, Header, Saved, Summary, Value},
     listing::{self, Line, Walk},
     source::Backup,
+    span::Span,
     spool::Spool,
-    wait,
+    threads::wait,
 };
-use crate::data::{stream::ScannedValue, transfer::Meter};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use oncekv_client::{Client, Entry, Error, MAX_VALUE_BYTES, Record, Scan, Scanner};
-use serde::{Deserialize, Serialize};
+use oncekv_command::{stream::ScannedValue, transfer::Meter};
 use std::{io::Write, time::SystemTime};
 
 const PAGE_KEYS: u64 = 10_000;
 /// Changed values that are neighbours are read in one request, up to this much.
 const RUN_BYTES: u64 = 2 << 20;
 const RUNS_AT_ONCE: usize = 8;
-
-/// Among the keys with a backup's prefix, those from `start` and before `end`. An empty bound is none.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Span {
-    pub start: String,
-    pub end: String,
-}
-
-impl Span {
-    pub fn contains(&self, key: &str) -> bool {
-        *self.start <= *key && (self.end.is_empty() || *key < *self.end)
-    }
-
-    pub fn overlaps(&self, other: &Self) -> bool {
-        self.contains(&other.start) || other.contains(&self.start)
-    }
-
-    pub fn scan(&self, client: &Client, prefix: &str) -> Scan {
-        client.scan(prefix).start(&self.start).end(&self.end)
-    }
-}
 
 /// What is the same for all the archives of a backup.
 pub struct Job {

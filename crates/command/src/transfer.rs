@@ -3,7 +3,7 @@
 use crate::output::{bytes, counted, progress};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use oncekv_client::Error;
+use oncekv_client::{Deletion, Error};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, fmt};
 use tokio::task::JoinSet;
@@ -45,6 +45,12 @@ impl fmt::Display for Totals {
 pub struct Meter {
     bar: ProgressBar,
     totals: Totals,
+}
+
+impl Default for Meter {
+    fn default() -> Self {
+        Self::new()
+    }
 }
 
 impl Meter {
@@ -125,4 +131,14 @@ impl Uploads {
         while self.collect_one().await? {}
         Ok(self.meter.finish())
     }
+}
+
+/// Shows its progress, and returns how many keys it deleted.
+pub async fn finish_deletion(mut deletion: Deletion) -> Result<u64> {
+    let bar = progress("{spinner} deleted {human_pos} keys in {elapsed}");
+    let stopped = || format!("stopped after {}", counted(bar.position(), "key"));
+    while let Some(deleted) = deletion.step().await.with_context(stopped)? {
+        bar.inc(deleted);
+    }
+    Ok(bar.position())
 }

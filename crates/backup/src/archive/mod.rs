@@ -19,10 +19,10 @@ mod write;
 pub use read::{Reader, begins_as_ours, is_ours};
 pub use write::Writer;
 
-use crate::data::transfer::Totals;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use oncekv_api::{Registries, encode, encode_pairs};
+use oncekv_command::transfer::Totals;
 use oncekv_types::{Attributes, MAX_VALUE_BYTES, checksum};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io::Read};

@@ -1,6 +1,6 @@
 //! A folder, or a path in an S3 bucket, that holds a backup in parts. A file in it appears only whole and durable.
 
-use super::wait;
+use crate::threads::wait;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::TryStreamExt;

@@ -1,12 +1,18 @@
 //! `check-backup`. It reads every byte that `restore` would, and needs no cluster.
 
-use super::{archive::Summary, chain::Chain, for_each, restore::check_storable, run_blocking};
 use crate::{
-    data::transfer::{Meter, Totals},
-    output::say,
+    archive::Summary,
+    chain::Chain,
+    threads::{for_each, run_blocking},
 };
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
+use oncekv_client::MAX_OBJECT_BYTES;
+use oncekv_command::{
+    output::say,
+    transfer::{Meter, Totals},
+};
+use oncekv_types::Key;
 use serde_json::json;
 use std::path::PathBuf;
 
@@ -20,15 +26,25 @@ pub struct Options {
 }
 
 /// What one archive holds.
-pub struct Checked {
+pub(crate) struct Checked {
     backup: usize,
     summary: Option<Summary>,
     /// What counts at the end of the chain.
     totals: Totals,
 }
 
+pub(crate) fn check_storable(key: &str, size: u64) -> Result<()> {
+    Key::user(key).with_context(|| format!("{key:?}"))?;
+    ensure!(size <= MAX_OBJECT_BYTES, "{key:?} is larger than the 1 TiB that a value may have");
+    Ok(())
+}
+
 /// Checks the archives that may hold keys with `prefix`, and has `judge` look at each key and its value's size.
-pub fn check(chain: &Chain, prefix: &str, judge: impl Fn(&str, u64) -> Result<()> + Sync) -> Result<Vec<Checked>> {
+pub(crate) fn check(
+    chain: &Chain,
+    prefix: &str,
+    judge: impl Fn(&str, u64) -> Result<()> + Sync,
+) -> Result<Vec<Checked>> {
     let all = Meter::new();
     for_each(JOBS, &chain.places(prefix), |&place| {
         let mut meter = all.sibling();

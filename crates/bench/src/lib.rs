@@ -9,10 +9,10 @@ mod trace;
 mod value;
 mod workload;
 
-use crate::{connect::Cluster, data::remove, output::warn, run::told_to_stop};
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use driver::{Arrivals, Driver};
+use oncekv_command::{connect::Cluster, output::warn, told_to_stop, transfer::finish_deletion};
 use oncekv_types::Key;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use trace::Trace;
@@ -84,7 +84,7 @@ impl Options {
             return outcome;
         }
         tokio::select! {
-            deleted = remove::finish(cluster.client.delete_prefix(&prefix)) => outcome.and(deleted.map(drop)),
+            deleted = finish_deletion(cluster.client.delete_prefix(&prefix)) => outcome.and(deleted.map(drop)),
             () = told_to_stop()? => Err(anyhow!("interrupted; `oncekv rm --prefix {prefix}` deletes the rest")),
         }
     }

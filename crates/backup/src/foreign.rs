@@ -3,7 +3,7 @@
 //! A later member may replace an earlier one, or be a hard link to it. So the archive is read twice: first for the
 //! names that each member ends up with, and then for the contents.
 
-use super::{
+use crate::{
     archive::{self, Saved, Value},
     members::{Kind, Members},
     spool::Spool,

@@ -11,18 +11,17 @@
 //! Invariant: each JSON file is created once, after all that it names. Claims only spare work: if two machines save
 //! one part, the first to say so counts.
 
-use super::{
-    archive::{Ending, Header, Summary},
-    in_parallel,
+use crate::{
+    archive::Header,
+    manifest::{MANIFEST, Manifest, Part, listing_checksum},
     plan::Plan,
     queues::Queues,
     repository::Repository,
-    retrying,
-    save::{Job, Span},
+    save::Job,
+    threads::{for_each, in_parallel, retrying},
 };
 use anyhow::{Context, Result};
 use oncekv_api::Registries;
-use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     io,
@@ -32,48 +31,10 @@ use std::{
 };
 use tokio::runtime::Handle;
 
-pub const PLAN: &str = "plan.json";
-pub const MANIFEST: &str = "backup.json";
 const TOUCH_EVERY: Duration = Duration::from_secs(2);
 /// A claim lapses once we have seen it untouched for this long, by our own clock.
 const LAPSE_AFTER: Duration = Duration::from_secs(8);
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
-
-#[derive(Serialize, Deserialize)]
-pub struct Manifest {
-    pub header: Header,
-    pub parts: Vec<Part>,
-}
-
-impl Manifest {
-    pub fn summary(&self) -> Summary {
-        self.parts.iter().map(|part| part.ending.summary.clone()).reduce(Summary::and).unwrap_or_default()
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Part {
-    #[serde(flatten)]
-    pub span: Span,
-    name: String,
-    #[serde(flatten)]
-    pub ending: Ending,
-    pub listing_checksum: String,
-}
-
-impl Part {
-    pub fn archive(&self) -> String {
-        format!("{}.tar", self.name)
-    }
-
-    pub fn listing(&self) -> String {
-        format!("{}.keys", self.name)
-    }
-}
-
-pub fn listing_checksum(listing: &[u8]) -> String {
-    format!("{:016x}", oncekv_types::checksum(listing))
-}
 
 fn saved_name(number: usize) -> String {
     format!("work/{number:06}.json")
@@ -156,7 +117,7 @@ impl Worker<'_> {
 
     fn finish(&self, registries: impl Fn() -> Result<Option<Registries>>) -> Result<()> {
         let numbers: Vec<_> = (0..self.plan.parts.len()).collect();
-        let parts = super::for_each(self.jobs, &numbers, |&it| Ok((it, self.repository.read_json(&saved_name(it))?)))?;
+        let parts = for_each(self.jobs, &numbers, |&it| Ok((it, self.repository.read_json(&saved_name(it))?)))?;
         // One is missing only if another machine has finished meanwhile.
         if let Some(parts) = BTreeMap::from_iter(parts).into_values().collect() {
             let header = Header { registries: registries()?, ..self.plan.header.clone() };
@@ -171,9 +132,7 @@ impl Worker<'_> {
             |name: &String| name.starts_with("work/") || (name.starts_with("parts/") && !needed.contains(name));
         let spare: Vec<_> = self.repository.list()?.into_keys().filter(is_spare).collect();
         self.repository.delete_unfinished("parts");
-        super::for_each(self.jobs, &spare, |name| self.repository.delete(name))
-            .context("can't delete spare files")
-            .map(drop)
+        for_each(self.jobs, &spare, |name| self.repository.delete(name)).context("can't delete spare files").map(drop)
     }
 }
 

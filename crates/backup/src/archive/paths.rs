@@ -1,7 +1,7 @@
 //! Where `tar -x` puts each key: never outside the current folder, and never where another key or its folder is.
 
-use crate::data::is_plain_path;
 use oncekv_api::encode;
+use oncekv_command::is_plain_path;
 
 /// The longest name that file systems take.
 const NAME_BYTES: usize = 255;

@@ -1,7 +1,7 @@
 //! What a backup knows of every key in its span: the version that it stands for, or that the key has been deleted
 //! since the backup before. It is JSON lines in key order, compressed with zstd.
 
-use super::spool::Spool;
+use crate::spool::Spool;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::{

@@ -1,0 +1,22 @@
+//! Backups: `backup`, `restore` and `check-backup`.
+//!
+//! A backup is one archive, or a repository with an archive for each span of keys.
+
+mod archive;
+mod chain;
+pub mod check;
+pub mod create;
+mod foreign;
+mod listing;
+mod manifest;
+mod members;
+mod parts;
+mod plan;
+mod queues;
+mod repository;
+pub mod restore;
+mod save;
+mod source;
+mod span;
+mod spool;
+mod threads;

@@ -1,0 +1,25 @@
+//! The keys that one archive stands for.
+
+use oncekv_client::{Client, Scan};
+use serde::{Deserialize, Serialize};
+
+/// Among the keys with a backup's prefix, those from `start` and before `end`. An empty bound is none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub start: String,
+    pub end: String,
+}
+
+impl Span {
+    pub fn contains(&self, key: &str) -> bool {
+        *self.start <= *key && (self.end.is_empty() || *key < *self.end)
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.contains(&other.start) || other.contains(&self.start)
+    }
+
+    pub fn scan(&self, client: &Client, prefix: &str) -> Scan {
+        client.scan(prefix).start(&self.start).end(&self.end)
+    }
+}
