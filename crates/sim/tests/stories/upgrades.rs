@@ -8,8 +8,11 @@ use oncekv_types::{Change, Format, Formats, Key, PageSize, Release, Request, Sca
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
+const NEXT: Format = Format::NEWEST;
+const THIS: Format = Format(NEXT.0 - 1);
+
 fn old() -> Release {
-    Release { name: "old".into(), newest_format: Format(2), ..Release::this() }
+    Release { name: "old".into(), newest_format: THIS, ..Release::this() }
 }
 
 fn shape(nodes: usize, zones: usize) -> Shape {
@@ -113,11 +116,11 @@ fn formats(cluster: &Cluster) -> Vec<Formats> {
 fn finish_upgrade(cluster: &mut Cluster) {
     let format = cluster.wait_until_healthy().common_format().unwrap();
     cluster.call(0, Request::RequireFormat(format)).unwrap();
-    await_format_3(cluster);
+    await_next_format(cluster);
 }
 
-fn await_format_3(cluster: &mut Cluster) {
-    assert!(cluster.run_until(secs(20), |cluster| formats(cluster).iter().all(|it| it.active == Format(3))));
+fn await_next_format(cluster: &mut Cluster) {
+    assert!(cluster.run_until(secs(20), |cluster| formats(cluster).iter().all(|it| it.active == NEXT)));
 }
 
 fn upgrade(shape: Shape, steps: &[&[usize]]) {
@@ -128,7 +131,7 @@ fn upgrade(shape: Shape, steps: &[&[usize]]) {
         for (release, is_common) in [(Release::this(), true), (old(), false), (Release::this(), true)] {
             steps.iter().for_each(|nodes| install(cluster, &traffic, nodes, &release));
             cluster.sleep(secs(2));
-            assert_eq!(cluster.wait_until_healthy().common_format() == Ok(Format(3)), is_common);
+            assert_eq!(cluster.wait_until_healthy().common_format() == Ok(NEXT), is_common);
         }
         assert_eq!((traffic.borrow().new_commands, traffic.borrow().new_fields), (0, 0));
 
@@ -157,16 +160,16 @@ fn a_node_rolled_back_just_as_the_upgrade_finishes_holds_it_up_and_is_refused() 
         cluster.wait_until_healthy();
         traffic.borrow_mut().draining.insert(2);
         await_answers(cluster, &traffic, &[2]);
-        cluster.call(0, Request::RequireFormat(Format(3))).unwrap();
+        cluster.call(0, Request::RequireFormat(NEXT)).unwrap();
         cluster.sleep(secs(10));
-        assert_eq!(cluster.machines[2].refusal, Some(Unsupported::TooOld { release: old().name, required: Format(3) }));
-        assert!(formats(cluster).iter().all(|formats| formats.active == Format(2)));
+        assert_eq!(cluster.machines[2].refusal, Some(Unsupported::TooOld { release: old().name, required: NEXT }));
+        assert!(formats(cluster).iter().all(|formats| formats.active == THIS));
         assert_eq!((traffic.borrow().new_commands, traffic.borrow().new_fields), (0, 0));
         traffic.borrow_mut().ended = true;
 
         cluster.machines[2].settings.release = Release::this();
         cluster.start(2);
-        await_format_3(cluster);
+        await_next_format(cluster);
     });
 }
 
@@ -177,15 +180,15 @@ fn no_crash_lets_a_node_write_a_format_that_another_could_be_rolled_back_from() 
         (0..4).for_each(|node| install(cluster, &traffic, &[node], &Release::this()));
         let (mut asked, is_safe) =
             (0, |all: Vec<Formats>| all.iter().all(|a| all.iter().all(|b| a.active <= b.required)));
-        while formats(cluster).iter().any(|formats| formats.active < Format(3)) {
+        while formats(cluster).iter().any(|formats| formats.active < NEXT) {
             let (node, time) = (cluster.any_node(), cluster.dice.spread(ms(1)..secs(3)));
-            cluster.submit(node, Request::RequireFormat(Format(3)));
+            cluster.submit(node, Request::RequireFormat(NEXT));
             assert!(!cluster.run_until(time, |cluster| !is_safe(formats(cluster))));
             let victim = cluster.any_node();
             cluster.cut_power(victim);
             cluster.start(victim);
             asked += 1;
-            assert!(asked < 200, "format 3 never became active");
+            assert!(asked < 200, "the next format never became active");
         }
         traffic.borrow_mut().ended = true;
 
