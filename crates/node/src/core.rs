@@ -5,7 +5,7 @@ use crate::{
     cx::Cx,
     env::{Env, PeerNews},
     recovery,
-    replicas::{Notice, Replicas, holds, open, receive, settle, tick::Ticker},
+    replicas::{Notice, Replicas, open, receive, settle, tick::Ticker},
     requests::{Requests, Services},
     stop::Stop,
     task::{Shared, Task},
@@ -38,9 +38,9 @@ impl Core {
         now: Now,
         spawned: Sender<Task>,
     ) -> Result<Self> {
-        let mut env = Env::open(settings, disk, &start, now)?;
+        let (mut env, custody) = Env::open(settings, disk, &start, now)?;
         start.known.into_iter().for_each(|info| env.peers.meet(info, false));
-        let mut replicas = open::load(&mut env)?;
+        let mut replicas = open::load(&mut env, custody)?;
         let rejoins = replicas.iter().len() > 0;
         replicas.set_rejoining(rejoins);
         if let Some(genesis) = start.genesis {
@@ -151,7 +151,7 @@ impl Core {
 
     fn on_tick(&self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
         let (services, now) = (&*self.services, env.now.moment);
-        let in_use = services.reports.has_been_answered() || replicas.iter().any(|replica| replica.serves());
+        let in_use = services.reports.has_been_answered() || replicas.iter().any(|replica| replica.standing().serves());
         env.store.tick(now, env.now.unix_ms, in_use)?;
         env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), !self.wants_log());
         self.spread_peer_news(replicas, env);
@@ -177,7 +177,7 @@ impl Core {
         let (own_id, calls) = self.cx.with(|replicas, env| {
             env.now = now;
             env.waiters.on_time(now.moment);
-            holds::lapse(replicas, env)?;
+            receive::lapse_holds(replicas, env)?;
             self.move_entries(replicas, env)?;
             Result::Ok((env.id, env.take_calls_to_self()))
         })?;
@@ -223,8 +223,7 @@ impl Core {
         self.cx.with(|replicas, env| {
             env.save_peers();
             if env.store.wants_checkpoint() {
-                replicas.save(&mut env.store);
-                env.store.start_checkpoint();
+                replicas.start_checkpoint(env);
             }
             effects.extend(env.store.flush(env.now.moment)?.into_iter().map(|(id, job)| Effect::Disk { id, job }));
             effects.extend(env.drain_effects());

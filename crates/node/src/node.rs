@@ -97,7 +97,7 @@ impl std::fmt::Debug for Node {
         self.core.cx().with(|replicas, env| {
             write!(f, "{:?}, {:?}, {:?}", env.peers.own(), env.store.metrics(), env.store)?;
             for replica in replicas.iter() {
-                write!(f, "\n  {:?}, {:?}, {:?}", replica.phase(), replica.merge(), replica.group())?;
+                write!(f, "\n  {replica:?}")?;
             }
             env.routes.iter().try_for_each(|route| write!(f, "\n  {route:?}"))
         })

@@ -18,7 +18,7 @@ use oncekv_wire::{Op, ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
 pub fn read_state(replicas: &Replicas, range: RangeId) -> Option<ReadState> {
-    let replica = replicas.get(range).filter(|_| !replicas.is_held_back(range));
+    let replica = replicas.get(range).filter(|replica| replica.standing().votes());
     replica.and_then(|replica| replica.group().read_state())
 }
 
@@ -31,7 +31,7 @@ pub fn answer_state(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusa
 /// that part that was committed before this call.
 pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
     let (range, mut states, asked) = cx.with(|replicas, env| {
-        let replica = replicas.owner(&span.start).filter(|it| it.serves() && !replicas.is_held_back(it.range().id));
+        let replica = replicas.serving(&span.start);
         let led = replica.and_then(|replica| Some((replica.group(), replica.group().leader()?)));
         let (group, leader) = led.ok_or_else(|| env.elsewhere(&span.start))?;
         let range = group.range().clone();

@@ -150,7 +150,7 @@ fn informant(env: &mut Env, key: &Key) -> Option<NodeId> {
 }
 
 fn any_reader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<NodeId> {
-    if replicas.owner(key).is_some_and(|replica| replica.serves()) && !env.peers.own().stalled {
+    if replicas.serving(key).is_some() && !env.peers.own().stalled {
         return Some(env.id);
     }
     let voters: Vec<_> = env.routes.find(key)?.range.voters().filter(|&node| node != env.id).collect();

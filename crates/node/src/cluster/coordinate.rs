@@ -3,7 +3,7 @@
 use crate::{
     Settings,
     cx::Cx,
-    env::Env,
+    env::{Env, StoreHandle},
     replicas::Replicas,
     routing::{Router, Who, response},
     task::{Served, Shared, survive},
@@ -11,7 +11,7 @@ use crate::{
 };
 use futures_util::future::join_all;
 use oncekv_placement::{Coordinator, status_from_reports};
-use oncekv_storage::{Reading, Result, Store};
+use oncekv_storage::{Reading, Result};
 use oncekv_types::{
     Attributes, Change, ClusterStatus, Condition, Health, Key, NodeId, NodeInfo, Position, RangeId, Report, Request,
     Response, Span, Value, Write, drain_key, format, node_key,
@@ -154,7 +154,7 @@ impl Coordination {
 }
 
 /// A node whose record can't be read at once is left out, and so is registered again when it next reports.
-fn read_roster(store: &mut Store) -> Result<(Vec<NodeInfo>, Vec<NodeId>)> {
+fn read_roster(store: &mut StoreHandle) -> Result<(Vec<NodeInfo>, Vec<NodeId>)> {
     let (view, mut nodes) = (store.view().clone(), Vec::new());
     for row in view.items(&Span::prefix(node_key(""))) {
         let (key, record) = row?;

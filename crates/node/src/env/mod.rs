@@ -2,6 +2,7 @@
 
 mod peers;
 mod routes;
+mod store;
 mod waiters;
 
 use crate::{Effect, Now, Settings, Start, task::Fail};
@@ -13,6 +14,7 @@ pub use peers::{PeerNews, Peers};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use routes::Routes;
 use std::sync::Arc;
+pub use store::{Custody, StoreHandle};
 use waiters::Waiters;
 
 pub struct Env {
@@ -20,7 +22,7 @@ pub struct Env {
     pub settings: Settings,
     pub now: Now,
     pub rng: StdRng,
-    pub store: Store,
+    pub store: StoreHandle,
     pub peers: Peers,
     pub routes: Routes,
     pub waiters: Waiters,
@@ -32,7 +34,7 @@ pub struct Env {
 
 impl Env {
     /// Blocks while the store replays its journal.
-    pub fn open(settings: Settings, disk: Arc<dyn Disk>, start: &Start, now: Now) -> Result<Self> {
+    pub fn open(settings: Settings, disk: Arc<dyn Disk>, start: &Start, now: Now) -> Result<(Self, Custody)> {
         let (boot, formats) = (start.boot, FormatKeeper::new(start.formats));
         let (id, mut rng) = (settings.info.id(), StdRng::seed_from_u64(boot.0));
         let store = Store::open(settings.storage.clone(), disk, Epoch(boot.0), rng.random(), now.moment)?;
@@ -41,7 +43,8 @@ impl Env {
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
-        Ok(Self {
+        let (store, custody) = StoreHandle::new(store);
+        let env = Self {
             id,
             settings,
             now,
@@ -54,7 +57,8 @@ impl Env {
             unstored_formats,
             last_unique,
             calls_to_self,
-        })
+        };
+        Ok((env, custody))
     }
 
     pub fn unique(&mut self) -> Unique {
@@ -116,7 +120,7 @@ impl Env {
     /// Has what is newly known of the peers made durable.
     pub fn save_peers(&mut self) {
         for (node, known) in self.peers.take_changes() {
-            crate::records::save_peer(&mut self.store, node, known);
+            crate::records::save_peer(&mut self.store.0, node, known);
             self.store.request_checkpoint();
         }
     }

@@ -39,7 +39,7 @@ fn list(view: &View, span: Span, (most_keys, most_bytes): (usize, u64)) -> Resul
 async fn drop_base(cx: &Cx, repair: &Repair, leader: &Leader, key: &Key, base: Version) -> Served<bool> {
     let current = || {
         let record = cx.with(|replicas, env| {
-            replicas.owner(key).filter(|own| own.serves()).ok_or_else(|| env.elsewhere(key))?;
+            replicas.serving(key).ok_or_else(|| env.elsewhere(key))?;
             Served::Ok(env.store.view().item(key)?)
         })?;
         Served::Ok(record.filter(|record| record.item.base_version() == base))

@@ -104,9 +104,10 @@ impl Purges {
 
     /// Returns the end of a span from this key on, in which the index has no key but as it is now or later.
     async fn catch_up_at(&self, key: &Key) -> Served<Option<Key>> {
-        let (is_live, gap_end) =
-            self.cx.with(|replicas, _| (replicas.owner(key).map(|own| own.is_live()), replicas.next_owned(key)));
-        match is_live {
+        let (takes_entries, gap_end) = self.cx.with(|replicas, _| {
+            (replicas.owner(key).map(|own| own.standing().takes_entries()), replicas.next_owned(key))
+        });
+        match takes_entries {
             None => {
                 let gap = Span { start: key.clone(), end: gap_end };
                 Ok((!self.cx.env(|env| has_orphans(&env.store, &gap))?).then_some(gap.end))

@@ -9,18 +9,19 @@
 use super::repair::Repair;
 use crate::{
     cx::Cx,
-    records::{self, page},
-    replicas::{Count, Phase, Replicas, receipts, spares},
+    records::page,
+    replicas::{
+        Count, Replicas,
+        copies::{Difference, Target},
+        spares,
+    },
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
-use oncekv_storage::{Located, Place, Result, Store, View};
+use oncekv_storage::{Result, View};
 use oncekv_types::{Item, Key, NodeId, RangeId, Span, Unique};
-use oncekv_wire::{Op, Outline, Receipt, Reply};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use oncekv_wire::{Op, Outline, Reply};
+use std::{collections::BTreeSet, sync::Arc};
 
 /// How many ranges one node copies at a time.
 const AT_ONCE: usize = 4;
@@ -34,15 +35,11 @@ pub struct CatchUp {
 
 /// One replica's copy of one snapshot.
 struct Copy {
-    range: RangeId,
-    shape: Unique,
+    target: Target,
     leader: NodeId,
     source: Unique,
     span: Span,
 }
-
-/// What a key should become: the leader's item, or nothing.
-type Difference = (Key, Option<Item>);
 
 impl CatchUp {
     pub fn new(cx: Cx, repair: Arc<Repair>) -> Self {
@@ -59,8 +56,10 @@ impl CatchUp {
         let start = &replica.range().span.start;
         // Its parent here has yet to split. That will either make this replica, or give up the keys.
         let blocked = replicas.owner_below(start).is_some_and(|lower| lower.range().span.contains(start));
-        let needless = replica.holds_last_state() || matches!(replica.phase(), Phase::AwaitingCheckpoint { .. });
-        if blocked || needless || !self.copying.with(|copying| copying.len() < AT_ONCE && copying.insert(range)) {
+        if blocked
+            || !replica.may_copy()
+            || !self.copying.with(|copying| copying.len() < AT_ONCE && copying.insert(range))
+        {
             return;
         }
         let (this, shape) = (self.clone(), replica.shape());
@@ -83,7 +82,7 @@ impl CatchUp {
         };
         let since = since.filter(|_| changes_only.is_some());
         let shape = self.cx.with(|replicas, env| replicas.begin_copy(env, shape, &state, since))?;
-        let copy = Copy { range, shape, leader, source, span: state.range.span.clone() };
+        let copy = Copy { target: Target { range, shape }, leader, source, span: state.range.span.clone() };
         let count = match changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,
             None => self.copy_items(&copy, &copy.span).await?,
@@ -93,13 +92,8 @@ impl CatchUp {
         tracing::debug!(%range, keys = count.keys, ?since, "caught up");
         self.cx.with(|replicas, env| {
             replicas.finish_copy(env, shape, *state, count)?;
-            Ok(spares::salvage(replicas, &mut env.store)?)
+            Ok(spares::salvage(replicas, env)?)
         })
-    }
-
-    /// Lends the store, provided that the replica is still making this copy.
-    fn with_store<T>(&self, copy: &Copy, step: impl FnOnce(&mut Store) -> Result<T>) -> Served<T> {
-        self.cx.with(|replicas, env| replicas.in_shape(copy.range, copy.shape).and_then(|_| Ok(step(&mut env.store)?)))
     }
 
     /// Compares every key in that part of the range.
@@ -115,12 +109,11 @@ impl CatchUp {
             }
             let mut span = Span { start, end: next.clone().unwrap_or(part.end.clone()) };
             while !span.is_empty() {
-                let view = self.with_store(copy, |store| Ok(store.view().clone()))?;
+                let view = self.cx.env(|env| env.store.view().clone());
                 let step = move |view: &View| (compare(view, &mut span, &mut items, limit), span, items);
                 let differences;
                 (differences, span, items) = self.cx.read_index(&view, step).await;
-                let needed = self.with_store(copy, |store| adopt(store, differences?))?;
-                self.repair.copy(copy.leader, needed, || self.with_store(copy, |_| Ok(()))).await?;
+                self.adopt(copy, differences?).await?;
             }
             from = next;
         }
@@ -137,11 +130,17 @@ impl CatchUp {
             let Reply::Changes { changes, next } = self.cx.ask(copy.leader, op).await? else { return Err(Fail::Lost) };
             changes.iter().for_each(|(key, _)| self.note_listed(key));
             self.cx.warm(changes.iter().map(|(key, _)| key)).await?;
-            let needed = self.with_store(copy, |store| adopt(store, changes))?;
-            self.repair.copy(copy.leader, needed, || self.with_store(copy, |_| Ok(()))).await?;
+            self.adopt(copy, changes).await?;
             from = next;
         }
         Ok(Count::from_tally(outline.tally, outline.is_estimated))
+    }
+
+    /// Takes the leader's items, and fetches the values that they need.
+    async fn adopt(&self, copy: &Copy, differences: Vec<Difference>) -> Served<()> {
+        let needed = self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, differences))?;
+        let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
+        self.repair.copy(copy.leader, needed, still_wanted).await
     }
 
     fn note_listed(&self, key: &Key) {
@@ -155,7 +154,7 @@ impl CatchUp {
             let Reply::Receipts { receipts, next } = self.cx.ask(copy.leader, op).await? else {
                 return Err(Fail::Lost);
             };
-            self.with_store(copy, |store| match_receipts(store, &copy.span, &start, receipts, next.as_ref()))?;
+            self.cx.with(|replicas, env| copy.target.adopt_receipts(replicas, env, &start, receipts, next.as_ref()))?;
             from = next;
         }
         Ok(())
@@ -179,43 +178,6 @@ fn compare(view: &View, span: &mut Span, listed: &mut Vec<(Key, Item)>, limit: u
     }
     differences.extend(own.into_iter().map(|(gone, _)| (gone, None)));
     Ok(differences)
-}
-
-/// Returns the values that are needed.
-fn adopt(store: &mut Store, differences: Vec<Difference>) -> Result<Vec<Located>> {
-    let mut needed = Vec::new();
-    for (key, item) in differences {
-        let old = store.view().item(&key)?;
-        match item {
-            None => old.iter().for_each(|old| store.delete(&key, old)),
-            Some(item) if old.as_ref().is_some_and(|old| old.item == item) => {}
-            Some(item) => store.put(&key, old.as_ref(), item, Place::default()),
-        }
-        needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
-    }
-    Ok(needed)
-}
-
-/// Makes the span's receipts from `from` to before `next` those listed.
-fn match_receipts(
-    store: &mut Store,
-    span: &Span,
-    from: &[u8],
-    listed: Vec<(Bytes, Receipt)>,
-    next: Option<&Bytes>,
-) -> Result<()> {
-    let (mut listed, view) = (BTreeMap::from_iter(listed), store.view().clone());
-    for row in receipts::within(&view, span, from) {
-        let (key, receipt) = row?;
-        match listed.get(&key) {
-            _ if next.is_some_and(|next| key >= next) => break,
-            Some(same) if *same == receipt => _ = listed.remove(&key),
-            Some(_) => {}
-            None => records::remove_receipt(store, &key),
-        }
-    }
-    listed.iter().for_each(|(key, receipt)| records::save_receipt(store, key, receipt));
-    Ok(())
 }
 
 /// Waits until none of the replica's records are on their way to the disk.

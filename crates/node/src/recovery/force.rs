@@ -8,8 +8,8 @@ use crate::{
     task::{Fail, Served, survive},
 };
 use oncekv_replication::Surroundings;
-use oncekv_storage::{Located, Place, Result, Store, View};
-use oncekv_types::{Descriptor, Error, Item, Key, NodeId, ReplicaState, Response, Span};
+use oncekv_storage::View;
+use oncekv_types::{Descriptor, Error, NodeId, ReplicaState, Response, Span};
 use oncekv_wire::{Op, Reply};
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ pub fn replica_states(replicas: &Replicas) -> Response {
     let states = replicas.iter().map(|replica| ReplicaState {
         range: replica.range().clone(),
         last: replica.group().last(),
-        whole: replica.phase().is_complete(),
+        whole: replica.is_complete(),
         tally: replica.count().tally(),
     });
     Response::Replicas(states.collect())
@@ -55,14 +55,14 @@ pub async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Respons
         }
     }
     let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost))?;
-    while cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| !replica.is_live())) {
+    while cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| !replica.standing().takes_entries())) {
         cx.tick().await;
     }
     Ok(Response::Done)
 }
 
 fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {
-    replicas.owners_within(span).any(|range| replicas.get(range.id).is_some_and(|owner| owner.phase().is_complete()))
+    replicas.owners_within(span).any(|range| replicas.get(range.id).is_some_and(|owner| owner.is_complete()))
 }
 
 /// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
@@ -75,24 +75,11 @@ async fn gather(cx: &Cx, repair: &Repair, member: NodeId, span: &Span) -> Served
         };
         cx.warm(items.iter().map(|(key, _)| key)).await?;
         still_wanted()?;
-        cx.with(|replicas, env| replicas.disturb_copies(env, span));
-        repair.copy(member, cx.env(|env| adopt_later(&mut env.store, items))?, still_wanted).await?;
+        let needed = cx.with(|replicas, env| replicas::force::adopt_later(replicas, env, span, items))?;
+        repair.copy(member, needed, still_wanted).await?;
         from = next;
     }
     Ok(())
-}
-
-/// Returns the values that are needed.
-fn adopt_later(store: &mut Store, items: Vec<(Key, Item)>) -> Result<Vec<Located>> {
-    let mut needed = Vec::new();
-    for (key, item) in items {
-        let old = store.view().item(&key)?;
-        if old.as_ref().is_none_or(|old| old.needs_repair() || old.item.modified_unix_ms < item.modified_unix_ms) {
-            store.put(&key, old.as_ref(), item, Place::default());
-            needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
-        }
-    }
-    Ok(needed)
 }
 
 /// Serves [`Op::ListRemains`].

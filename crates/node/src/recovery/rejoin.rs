@@ -41,7 +41,7 @@ async fn ask(cx: &Cx, node: NodeId, ranges: Vec<(Key, u64)>) -> Served<()> {
                 table.learn(route);
                 env.learn(route);
             }
-            membership::retire(replicas, &table);
+            membership::supersede(replicas, &table);
         });
     }
     Ok(())

@@ -49,7 +49,7 @@ impl Repair {
         self.cx.with(|replicas, env| {
             let current = replicas.owner(&span.start).is_some_and(|owner| {
                 let range = owner.range();
-                owner.phase().is_complete() && range.generation >= generation && range.span.end >= span.end
+                owner.is_complete() && range.generation >= generation && range.span.end >= span.end
             });
             if current && env.store.needing_repair(span, 1)?.is_empty() {
                 return Ok(());
@@ -196,7 +196,7 @@ fn next_to_repair(replicas: &Replicas, env: &Env, from: &mut Key) -> Served<Opti
     };
     *from = owner.range().span.end.clone();
     // Catch-up fetches its own values, and with no room there is nowhere to put any.
-    if owner.phase().is_complete() && env.store.has_room_for_repairs() {
+    if owner.is_complete() && env.store.has_room_for_repairs() {
         for key in keys.iter().filter(|key| owner.range().span.contains(key)) {
             wanted.extend(env.store.view().item(key)?.iter().flat_map(|record| record.locate_missing(key)));
             *from = key.successor();

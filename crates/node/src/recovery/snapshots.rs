@@ -6,7 +6,7 @@
 use crate::{
     cx::Cx,
     records::page,
-    replicas::{changes::Missed, receipts},
+    replicas::receipts,
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
@@ -79,7 +79,7 @@ impl Snapshots {
                 open.retain(|_, old| (old.range, old.replica) != (range, replica));
                 open.insert(id, snapshot);
             });
-            Served::Ok((id, state, own.count(), since.and_then(|since| Missed::since(replicas, range, since))))
+            Served::Ok((id, state, own.count(), since.and_then(|since| replicas.missed_since(range, since))))
         })?;
         let (span, most_spans) = (state.range.span.clone(), self.cx.env(|env| env.settings.step_keys));
         let missed = match missed {

@@ -14,6 +14,7 @@ use oncekv_types::{Descriptor, Form, Item, Outcome, Position, RangeId, Step, Ver
 use oncekv_wire::{Merge, Receipt};
 
 pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
+    let custody = replicas.custody;
     loop {
         let replica = replicas.at(range);
         let term_before = replica.group.applied().term;
@@ -22,7 +23,7 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
         if position.term > term_before {
             replica.watchers.void_before(position.term);
         }
-        let place = env.store.take_entry(range, position.index);
+        let place = env.store.writable(custody).take_entry(range, position.index);
         let Some(proposal) = Proposal::decode(&command) else { continue };
         let watcher = replica.watchers.take(proposal.id);
         let fate = apply(replicas, env, range, position, proposal, place)?;
@@ -40,6 +41,7 @@ fn apply(
     Proposal { command, id }: Proposal,
     place: Place,
 ) -> Result<Fate> {
+    let custody = replicas.custody;
     let replica = replicas.at(range);
     let current = |generation| !replica.is_frozen() && generation == replica.range().generation;
     match command {
@@ -47,22 +49,23 @@ fn apply(
             return apply_write(replicas, env, range, id, write, place);
         }
         Command::Write(_) => {
-            env.store.discard(place);
+            env.store.writable(custody).discard(place);
             return Ok(Fate::Void);
         }
         Command::DeleteSpan(deletion) if !replica.is_frozen() && replica.range().span.covers(&deletion.step) => {
-            return delete_span(replica, &mut env.store, deletion).map(Fate::Stepped);
+            return delete_span(replica, env.store.writable(custody), deletion).map(Fate::Stepped);
         }
         Command::Barrier => {}
         Command::Check(span) if !replica.is_frozen() => {
             let span = span.intersection(&replica.range().span);
-            let (pin, view) = env.store.pin(span.clone());
+            let (pin, view) = env.store.writable(custody).pin(span.clone());
             replica.group.announce_commit();
             replicas.notify(Notice::Check { id, span, pin, view });
         }
         Command::Age { generation, from } if current(generation) => {
             replica.note_aged(env.now.moment);
-            return receipts::age(&mut env.store, &replica.range().span, &from).map(|next| Fate::Aged { next });
+            return receipts::age(env.store.writable(custody), &replica.range().span, &from)
+                .map(|next| Fate::Aged { next });
         }
         command @ (Command::Reconfigure { generation, .. }
         | Command::Split { generation, .. }
@@ -87,7 +90,8 @@ fn apply_write(
     write: WriteCommand,
     place: Place,
 ) -> Result<Fate> {
-    let (WriteCommand { key, put, condition, idempotency_key }, store) = (write, &mut env.store);
+    let WriteCommand { key, put, condition, idempotency_key } = write;
+    let store = env.store.writable(replicas.custody);
     let body = put.as_ref().map(|put| put.fingerprint);
     let receipt_key = idempotency_key.map(|text| receipts::key(&key, &text));
     if let Some(receipt_key) = &receipt_key

@@ -7,7 +7,6 @@
 //! exception is a merge, which brings in keys that another log wrote, so no record reaches back across one. A range
 //! that split off goes on from its parent's log, so a member that missed the split is told of the keys of both.
 
-use super::table::Replicas;
 use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 use oncekv_replication::{Command, Group, Proposal, SpanDeletion, Surroundings};
@@ -161,17 +160,21 @@ fn is_any_down(group: &Group, around: &impl Surroundings) -> bool {
 pub struct Missed(Vec<Stretch>);
 
 impl Missed {
-    /// `None` if this node doesn't know.
-    pub fn since(replicas: &Replicas, mut range: RangeId, basis: Basis) -> Option<Self> {
+    /// `live` finds the parts of a live replica. `None` if this node doesn't know.
+    pub(super) fn since<'a>(
+        mut range: RangeId,
+        basis: Basis,
+        live: impl Fn(RangeId) -> Option<(&'a Changes, &'a Group)>,
+    ) -> Option<Self> {
         let (mut stretches, mut split_at) = (Vec::new(), u64::MAX);
         loop {
-            let replica = replicas.get(range).filter(|replica| replica.is_live())?;
+            let (changes, group) = live(range)?;
             if range == basis.range {
-                stretches.push(replica.changes.since(&replica.group, basis.applied)?);
+                stretches.push(changes.since(group, basis.applied)?);
                 return (basis.applied.index < split_at).then_some(Self(stretches));
             }
-            let (parent, split) = replica.changes.origin.filter(|(_, split)| split.index < split_at)?;
-            stretches.push(replica.changes.since(&replica.group, split)?);
+            let (parent, split) = changes.origin.filter(|(_, split)| split.index < split_at)?;
+            stretches.push(changes.since(group, split)?);
             (range, split_at) = (parent, split.index);
         }
     }

@@ -7,7 +7,8 @@ use super::{
     table::{NEVER_AGAIN, Replicas},
 };
 use crate::{env::Env, task::Served};
-use oncekv_types::{Descriptor, Error, Member, Position, RangeId, ReplicaId, Role, Span};
+use oncekv_storage::{Located, Place, Result};
+use oncekv_types::{Descriptor, Error, Item, Key, Member, Position, RangeId, ReplicaId, Role, Span};
 use oncekv_wire::{Merge, RangeState};
 use rand::RngExt;
 
@@ -62,10 +63,30 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
     Ok(id)
 }
 
+/// Takes those of another incomplete copy's items that are missing or older here. Returns the values that are needed.
+pub fn adopt_later(
+    replicas: &mut Replicas,
+    env: &mut Env,
+    span: &Span,
+    items: Vec<(Key, Item)>,
+) -> Result<Vec<Located>> {
+    replicas.disturb_copies(env, span);
+    let store = env.store.writable(replicas.custody);
+    let mut needed = Vec::new();
+    for (key, item) in items {
+        let old = store.view().item(&key)?;
+        if old.as_ref().is_none_or(|old| old.needs_repair() || old.item.modified_unix_ms < item.modified_unix_ms) {
+            store.put(&key, old.as_ref(), item, Place::default());
+            needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
+        }
+    }
+    Ok(needed)
+}
+
 /// The surviving members have had time to lend what they have. Waiting on would keep the range degraded for good.
 fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span) -> Served<()> {
-    let store = &mut env.store;
-    spares::salvage(replicas, store)?;
+    spares::salvage(replicas, env)?;
+    let store = env.store.writable(replicas.custody);
     for key in store.needing_repair(span, usize::MAX)? {
         tracing::warn!(?key, "no copy of this key's value is left; removing it");
         let record = store.view().item(&key)?.expect("it waits for repair");

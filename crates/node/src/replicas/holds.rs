@@ -3,9 +3,6 @@
 //! A held range still takes writes, syncs them and ships them. Only its followers' replies and its own syncs go
 //! uncounted, as if they were late. Nothing depends on a hold for safety, so it may lapse at any time.
 
-use super::{receive::receive, table::Replicas};
-use crate::env::Env;
-use oncekv_storage::Result;
 use oncekv_types::{Moment, NodeId, RangeId, Unique};
 use oncekv_wire::GroupMessage;
 use std::{collections::BTreeMap, time::Duration};
@@ -15,6 +12,12 @@ struct Hold {
     since: Moment,
     until: Moment,
     deferred: Vec<(NodeId, GroupMessage)>,
+}
+
+/// A hold that is over, and the messages that waited for that.
+pub(super) struct Ended {
+    pub range: RangeId,
+    pub deferred: Vec<(NodeId, GroupMessage)>,
 }
 
 #[derive(Default)]
@@ -50,32 +53,27 @@ impl Holds {
     pub(super) fn on_lost(&mut self, node: NodeId) {
         self.by_range.values_mut().for_each(|hold| hold.deferred.retain(|(from, _)| *from != node));
     }
-}
 
-pub fn release(replicas: &mut Replicas, env: &mut Env, holder: Unique) -> Result<()> {
-    end(replicas, env, |hold| {
-        hold.holders.retain(|&other| other != holder);
-        hold.holders.is_empty()
-    })
-}
-
-pub fn lapse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
-    let now = env.now.moment;
-    match replicas.holds.next_lapse {
-        Some(next) if next <= now => end(replicas, env, |hold| hold.until <= now),
-        _ => Ok(()),
+    /// Ends the holds that have no other holder.
+    pub(super) fn release(&mut self, holder: Unique) -> Vec<Ended> {
+        self.end(|hold| {
+            hold.holders.retain(|&other| other != holder);
+            hold.holders.is_empty()
+        })
     }
-}
 
-fn end(replicas: &mut Replicas, env: &mut Env, mut is_over: impl FnMut(&mut Hold) -> bool) -> Result<()> {
-    let holds = &mut replicas.holds;
-    let ended: Vec<_> = holds.by_range.extract_if(.., |_, hold| is_over(hold)).collect();
-    holds.next_lapse = holds.by_range.values().map(|hold| hold.until).min();
-    for (range, hold) in ended {
-        hold.deferred.into_iter().try_for_each(|(from, message)| receive(replicas, env, from, message))?;
-        if replicas.get(range).is_some_and(|replica| !replica.group.is_synced()) {
-            replicas.touch(range);
+    /// Ends the holds whose time is up.
+    pub(super) fn lapse(&mut self, now: Moment) -> Vec<Ended> {
+        match self.next_lapse {
+            Some(next) if next <= now => self.end(|hold| hold.until <= now),
+            _ => Vec::new(),
         }
     }
-    Ok(())
+
+    fn end(&mut self, mut is_over: impl FnMut(&mut Hold) -> bool) -> Vec<Ended> {
+        let ended = self.by_range.extract_if(.., |_, hold| is_over(hold));
+        let ended = ended.map(|(range, hold)| Ended { range, deferred: hold.deferred }).collect();
+        self.next_lapse = self.by_range.values().map(|hold| hold.until).min();
+        ended
+    }
 }

@@ -1,7 +1,7 @@
 //! Keys that a replica let go of because its range split while it was behind, and what is known of them.
 //!
 //! The replicas of the ranges that split off start with nothing but these. Knowing how old they are lets those
-//! compare only what has changed since. Whoever changes such keys must [`Leftovers::forget`] them first.
+//! compare only what has changed since. Each change to such keys forgets what was known of them.
 
 use oncekv_types::{Key, Span};
 use oncekv_wire::Basis;
@@ -20,7 +20,11 @@ impl Leftovers {
         self.0.iter().find(|(span, _)| span.contains(key)).map(|(span, basis)| (*basis, &span.end))
     }
 
-    pub fn forget(&mut self, gone: &Span) {
+    pub(super) fn spans(&self) -> impl Iterator<Item = &Span> {
+        self.0.iter().map(|(span, _)| span)
+    }
+
+    pub(super) fn forget(&mut self, gone: &Span) {
         for (span, basis) in Vec::from_iter(self.0.extract_if(.., |(span, _)| span.overlaps(gone))) {
             self.add(Span { start: span.start, end: gone.start.clone() }, basis);
             self.add(Span { start: gone.end.clone(), end: span.end }, basis);

@@ -4,6 +4,7 @@ use super::{
     count::Count,
     force::LEAP,
     replica::{Phase, Replica},
+    standing::Title,
     table::{NEVER_AGAIN, Replicas},
 };
 use crate::{env::Env, records};
@@ -57,11 +58,13 @@ fn awaits_absorption(replicas: &Replicas, env: &Env, upper: &Replica) -> bool {
 /// Stops the replicas whose first keys a peer's routes give to other ranges.
 ///
 /// This node's own table may not show that, as a later route for any of a route's keys displaces all of it.
-pub fn retire(replicas: &mut Replicas, routes: &RouteTable) {
+pub fn supersede(replicas: &mut Replicas, routes: &RouteTable) {
     for replica in replicas.iter_mut() {
         let own = replica.range();
         let heir = routes.find(&own.span.start).map(|route| &route.range);
-        replica.retired |= heir.is_some_and(|heir| heir.id != own.id && heir.generation > own.generation);
+        if heir.is_some_and(|heir| heir.id != own.id && heir.generation > own.generation) {
+            replica.set_title(Title::Superseded);
+        }
     }
 }
 
@@ -71,7 +74,7 @@ pub fn remove_obsolete(replicas: &mut Replicas, env: &mut Env) -> bool {
     for replica in replicas.iter() {
         let (range, own) = (replica.range(), replica.group.replica());
         let later = superseded(env, range, own);
-        if replica.retired || later.is_some_and(|later| later.range.id != range.id) {
+        if replica.title() == Title::Superseded || later.is_some_and(|later| later.range.id != range.id) {
             if awaits_absorption(replicas, env, replica) {
                 spared.push(range.id);
             } else {
@@ -81,7 +84,7 @@ pub fn remove_obsolete(replicas: &mut Replicas, env: &mut Env) -> bool {
             obsolete.push((range.id, ReplicaId(own.0 + 1)));
         }
     }
-    spared.iter().for_each(|&range| replicas.at(range).retired = true);
+    spared.iter().for_each(|&range| replicas.at(range).set_title(Title::Superseded));
     obsolete.iter().for_each(|&(range, least_next)| replicas.remove(env, range, least_next));
     !obsolete.is_empty()
 }

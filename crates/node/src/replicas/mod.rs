@@ -1,14 +1,17 @@
 //! This node's replicas: each a Raft group, and the state that its log has been applied to.
 //!
-//! [`Replicas`] owns them, and alone takes them through their [`Phase`]s. The other files are procedures over it.
+//! [`Replicas`] owns them, and alone takes them through their phases. The other files are procedures over it.
+//! Only this module changes keys. [`Replicas::serving`] is the way to a replica that may answer for one.
 //! What the layers above must hear of, they take from it as [`Notice`]s.
 
 mod absent;
 mod apply;
-pub mod changes;
+mod changes;
+pub mod copies;
 mod count;
+pub mod disowned;
 pub mod force;
-pub mod holds;
+mod holds;
 mod leftovers;
 pub mod membership;
 mod merge;
@@ -21,6 +24,7 @@ mod salvage;
 pub mod settle;
 pub mod spares;
 mod split;
+mod standing;
 pub mod steer;
 mod table;
 pub mod tick;
@@ -28,6 +32,6 @@ mod watchers;
 
 pub use count::Count;
 pub use meter::boundary;
-pub use replica::{Phase, Replica};
+pub use replica::Replica;
 pub use table::{Notice, Replicas};
 pub use watchers::Fate;

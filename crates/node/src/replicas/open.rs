@@ -3,7 +3,7 @@
 use super::{count::Count, replica::Phase, salvage, settle, table::Replicas};
 use crate::{
     Genesis,
-    env::Env,
+    env::{Custody, Env},
     records::{self, SavedReplica},
 };
 use oncekv_replication::{Ballot, Command, Proposal};
@@ -15,27 +15,27 @@ use oncekv_wire::{Merge, RangeState};
 use std::collections::BTreeSet;
 
 /// Rebuilds the replicas of the last checkpoint, and applies what the log holds after it. Blocks.
-pub fn load(env: &mut Env) -> Result<Replicas> {
+pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
+    let mut replicas = Replicas::new(custody);
     records::check_logs(&env.store)?;
     let entries = env.store.groups().values().flat_map(|log| &log.entries);
     env.store.warm_now(entries.filter_map(|entry| match Proposal::decode(&entry.command)?.command {
         Command::Write(write) => Some(write.key),
         _ => None,
     }))?;
-    let mut replicas = Replicas::default();
     let mut saved = records::load_replicas(env.store.view())?;
-    let touched = salvage::sift(&mut env.store, &mut saved);
+    let touched = salvage::sift(env.store.writable(replicas.custody), &mut saved);
     for SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated } in saved {
         let range = state.range.id;
         if records::ballot(&env.store, range).is_some_and(|ballot| ballot.replica > id) {
             // It was removed, and a later replica of the range has voted since.
-            records::remove_replica(&mut env.store, range);
-            env.store.drop_entries(range, u64::MAX);
+            records::remove_replica(env.store.writable(replicas.custody), range);
+            env.store.writable(replicas.custody).drop_entries(range, u64::MAX);
             continue;
         }
         if state.applied == Position::default() {
             // It has never taken an entry. These were on their way to the disk when its predecessor was removed.
-            env.store.drop_entries(range, u64::MAX);
+            env.store.writable(replicas.custody).drop_entries(range, u64::MAX);
         }
         let phase = if complete { Phase::Live } else { Phase::Copying };
         replicas.create(env, id, state, phase, Count { keys, bytes, stored_bytes, internal_keys, estimated });
@@ -58,11 +58,15 @@ fn drop_stray_logs(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
     for (range, had_entries) in stray.map(|(&range, log)| (range, !log.entries.is_empty())).collect::<Vec<_>>() {
         let least = records::least_replica(&env.store, range)?;
         match records::ballot(&env.store, range).filter(|ballot| ballot.replica >= least) {
-            None => env.store.drop_group(range),
+            None => env.store.writable(replicas.custody).drop_group(range),
             // Entries without a state are of no use, but the replica may have acknowledged them.
             Some(ballot) if had_entries => {
-                env.store.drop_entries(range, u64::MAX);
-                records::append_ballot(&mut env.store, range, &Ballot { cleared: Epoch::default(), ..ballot });
+                env.store.writable(replicas.custody).drop_entries(range, u64::MAX);
+                records::append_ballot(
+                    env.store.writable(replicas.custody),
+                    range,
+                    &Ballot { cleared: Epoch::default(), ..ballot },
+                );
                 replicas.distrust(range);
             }
             Some(_) => {}
@@ -80,8 +84,7 @@ pub fn found(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) -> Resul
     }
     // Once this returns the node counts as having run, and founders that all forgot would have no ranges.
     env.save_peers();
-    replicas.save(&mut env.store);
-    env.store.checkpoint_now()?;
+    replicas.checkpoint_now(env)?;
     replicas.on_checkpoint(env.store.checkpointed());
     Ok(())
 }

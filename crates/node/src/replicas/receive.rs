@@ -1,7 +1,9 @@
 //! Hands a peer's message to its group, first making the replica if the message introduces it.
 
 use super::{
+    holds::Ended,
     membership, merge, settle,
+    standing::Standing,
     table::{Notice, Replicas},
 };
 use crate::{
@@ -10,7 +12,7 @@ use crate::{
 };
 use oncekv_replication::Proposal;
 use oncekv_storage::Result;
-use oncekv_types::{NodeId, Route};
+use oncekv_types::{NodeId, Route, Unique};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::collections::VecDeque;
 
@@ -22,7 +24,8 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         return Ok(());
     }
     take_descriptor(replicas, env, from, &message)?;
-    if replicas.is_held_back(range) && !matches!(message.body, Body::Inquire { .. } | Body::InquireReply { .. }) {
+    let is_silent = replicas.get(range).is_some_and(|replica| replica.standing() == Standing::Silent);
+    if is_silent && !matches!(message.body, Body::Inquire { .. } | Body::InquireReply { .. }) {
         return Ok(());
     }
     let mut values = VecDeque::new();
@@ -66,6 +69,28 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     }
     settle::persist(replicas, env, range, values);
     replicas.touch(range);
+    Ok(())
+}
+
+pub fn release_holds(replicas: &mut Replicas, env: &mut Env, holder: Unique) -> Result<()> {
+    let ended = replicas.holds.release(holder);
+    resume(replicas, env, ended)
+}
+
+pub fn lapse_holds(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+    let ended = replicas.holds.lapse(env.now.moment);
+    resume(replicas, env, ended)
+}
+
+fn resume(replicas: &mut Replicas, env: &mut Env, ended: Vec<Ended>) -> Result<()> {
+    for Ended { range, deferred } in ended {
+        for (from, message) in deferred {
+            receive(replicas, env, from, message)?;
+        }
+        if replicas.get(range).is_some_and(|replica| !replica.group.is_synced()) {
+            replicas.touch(range);
+        }
+    }
     Ok(())
 }
 

@@ -1,10 +1,16 @@
 //! One replica, and the phases of its life.
 
-use super::{changes::Changes, count::Count, meter::Meter, watchers::Watchers};
+use super::{
+    changes::Changes,
+    count::Count,
+    meter::Meter,
+    standing::{Standing, Title},
+    watchers::Watchers,
+};
 use oncekv_replication::Group;
 use oncekv_types::{Descriptor, Key, Moment, NodeId, Route, Unique};
 use oncekv_wire::{Basis, Merge, RangeState};
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 /// Entries that have waited this long, with none committing, are stuck. A change is then proposed again.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -16,9 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 ///   └── its parent here applies the split ────────┘
 /// ```
 ///
-/// A replica votes in every phase, and can be removed in any. Only a live one takes and applies entries.
+/// A replica can be removed in any phase. What it may do in each is up to its [`Standing`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Phase {
+pub(super) enum Phase {
     /// It has only been told that it is a member, and owns no keys.
     Empty,
     /// It owns its span, but is copying the difference, so its keys are of no one point in time.
@@ -53,8 +59,7 @@ pub struct Replica {
     pub(super) changes: Changes,
     pub(super) meter: Meter,
     pub(super) watchers: Watchers,
-    /// Whether another range has taken over its first key. It is then kept only to be absorbed, and doesn't act.
-    pub(super) retired: bool,
+    title: Title,
     phase: Phase,
     merge: Merge,
     count: Count,
@@ -86,7 +91,7 @@ impl Replica {
             changes: Changes::default(),
             meter: Meter::default(),
             watchers: Watchers::default(),
-            retired: false,
+            title: Title::Confirmed,
             phase,
             merge,
             count,
@@ -111,7 +116,7 @@ impl Replica {
         self.group.range()
     }
 
-    pub fn phase(&self) -> Phase {
+    pub(super) fn phase(&self) -> Phase {
         self.phase
     }
 
@@ -151,11 +156,11 @@ impl Replica {
         self.copied_changes = Some((since, to_index));
     }
 
-    pub fn is_live(&self) -> bool {
+    pub(super) fn is_live(&self) -> bool {
         self.phase == Phase::Live
     }
 
-    pub fn is_frozen(&self) -> bool {
+    pub(super) fn is_frozen(&self) -> bool {
         matches!(self.merge, Merge::Frozen(_))
     }
 
@@ -164,9 +169,46 @@ impl Replica {
         self.phase.is_complete() && self.is_frozen()
     }
 
-    /// Whether it may answer for its keys, once the answer has been confirmed.
-    pub fn serves(&self) -> bool {
-        self.is_live() && !self.group.is_in_doubt() && !self.is_frozen()
+    /// Whether its keys are the range's, as of its applied entry.
+    pub fn is_complete(&self) -> bool {
+        self.phase.is_complete()
+    }
+
+    /// Whether a copy could bring it forward.
+    pub fn may_copy(&self) -> bool {
+        !self.holds_last_state() && !matches!(self.phase, Phase::AwaitingCheckpoint { .. })
+    }
+
+    pub fn standing(&self) -> Standing {
+        if self.title != Title::Confirmed {
+            Standing::Silent
+        } else if self.group.is_in_doubt() {
+            Standing::InDoubt
+        } else if !self.is_live() {
+            Standing::VotesOnly
+        } else if self.is_frozen() {
+            Standing::Frozen
+        } else {
+            Standing::Serving
+        }
+    }
+
+    pub(super) fn title(&self) -> Title {
+        self.title
+    }
+
+    /// One that is superseded stays so.
+    pub(super) fn set_title(&mut self, title: Title) {
+        if self.title != Title::Superseded {
+            self.title = title;
+        }
+    }
+
+    pub(super) fn assert_invariants(&self) {
+        assert_eq!(self.group.is_whole(), self.is_live(), "its group and its phase disagree: {self:?}");
+        assert!(self.is_live() || !self.group.is_leader(), "it leads without its keys: {self:?}");
+        assert!(self.group.applied().index <= self.group.committed(), "it applied past its commit: {self:?}");
+        assert!(self.copied_changes.is_none() || self.phase == Phase::Copying, "its copy never ended: {self:?}");
     }
 
     /// How long its log has had uncommitted entries, with none of them committing.
@@ -262,5 +304,11 @@ impl Replica {
     pub(super) fn take_new_route(&mut self) -> Option<Route> {
         let current = (self.range().generation, self.group.term(), self.group.leader());
         (std::mem::replace(&mut self.announced, current) != current).then(|| self.group.route())
+    }
+}
+
+impl fmt::Debug for Replica {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?}, {:?}, {:?}, {:?}, {:?}", self.standing(), self.title, self.phase, self.merge, self.group)
     }
 }

@@ -50,9 +50,8 @@ pub(super) fn finish(replicas: &mut Replicas, env: &mut Env, touched: &[Span]) -
              intact replica on any node, preview `oncekv recover`"
         );
     }
-    env.store.forget_loss();
-    replicas.save(&mut env.store);
-    env.store.checkpoint_now()
+    env.store.writable(replicas.custody).forget_loss();
+    replicas.checkpoint_now(env)
 }
 
 /// A range's only member commits a write by syncing it, and may not have noted so.

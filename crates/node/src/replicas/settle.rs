@@ -83,12 +83,13 @@ pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
 
 /// Appends the group's new records to the log. `values` are those of its puts, in the same order.
 pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut values: VecDeque<(Version, Value)>) {
+    let store = env.store.writable(replicas.custody);
     let group = &mut replicas.at(range).group;
     if !group.has_news() {
         return;
     }
     group.persist(|record| match record {
-        Durable::Ballot(ballot) => records::append_ballot(&mut env.store, range, &ballot),
+        Durable::Ballot(ballot) => records::append_ballot(store, range, &ballot),
         Durable::Entry { position, commit, command } => {
             let (key, value) = match Proposal::decode(&command) {
                 Some(Proposal { command: Command::Write(write), id }) => {
@@ -98,7 +99,7 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
                 }
                 _ => (None, None),
             };
-            env.store.append_entry(range, NewEntry { position, commit, command, key, value })
+            store.append_entry(range, NewEntry { position, commit, command, key, value })
         }
     });
 }
@@ -120,7 +121,7 @@ pub fn current_part(
         Some(_) => true,
     };
     let current = replicas.get_mut(range).filter(|replica| {
-        let serves = replica.serves() && replica.range().span.contains(&span.start);
+        let serves = replica.standing().serves() && replica.range().span.contains(&span.start);
         serves && reached && !replica.group.unapplied(commit.index).any(touches)
     });
     let replica = current.ok_or_else(|| env.elsewhere(&span.start))?;

@@ -5,6 +5,7 @@
 //! It is kept until a complete replica here shows whether it is wanted, or else goes with the keys that no replica owns.
 
 use super::table::{Notice, Replicas};
+use crate::env::Env;
 use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Result, Store, log::Entry};
 use oncekv_types::{Key, Version};
@@ -18,13 +19,14 @@ pub fn list(store: &Store) -> Vec<(usize, Key, Version)> {
     store.spares().iter().enumerate().rev().map(describe).collect()
 }
 
-pub fn discard(store: &mut Store, at: usize) {
+pub(super) fn discard(store: &mut Store, at: usize) {
     let place = store.take_spare(at);
     store.discard(place);
 }
 
 /// Gives spares to the keys that wait for them, and discards those that are known to be unwanted.
-pub fn salvage(replicas: &mut Replicas, store: &mut Store) -> Result<()> {
+pub fn salvage(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+    let store = env.store.writable(replicas.custody);
     for (at, key, version) in list(store) {
         let waiting =
             store.view().item(&key)?.filter(|old| old.locate_missing(&key).any(|blob| blob.version == version));

@@ -4,20 +4,22 @@
 
 use super::{
     absent::Absent,
+    changes::Missed,
     count::Count,
     holds::Holds,
     leftovers::Leftovers,
     replica::{Phase, Replica},
+    standing::Title,
     watchers::Fate,
 };
 use crate::{
-    env::Env,
+    env::{Custody, Env},
     records,
     task::{ANSWER_WITHIN, Fail, Served},
 };
 use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Ballot, Command, Group, Proposal};
-use oncekv_storage::{PinId, Store, View};
+use oncekv_storage::{PinId, Result, View};
 use oncekv_types::{Descriptor, Epoch, Key, Moment, NodeId, Position, RangeId, ReplicaId, Span, Unique};
 use oncekv_wire::{Basis, GroupMessage, RangeState};
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,10 +56,10 @@ pub enum Notice {
     Disowned,
 }
 
-#[derive(Default)]
 pub struct Replicas {
+    pub(super) custody: Custody,
     pub holds: Holds,
-    pub leftovers: Leftovers,
+    pub(super) leftovers: Leftovers,
     pub(super) absent: Absent,
     by_range: BTreeMap<RangeId, Replica>,
     /// Those that own keys, by their first.
@@ -69,10 +71,27 @@ pub struct Replicas {
     /// Ranges whose next replica starts in doubt, since entries that it may have acknowledged were dropped.
     distrusted: BTreeSet<RangeId>,
     notices: Vec<Notice>,
+    /// The node has yet to hear whether its ranges still exist.
     rejoining: bool,
 }
 
 impl Replicas {
+    pub(super) fn new(custody: Custody) -> Self {
+        Self {
+            custody,
+            holds: Holds::default(),
+            leftovers: Leftovers::default(),
+            absent: Absent::default(),
+            by_range: BTreeMap::new(),
+            owners: BTreeMap::new(),
+            dirty: BTreeSet::new(),
+            syncing: BTreeSet::new(),
+            distrusted: BTreeSet::new(),
+            notices: Vec::new(),
+            rejoining: false,
+        }
+    }
+
     pub fn get(&self, range: RangeId) -> Option<&Replica> {
         self.by_range.get(&range)
     }
@@ -92,6 +111,11 @@ impl Replicas {
         Some(&self.by_range[id]).filter(|replica| replica.range().span.contains(key))
     }
 
+    /// The replica that may answer for the key, once a majority has confirmed the answer.
+    pub fn serving(&self, key: &Key) -> Option<&Replica> {
+        self.owner(key).filter(|replica| replica.standing().serves())
+    }
+
     /// The last owner whose span starts below the key.
     pub fn owner_below(&self, key: &Key) -> Option<&Replica> {
         self.owners.range(..key).next_back().map(|(_, id)| &self.by_range[id])
@@ -108,18 +132,44 @@ impl Replicas {
         below.take_while(|range| range.span.overlaps(span))
     }
 
-    /// Whether the node has just started, and has yet to hear if its ranges still exist. Until then they don't act.
-    pub fn is_rejoining(&self) -> bool {
-        self.rejoining
-    }
-
-    /// Whether the range may have been given up, so that its replica must not vote, acknowledge or confirm a read.
-    pub fn is_held_back(&self, range: RangeId) -> bool {
-        self.rejoining || self.get(range).is_some_and(|replica| replica.retired)
-    }
-
+    /// While a node rejoins, its replicas are silent.
     pub fn set_rejoining(&mut self, rejoining: bool) {
         self.rejoining = rejoining;
+        let title = if rejoining { Title::Unconfirmed } else { Title::Confirmed };
+        self.iter_mut().for_each(|replica| replica.set_title(title));
+    }
+
+    /// What a member at `basis` has missed of the range, if this node knows.
+    pub fn missed_since(&self, range: RangeId, basis: Basis) -> Option<Missed> {
+        Missed::since(range, basis, |range| {
+            let replica = self.get(range).filter(|replica| replica.is_live())?;
+            Some((&replica.changes, &replica.group))
+        })
+    }
+
+    /// It takes time for each replica.
+    pub(super) fn assert_invariants(&self) {
+        let mut end = &Key::default();
+        for (start, range) in &self.owners {
+            let span = &self.by_range[range].range().span;
+            assert_eq!(*start, span.start, "range {range} is filed under another key");
+            assert!(end <= start, "range {range} starts at {start:?}, within an owner that ends at {end:?}");
+            end = &span.end;
+        }
+        let owning = self.iter().filter(|replica| replica.phase() != Phase::Empty).count();
+        assert_eq!(owning, self.owners.len(), "the replicas that aren't empty are the owners");
+        for span in self.leftovers.spans() {
+            assert_eq!(self.owners_within(span).next(), None, "the leftovers in {span:?} have an owner");
+        }
+        self.iter().for_each(Replica::assert_invariants);
+    }
+
+    /// Makes the range the owner of the span, from its first key on.
+    fn give_keys(&mut self, range: &Descriptor) {
+        let other = self.owners_within(&range.span).find(|other| other.id != range.id);
+        assert_eq!(other, None, "some keys of {range:?} have an owner already");
+        self.leftovers.forget(&range.span);
+        self.owners.insert(range.span.start.clone(), range.id);
     }
 
     pub fn take_notices(&mut self) -> Vec<Notice> {
@@ -212,8 +262,7 @@ impl Replicas {
             ballot.cleared = Epoch::default();
         }
         if phase != Phase::Empty {
-            self.leftovers.forget(&range.span);
-            self.owners.insert(range.span.start.clone(), id);
+            self.give_keys(&range);
         }
         let log = env.store.groups().get(&id).filter(|_| phase != Phase::Empty);
         let entries = log.iter().flat_map(|log| &log.entries).map(|entry| (entry.position, entry.command.clone()));
@@ -221,13 +270,16 @@ impl Replicas {
         let ballot = (ballot.clone(), stored == Some(ballot));
         let group = Group::new(range, env.id, ballot, (applied, commit), entries, env.store.epoch());
         self.by_range.insert(id, Replica::new(group, phase, merge, count, env.unique(), env.now.moment));
+        if self.rejoining {
+            self.at(id).set_title(Title::Unconfirmed);
+        }
         self.dirty.insert(id);
     }
 
     /// Gives an empty replica the keys that its parent here has just split off.
     pub(super) fn inherit(&mut self, env: &mut Env, range: Descriptor, applied: Position, count: Count) {
         let id = range.id;
-        self.owners.insert(range.span.start.clone(), id);
+        self.give_keys(&range);
         let child = self.at(id);
         child.group.restart_from(range, applied);
         child.enter(Phase::Live);
@@ -243,7 +295,7 @@ impl Replicas {
     }
 
     /// Keys of the span, which no complete replica owns, are about to change other than by a copy. Any starts afresh.
-    pub fn disturb_copies(&mut self, env: &mut Env, span: &Span) {
+    pub(super) fn disturb_copies(&mut self, env: &mut Env, span: &Span) {
         self.leftovers.forget(span);
         for range in Vec::from_iter(self.owners_within(span).map(|range| range.id)) {
             self.await_copy(env, range);
@@ -304,7 +356,7 @@ impl Replicas {
         }
         replica.group.set_range(new.clone());
         replica.group.note_snapshot(snapshot.applied);
-        self.owners.insert(new.span.start.clone(), range);
+        self.give_keys(new);
         self.notices.push(Notice::Disowned);
         self.dirty.insert(range);
         Ok(self.at(range).shape())
@@ -320,13 +372,24 @@ impl Replicas {
         replica.note_aged(env.now.moment);
         *replica.count_mut() = count;
         replica.enter(Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: false });
-        env.store.drop_entries(range, dropped);
+        env.store.writable(self.custody).drop_entries(range, dropped);
         self.dirty.insert(range);
         Ok(())
     }
 
-    /// Call just before a checkpoint starts.
-    pub fn save(&mut self, store: &mut Store) {
+    pub fn start_checkpoint(&mut self, env: &mut Env) {
+        self.save(env);
+        env.store.writable(self.custody).start_checkpoint();
+    }
+
+    /// Blocks.
+    pub(super) fn checkpoint_now(&mut self, env: &mut Env) -> Result<()> {
+        self.save(env);
+        env.store.writable(self.custody).checkpoint_now()
+    }
+
+    fn save(&mut self, env: &mut Env) {
+        let store = env.store.writable(self.custody);
         for replica in self.by_range.values_mut() {
             if replica.take_unsaved() {
                 let Count { keys, bytes, stored_bytes, internal_keys, estimated } = replica.count();
@@ -357,10 +420,11 @@ impl Replicas {
             self.owners.remove(&replica.range().span.start);
             self.notices.push(Notice::Disowned);
         }
-        env.store.drop_group(range);
-        records::remove_replica(&mut env.store, range);
-        records::save_tombstone(&mut env.store, range, least_next);
-        env.store.request_checkpoint();
+        let store = env.store.writable(self.custody);
+        store.drop_group(range);
+        records::remove_replica(store, range);
+        records::save_tombstone(store, range, least_next);
+        store.request_checkpoint();
         self.notices.push(Notice::Removed(range));
     }
 }

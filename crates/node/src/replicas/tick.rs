@@ -1,6 +1,6 @@
 //! What every replica does as time passes.
 
-use super::{membership, spares, steer, table::Replicas};
+use super::{membership, spares, standing::Title, steer, table::Replicas};
 use crate::env::Env;
 use oncekv_replication::Surroundings;
 use oncekv_storage::Result;
@@ -29,16 +29,17 @@ impl Ticker {
         needed_after: impl Fn(RangeId) -> Option<u64>,
     ) -> Result<Elections> {
         let changes = Some(env.routes.changes());
-        if self.routes_checked != changes || replicas.iter().any(|replica| replica.retired) {
+        if self.routes_checked != changes || replicas.iter().any(|replica| replica.title() == Title::Superseded) {
             self.routes_checked = changes.filter(|_| !membership::remove_obsolete(replicas, env));
         }
         let (now, each_second) = (env.now.moment, env.peers.tick().is_multiple_of(10));
-        let may_stand = !env.peers.own().stopping && !env.peers.own().stalled && !replicas.is_rejoining();
+        let may_stand = !env.peers.own().stopping && !env.peers.own().stalled;
         let (mut elections, mut retained_bytes) = (Elections::default(), 0);
         let (mut led, mut busy, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
         for replica in replicas.iter_mut() {
             let range = replica.range().id;
-            elections.stood += u64::from(replica.group.tick(&env.peers, may_stand && !replica.retired, &mut env.rng));
+            let may_stand = may_stand && replica.standing().takes_entries();
+            elections.stood += u64::from(replica.group.tick(&env.peers, may_stand, &mut env.rng));
             elections.failovers += replica.group.take_failovers();
             replica.watchers.expire(now);
             replica.note_progress(now, false);
@@ -65,7 +66,8 @@ impl Ticker {
             });
         }
         if each_second {
-            spares::salvage(replicas, &mut env.store)?;
+            replicas.assert_invariants();
+            spares::salvage(replicas, env)?;
         }
         Ok(elections)
     }

@@ -22,7 +22,7 @@ pub struct Claim {
 /// In key order, for each range within the span that this node leads.
 pub fn claims(replicas: &Replicas, env: &Env, span: &Span) -> Vec<Claim> {
     let claim = |range: &Descriptor| {
-        let replica = replicas.get(range.id).filter(|replica| replica.serves() && replica.group().is_leader())?;
+        let replica = replicas.serving(&range.span.start).filter(|replica| replica.group().is_leader())?;
         let group = Some(replica.group()).filter(|group| group.has_working_quorum(&env.peers))?;
         let commit =
             reads::read_state(replicas, range.id)?.commit.filter(|commit| commit.index == group.applied().index)?;

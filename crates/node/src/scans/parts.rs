@@ -9,7 +9,7 @@ use crate::{
     env::Env,
     reads,
     recovery::Repair,
-    replicas::holds,
+    replicas::receive,
     task::{Fail, Served, Shared},
 };
 use lru::LruCache;
@@ -125,7 +125,7 @@ impl Parts {
             let unchanged = claims::unchanged(replicas, env, &claims);
             let mut held = claims.iter().filter_map(|claim| replicas.get(claim.range));
             let writes_waited = held.any(|replica| replica.group().uncommitted().next().is_some());
-            holds::release(replicas, env, id).map(|()| (unchanged, writes_waited))
+            receive::release_holds(replicas, env, id).map(|()| (unchanged, writes_waited))
         })?;
         claims::confirm(&self.cx, unchanged.ok_or(Fail::Lost)?).await?;
         Ok(Reply::Confirmed { writes_waited })
@@ -135,7 +135,7 @@ impl Parts {
         let Some(part) = self.open.with(|open| open.pop(&id)) else { return Ok(()) };
         self.cx.with(|replicas, env| {
             env.store.unpin(part.pin);
-            if part.claims.is_some() { holds::release(replicas, env, id) } else { Ok(()) }
+            if part.claims.is_some() { receive::release_holds(replicas, env, id) } else { Ok(()) }
         })
     }
 

@@ -2,7 +2,7 @@
 
 use super::kept::Kept;
 use crate::{
-    env::Env,
+    env::{Env, StoreHandle},
     replicas::{Replicas, receive},
 };
 use oncekv_storage::{Result, Room, Store};
@@ -51,7 +51,7 @@ impl Inbox {
 }
 
 /// Cuts the entries down to what the disk will ever have room for. Returns false if they should wait instead.
-fn fit(store: &mut Store, entries: &mut Vec<Entry>, committed: u64) -> bool {
+fn fit(store: &mut StoreHandle, entries: &mut Vec<Entry>, committed: u64) -> bool {
     if store.is_backlogged(0) {
         return false;
     }

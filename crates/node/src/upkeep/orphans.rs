@@ -9,8 +9,7 @@
 use crate::{
     cx::Cx,
     env::Env,
-    records,
-    replicas::{Replicas, receipts, spares},
+    replicas::{Replicas, disowned, receipts, spares},
     task::{Served, Shared, survive},
 };
 use futures_util::future::join_all;
@@ -97,8 +96,7 @@ impl Orphans {
                     self.suspect();
                     return Ok(false);
                 }
-                replicas.leftovers.forget(span);
-                drop_some(&mut env.store, span)
+                disowned::drop_some(replicas, env, span, KEYS_PER_TICK)
             })?;
             if !more {
                 return Ok(());
@@ -118,22 +116,4 @@ fn first_orphan(store: &Store, gap: &Span) -> Result<Option<Key>> {
     let receipt = receipts::within(store.view(), gap, &[]).next().transpose()?.map(|(key, _)| receipts::owner(&key));
     let spares = spares::list(store).into_iter().map(|(_, key, _)| key).filter(|key| gap.contains(key));
     Ok(spares.chain(item).chain(receipt).min())
-}
-
-/// Returns whether there may be more.
-fn drop_some(store: &mut Store, span: &Span) -> Result<bool> {
-    for (at, ..) in spares::list(store).into_iter().filter(|(_, key, _)| span.contains(key)) {
-        spares::discard(store, at);
-    }
-    let (view, mut dropped) = (store.view().clone(), 0);
-    for row in view.items(span).take(KEYS_PER_TICK) {
-        let (key, record) = row?;
-        store.delete(&key, &record);
-        dropped += 1;
-    }
-    for row in receipts::within(&view, span, &[]).take(KEYS_PER_TICK - dropped) {
-        records::remove_receipt(store, &row?.0);
-        dropped += 1;
-    }
-    Ok(dropped == KEYS_PER_TICK)
 }

@@ -126,11 +126,14 @@ impl Admission {
 impl Round {
     fn judge(&mut self, replicas: &Replicas, env: &mut Env, feeds: &Feeds, waiting: &Waiting) -> Verdict {
         let Ready { range, term, command: WriteCommand { key, .. }, blob, .. } = &waiting.write;
-        let leading = replicas.get(*range).filter(|replica| {
+        let leading = replicas.serving(key).filter(|replica| {
             let group = replica.group();
-            group.is_leader() && group.term() == *term && group.has_working_quorum(&env.peers)
+            group.range().id == *range
+                && group.is_leader()
+                && group.term() == *term
+                && group.has_working_quorum(&env.peers)
         });
-        let Some(replica) = leading.filter(|replica| replica.serves() && replica.range().span.contains(key)) else {
+        let Some(replica) = leading else {
             return Verdict::End(Fate::Void);
         };
         if !replica.group().takes_proposals() {

@@ -133,6 +133,10 @@ impl Group {
         self.trust.inquiry().map_or(Vec::new(), |inquiry| inquiry.awaited())
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.whole
+    }
+
     pub fn set_whole(&mut self, whole: bool) {
         if !whole {
             self.resign();

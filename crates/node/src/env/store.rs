@@ -1,0 +1,94 @@
+//! The store, as the layers above `replicas` have it: they read, pin and repair, but change no key and no log.
+
+use oncekv_storage::{
+    Duty, Finished, Located, PinId, Reading, Result, Room, Store, View,
+    disk::{Done, Job, JobId, Work},
+};
+use oncekv_types::{Key, Moment, Span, Value, Version};
+use std::{ops::Deref, sync::Arc};
+
+/// The right to change keys and logs. A node makes one, and `Replicas` keeps it to its own module.
+#[derive(Clone, Copy)]
+pub struct Custody(());
+
+/// All of [`Store`] that takes `&self`, and the calls below, which [`Store`] documents.
+#[derive(Debug)]
+pub struct StoreHandle(pub(super) Store);
+
+impl Deref for StoreHandle {
+    type Target = Store;
+
+    fn deref(&self) -> &Store {
+        &self.0
+    }
+}
+
+impl StoreHandle {
+    pub(super) fn new(store: Store) -> (Self, Custody) {
+        (Self(store), Custody(()))
+    }
+
+    pub fn writable(&mut self, _: Custody) -> &mut Store {
+        &mut self.0
+    }
+
+    pub fn tick(&mut self, now: Moment, unix_ms: u64, tidy: bool) -> Result<()> {
+        self.0.tick(now, unix_ms, tidy)
+    }
+
+    pub fn flush(&mut self, now: Moment) -> Result<Vec<(JobId, Job)>> {
+        self.0.flush(now)
+    }
+
+    pub fn on_done(&mut self, now: Moment, job: JobId, done: Done) -> Result<Option<Finished>> {
+        self.0.on_done(now, job, done)
+    }
+
+    pub fn request_checkpoint(&mut self) -> u64 {
+        self.0.request_checkpoint()
+    }
+
+    pub fn start_work(&mut self, work: Work) -> JobId {
+        self.0.start_work(work)
+    }
+
+    pub fn start_erasing(&mut self) {
+        self.0.start_erasing();
+    }
+
+    pub fn room(&mut self, bytes: u64) -> Room {
+        self.0.room(bytes)
+    }
+
+    pub fn read(&mut self, wanted: Vec<Located>) -> Reading {
+        self.0.read(wanted)
+    }
+
+    pub fn read_uncached(&mut self, wanted: Vec<Located>) -> Reading {
+        self.0.read_uncached(wanted)
+    }
+
+    pub fn pin_all(&mut self, spans: Arc<[Span]>) -> (PinId, View) {
+        self.0.pin_all(spans)
+    }
+
+    pub fn unpin(&mut self, id: PinId) {
+        self.0.unpin(id);
+    }
+
+    pub fn repair(&mut self, blobs: Vec<(Key, Version, Value)>) -> Result<Option<JobId>> {
+        self.0.repair(blobs)
+    }
+
+    pub fn set_duty(&mut self, duty: Duty) {
+        self.0.set_duty(duty);
+    }
+
+    pub fn begin_copy(&mut self, bytes: u64) -> bool {
+        self.0.begin_copy(bytes)
+    }
+
+    pub fn end_copy(&mut self) {
+        self.0.end_copy();
+    }
+}
