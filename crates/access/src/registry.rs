@@ -9,8 +9,8 @@ use crate::{
     peers::{self, ROUND, Round},
 };
 use oncekv_types::{
-    Change, Condition, Error, Key, NameHash, Outcome, Permit, Request, Response, Service, Space, TableCopy, Value,
-    Write,
+    Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, Request, Response, Service, Space, TableCopy,
+    Value, Write,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -110,7 +110,8 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         edit: impl Fn(&mut Records<T>) -> Result<(), E>,
     ) -> Result<(), E> {
         let deadline = Instant::now() + PATIENCE;
-        let _turn = timeout_at(deadline, self.changing.lock()).await.map_err(|_| Error::Overloaded)?;
+        let _turn =
+            timeout_at(deadline, self.changing.lock()).await.map_err(|_| Error::Overloaded(Limit::Contention))?;
         loop {
             let table = self.fresh().await?;
             let mut records = table.records.clone();
@@ -121,7 +122,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 return Ok(());
             }
             if Instant::now() >= deadline {
-                return Err(Error::Overloaded.into());
+                return Err(Error::Overloaded(Limit::Contention).into());
             }
         }
     }

@@ -15,6 +15,9 @@ pub const MODIFIED: &str = "oncekv-modified";
 /// The attribute that travels as the header of the same name.
 pub const CONTENT_TYPE: &str = "content-type";
 
+/// On an answer that refuses for overload: what the request waited for.
+pub const OVERLOAD: &str = "oncekv-overload";
+
 /// `true` on a put that brings back a saved value with the attributes that it had, the derived ones included.
 pub const RESTORE: &str = "oncekv-restore";
 

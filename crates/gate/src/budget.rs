@@ -8,12 +8,15 @@ use crate::{
     ledger::{Ledger, Line, Ticket},
     transfers::{LOOK_AGAIN, Transfers},
 };
-use oncekv_types::{Error, MAX_VALUE_BYTES, PageSize};
+use oncekv_types::{Error, Limit, MAX_VALUE_BYTES, PageSize};
 use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 use tokio_util::sync::CancellationToken;
 
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
@@ -49,6 +52,7 @@ pub(crate) struct Budget {
 struct State {
     ledger: Ledger,
     transfers: Transfers,
+    waited: Duration,
 }
 
 /// A share of the memory budget, given back when dropped.
@@ -61,7 +65,11 @@ pub struct Lease {
 impl Budget {
     pub fn new(total_bytes: usize, draining: CancellationToken) -> Arc<Self> {
         let total_bytes = total_bytes.max(LEAST_BYTES);
-        let state = Mutex::new(State { ledger: Ledger::new(total_bytes), transfers: Transfers::default() });
+        let state = Mutex::new(State {
+            ledger: Ledger::new(total_bytes),
+            transfers: Transfers::default(),
+            waited: Duration::ZERO,
+        });
         Arc::new(Self { total_bytes, state, draining })
     }
 
@@ -71,6 +79,10 @@ impl Budget {
 
     pub fn used_bytes(&self) -> usize {
         self.state().ledger.used_bytes()
+    }
+
+    pub fn waited(&self) -> Duration {
+        self.state().waited
     }
 
     /// What is free beyond half of the budget. Guesses are taken from this, so that they never cause a wait.
@@ -95,7 +107,11 @@ impl Lease {
     }
 
     pub(crate) async fn filled(mut self, bytes: usize, patience: Duration) -> Result<Self, Error> {
-        if self.wait_for(bytes, patience, false).await == Wait::Granted { Ok(self) } else { Err(Error::Overloaded) }
+        if self.wait_for(bytes, patience, false).await == Wait::Granted {
+            Ok(self)
+        } else {
+            Err(Error::Overloaded(Limit::Memory))
+        }
     }
 
     /// Unless the memory is granted, the lease stays in line until it is dropped.
@@ -104,10 +120,23 @@ impl Lease {
             let ledger = &mut self.budget.state().ledger;
             (!ledger.try_resize(self.line, self.ticket, bytes)).then(|| ledger.join(self.line, self.ticket, bytes))
         };
-        let Some(mut granted) = granted else { return Wait::Granted };
-        let (budget, began) = (&self.budget, Instant::now());
+        let Some(granted) = granted else { return Wait::Granted };
+        let began = Instant::now();
+        let outcome = self.stand_in_line(granted, began, patience, can_spool).await;
+        self.budget.state().waited += began.elapsed();
+        outcome
+    }
+
+    async fn stand_in_line(
+        &self,
+        mut granted: oneshot::Receiver<()>,
+        began: Instant,
+        patience: Duration,
+        can_spool: bool,
+    ) -> Wait {
+        let budget = &self.budget;
         while timeout(LOOK_AGAIN, &mut granted).await.is_err() {
-            let State { ledger, transfers } = &mut *budget.state();
+            let State { ledger, transfers, .. } = &mut *budget.state();
             let allowed_bytes = ledger.bytes_beside_next().min(budget.total_bytes / 2);
             transfers.review(ledger, allowed_bytes);
             let stands_still = began.max(ledger.moved).elapsed() >= STANDSTILL;

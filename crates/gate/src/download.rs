@@ -3,7 +3,7 @@
 use crate::{Caller, Gate, Lease};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, header};
-use oncekv_types::{Error, Item, Key, MAX_VALUE_BYTES, Request, Response, Service, Value};
+use oncekv_types::{Error, Item, Key, Limit, MAX_VALUE_BYTES, Request, Response, Service, Value};
 use std::sync::Arc;
 
 /// The least that a read is charged before its size is known.
@@ -94,7 +94,7 @@ impl Gate {
             }
             room_bytes = need.bytes;
         }
-        Err(Error::Overloaded)
+        Err(Error::Overloaded(Limit::Memory))
     }
 }
 

@@ -99,6 +99,11 @@ impl Gate {
         self.budget.used_bytes()
     }
 
+    /// How long requests have waited for memory, in all.
+    pub fn waited(&self) -> Duration {
+        self.budget.waited()
+    }
+
     /// What may be taken for reading ahead, without making anyone wait.
     pub fn spare_bytes(&self) -> usize {
         self.budget.spare_bytes()

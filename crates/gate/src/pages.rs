@@ -83,7 +83,7 @@ impl Source {
         let deadline = Instant::now() + MIDWAY_PATIENCE;
         loop {
             match self.fetch(|page| Request::NextPage { cursor: cursor.clone(), page }, wanted).await {
-                Err(Error::Overloaded | Error::Unavailable) if Instant::now() < deadline => {
+                Err(Error::Overloaded(_) | Error::Unavailable) if Instant::now() < deadline => {
                     tokio::time::sleep(Duration::from_millis(50)).await;
                 }
                 fetched => return fetched.map(|(fetched, _)| fetched),

@@ -3,10 +3,10 @@
 use crate::body::{self, Reply};
 use http::{HeaderName, HeaderValue, StatusCode, header};
 use oncekv_access::AccessError;
-use oncekv_api::ErrorBody;
+use oncekv_api::{ErrorBody, OVERLOAD};
 use oncekv_gate::UploadError;
 use oncekv_large::{CommitError, ReceiveError};
-use oncekv_types::Error;
+use oncekv_types::{Error, Limit};
 use std::{fmt::Display, io};
 
 #[derive(Debug)]
@@ -59,7 +59,10 @@ impl Failure {
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let (status, code) = match error {
-            Error::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Error::Overloaded(limit) => {
+                return Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", error)
+                    .with(HeaderName::from_static(OVERLOAD), HeaderValue::from_static(limit.name()));
+            }
             Error::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Error::Unreadable => (StatusCode::SERVICE_UNAVAILABLE, "unreadable"),
             Error::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
@@ -108,7 +111,7 @@ impl From<UploadError<io::Error>> for Failure {
     fn from(error: UploadError<io::Error>) -> Self {
         let (status, code) = match &error {
             UploadError::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
-            UploadError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            UploadError::Overloaded => return Error::Overloaded(Limit::Memory).into(),
             UploadError::Broken(cause) if cause.kind() == io::ErrorKind::TimedOut => {
                 (StatusCode::REQUEST_TIMEOUT, "bad_body")
             }

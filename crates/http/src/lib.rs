@@ -98,6 +98,9 @@ impl Api {
         let began = Instant::now();
         let reply = answer.await;
         let status = reply.extensions().get().map_or(reply.status(), |&PartlyFailed(status)| status);
+        if let Some(reason) = reply.headers().get(oncekv_api::OVERLOAD).and_then(|reason| reason.to_str().ok()) {
+            self.traffic.record_overload(reason);
+        }
         self.traffic.record(operation, status, began.elapsed());
         reply
     }

@@ -4,8 +4,8 @@ use crate::{
     Api,
     body::{self, Reply},
 };
-use oncekv_types::{ClusterStatus, Health, NodeMetrics, NodeStatus};
-use prometheus::{Gauge, GaugeVec, IntCounter, Opts, TextEncoder, core::Collector};
+use oncekv_types::{ClusterStatus, Health, Limit, NodeMetrics, NodeStatus};
+use prometheus::{CounterVec, Gauge, GaugeVec, IntCounter, Opts, TextEncoder, core::Collector};
 
 const VALID: &str = "our metrics have valid names";
 
@@ -83,9 +83,13 @@ impl Api {
         page.figure("ready", node.as_ref().is_some_and(|node| node.ready), "1 if the node can serve");
         page.figure("connections", self.gate.open_connections() as u64, "Open connections of clients, HTTP and S3");
         page.figure("body_memory_bytes", self.gate.body_bytes() as u64, "Memory held for request and response bodies");
-        let (requests, seconds) = self.traffic.collectors();
-        page.add(requests);
-        page.add(seconds);
+        for collector in self.traffic.collectors() {
+            page.0.register(collector).expect(VALID);
+        }
+        let waited = Opts::new("oncekv_waited_seconds_total", "Time that requests have waited, by what for");
+        let waited = CounterVec::new(waited, &["reason"]).expect(VALID);
+        waited.with_label_values(&[Limit::Memory.name()]).inc_by(self.gate.waited().as_secs_f64());
+        page.add(waited);
         if let Some(node) = node {
             page.node(&node);
         }

@@ -33,6 +33,7 @@ pub fn operation(method: &Method, path: &str) -> &'static str {
 pub struct Traffic {
     requests: IntCounterVec,
     seconds: HistogramVec,
+    overloads: IntCounterVec,
     totals: Totals<AtomicU64>,
     refusals: AtomicU64,
 }
@@ -59,7 +60,10 @@ impl Traffic {
     pub fn new() -> Self {
         let requests = Opts::new("oncekv_http_requests_total", "HTTP requests answered");
         let seconds = HistogramOpts::new("oncekv_http_request_seconds", "Time until the answer began");
+        let overloads =
+            Opts::new("oncekv_overload_refusals_total", "Requests refused for overload, by what they waited for");
         Self {
+            overloads: IntCounterVec::new(overloads, &["reason"]).expect(VALID),
             requests: IntCounterVec::new(requests, &["operation", "status"]).expect(VALID),
             seconds: HistogramVec::new(seconds.buckets(LATENCY_BOUNDS_S.into()), &["operation"]).expect(VALID),
             totals: Totals::default(),
@@ -67,8 +71,12 @@ impl Traffic {
         }
     }
 
-    pub fn collectors(&self) -> (IntCounterVec, HistogramVec) {
-        (self.requests.clone(), self.seconds.clone())
+    pub fn collectors(&self) -> [Box<dyn Collector>; 3] {
+        [Box::new(self.requests.clone()), Box::new(self.seconds.clone()), Box::new(self.overloads.clone())]
+    }
+
+    pub fn record_overload(&self, reason: &str) {
+        self.overloads.with_label_values(&[reason]).inc();
     }
 
     pub fn record(&self, operation: &str, status: StatusCode, time: Duration) {

@@ -93,7 +93,7 @@ async fn until(holds: impl Fn() -> bool) {
 async fn each_error_of_the_store_has_its_status() {
     let server = Server::start(Limits::default()).await;
     let errors = [
-        (Error::Overloaded, "429"),
+        (Error::Overloaded(oncekv_types::Limit::Disk), "429"),
         (Error::Unavailable, "503"),
         (Error::OutcomeUnknown, "504"),
         (Error::NoSpace, "507"),
@@ -105,6 +105,15 @@ async fn each_error_of_the_store_has_its_status() {
     assert_eq!(status(&server.ask("GET /healthz", b"").await), "200");
     assert_eq!(status(&server.ask("GET /readyz", b"").await), "503");
     assert!(server.ask("GET /metrics", b"").await.contains("\noncekv_ready 0\n"));
+}
+
+#[tokio::test]
+async fn overload_is_refused_and_counted_with_its_reason() {
+    let server = Server::start(Limits::default()).await;
+    server.store.fail(Some(Error::Overloaded(oncekv_types::Limit::Followers)));
+    assert!(server.ask("PUT /v1/kv/a", b"1").await.contains("\r\noncekv-overload: followers\r\n"));
+    let metrics = server.ask("GET /metrics", b"").await;
+    assert!(metrics.contains("\noncekv_overload_refusals_total{reason=\"followers\"} 1\n"), "{metrics}");
 }
 
 #[tokio::test]

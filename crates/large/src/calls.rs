@@ -116,7 +116,7 @@ where
     let began = Instant::now();
     loop {
         match call().await {
-            Err(Error::Overloaded | Error::Unavailable | Error::OutcomeUnknown) if began.elapsed() < patience => {
+            Err(Error::Overloaded(_) | Error::Unavailable | Error::OutcomeUnknown) if began.elapsed() < patience => {
                 sleep(Duration::from_millis(100)).await;
             }
             result => return result.map_err(not_applied),

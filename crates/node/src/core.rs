@@ -157,7 +157,6 @@ impl Core {
         self.spread_peer_news(replicas, env);
         let needed_after = |range| services.snapshots.needed_after(range);
         services.metrics.count(self.ticker.with(|ticker| ticker.tick(replicas, env, needed_after))?);
-        services.feeds.with(|feeds| feeds.on_tick(env));
         services.inbox.with(|inbox| inbox.on_tick(now));
         services.scans.on_tick(env);
         services.parts.on_tick(env);
@@ -187,14 +186,13 @@ impl Core {
 
     fn move_entries(&self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
         let Services { leader, inbox, feeds, .. } = &*self.services;
-        let admit = |replicas: &mut Replicas, env: &mut Env| feeds.with(|feeds| leader.admit(replicas, env, feeds));
         // On a busy disk, whoever goes first gets the room. A node leads about a third of what it writes.
         if !self.wants_log() && env.rng.random_ratio(1, 3) {
-            admit(replicas, env);
+            leader.admit(replicas, env);
         }
         inbox.with(|inbox| inbox.deliver(replicas, env))?;
         settle::settle_dirty(replicas, env)?;
-        admit(replicas, env);
+        leader.admit(replicas, env);
         settle::settle_dirty(replicas, env)?;
         replicas.take_notices().into_iter().for_each(|notice| self.on_notice(replicas, env, notice));
         feeds.with(|feeds| feeds.pump(replicas, env))

@@ -26,8 +26,6 @@ pub struct Settings {
     pub retained_log_bytes: u64,
     /// Memory for the keys of older entries, while a member lacks them. Beyond it, the member compares every key.
     pub changed_keys_bytes: u64,
-    /// Writes wait for a follower that is this far behind, unless it keeps falling behind.
-    pub follower_lag_bytes: u64,
     /// Writes are refused while this much waits to be proposed.
     pub waiting_bytes: u64,
     /// The values in one message, unless a single one is larger.
@@ -84,7 +82,6 @@ impl Settings {
             base_cache_bytes: if capacity_bytes > 1 << 40 { 512 * MIB } else { 56 * MIB },
             retained_log_bytes: (capacity_bytes / 512).clamp(4 * MIB, 64 * MIB),
             changed_keys_bytes: (capacity_bytes / 256).clamp(8 * MIB, 128 * MIB),
-            follower_lag_bytes: 16 * MIB,
             waiting_bytes: 128 * MIB,
             message_bytes: MIB,
             step_keys: 1000,

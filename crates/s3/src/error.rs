@@ -1,10 +1,11 @@
 //! The store's and the gate's errors, in S3's terms. A 503 always means that the write was not applied.
 
-use http::StatusCode;
+use http::{HeaderName, HeaderValue, StatusCode, header::CONTENT_TYPE};
 use oncekv_access::AccessError;
+use oncekv_api::OVERLOAD;
 use oncekv_gate::UploadError;
 use oncekv_large::{CommitError, ReceiveError};
-use oncekv_types::Error;
+use oncekv_types::{Error, Limit};
 use s3s::{S3Error, S3ErrorCode, StdError, s3_error};
 use std::fmt::Display;
 
@@ -17,7 +18,13 @@ pub fn custom(status: StatusCode, code: &'static str, message: impl ToString) ->
 
 pub fn failed(error: Error) -> S3Error {
     let (status, code) = match error {
-        Error::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
+        Error::Overloaded(limit) => {
+            let mut refusal = custom(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", error);
+            let reason = (HeaderName::from_static(OVERLOAD), HeaderValue::from_static(limit.name()));
+            let content_type = (CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+            refusal.set_headers([reason, content_type].into_iter().collect());
+            return refusal;
+        }
         Error::Unavailable | Error::ScanGone => (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable"),
         Error::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "InternalError"),
         Error::NoSpace => (StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
@@ -79,7 +86,7 @@ fn refused_body<E: Display>(error: ReceiveError<E>, broken: impl FnOnce(E) -> S3
     };
     match error {
         UploadError::TooLarge => s3_error!(EntityTooLarge, "{error}"),
-        UploadError::Overloaded => s3_error!(SlowDown, "{error}"),
+        UploadError::Overloaded => failed(Error::Overloaded(Limit::Memory)),
         UploadError::WrongLength => s3_error!(IncompleteBody, "{error}"),
         UploadError::Broken(cause) => broken(cause),
     }

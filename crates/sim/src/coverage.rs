@@ -79,7 +79,7 @@ impl Coverage {
             (Request::List { .. }, Ok(_)) => "answer: listing",
             (Request::NextPage { .. }, Ok(_)) => "answer: later page",
             (_, Ok(_)) => return,
-            (_, Err(Error::Overloaded)) => "answer: overloaded",
+            (_, Err(Error::Overloaded(_))) => "answer: overloaded",
             (_, Err(Error::Unavailable)) => "answer: unavailable",
             (_, Err(Error::OutcomeUnknown)) => "answer: unknown",
             (_, Err(Error::NoSpace)) => "answer: no space",

@@ -38,7 +38,7 @@ fn write(write: &Write, answer: &Answer) -> history::Write {
             }
             Outcome::IdempotencyMismatch => history::Outcome::IdempotencyMismatch,
         },
-        Err(Error::Overloaded | Error::Unavailable | Error::NoSpace | Error::Revoked) => history::Outcome::Refused,
+        Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Revoked) => history::Outcome::Refused,
         Err(Error::OutcomeUnknown) => history::Outcome::Unknown,
         other => panic!("wrong answer: a write got {other:?}"),
     };

@@ -83,7 +83,6 @@ impl Shape {
             repair_after: secs(4),
             retained_log_bytes: 8 * KIB,
             changed_keys_bytes: 16 * KIB,
-            follower_lag_bytes: 128 * KIB,
             waiting_bytes: 512 * KIB,
             message_bytes: 16 * KIB,
             step_keys: 5,

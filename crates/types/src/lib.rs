@@ -5,6 +5,7 @@
 
 mod buffer;
 mod cluster;
+mod error;
 pub mod format;
 mod ids;
 mod item;
@@ -23,6 +24,7 @@ mod time;
 
 pub use buffer::*;
 pub use cluster::*;
+pub use error::*;
 pub use ids::*;
 pub use item::*;
 pub use key::*;

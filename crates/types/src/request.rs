@@ -2,7 +2,7 @@
 
 use crate::format;
 use crate::{
-    Attributes, ClusterStatus, Cursor, DeleteSpan, Descriptor, Format, Item, Key, NameHash, NodeId, NodeInfo,
+    Attributes, ClusterStatus, Cursor, DeleteSpan, Descriptor, Error, Format, Item, Key, NameHash, NodeId, NodeInfo,
     NodeMetrics, Page, PageSize, Permit, Position, PurgeProgress, Route, Scan, Span, Step, TableCopy, TableReport,
     Tally, Unique, Value, Version,
 };
@@ -301,37 +301,6 @@ pub struct ReplicaState {
     pub whole: bool,
     #[n(3)]
     pub tally: Tally,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen, thiserror::Error)]
-#[cbor(index_only)]
-pub enum Error {
-    /// Not applied.
-    #[error("the store is overloaded; nothing changed, so try again shortly")]
-    #[n(0)]
-    Overloaded,
-    /// Not applied.
-    #[error("no majority of the key's replicas can be reached; nothing changed, so try again")]
-    #[n(1)]
-    Unavailable,
-    /// Possibly applied, now or later.
-    #[error("the write may or may not have been applied; try again with the same idempotency key")]
-    #[n(2)]
-    OutcomeUnknown,
-    /// Not applied.
-    #[error("the store is out of space; nothing changed, and reads and deletes still work")]
-    #[n(3)]
-    NoSpace,
-    #[error("the scan's point in time is gone; start the scan again")]
-    #[n(4)]
-    ScanGone,
-    #[error("no replica that can be reached has an intact copy of the value")]
-    #[n(5)]
-    Unreadable,
-    /// Not applied.
-    #[error("the access key has been revoked")]
-    #[n(30)]
-    Revoked,
 }
 
 pub type Answer = Result<Response, Error>;

@@ -4,11 +4,12 @@ mod peers;
 mod routes;
 mod store;
 mod waiters;
+mod waits;
 
 use crate::{Effect, Now, Settings, Start, task::Fail};
 use oncekv_placement::FormatKeeper;
 use oncekv_storage::{Result, Store, disk::Disk};
-use oncekv_types::{BootId, Epoch, Formats, Key, NodeId, Route, Unique};
+use oncekv_types::{BootId, Epoch, Error, Format, Formats, Key, Limit, NodeId, Route, Unique};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -16,6 +17,7 @@ use routes::Routes;
 use std::sync::Arc;
 pub use store::{Custody, StoreHandle};
 use waiters::Waiters;
+use waits::Waits;
 
 pub struct Env {
     pub id: NodeId,
@@ -26,6 +28,7 @@ pub struct Env {
     pub peers: Peers,
     pub routes: Routes,
     pub waiters: Waiters,
+    pub waits: Waits,
     pub formats: FormatKeeper,
     unstored_formats: Option<Formats>,
     last_unique: Unique,
@@ -53,6 +56,7 @@ impl Env {
             peers,
             routes,
             waiters,
+            waits: Waits::default(),
             formats,
             unstored_formats,
             last_unique,
@@ -103,7 +107,12 @@ impl Env {
         std::mem::take(&mut self.calls_to_self)
     }
 
-    pub fn answer(&mut self, caller: NodeId, id: Unique, result: std::result::Result<Reply, Refusal>) {
+    pub fn answer(&mut self, caller: NodeId, id: Unique, mut result: std::result::Result<Reply, Refusal>) {
+        if let Err(Refusal::Failed(Error::Overloaded(limit))) = &mut result
+            && self.formats.active() < Format::THIRD
+        {
+            *limit = Limit::Unknown;
+        }
         match caller == self.id {
             true => self.waiters.on_return(id, result),
             false => self.peers.send(caller, Message::Return { id, result }),

@@ -15,7 +15,7 @@ use crate::{
 use lru::LruCache;
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, PinId, Result, View};
-use oncekv_types::{Error, Folders, Item, Key, Moment, PageSize, ScanEntry, Span, Unique, Value};
+use oncekv_types::{Error, Folders, Item, Key, Limit, Moment, PageSize, ScanEntry, Span, Unique, Value};
 use oncekv_wire::Reply;
 use std::{sync::Arc, time::Duration};
 
@@ -177,7 +177,7 @@ impl Parts {
         is_first: bool,
     ) -> Served<Vec<Option<Value>>> {
         let (bytes, now) = (items.iter().map(|item| item.size_bytes()).sum(), self.cx.now());
-        self.turns.with(|turns| turns.begin(bytes, is_first, now)).await.map_err(|_| Error::Overloaded)?;
+        self.turns.with(|turns| turns.begin(bytes, is_first, now)).await.map_err(|_| Error::Overloaded(Limit::Disk))?;
         let values = match self.keep(id) {
             Ok(_) => reads::values(&self.cx, &self.repair, items, blobs).await,
             Err(gone) => Err(gone),

@@ -15,9 +15,6 @@ use std::collections::{BTreeSet, VecDeque};
 
 /// How many messages' worth may be read or on the way to the network at once.
 const WINDOW_MESSAGES: u64 = 4;
-/// A follower may hold writes up for this many ticks on end, and for a quarter of the time.
-const PATIENCE_TICKS: i32 = 3;
-const PATIENCE: i32 = 3 * PATIENCE_TICKS;
 
 struct Parcel {
     message: GroupMessage,
@@ -30,23 +27,15 @@ struct Parcel {
 #[derive(Default)]
 pub struct Feed {
     waiting: VecDeque<Parcel>,
-    waiting_bytes: u64,
     /// Ranges with a heartbeat in `waiting`.
     heartbeats: BTreeSet<RangeId>,
     loading: VecDeque<Parcel>,
     /// Values that the follower has kept. Each is left out once.
     kept: BTreeSet<Version>,
     sent_bytes: u64,
-    /// Writes wait for this follower while it is above zero. A follower earns it by keeping up.
-    patience: i32,
-    calm_ticks: u32,
 }
 
 impl Feed {
-    pub fn holds_writes_up(&self, lag_bytes: u64) -> bool {
-        self.patience > 0 && (lag_bytes..2 * lag_bytes).contains(&self.waiting_bytes)
-    }
-
     pub fn note_kept(&mut self, version: Version) {
         /// Those of writes that were refused are never used.
         const MAX_KEPT: usize = 4096;
@@ -80,7 +69,6 @@ impl Feed {
             }
             let last = last_of(after, &entries);
             let message = GroupMessage { body: Body::Append { after, commit, entries }, ..message.clone() };
-            self.waiting_bytes += bytes;
             self.waiting.push_back(Parcel { message, puts, bytes, reading: None });
             match last.filter(|_| rest.peek().is_some()) {
                 Some(last) => after = last,
@@ -101,7 +89,6 @@ impl Feed {
             }
             let open_bytes = self.sent_bytes + self.loading.iter().map(|parcel| parcel.bytes).sum::<u64>();
             let Some(mut parcel) = self.waiting.pop_front_if(|_| open_bytes < window_bytes) else { return Ok(()) };
-            self.waiting_bytes -= parcel.bytes;
             if !matches!(parcel.message.body, Body::Append { .. }) {
                 self.heartbeats.remove(&parcel.message.range);
             }
@@ -123,15 +110,6 @@ impl Feed {
     /// Drops what waits. What has been sent is still reported as drained.
     pub fn reset(&mut self) {
         *self = Self { sent_bytes: self.sent_bytes, ..Self::default() };
-    }
-
-    pub fn on_tick(&mut self, lag_bytes: u64) {
-        self.calm_ticks = if self.waiting_bytes < lag_bytes / 2 { self.calm_ticks + 1 } else { 0 };
-        if self.waiting_bytes >= lag_bytes {
-            self.patience = (self.patience - 3).max(0);
-        } else if self.patience > 0 || self.calm_ticks > 10 {
-            self.patience = (self.patience + 1).min(PATIENCE);
-        }
     }
 }
 
@@ -207,23 +185,4 @@ impl Parcel {
 
 fn last_of(after: Position, entries: &[Entry]) -> Option<Position> {
     entries.last().map(|entry| Position { term: entry.term, index: after.index + entries.len() as u64 })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_follower_that_stays_behind_stops_holding_writes_up_until_it_has_caught_up() {
-        let mut feed = Feed::default();
-        let mut held_ticks = |waiting_bytes, ticks| {
-            feed.waiting_bytes = waiting_bytes;
-            let held = (0..ticks).filter(|_| (feed.holds_writes_up(100), feed.on_tick(100)).0);
-            held.count() as i32
-        };
-        assert_eq!(held_ticks(0, 30), 0);
-        assert_eq!(held_ticks(150, 30), PATIENCE_TICKS);
-        assert_eq!((held_ticks(0, 5), held_ticks(150, 30)), (0, 0));
-        assert_eq!((held_ticks(0, 30), held_ticks(150, 30)), (0, PATIENCE_TICKS));
-    }
 }

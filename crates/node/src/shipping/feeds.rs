@@ -22,11 +22,6 @@ impl Feeds {
         self.0.iter_mut().try_for_each(|(&node, feed)| feed.pump(replicas, env, node))
     }
 
-    /// Whether new writes should wait for this follower.
-    pub fn holds_writes_up(&self, env: &Env, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|feed| feed.holds_writes_up(env.settings.follower_lag_bytes))
-    }
-
     /// The follower forwarded this write, and still has its value.
     pub fn note_kept(&mut self, node: NodeId, version: Version) {
         self.0.entry(node).or_default().note_kept(version);
@@ -44,9 +39,5 @@ impl Feeds {
 
     pub fn on_down(&mut self, node: NodeId) {
         self.0.entry(node).and_modify(Feed::reset);
-    }
-
-    pub fn on_tick(&mut self, env: &Env) {
-        self.0.values_mut().for_each(|feed| feed.on_tick(env.settings.follower_lag_bytes));
     }
 }

@@ -1,19 +1,20 @@
 //! Decides when a leader proposes a write. Until then it waits in one bounded queue, and can still be refused.
+//!
+//! Every wait has a [`Limit`] as its reason, which a refusal names and the metrics count.
 
 use super::flight::Flight;
 use crate::{
     env::Env,
     replicas::{
-        Fate, Replicas,
+        Fate, Replica, Replicas,
         settle::{self, Admitted},
     },
-    shipping::Feeds,
     task::ANSWER_WITHIN,
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::WriteCommand;
 use oncekv_storage::Room;
-use oncekv_types::{Error, Moment, RangeId, Value, Version};
+use oncekv_types::{Error, Limit, Moment, RangeId, Value, Version};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -37,6 +38,9 @@ pub struct Ready {
 struct Waiting {
     write: Ready,
     fate: Sender<Fate>,
+    queued_at: Moment,
+    /// What it was last found to wait for itself, and not just behind others.
+    waits_for: Option<Limit>,
 }
 
 impl Waiting {
@@ -52,7 +56,7 @@ impl Waiting {
 
 enum Verdict {
     Propose { disk_bytes: u64 },
-    Wait,
+    Wait(Limit),
     End(Fate),
 }
 
@@ -62,21 +66,30 @@ struct Round {
     admitted_bytes: u64,
     /// Once a put waits for room, later puts wait behind it, or small ones would starve the large.
     waits_for_room: bool,
+    /// What holds up the puts of each range that has been looked at.
+    ranges: BTreeMap<RangeId, Option<Limit>>,
 }
 
-#[derive(Default)]
 pub struct Admission {
     queue: VecDeque<Waiting>,
     bytes: u64,
     flight: Flight,
+    /// What a write last had to wait for.
+    limit: Limit,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self { queue: VecDeque::new(), bytes: 0, flight: Flight::default(), limit: Limit::Disk }
+    }
 }
 
 impl Admission {
     pub fn queue(&mut self, env: &Env, write: Ready) -> Receiver<Fate> {
         let (fate, receiver) = oneshot::channel();
-        let waiting = Waiting { write, fate };
+        let waiting = Waiting { write, fate, queued_at: env.now.moment, waits_for: None };
         if self.bytes > env.settings.waiting_bytes {
-            waiting.fate.send(Fate::Refused(Error::Overloaded)).ok();
+            waiting.fate.send(Fate::Refused(Error::Overloaded(self.limit))).ok();
         } else {
             self.bytes += waiting.weight();
             let place = self.queue.partition_point(|other| other.write.since <= waiting.write.since);
@@ -94,37 +107,72 @@ impl Admission {
         self.flight.tick(now, ANSWER_WITHIN / 4);
     }
 
-    pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env, feeds: &Feeds) {
-        let (mut batches, mut round, mut kept) = (BTreeMap::<RangeId, Vec<_>>::new(), Round::default(), Vec::new());
-        while let Some(waiting) = self.queue.pop_front() {
-            let overdue = env.now.moment - waiting.write.since > WAIT_AT_MOST;
-            let busy = env.store.is_backlogged(round.admitted_bytes) || self.flight.is_full(env.settings.message_bytes);
-            if busy && !overdue {
-                self.queue.push_front(waiting);
-                break;
+    pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env) {
+        let now = env.now.moment;
+        let mut batches = BTreeMap::<RangeId, Vec<_>>::new();
+        let mut round = Round::default();
+        let mut passed_over = Vec::new();
+        while let Some(mut waiting) = self.queue.pop_front() {
+            let is_overdue = now - waiting.write.since > WAIT_AT_MOST;
+            if let Some(limit) = self.limit_on_all(env, &round) {
+                self.limit = limit;
+                if !is_overdue {
+                    self.queue.push_front(waiting);
+                    break;
+                }
             }
-            let verdict = match round.judge(replicas, env, feeds, &waiting) {
-                Verdict::Wait | Verdict::Propose { .. } if overdue => Verdict::End(Fate::Refused(Error::Overloaded)),
-                verdict => verdict,
-            };
-            self.bytes -= if matches!(verdict, Verdict::Wait) { 0 } else { waiting.weight() };
+            let verdict = round.judge(replicas, env, &waiting);
+            if let Verdict::Wait(limit) = verdict {
+                self.limit = limit;
+                waiting.waits_for = Some(limit);
+                if !is_overdue {
+                    passed_over.push(waiting);
+                    continue;
+                }
+            }
+            let limit = waiting.waits_for.unwrap_or(self.limit);
+            if now > waiting.queued_at {
+                env.waits.add(limit, now - waiting.queued_at);
+            }
+            self.bytes -= waiting.weight();
             match verdict {
-                Verdict::Wait => kept.push(waiting),
                 Verdict::End(fate) => drop(waiting.fate.send(fate)),
-                Verdict::Propose { disk_bytes } => {
+                Verdict::Propose { disk_bytes } if !is_overdue => {
                     round.admitted_bytes += disk_bytes;
-                    self.flight.begin(waiting.write.version, disk_bytes, env.now.moment);
+                    self.flight.begin(waiting.write.version, disk_bytes, now);
                     batches.entry(waiting.write.range).or_default().push(waiting.admit());
+                }
+                Verdict::Propose { .. } | Verdict::Wait(_) => {
+                    waiting.fate.send(Fate::Refused(Error::Overloaded(limit))).ok();
                 }
             }
         }
-        kept.into_iter().rev().for_each(|waiting| self.queue.push_front(waiting));
-        batches.into_iter().for_each(|(range, writes)| settle::propose_writes(replicas, env, range, writes));
+        for waiting in passed_over.into_iter().rev() {
+            self.queue.push_front(waiting);
+        }
+        assert!(self.bytes == 0 || !self.queue.is_empty(), "an empty queue is counted as {} bytes", self.bytes);
+        for (range, writes) in batches {
+            settle::propose_writes(replicas, env, range, writes);
+        }
+    }
+
+    /// What keeps this node from proposing any write at all.
+    fn limit_on_all(&self, env: &Env, round: &Round) -> Option<Limit> {
+        if env.store.is_backlogged(round.admitted_bytes) {
+            return Some(Limit::Disk);
+        }
+        self.flight.is_full(env.settings.message_bytes).then_some(Limit::Followers)
     }
 }
 
+/// As a proposal, a put could then time out with its outcome unknown. While it waits, it can still be refused.
+fn limit_on_puts(replica: &Replica, env: &Env) -> Option<Limit> {
+    let is_held_up = replica.is_stuck(env.now.moment) || replica.group().waits_for_a_follower(&env.peers);
+    is_held_up.then_some(Limit::Followers)
+}
+
 impl Round {
-    fn judge(&mut self, replicas: &Replicas, env: &mut Env, feeds: &Feeds, waiting: &Waiting) -> Verdict {
+    fn judge(&mut self, replicas: &Replicas, env: &mut Env, waiting: &Waiting) -> Verdict {
         let Ready { range, term, command: WriteCommand { key, .. }, blob, .. } = &waiting.write;
         let leading = replicas.serving(key).filter(|replica| {
             let group = replica.group();
@@ -136,12 +184,9 @@ impl Round {
         let Some(replica) = leading else {
             return Verdict::End(Fate::Void);
         };
-        if !replica.group().takes_proposals() {
-            return Verdict::Wait;
-        }
-        // Behind the split in the log it would be void, and its value would be written again in the new range.
-        if replica.is_losing(key, env.now.moment) {
-            return Verdict::Wait;
+        // Behind a split in the log it would be void, and its value would be written again in the new range.
+        if !replica.group().takes_proposals() || replica.is_losing(key, env.now.moment) {
+            return Verdict::Wait(Limit::RangeChange);
         }
         let Some(value) = blob else { return Verdict::Propose { disk_bytes: 0 } };
         let spare = |node| match node == env.id {
@@ -154,19 +199,18 @@ impl Round {
         if !exempt && replica.range().voters().filter_map(spare).any(|spare_bytes| spare_bytes <= value.size_bytes()) {
             return Verdict::End(Fate::Refused(Error::NoSpace));
         }
-        // As a proposal it could time out with its outcome unknown, where here it can still be refused.
-        let held_up = replica.is_stuck(env.now.moment)
-            || replica.group().waits_for_a_follower(&env.peers)
-            || replica.range().voters().any(|it| feeds.holds_writes_up(env, it));
-        if held_up || (self.waits_for_room && disk_bytes > 0) {
-            return Verdict::Wait;
+        if let Some(limit) = *self.ranges.entry(*range).or_insert_with(|| limit_on_puts(replica, env)) {
+            return Verdict::Wait(limit);
+        }
+        if self.waits_for_room && disk_bytes > 0 {
+            return Verdict::Wait(Limit::Space);
         }
         match env.store.room(self.admitted_bytes + disk_bytes) {
             Room::Now => Verdict::Propose { disk_bytes },
             Room::Never => Verdict::End(Fate::Refused(Error::NoSpace)),
             Room::Soon => {
                 self.waits_for_room = true;
-                Verdict::Wait
+                Verdict::Wait(Limit::Space)
             }
         }
     }

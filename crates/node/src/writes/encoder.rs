@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::future::{Either, select};
 use oncekv_codec::{Ancestry, Difference, Encoded};
 use oncekv_storage::{Reading, Result};
-use oncekv_types::{Error, Form, Key, RangeId, Value, Version};
+use oncekv_types::{Error, Form, Key, Limit, RangeId, Value, Version};
 use std::{pin::pin, time::Duration};
 
 /// A put goes whole rather than queue for the disk behind more reads of bases, or wait longer for its own.
@@ -67,7 +67,7 @@ impl Encoder {
     pub async fn encode(&self, range: RangeId, key: &Key, version: Version, value: &Value) -> Served<Encoded> {
         let most_bytes = self.cx.env(|env| env.settings.waiting_bytes);
         if self.state.with(|state| state.busy_bytes > most_bytes) {
-            return Err(Error::Overloaded.into());
+            return Err(Error::Overloaded(Limit::Processor).into());
         }
         self.state.with(|state| state.busy_bytes += value.size_bytes());
         let encoded = self.choose_form(range, key, version, value).await;

@@ -12,7 +12,7 @@ use crate::{
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
-use oncekv_types::{Change, Error, Moment, NodeId, Outcome, Response, Write};
+use oncekv_types::{Change, Error, Limit, Moment, NodeId, Outcome, Response, Write};
 use oncekv_wire::{Op, Refusal};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -46,9 +46,11 @@ impl Forwarder {
                 self.router.find_leader(&write.key, began + FIND_WITHIN).await?;
             if matches!(write.change, Change::Put { .. }) && self.is_jammed(leader) {
                 if self.cx.now() >= began + WAIT_AT_MOST {
-                    return Err(Error::Overloaded.into());
+                    return Err(Error::Overloaded(Limit::Leader).into());
                 }
+                let waiting_since = self.cx.now();
                 self.cx.news().await;
+                self.cx.env(|env| env.waits.add(Limit::Leader, env.now.moment - waiting_since));
                 continue;
             }
             let version = self.cx.env(|env| env.unique());

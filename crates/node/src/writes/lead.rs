@@ -9,7 +9,6 @@ use crate::{
     cx::Cx,
     env::Env,
     replicas::{Fate, Replicas},
-    shipping::Feeds,
     task::{Served, Shared},
 };
 use oncekv_codec::Encoded;
@@ -114,8 +113,8 @@ impl Leader {
     }
 
     /// Proposes the writes that need wait no longer.
-    pub fn admit(&self, replicas: &mut Replicas, env: &mut Env, feeds: &Feeds) {
-        self.admission.with(|admission| admission.admit(replicas, env, feeds));
+    pub fn admit(&self, replicas: &mut Replicas, env: &mut Env) {
+        self.admission.with(|admission| admission.admit(replicas, env));
     }
 
     pub fn on_tick(&self, now: Moment) {

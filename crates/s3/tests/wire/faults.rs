@@ -19,7 +19,7 @@ async fn objects_are_served_while_the_system_range_is_down() {
 async fn a_failure_says_whether_the_write_may_have_been_applied() {
     let server = Server::open().await;
     for (error, outcome) in [
-        (Error::Overloaded, "503 SlowDown"),
+        (Error::Overloaded(oncekv_types::Limit::Disk), "503 SlowDown"),
         (Error::Unavailable, "503 ServiceUnavailable"),
         (Error::OutcomeUnknown, "504 InternalError"),
         (Error::NoSpace, "507 InsufficientStorage"),

@@ -120,13 +120,21 @@ fn answers() {
     ]);
     golden.variants([PurgeProgress::UnderWay("u".into()), PurgeProgress::Finished, PurgeProgress::Failed("f".into())]);
     golden.variants([
-        Error::Overloaded,
+        Error::Overloaded(oncekv_types::Limit::Unknown),
         Error::Unavailable,
         Error::OutcomeUnknown,
         Error::NoSpace,
         Error::ScanGone,
         Error::Unreadable,
         Error::Revoked,
+        Error::Overloaded(oncekv_types::Limit::Memory),
+        Error::Overloaded(oncekv_types::Limit::Leader),
+        Error::Overloaded(oncekv_types::Limit::Processor),
+        Error::Overloaded(oncekv_types::Limit::Disk),
+        Error::Overloaded(oncekv_types::Limit::Followers),
+        Error::Overloaded(oncekv_types::Limit::RangeChange),
+        Error::Overloaded(oncekv_types::Limit::Space),
+        Error::Overloaded(oncekv_types::Limit::Contention),
     ]);
     insta::assert_snapshot!(golden);
 }

@@ -1,0 +1,13 @@
+//! How long requests have waited on this node, by what they waited for.
+
+use oncekv_types::Limit;
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(Default)]
+pub struct Waits(BTreeMap<Limit, Duration>);
+
+impl Waits {
+    pub fn add(&mut self, limit: Limit, waited: Duration) {
+        *self.0.entry(limit).or_default() += waited;
+    }
+}
