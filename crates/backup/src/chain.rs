@@ -5,7 +5,7 @@
 use crate::{
     archive::{Saved, Summary, Value},
     listing::Walk,
-    source::{Backup, Use},
+    source::{Backup, Settings, Use},
 };
 use anyhow::{Result, ensure};
 use std::path::PathBuf;
@@ -20,9 +20,10 @@ pub struct Place {
 }
 
 impl Chain {
-    pub fn open(locations: &[PathBuf]) -> Result<Self> {
+    pub fn open(locations: &[PathBuf], settings: Settings) -> Result<Self> {
         let purpose = if locations.len() == 1 { Use::Values } else { Use::Both };
-        let backups = locations.iter().map(|location| Backup::open(location, purpose)).collect::<Result<Vec<_>>>()?;
+        let backups =
+            locations.iter().map(|location| Backup::open(location, purpose, settings)).collect::<Result<Vec<_>>>()?;
         for [earlier, later] in backups.array_windows() {
             let since = later.header.as_ref().and_then(|header| header.since.as_ref());
             let follows = since.is_some() && since == earlier.header.as_ref().map(|header| &header.id);

@@ -3,6 +3,7 @@
 use crate::{
     archive::Summary,
     chain::Chain,
+    source::Settings,
     threads::{for_each, run_blocking},
 };
 use anyhow::{Context, Result, ensure};
@@ -58,9 +59,9 @@ pub(crate) fn check(
 }
 
 impl Options {
-    pub async fn run(self, json: bool) -> Result<()> {
+    pub async fn run(self, json: bool, ca: Option<PathBuf>) -> Result<()> {
         run_blocking(move || {
-            let chain = Chain::open(&self.backups)?;
+            let chain = Chain::open(&self.backups, Settings { ca: ca.as_deref(), ..Settings::default() })?;
             let checked = check(&chain, "", check_storable)?;
             let totals: Totals = checked.iter().fold(Totals::default(), |sum, it| sum + it.totals);
             let mut summaries = checked.into_iter().filter_map(|it| Some((it.backup, it.summary?))).into_group_map();
@@ -76,6 +77,9 @@ impl Options {
             }
             for (name, summary) in backups {
                 summary.map_or(Ok(()), |summary| say(format_args!("{name}: {summary}")))?;
+            }
+            if chain.last().foreign_names().is_some() && totals.keys > 0 {
+                say("This is another program's archive. It has no checksums, so its files' contents can't be checked")?;
             }
             match restorable {
                 true => say(format_args!("OK: a restore would give {totals}")),

@@ -2,17 +2,18 @@
 
 use crate::{
     archive::{FORMAT, Header, Summary},
+    input::BUFFER_BYTES,
     manifest::{MANIFEST, PLAN},
-    members::BUFFER_BYTES,
     parts::{LOOK_EVERY, Worker},
     plan::Plan,
+    publish::publish_new,
     repository::Repository,
     save::Job,
-    source::{Backup, Use},
+    source::{Backup, Settings, Use},
     span::Span,
-    threads::{run_blocking, wait},
+    threads::{may_pass, retrying, run_blocking, wait},
 };
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use oncekv_api::Registries;
 use oncekv_client::{Client, Method};
@@ -23,7 +24,7 @@ use oncekv_command::{
 };
 use std::{
     fs::File,
-    io::{self, BufWriter, IsTerminal},
+    io::{self, BufWriter, IsTerminal, Seek},
     num::NonZeroUsize,
     path::{self, PathBuf},
     time::Duration,
@@ -71,15 +72,20 @@ impl Options {
         run_blocking(move || {
             // Standard output's own buffer would look for line ends.
             let out = File::from(std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned()?);
-            let summary = self.write_archive(&cluster.client, out)?;
+            let advice = "a stream can't be begun again, as a file is; run the command again";
+            let written = write_archive(&self.job_for_one_archive(&cluster)?, &out);
+            let summary = written.map_err(|error| if may_pass(&error) { error.context(advice) } else { error })?;
             warn(if cluster.json { serde_json::to_string(&summary)? } else { format!("Saved {summary}") });
             Ok(())
         })
         .await
     }
 
-    fn job(&self, client: &Client) -> Result<Job> {
-        let earlier = self.since.as_deref().map(|location| Backup::open(location, Use::Listing)).transpose()?;
+    fn job(&self, cluster: &Cluster) -> Result<Job> {
+        let client = &cluster.client;
+        let settings = Settings { ca: cluster.ca.as_deref(), ..Settings::default() };
+        let earlier =
+            self.since.as_deref().map(|location| Backup::open(location, Use::Listing, settings)).transpose()?;
         let before = earlier.as_ref().and_then(|earlier| earlier.header.as_ref());
         if let Some(Header { prefix, .. }) = before {
             ensure!(
@@ -99,10 +105,20 @@ impl Options {
         self.prefix.is_empty().then(read).transpose().context("can't read the buckets and access keys")
     }
 
-    fn write_archive(&self, client: &Client, out: File) -> Result<Summary> {
-        let mut job = self.job(client)?;
-        job.header.registries = self.registries(client)?;
-        Ok(job.save(&Span::default(), "", &mut BufWriter::with_capacity(BUFFER_BYTES, out))?.0.summary)
+    fn job_for_one_archive(&self, cluster: &Cluster) -> Result<Job> {
+        let mut job = self.job(cluster)?;
+        job.header.registries = self.registries(&cluster.client)?;
+        Ok(job)
+    }
+
+    /// An archive is one scan, so it is begun again if a purge or a node's failure ends that.
+    fn fill_file(&self, cluster: &Cluster, mut out: File) -> Result<Summary> {
+        let job = self.job_for_one_archive(cluster)?;
+        retrying(|| {
+            out.set_len(0)?;
+            out.rewind()?;
+            write_archive(&job, &out)
+        })
     }
 
     async fn write_file(self, cluster: Cluster) -> Result<()> {
@@ -115,24 +131,29 @@ impl Options {
         let is_own_base = own.is_some() && own == self.since.as_ref().and_then(|earlier| earlier.canonicalize().ok());
         ensure!(!is_own_base, "{name} can't be replaced by the changes since itself");
         let partial = tempfile::NamedTempFile::new_in(&folder).with_context(|| format!("can't write {name}"))?;
-        let (client, out) = (cluster.client.clone(), partial.as_file().try_clone()?);
+        let source = cluster.clone();
+        let out = partial.as_file().try_clone()?;
         let summary = tokio::select! {
-            summary = run_blocking(move || self.write_archive(&client, out)) => summary,
+            summary = run_blocking(move || self.fill_file(&source, out)) => summary,
             failed = sync_meanwhile(partial.reopen()?) => Err(failed.into()),
         }
         .with_context(|| format!("{name} was not written"))?;
-        partial.as_file().sync_all()?;
-        if overwrite { partial.persist(&path) } else { partial.persist_noclobber(&path) }?;
-        File::open(folder)?.sync_all()?;
+        if overwrite {
+            partial.as_file().sync_all()?;
+            partial.persist(&path)?;
+            File::open(folder)?.sync_all()?;
+        } else {
+            ensure!(publish_new(partial, &path)?, "{name} has appeared meanwhile; --overwrite replaces it");
+        }
         cluster.report(&summary, format_args!("Saved {summary}, to {name}"))
     }
 
     fn write_parts(&self, cluster: &Cluster) -> Result<()> {
         ensure!(!self.overwrite, "--overwrite replaces only a file; delete the old backup, or name another folder");
-        let mut job = self.job(&cluster.client)?;
+        let mut job = self.job(cluster)?;
         let by_default = || wait(cluster.client.status()).map(|status| status.nodes.len().clamp(1, MOST_JOBS));
         let jobs = self.jobs.map_or_else(by_default, |jobs| Ok(jobs.get()))?;
-        let repository = Repository::create(&self.file)?;
+        let repository = Repository::create(&self.file, cluster.ca.as_deref())?;
         let plan = self.plan(&repository, &job, jobs)?;
         plan.header.check_format()?;
         let is_same = plan.header.prefix == job.header.prefix && plan.header.since == job.header.since;
@@ -162,16 +183,19 @@ impl Options {
                 std::thread::sleep(LOOK_EVERY);
                 continue;
             }
-            match repository.list()? {
-                files if files.contains_key(PLAN) => continue,
-                files if !files.is_empty() => {
-                    bail!("it holds other files; a backup in parts needs a folder of its own")
-                }
-                _ => repository
-                    .create_json(PLAN, &Plan::new(&job.client, job.header.clone(), self.part_size.0, jobs)?)?,
-            };
+            if repository.holds_anything()? {
+                // Another machine may just have begun.
+                ensure!(repository.has(PLAN)?, "it holds other files; a backup in parts needs a folder of its own");
+                continue;
+            }
+            repository.create_json(PLAN, &Plan::new(&job.client, job.header.clone(), self.part_size.0, jobs)?)?;
         }
     }
+}
+
+fn write_archive(job: &Job, out: &File) -> Result<Summary> {
+    let (ending, _listing) = job.save(&Span::default(), "", &mut BufWriter::with_capacity(BUFFER_BYTES, out))?;
+    Ok(ending.summary)
 }
 
 /// Keeps the disk busy while the archive is written, so that little is left for the end. It returns only to fail.

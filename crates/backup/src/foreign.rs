@@ -1,63 +1,143 @@
 //! Another program's tar archive. Its keys are the files that `tar -x` would leave in an empty folder.
 //!
 //! A later member may replace an earlier one, or be a hard link to it. So the archive is read twice: first for the
-//! names that each member ends up with, and then for the contents.
+//! names that each member ends up with, and then for the contents. Only the names of hard links are kept in between.
 
 use crate::{
     archive::{self, Saved, Value},
-    members::{Kind, Members},
-    spool::Spool,
+    members::{Kind, Member, Members},
 };
 use anyhow::{Context, Result, ensure};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
-/// The keys of each member that has any, by its place in the archive.
-pub struct Names(BTreeMap<u64, Vec<String>>);
+/// These two keep the memory to some hundred MB, however well the archive's headers compress.
+const MAX_MEMBERS: u32 = 10_000_000;
+const MAX_LINK_BYTES: usize = 128 << 20;
+/// What a hard link costs besides its name.
+const LINK_BYTES: usize = 64;
 
-fn key(path: &str) -> Result<String> {
-    let parts: Vec<_> = path.split('/').filter(|part| !matches!(*part, "" | ".")).collect();
-    ensure!(!parts.contains(&".."), "{path:?} in the archive has `..` in its name");
-    Ok(parts.join("/"))
+/// How a file's name becomes a key.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Naming {
+    /// The path that `tar -x` would make: `/srv/a` gives `srv/a`, and `p//q` gives `p/q`.
+    #[default]
+    Unpacked,
+    /// The name as it is, but for `./` at its start.
+    Exact,
+}
+
+impl Naming {
+    fn key(self, path: &str) -> Result<String> {
+        if self == Self::Exact {
+            return Ok(path.trim_start_matches("./").into());
+        }
+        let parts: Vec<_> = path.split('/').filter(|part| !matches!(*part, "" | ".")).collect();
+        ensure!(!parts.contains(&".."), "{path:?} in the archive has `..` in its name");
+        Ok(parts.join("/"))
+    }
+}
+
+type KeyHash = [u8; 16];
+
+fn hash(key: &str) -> KeyHash {
+    xxhash_rust::xxh3::xxh3_128(key.as_bytes()).to_le_bytes()
+}
+
+/// A member's place is its number in the archive.
+#[derive(Default)]
+pub struct Names {
+    naming: Naming,
+    /// Of the member whose contents each key ends up with.
+    places: HashMap<KeyHash, u32>,
+    /// The further keys of the member at each place. Some may have been given to later members.
+    links: HashMap<u32, Vec<String>>,
+    link_bytes: usize,
+    /// The first name whose key is not the name itself, and that key.
+    pub changed: Option<(String, String)>,
 }
 
 impl Names {
-    pub fn read(mut members: Members) -> Result<Self> {
-        let mut places = HashMap::new();
+    pub fn read(mut members: Members, naming: Naming) -> Result<Self> {
+        let mut names = Self { naming, ..Self::default() };
         for place in 0.. {
             let Some(member) = members.next()? else { break };
-            let path = &member.path;
-            ensure!(!archive::is_ours(&member), "{path:?} is from a backup, but the archive does not begin as one");
-            match &member.kind {
-                Kind::File => places.insert(key(path)?, place),
-                Kind::Folder => places.remove(&key(path).unwrap_or_default()),
-                Kind::HardLink(target) => {
-                    let lacking = || format!("{path:?} is a hard link to {target:?}, which is not in the archive");
-                    places.insert(key(path)?, *places.get(&key(target)?).with_context(lacking)?)
-                }
-            };
+            ensure!(place < MAX_MEMBERS, "the archive has over ten million members; split it, or use `cp -r`");
+            names.add(place, &member)?;
         }
-        let mut names = BTreeMap::<_, Vec<_>>::new();
-        places.into_iter().for_each(|(key, place)| names.entry(place).or_default().push(key));
-        Ok(Self(names))
+        Ok(names)
     }
 
-    pub fn each_value(&self, mut members: Members, mut each: impl FnMut(Saved, Value) -> Result<()>) -> Result<()> {
-        for place in 0.. {
-            let Some(member) = members.next()? else { break };
-            let Some(keys) = self.0.get(&place) else { continue };
-            let modified_unix_ms = member.modified_unix_s.saturating_mul(1000);
-            let saved = |key: &String| Saved { key: key.clone(), modified_unix_ms, ..Saved::default() };
-            match (Value::read(&mut members, member.size)?, &keys[..]) {
-                (value, [key]) => each(saved(key), value)?,
-                (Value::Whole(bytes), _) => {
-                    keys.iter().try_for_each(|key| each(saved(key), Value::Whole(bytes.clone())))?
+    fn add(&mut self, place: u32, member: &Member) -> Result<()> {
+        let path = &member.path;
+        ensure!(!archive::is_ours(member), "{path:?} is from a backup, but the archive does not begin as one");
+        if member.kind == Kind::Folder {
+            let key = self.naming.key(path).unwrap_or_default();
+            self.places.remove(&hash(key.trim_end_matches('/')));
+            return Ok(());
+        }
+        let key = self.naming.key(path)?;
+        if self.changed.is_none() && key != Naming::Exact.key(path)? {
+            self.changed = Some((path.clone(), key.clone()));
+        }
+        let Kind::HardLink(target) = &member.kind else {
+            self.places.insert(hash(&key), place);
+            return Ok(());
+        };
+        let lacking = || format!("{path:?} is a hard link to {target:?}, which is not in the archive");
+        let place = *self.places.get(&hash(&self.naming.key(target)?)).with_context(lacking)?;
+        self.link_bytes += key.len() + LINK_BYTES;
+        ensure!(self.link_bytes <= MAX_LINK_BYTES, "the names of its hard links are over {} MiB", MAX_LINK_BYTES >> 20);
+        self.places.insert(hash(&key), place);
+        self.links.entry(place).or_default().push(key);
+        Ok(())
+    }
+
+    fn keys(&self, place: u32, member: &Member) -> Result<Vec<String>> {
+        let mut keys = self.links.get(&place).cloned().unwrap_or_default();
+        keys.push(self.naming.key(&member.path)?);
+        keys.retain(|key| self.places.get(&hash(key)) == Some(&place));
+        keys.sort();
+        keys.dedup();
+        Ok(keys)
+    }
+
+    /// A value too large for memory can be handed over only once each time that the archive is read. So if one has
+    /// several keys, the archive is opened again for each.
+    pub fn each_value(
+        &self,
+        open: impl Fn() -> Result<Members>,
+        mut each: impl FnMut(Saved, Value) -> Result<()>,
+    ) -> Result<()> {
+        let mut last_place = u32::MAX;
+        for round in 0.. {
+            let mut members = open()?;
+            let mut last_unfinished = None;
+            for place in 0..=last_place {
+                let Some(member) = members.next()? else { break };
+                if member.kind != Kind::File {
+                    continue;
                 }
-                (Value::Streamed { size, source }, _) => {
-                    let spool = Spool::fill(source)?;
-                    let copy = |key| each(saved(key), Value::Streamed { size, source: &mut spool.open()? });
-                    keys.iter().try_for_each(copy)?;
+                let keys = self.keys(place, &member)?;
+                if keys.len() <= round {
+                    continue;
+                }
+                let modified_unix_ms = member.modified_unix_s.saturating_mul(1000);
+                let saved = |key: &String| Saved { key: key.clone(), modified_unix_ms, ..Saved::default() };
+                match Value::read(&mut members, member.size)? {
+                    Value::Whole(_) if round > 0 => {}
+                    Value::Whole(bytes) => {
+                        keys.iter().try_for_each(|key| each(saved(key), Value::Whole(bytes.clone())))?
+                    }
+                    streamed => {
+                        each(saved(&keys[round]), streamed)?;
+                        if round + 1 < keys.len() {
+                            last_unfinished = Some(place);
+                        }
+                    }
                 }
             }
+            let Some(place) = last_unfinished else { break };
+            last_place = place;
         }
         Ok(())
     }

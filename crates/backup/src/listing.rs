@@ -2,12 +2,16 @@
 //! since the backup before. It is JSON lines in key order, compressed with zstd.
 
 use crate::spool::Spool;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::{
     fs::File,
     io::{BufRead, BufReader, BufWriter, Read, Write},
 };
+
+/// Enough for the longest key, even if JSON has to escape every byte of it.
+const MAX_LINE_BYTES: u64 = 8 << 10;
+const DAMAGED: &str = "a backup's list of keys is damaged";
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Line {
@@ -36,8 +40,27 @@ impl Writer {
 }
 
 pub fn lines(compressed: impl Read) -> Result<impl Iterator<Item = Result<Line>>> {
-    let lines = BufReader::new(zstd::Decoder::new(compressed)?).lines();
-    Ok(lines.map(|line| Ok(serde_json::from_str(&line.context("a backup's list of keys is damaged")?)?)))
+    let mut source = BufReader::new(zstd::Decoder::new(compressed)?);
+    let mut text = Vec::new();
+    let mut next = move || -> Result<Option<Line>> {
+        text.clear();
+        (&mut source).take(MAX_LINE_BYTES).read_until(b'\n', &mut text)?;
+        Ok(if text.is_empty() { None } else { Some(serde_json::from_slice(&text)?) })
+    };
+    Ok(std::iter::from_fn(move || next().context(DAMAGED).transpose()))
+}
+
+/// Line by line, so that only a real listing can take up room in the temporary folder.
+pub fn copy(compressed: impl Read) -> Result<Spool> {
+    let mut copy = Writer::new()?;
+    let mut latest = String::new();
+    for line in lines(compressed)? {
+        let line = line?;
+        ensure!(line.key > latest, DAMAGED);
+        copy.add(&line)?;
+        latest = line.key;
+    }
+    copy.finish()
 }
 
 /// Walks along the keys that have a value, beside other keys that come in order.

@@ -4,6 +4,7 @@ use crate::{
     archive::{Ending, Header, Summary},
     span::Span,
 };
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub const PLAN: &str = "plan.json";
@@ -43,4 +44,15 @@ impl Part {
 
 pub fn listing_checksum(listing: &[u8]) -> String {
     format!("{:016x}", oncekv_types::checksum(listing))
+}
+
+/// Every key must belong to exactly one part.
+pub fn check_spans(parts: &[Part]) -> Result<()> {
+    let ends_are_open = parts
+        .first()
+        .zip(parts.last())
+        .is_some_and(|(first, last)| first.span.start.is_empty() && last.span.end.is_empty());
+    let has_no_gap = parts.array_windows().all(|[earlier, later]| earlier.span.end == later.span.start);
+    ensure!(ends_are_open && has_no_gap, "its parts do not fit together; they come from different backups");
+    Ok(())
 }

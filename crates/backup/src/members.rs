@@ -1,95 +1,23 @@
 //! Reads the members of a tar archive as `tar -x` would, or fails with the cause. It knows nothing of keys.
+//!
+//! What a header claims is judged before anything is read or kept on the strength of it.
 
+use crate::input::{Input, read_two_blocks};
 use anyhow::{Context, Result, bail, ensure};
+use oncekv_client::MAX_OBJECT_BYTES;
 use std::{
     collections::{BTreeMap, VecDeque},
-    fs::File,
-    io::{self, BufRead, BufReader, Cursor, Read},
+    io::{self, Read},
 };
 use tar_core::{
-    EntryType, HEADER_SIZE, Header, PaxExtensions, SparseEntry,
+    EntryType, HEADER_SIZE, PaxExtensions, SparseEntry,
     parse::{Limits, ParseEvent, ParsedEntry, Parser},
 };
 
-pub const BUFFER_BYTES: usize = 128 << 10;
-/// Ways to pack a file that we don't undo: how each begins, and the command that does.
-const OTHER_PACKINGS: [(&[u8], &str); 6] = [
-    (b"\xfd7zXZ\0", "xz -dc"),
-    (b"BZh", "bzip2 -dc"),
-    (b"\x04\x22\x4d\x18", "lz4 -dc"),
-    (b"LZIP", "lzip -dc"),
-    (b"\x1f\x9d", "uncompress -c"),
-    (b"PK\x03\x04", "bsdtar -cf - @-"),
-];
-
-/// An archive's bytes, decompressed.
-pub struct Input {
-    /// The first two blocks, or all that there is.
-    pub start: Vec<u8>,
-    bytes: Bytes,
-}
-
-enum Bytes {
-    File(BufReader<File>),
-    Stream(Box<dyn BufRead + Send>),
-}
-
-fn read_start(source: &mut impl Read) -> io::Result<Vec<u8>> {
-    let mut start = Vec::new();
-    source.take(2 * HEADER_SIZE as u64).read_to_end(&mut start)?;
-    Ok(start)
-}
-
-fn is_header(start: &[u8]) -> bool {
-    start.first_chunk().is_some_and(|block| Header::from_bytes(block).verify_checksum().is_ok())
-}
-
-impl Input {
-    pub fn from_file(file: File) -> Result<Self> {
-        let (is_regular, mut file) = (file.metadata()?.is_file(), BufReader::with_capacity(BUFFER_BYTES, file));
-        let start = read_start(&mut file)?;
-        if is_regular && is_header(&start) {
-            file.seek_relative(-(start.len() as i64))?;
-            return Ok(Self { start, bytes: Bytes::File(file) });
-        }
-        Self::from_stream(Cursor::new(start).chain(file))
-    }
-
-    pub fn from_stream(mut source: impl Read + Send + 'static) -> Result<Self> {
-        let start = read_start(&mut source)?;
-        let source = Cursor::new(start.clone()).chain(source);
-        let mut source: Box<dyn Read + Send> = match start[..] {
-            _ if is_header(&start) => Box::new(source),
-            [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(source)),
-            // The second is a frame to skip, with which pzstd begins.
-            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] => Box::new(zstd::Decoder::new(source)?),
-            _ => match OTHER_PACKINGS.iter().find(|(magic, _)| start.starts_with(magic)) {
-                Some((_, command)) => bail!("the archive is compressed in another way; pipe it through `{command}`"),
-                None => Box::new(source),
-            },
-        };
-        let start = read_start(&mut source).context("the compressed archive is damaged")?;
-        ensure!(!start.is_empty(), "the archive is empty");
-        let whole = BufReader::with_capacity(BUFFER_BYTES, Cursor::new(start.clone()).chain(source));
-        Ok(Self { start, bytes: Bytes::Stream(Box::new(whole)) })
-    }
-
-    fn skip(&mut self, bytes: u64) -> io::Result<()> {
-        match &mut self.bytes {
-            Bytes::File(file) => file.seek_relative(bytes.try_into().map_err(io::Error::other)?),
-            Bytes::Stream(stream) => io::copy(&mut stream.take(bytes), &mut io::sink()).map(drop),
-        }
-    }
-}
-
-impl Read for Input {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match &mut self.bytes {
-            Bytes::File(file) => file.read(buffer),
-            Bytes::Stream(stream) => stream.read(buffer),
-        }
-    }
-}
+/// The longest path that Linux takes, so `tar -x` can make no longer one. Those in our own archives are shorter too.
+const MAX_NAME_BYTES: usize = 4096;
+/// All that comes before a member's contents: its names, attributes and map of holes.
+const MAX_HEAD_BYTES: usize = 32 << 20;
 
 #[derive(PartialEq)]
 pub enum Kind {
@@ -104,6 +32,7 @@ pub struct Member {
     pub kind: Kind,
     /// With a sparse file's holes.
     pub size: u64,
+    pub is_sparse: bool,
     pub modified_unix_s: u64,
     pub extended_attributes: BTreeMap<Vec<u8>, Vec<u8>>,
 }
@@ -132,43 +61,62 @@ impl Members {
     /// `None` only at the end of a whole archive. Don't call it again after that.
     pub fn next(&mut self) -> Result<Option<Member>> {
         let mut head = Vec::new();
-        self.fill(&mut head, HEADER_SIZE)?;
         loop {
-            let (entry, sparse) = match self.parser.parse(&head).context("it is damaged, or is no tar archive")? {
+            if head.is_empty() {
+                self.fill(&mut head, HEADER_SIZE)?;
+            }
+            let (consumed, member) = match self.parser.parse(&head).context("it is damaged, or is no tar archive")? {
                 ParseEvent::NeedData { min_bytes } => {
                     let bytes = min_bytes.max(head.len() + 1).next_multiple_of(HEADER_SIZE);
                     self.fill(&mut head, bytes)?;
                     continue;
                 }
-                ParseEvent::End { .. } => return self.check_end().map(|()| None),
-                ParseEvent::GlobalExtensions { pax_data, .. } => {
-                    check_global(pax_data)?;
-                    head.clear();
-                    continue;
+                ParseEvent::End { consumed } => {
+                    self.input.give_back(&head[consumed..]);
+                    return self.check_end().map(|()| None);
                 }
-                ParseEvent::Entry { entry, .. } => (entry, None),
-                ParseEvent::SparseEntry { entry, sparse_map, real_size, .. } => (entry, Some((sparse_map, real_size))),
+                ParseEvent::GlobalExtensions { consumed, pax_data } => {
+                    check_global(pax_data)?;
+                    (consumed, None)
+                }
+                ParseEvent::Entry { consumed, entry } => (consumed, self.begin(&entry, None)?),
+                ParseEvent::SparseEntry { consumed, entry, sparse_map, real_size } => {
+                    (consumed, self.begin(&entry, Some((sparse_map, real_size)))?)
+                }
             };
-            match self.begin(&entry, sparse).with_context(|| format!("{:?} in the archive", entry.path_lossy()))? {
-                Some(member) => return Ok(Some(member)),
-                None => head.clear(),
+            self.input.give_back(&head[consumed..]);
+            if member.is_some() {
+                return Ok(member);
             }
+            head.clear();
         }
     }
 
+    /// Makes `head` at least that long.
     fn fill(&mut self, head: &mut Vec<u8>, bytes: usize) -> Result<()> {
+        ensure!(bytes <= MAX_HEAD_BYTES, "a member's headers are over the limit of {} MiB", MAX_HEAD_BYTES >> 20);
         self.input.skip(std::mem::take(&mut self.unread_bytes))?;
-        let had = head.len();
-        (&mut self.input).take((bytes - had) as u64).read_to_end(head)?;
-        ensure!(head.len() == bytes, "it is incomplete, or is no tar archive");
+        // The parser begins again each time, so a long map of holes must not come block by block.
+        let wanted = bytes.max((2 * head.len()).min(MAX_HEAD_BYTES));
+        (&mut self.input).take((wanted - head.len()) as u64).read_to_end(head)?;
+        ensure!(head.len() >= bytes, "it is incomplete, or is no tar archive");
         // The parser would go on past a single block of zeros, where `tar` stops.
         let (first, rest) = head.split_at(HEADER_SIZE);
         ensure!(!is_zero(first) || is_zero(rest), "the archive is damaged: a header is all zeros");
         Ok(())
     }
 
-    /// `None` for what `tar -x` makes nothing of.
     fn begin(&mut self, entry: &ParsedEntry, sparse: Option<(Vec<SparseEntry>, u64)>) -> Result<Option<Member>> {
+        let longest = entry.path.len().max(entry.link_target.as_deref().map_or(0, <[u8]>::len));
+        ensure!(
+            longest <= MAX_NAME_BYTES,
+            "a name in the archive has {longest} bytes, over the limit of {MAX_NAME_BYTES}"
+        );
+        self.describe(entry, sparse).with_context(|| format!("{:?} in the archive", entry.path_lossy()))
+    }
+
+    /// `None` for what `tar -x` makes nothing of.
+    fn describe(&mut self, entry: &ParsedEntry, sparse: Option<(Vec<SparseEntry>, u64)>) -> Result<Option<Member>> {
         let name = |bytes: &[u8]| String::from_utf8(bytes.into()).context("its name is not UTF-8");
         let has_contents = !matches!(entry.entry_type, EntryType::Directory);
         self.unread_bytes = entry.size.checked_next_multiple_of(HEADER_SIZE as u64).context("its size is damaged")?;
@@ -188,15 +136,24 @@ impl Members {
         let mut records = PaxExtensions::new(entry.pax.unwrap_or_default()).flatten();
         let says_sparse = records.any(|record| record.key_bytes().starts_with(b"GNU.sparse."));
         ensure!(sparse.is_some() || !says_sparse, "it is sparse in a format that is not known");
+        let is_sparse = sparse.is_some();
         let (map, size) = sparse.unwrap_or((vec![SparseEntry { offset: 0, length: entry.size }], entry.size));
+        ensure!(size <= MAX_OBJECT_BYTES, "it is larger than the 1 TiB that a value may have");
         self.runs = runs(&map, size, entry.size).context("its map of holes does not fit its size")?;
         let extended_attributes = entry.xattrs.iter().map(|(name, text)| (name.to_vec(), text.to_vec())).collect();
-        Ok(Some(Member { path: name(&entry.path)?, kind, size, modified_unix_s: entry.mtime, extended_attributes }))
+        Ok(Some(Member {
+            path: name(&entry.path)?,
+            kind,
+            size,
+            is_sparse,
+            modified_unix_s: entry.mtime,
+            extended_attributes,
+        }))
     }
 
     fn check_end(&mut self) -> Result<()> {
         loop {
-            let rest = read_start(&mut self.input)?;
+            let rest = read_two_blocks(&mut self.input)?;
             ensure!(is_zero(&rest), "the archive is damaged, or another follows it");
             if rest.is_empty() {
                 return Ok(());
@@ -205,7 +162,7 @@ impl Members {
     }
 }
 
-fn is_zero(bytes: &[u8]) -> bool {
+pub fn is_zero(bytes: &[u8]) -> bool {
     bytes.iter().all(|&byte| byte == 0)
 }
 

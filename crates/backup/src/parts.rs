@@ -132,6 +132,7 @@ impl Worker<'_> {
             |name: &String| name.starts_with("work/") || (name.starts_with("parts/") && !needed.contains(name));
         let spare: Vec<_> = self.repository.list()?.into_keys().filter(is_spare).collect();
         self.repository.delete_unfinished("parts");
+        self.repository.delete_unfinished("work");
         for_each(self.jobs, &spare, |name| self.repository.delete(name)).context("can't delete spare files").map(drop)
     }
 }

@@ -1,11 +1,11 @@
 //! A folder, or a path in an S3 bucket, that holds a backup in parts. A file in it appears only whole and durable.
 
-use crate::threads::wait;
+use crate::{publish::publish_new, threads::wait};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::{
-    MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
+    Certificate, ClientOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     client::ClientConfigKey,
     local::LocalFileSystem,
@@ -15,8 +15,9 @@ use object_store::{
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeMap,
-    fs,
+    env, fs,
     io::{self, Read, Write},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -39,27 +40,62 @@ fn bucket_and_path(location: &Path) -> Option<(&str, &str)> {
     Some(rest.split_once('/').unwrap_or((rest, "")))
 }
 
+/// From the variables that begin with `AWS_`. The library's own way to read them can't be given certificates.
+fn bucket_settings(ca: Option<&Path>) -> Result<AmazonS3Builder> {
+    let bundle = env::var_os("AWS_CA_BUNDLE").filter(|path| !path.is_empty()).map(PathBuf::from);
+    // As with Amazon's tools, a bundle replaces the system's authorities. `--ca` may be meant for the cluster alone.
+    let mut options = ClientOptions::new().with_no_system_certificates(bundle.is_some());
+    for path in bundle.as_deref().into_iter().chain(ca) {
+        let pem = fs::read(path).with_context(|| path.display().to_string())?;
+        let certificates = Certificate::from_pem_bundle(&pem)?;
+        ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
+        options = certificates.into_iter().fold(options, ClientOptions::with_root_certificate);
+    }
+    let mut builder = AmazonS3Builder::new().with_client_options(options);
+    for (name, value) in env::vars_os() {
+        let name = name.to_string_lossy();
+        if name.starts_with("AWS_")
+            && let Ok(setting) = name.to_ascii_lowercase().parse()
+        {
+            builder = builder.with_config(setting, value.to_string_lossy());
+        }
+    }
+    Ok(builder)
+}
+
+/// The library would need hard links for this.
+fn create_file(path: &Path, bytes: &[u8]) -> io::Result<bool> {
+    let folder = path.parent().expect("a file is in a folder");
+    fs::create_dir_all(folder)?;
+    // Listings leave out names that end like this. The permissions are those of the library's files.
+    let mut file =
+        tempfile::Builder::new().suffix("#0").permissions(fs::Permissions::from_mode(0o666)).tempfile_in(folder)?;
+    file.write_all(bytes)?;
+    publish_new(file, path)
+}
+
 impl Repository {
     /// Whether `location` names a repository, and not one archive.
     pub fn is_at(location: &Path) -> bool {
         bucket_and_path(location).is_some() || location.is_dir() || location.to_string_lossy().ends_with('/')
     }
 
-    pub fn create(location: &Path) -> Result<Self> {
+    pub fn create(location: &Path, ca: Option<&Path>) -> Result<Self> {
         if bucket_and_path(location).is_none() && !location.is_dir() {
             // As a backup in one file is, it is for its owner alone.
             std::os::unix::fs::DirBuilderExt::mode(fs::DirBuilder::new().recursive(true), 0o700).create(location)?;
             fs::File::open(location.join(".."))?.sync_all()?;
         }
-        Self::open(location)
+        Self::open(location, ca)
     }
 
-    pub fn open(location: &Path) -> Result<Self> {
+    /// `ca` names a file with a further certificate authority to trust.
+    pub fn open(location: &Path, ca: Option<&Path>) -> Result<Self> {
         let Some((bucket, path)) = bucket_and_path(location) else {
             let store = LocalFileSystem::new_with_prefix(fs::canonicalize(location)?)?.with_fsync(true);
             return Ok(Self { store: Box::new(store), folder: Some(location.into()) });
         };
-        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+        let builder = bucket_settings(ca)?.with_bucket_name(bucket).with_allow_http(true);
         // Without them, the library would wait for a cloud machine's metadata service.
         let has_key = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
         ensure!(has_key, "a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and perhaps AWS_ENDPOINT_URL");
@@ -74,6 +110,12 @@ impl Repository {
     /// Every file's name, and when it was last written.
     pub fn list(&self) -> Result<BTreeMap<String, SystemTime>> {
         Ok(wait(self.store.list(None).map_ok(|file| (file.location.into(), file.last_modified.into())).try_collect())?)
+    }
+
+    /// An empty object doesn't count: it is how a bucket marks a folder.
+    pub fn holds_anything(&self) -> Result<bool> {
+        let files = self.store.list(None).try_any(|file| std::future::ready(file.size > 0));
+        Ok(wait(files)?)
     }
 
     pub fn has(&self, name: &str) -> Result<bool> {
@@ -107,6 +149,9 @@ impl Repository {
     pub fn create_json(&self, name: &str, contents: &impl Serialize) -> Result<bool> {
         let contents = serde_json::value::to_raw_value(contents)?;
         let json = serde_json::to_vec(&Checksummed { checksum: checksum_of(&contents), contents })?;
+        if let Some(folder) = &self.folder {
+            return create_file(&folder.join(name), &json).with_context(|| format!("can't write {name}"));
+        }
         match wait(self.store.put_opts(&name.into(), json.into(), PutMode::Create.into())) {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             put => Ok(put.map(|_| true)?),

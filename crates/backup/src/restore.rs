@@ -4,6 +4,8 @@ use crate::{
     archive::{Saved, Value},
     chain::{Chain, Place},
     check::{check, check_storable},
+    foreign::Naming,
+    source::Settings,
     threads::{for_each, retrying, run_blocking, wait},
 };
 use anyhow::{Context, Result, ensure};
@@ -54,6 +56,9 @@ pub struct Options {
     /// Whether to restore the access keys [default: only if this cluster has never had any, so none that it revoked]
     #[arg(long, value_name = "CHOICE")]
     access_keys: Option<AccessKeys>,
+    /// In another program's archive, take each name as it is, where `tar -x` would make `/srv/a` into `srv/a`
+    #[arg(long)]
+    exact_names: bool,
     /// Parts to restore at a time [default: one for each three nodes, up to 8]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -83,7 +88,7 @@ impl Options {
         let client = &cluster.client;
         // So that a wrong endpoint or token shows before the backups have been read through.
         wait(client.load_routes(self.into.as_ref().unwrap_or(&self.prefix)))?;
-        let chain = self.open_checked().context("nothing was restored")?;
+        let chain = self.open_checked(cluster).context("nothing was restored")?;
         let by_default = || wait(client.status()).map(|status| (status.nodes.len() / REPLICAS).clamp(1, MOST_JOBS));
         let jobs = self.jobs.map_or_else(by_default, |jobs| Ok(jobs.get()))?;
         let registries = chain.last().header.as_ref().and_then(|header| header.registries.clone());
@@ -109,31 +114,50 @@ impl Options {
     }
 
     /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.
-    fn open_checked(&self) -> Result<Chain> {
-        let chain = Chain::open(&self.backups)?;
+    fn open_checked(&self, cluster: &Cluster) -> Result<Chain> {
+        let naming = if self.exact_names { Naming::Exact } else { Naming::Unpacked };
+        let chain = Chain::open(&self.backups, Settings { ca: cluster.ca.as_deref(), naming })?;
+        if let Some((path, key)) = chain.last().foreign_names().and_then(|names| names.changed.as_ref()) {
+            warn(format_args!("Names are taken as `tar -x` takes them, so {path:?} is {key:?}; see --exact-names"));
+        }
         let name = &chain.backups()[0].name;
         ensure!(chain.begins_with_full_backup(), "{name} holds only changes; name the backups before it first");
         if !chain.last().is_pipe() {
-            check(&chain, &self.prefix, |key, size| self.target(key).map_or(Ok(()), |key| check_storable(&key, size)))?;
+            check(&chain, &self.prefix, |key, size| {
+                self.target_of_value(key, size).map_or(Ok(()), |key| check_storable(&key, size))
+            })?;
         }
         Ok(chain)
     }
 
     fn restore_registries(&self, client: &Client, mut registries: Registries) -> Result<RegistriesRestored> {
         registries.access_keys.take_if(|_| self.access_keys == Some(AccessKeys::Skip));
-        if registries == Registries::default() {
-            return Ok(RegistriesRestored::default());
-        }
         let read = |path: &PathBuf| Credentials::read(path).context(path.display().to_string());
         let old_admin_key = self.old_admin_key.as_ref().map(read).transpose()?.map(|key| key.expose_token());
-        let request =
+        let mut request =
             RestoreRegistries { registries, old_admin_key, add_access_keys: self.access_keys == Some(AccessKeys::Add) };
-        wait(client.call_json(Method::PUT, "/v1/registries", Some(&request)))
-            .context("can't restore the buckets and access keys (see --old-admin-key, and `--access-keys skip`)")
+        let was_asked_for = request.add_access_keys || request.old_admin_key.is_some();
+        while request.registries != Registries::default() {
+            match wait(client.call_json(Method::PUT, "/v1/registries", Some(&request))) {
+                // A key that may write the values can restore them, whatever else the backup holds.
+                Err(Error::Refused { status: 403, .. }) if !was_asked_for => leave_out_next(&mut request.registries),
+                answer => {
+                    return answer.context(
+                        "can't restore the buckets and access keys (see --old-admin-key, and `--access-keys skip`)",
+                    );
+                }
+            }
+        }
+        Ok(RegistriesRestored::default())
     }
 
     fn target(&self, key: &str) -> Option<String> {
         Some(format!("{}{}", self.into.as_ref().unwrap_or(&self.prefix), key.strip_prefix(&self.prefix)?))
+    }
+
+    /// The empty marker of the folder `--prefix` has no place if that folder becomes the top.
+    fn target_of_value(&self, key: &str, size: u64) -> Option<String> {
+        self.target(key).filter(|target| !(target.is_empty() && key.ends_with('/') && size == 0))
     }
 
     fn restore_archive(&self, client: &Client, chain: &Chain, place: Place, meter: &Meter) -> Result<Totals> {
@@ -144,7 +168,7 @@ impl Options {
         };
         let mut puts = Uploads::new(meter.sibling());
         chain.each_value(place, |saved, value| {
-            let Some(key) = self.target(&saved.key) else { return Ok(()) };
+            let Some(key) = self.target_of_value(&saved.key, value.size()) else { return Ok(()) };
             let (size, put) =
                 (value.size(), Put { client: client.clone(), saved: Saved { key: key.clone(), ..saved }, existing });
             match value {
@@ -163,6 +187,15 @@ impl Options {
         let (puts, deletes) = (wait(puts.finish())?, wait(deletes.finish())?);
         Ok(Totals { deleted: deletes.keys, skipped: puts.skipped + deletes.skipped, ..puts })
     }
+}
+
+/// The access keys, which take the most rights, and then the buckets.
+fn leave_out_next(registries: &mut Registries) {
+    let (count, noun, needs) = match registries.access_keys.take() {
+        Some(keys) => (keys.count, "access key", "an admin key"),
+        None => (std::mem::take(&mut registries.buckets).len() as u64, "bucket", "a read-write key with no prefix"),
+    };
+    warn(format_args!("Left out {}, as that needs {needs}", counted(count, noun)));
 }
 
 fn report(cluster: &Cluster, totals: Totals, registries: RegistriesRestored) -> Result<()> {

@@ -2,13 +2,14 @@
 
 use crate::{
     archive::{self, Header, Reader, Saved, Summary, Value},
-    foreign,
+    foreign::{self, Naming},
+    input::Input,
     listing::{self, Line},
     manifest::{self, MANIFEST, Manifest, PLAN},
-    members::{Input, Members},
+    members::{Members, is_zero},
     repository::Repository,
     span::Span,
-    spool::Spool,
+    spool::{Recorder, Spool},
 };
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
@@ -20,12 +21,22 @@ use std::{
     sync::Mutex,
 };
 
+const EMPTY_BACKUP_BYTES: usize = 1024;
+
 /// What a backup is opened for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Use {
     Values,
     Listing,
     Both,
+}
+
+/// How backups are opened.
+#[derive(Clone, Copy, Default)]
+pub struct Settings<'a> {
+    /// A file with a further certificate authority to trust, for a bucket.
+    pub ca: Option<&'a Path>,
+    pub naming: Naming,
 }
 
 pub struct Backup {
@@ -54,9 +65,24 @@ fn members(path: &Path) -> Result<Members> {
     Ok(Members::new(Input::from_file(File::open(path)?)?))
 }
 
+/// To `tar`, zeros are an archive of nothing. They are far more likely to be a backup that has been wiped, unless they
+/// are the two blocks that release 0.1 wrote when there were no keys.
+fn refuse_zeros(mut input: Input) -> Result<Input> {
+    if is_zero(&input.start) {
+        let mut zeros = Vec::new();
+        (&mut input).take(EMPTY_BACKUP_BYTES as u64 + 1).read_to_end(&mut zeros)?;
+        ensure!(
+            zeros.len() == EMPTY_BACKUP_BYTES,
+            "it begins with zeros, so it has been overwritten or holds no files"
+        );
+        input.give_back(&zeros);
+    }
+    Ok(input)
+}
+
 impl Backup {
     /// `-` is standard input.
-    pub fn open(location: &Path, purpose: Use) -> Result<Self> {
+    pub fn open(location: &Path, purpose: Use, settings: Settings) -> Result<Self> {
         let name = if location == "-" { "standard input".into() } else { location.display().to_string() };
         let mut backup = Self {
             name,
@@ -66,39 +92,45 @@ impl Backup {
             listing: None,
         };
         match Repository::is_at(location) {
-            true => backup.open_parts(location),
-            false => backup.open_archive(location, purpose),
+            true => backup.open_parts(location, settings.ca),
+            false => backup.open_archive(location, purpose, settings.naming),
         }
         .with_context(|| backup.name.clone())?;
         Ok(backup)
     }
 
-    fn open_parts(&mut self, location: &Path) -> Result<()> {
-        let repository = Repository::open(location)?;
+    fn open_parts(&mut self, location: &Path, ca: Option<&Path>) -> Result<()> {
+        let repository = Repository::open(location, ca)?;
         let Some(Manifest { header, parts }) = repository.read_json(MANIFEST)? else {
             ensure!(!repository.has(PLAN)?, "this backup is unfinished; run its command again");
             bail!("it holds no backup");
         };
         header.check_format()?;
+        manifest::check_spans(&parts)?;
         (self.header, self.spans) = (Some(header), parts.iter().map(|part| part.span.clone()).collect());
         self.archives = Archives::Parts(repository, parts);
         Ok(())
     }
 
-    fn open_archive(&mut self, location: &Path, purpose: Use) -> Result<()> {
+    fn open_archive(&mut self, location: &Path, purpose: Use, naming: Naming) -> Result<()> {
         let file =
             if location == "-" { io::stdin().as_fd().try_clone_to_owned()?.into() } else { File::open(location)? };
         let is_pipe = location == "-" || !file.metadata()?.is_file();
-        let input = Input::from_file(file)?;
+        let (recorder, input) = if is_pipe {
+            let (recorder, pipe) = Recorder::new(file);
+            (Some(recorder), Input::from_stream(pipe)?)
+        } else {
+            (None, Input::from_file(file)?)
+        };
+        let input = refuse_zeros(input)?;
         let is_ours = archive::begins_as_ours(&input.start);
         ensure!(is_ours || purpose == Use::Values, "it is not an archive that `oncekv backup` wrote");
-        let (input, copy) = match is_pipe && (!is_ours || purpose == Use::Both) {
-            true => {
-                let copy = Spool::fill(input).context("can't copy it to a temporary file; TMPDIR says where")?;
-                (Input::from_file(copy.open()?)?, Some(copy))
-            }
-            false => (input, None),
-        };
+        let mut copy = None;
+        match recorder {
+            Some(recorder) if !is_ours || purpose == Use::Both => copy = Some(recorder.keep()?),
+            Some(recorder) => recorder.stop(),
+            None => {}
+        }
         let (mut foreign, mut unread) = (None, None);
         if is_ours {
             let reader = Reader::new(Members::new(input))?;
@@ -113,13 +145,21 @@ impl Backup {
                 self.listing = Some(reader.listing()?);
             }
         } else {
-            foreign = Some(foreign::Names::read(Members::new(input))?);
+            foreign = Some(foreign::Names::read(Members::new(input), naming)?);
         }
         self.archives = match copy {
             None if is_pipe => Archives::Pipe(Box::new(Mutex::new(unread))),
             _ => Archives::File { path: copy.as_ref().map_or(location.into(), Spool::path), foreign, _copy: copy },
         };
         Ok(())
+    }
+
+    /// `None` unless it is another program's archive.
+    pub fn foreign_names(&self) -> Option<&foreign::Names> {
+        match &self.archives {
+            Archives::File { foreign, .. } => foreign.as_ref(),
+            _ => None,
+        }
     }
 
     pub fn is_pipe(&self) -> bool {
@@ -137,7 +177,9 @@ impl Backup {
                 let reader = reader.lock().expect("nothing panics under this lock").take();
                 reader.expect("a pipe is read once").each_value(each)
             }
-            Archives::File { path, foreign: Some(names), .. } => names.each_value(members(path)?, each).map(|()| None),
+            Archives::File { path, foreign: Some(names), .. } => {
+                names.each_value(|| members(path), each).map(|()| None)
+            }
             Archives::File { path, foreign: None, .. } => Reader::new(members(path)?)?.each_value(each),
             Archives::Parts(repository, parts) => {
                 let part = &parts[number];

@@ -10,7 +10,7 @@ use std::{
 };
 use tokio::runtime::Handle;
 
-/// A part is given up after this many failures in a row, which outlast a node's restart.
+/// An archive is given up after this many failures in a row, which outlast a node's restart.
 const ATTEMPTS: u32 = 10;
 
 pub fn wait<T>(future: impl IntoFuture<Output = T>) -> T {
@@ -50,13 +50,13 @@ pub fn for_each<T: Sync, R: Send>(jobs: usize, tasks: &[T], work: impl Fn(&T) ->
     in_parallel(jobs.min(tasks.len()), || tasks.get(taken.fetch_add(1, Ordering::Relaxed)), work)
 }
 
-/// Begins `work` again after a failure of the cluster that may pass.
-pub fn retrying<T>(mut work: impl FnMut() -> Result<T>) -> Result<T> {
-    let may_pass = |error: &(dyn std::error::Error + 'static)| {
+/// Whether it is a failure of the cluster that may not happen again.
+pub fn may_pass(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
         // A failure inside a value's stream comes wrapped.
-        let inner = error.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
+        let inner = cause.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
         matches!(
-            inner.or(error.downcast_ref()),
+            inner.or(cause.downcast_ref()),
             Some(
                 Error::Unavailable(_)
                     | Error::OutcomeUnknown(_)
@@ -64,10 +64,14 @@ pub fn retrying<T>(mut work: impl FnMut() -> Result<T>) -> Result<T> {
                     | Error::Refused { status: 410, .. }
             )
         )
-    };
+    })
+}
+
+/// Begins `work` again after a failure that may pass.
+pub fn retrying<T>(mut work: impl FnMut() -> Result<T>) -> Result<T> {
     for attempt in 1..ATTEMPTS {
         match work() {
-            Err(error) if error.chain().any(may_pass) => warn(format_args!("trying a part again: {error:#}")),
+            Err(error) if may_pass(&error) => warn(format_args!("beginning an archive again: {error:#}")),
             ended => return ended,
         }
         thread::sleep(Duration::from_millis(500) * attempt);

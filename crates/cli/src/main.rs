@@ -92,7 +92,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::Cp(options) => options.run(&client.connect()?).await,
         Command::Backup(options) => options.run(&client.connect()?).await,
         Command::Restore(options) => options.run(&client.connect()?).await,
-        Command::CheckBackup(options) => options.run(client.json).await,
+        Command::CheckBackup(options) => options.run(client.json, client.ca).await,
         Command::Status(options) => options.run(&client.connect()?).await,
         Command::Verify(options) => options.run(&client.connect()?).await,
         Command::Purge => admin::purge::run(&client.connect()?).await,

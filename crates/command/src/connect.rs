@@ -20,7 +20,7 @@ pub struct Options {
     token_file: Option<PathBuf>,
     /// The certificate authority to trust, in place of the system's
     #[arg(long, global = true, env = "ONCEKV_CA", value_name = "FILE")]
-    ca: Option<PathBuf>,
+    pub ca: Option<PathBuf>,
     /// How long to keep trying each request
     #[arg(long, global = true, default_value = "10s", value_name = "TIME")]
     timeout: humantime::Duration,
@@ -33,6 +33,8 @@ pub struct Options {
 #[derive(Clone)]
 pub struct Cluster {
     pub client: Client,
+    /// The file that `--ca` names.
+    pub ca: Option<PathBuf>,
     pub json: bool,
 }
 
@@ -48,7 +50,7 @@ impl Options {
         if let Some(path) = &self.ca {
             builder = builder.ca_pem(fs::read(path).context(path.display().to_string())?);
         }
-        Ok(Cluster { client: builder.build()?, json: self.json })
+        Ok(Cluster { client: builder.build()?, ca: self.ca.clone(), json: self.json })
     }
 }
 

@@ -31,6 +31,8 @@ pub const FORMAT: u32 = 2;
 /// Begins the names of our extended attributes.
 const FIELD: &str = "user.oncekv.";
 const HEADER: &str = ".oncekv/backup.json";
+/// It is large only if it has thousands of buckets with long CORS rules.
+const MAX_HEADER_BYTES: usize = 64 << 20;
 const LISTING: &str = ".oncekv/keys.jsonl.zst";
 const SUMMARY: &str = ".oncekv/summary.json";
 const LATE_CHECKSUM: &str = ".oncekv/checksum";
@@ -138,10 +140,8 @@ impl<'a> Value<'a> {
 
 #[cfg(test)]
 mod tests {
-    use super::{
-        super::members::{Input, Members},
-        *,
-    };
+    use super::*;
+    use crate::{input::Input, members::Members};
     use std::io::Cursor;
 
     type Contents = Vec<(Saved, Vec<u8>)>;
@@ -153,7 +153,7 @@ mod tests {
         for (saved, value) in contents {
             writer.add(saved, Value::read(&mut &value[..], value.len() as u64).unwrap()).unwrap();
         }
-        writer.finish(super::super::listing::Writer::new().unwrap(), Summary::default()).unwrap();
+        writer.finish(crate::listing::Writer::new().unwrap(), Summary::default()).unwrap();
         archive
     }
 

@@ -1,16 +1,15 @@
 //! Reads an archive of either format. No value is handed over whole unless it is as it was saved.
 
-use super::{
-    super::{
-        members::{Member, Members},
-        spool::Spool,
-    },
-    Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, SUMMARY, Saved, Value, chained,
+use super::{Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, MAX_HEADER_BYTES, SUMMARY, Saved, Value, chained};
+use crate::{
+    listing,
+    members::{Member, Members},
+    spool::Spool,
 };
 use anyhow::{Context, Result, bail, ensure};
 use crc_fast::{CrcAlgorithm, Digest};
 use oncekv_api::{decode_pairs, decode_text};
-use oncekv_types::checksum;
+use oncekv_types::{MAX_VALUE_BYTES, checksum};
 use serde::de::DeserializeOwned;
 use std::io::{self, Read};
 use tar_core::HEADER_SIZE;
@@ -97,16 +96,18 @@ impl Reader {
         Ok(ending)
     }
 
-    /// Skips the values.
+    /// Goes through the archive to its end, but skips the values.
     pub fn listing(mut self) -> Result<Spool> {
         let mut member = self.next()?;
         while !is_named(&member, LISTING) {
             member = self.next()?;
         }
-        self.open(&member, |_, value| match value {
-            Value::Whole(bytes) => Ok(Spool::fill(&bytes[..])?),
-            Value::Streamed { source, .. } => Ok(Spool::fill(source)?),
-        })
+        let listing = self.open(&member, |_, value| match value {
+            Value::Whole(bytes) => listing::copy(&bytes[..]),
+            Value::Streamed { source, .. } => listing::copy(source),
+        })?;
+        while self.members.next()?.is_some() {}
+        Ok(listing)
     }
 
     fn next(&mut self) -> Result<Member> {
@@ -116,7 +117,7 @@ impl Reader {
     fn json<T: DeserializeOwned>(&mut self, member: &Member) -> Result<T> {
         self.open(member, |_, value| match value {
             Value::Whole(bytes) => Ok(serde_json::from_slice(&bytes)?),
-            Value::Streamed { source, .. } => Ok(serde_json::from_reader(io::BufReader::new(source))?),
+            Value::Streamed { .. } => bail!("{:?} in the backup is damaged", member.path),
         })
     }
 
@@ -124,8 +125,10 @@ impl Reader {
     fn open<T>(&mut self, member: &Member, take: impl FnOnce(Saved, Value) -> Result<T>) -> Result<T> {
         let damaged = || format!("{:?} in the backup is damaged", member.path);
         let saved = saved(member).with_context(damaged)?;
+        ensure!(!member.is_sparse, damaged());
         if let Some(stated) = field(member, "checksum") {
-            ensure!(member.size <= MAX_WHOLE_BYTES, damaged());
+            let limit_bytes = if is_named(member, HEADER) { MAX_HEADER_BYTES } else { MAX_VALUE_BYTES };
+            ensure!(member.size <= limit_bytes as u64, damaged());
             let mut bytes = vec![0; member.size as usize];
             self.members.read_exact(&mut bytes)?;
             ensure!(stated == saved.checksum(checksum(&bytes)), damaged());
@@ -140,9 +143,6 @@ impl Reader {
         Ok(taken)
     }
 }
-
-/// No member that was written from memory is larger.
-const MAX_WHOLE_BYTES: u64 = 1 << 30;
 
 /// A large member's contents.
 struct Checked<'a> {

@@ -1,10 +1,10 @@
 //! Writes an archive. One that is not finished has neither a summary nor an end mark.
 
 use super::{
-    super::{listing, spool::Spool},
-    Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, SUMMARY, Saved, Summary, Value, chained,
+    Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, MAX_HEADER_BYTES, SUMMARY, Saved, Summary, Value, chained,
     paths::Paths,
 };
+use crate::{listing, spool::Spool};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
@@ -34,7 +34,9 @@ impl<'a> Writer<'a> {
     pub fn new(out: &'a mut dyn Write, header: &Header) -> Result<Self> {
         let mut writer =
             Self { tar: ManuallyDrop::new(Builder::new(out)), paths: Paths::default(), checksum: "".into() };
-        writer.append(HEADER, &Saved::default(), Value::Whole(serde_json::to_vec(header)?.into()))?;
+        let header = serde_json::to_vec(header)?;
+        ensure!(header.len() <= MAX_HEADER_BYTES, "the buckets' settings are over {} MiB", MAX_HEADER_BYTES >> 20);
+        writer.append(HEADER, &Saved::default(), Value::Whole(header.into()))?;
         Ok(writer)
     }
 
@@ -61,7 +63,7 @@ impl<'a> Writer<'a> {
             Value::Streamed { size, source } => {
                 let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
                 self.begin(path, saved, size, "")?;
-                let mut buffer = vec![0; super::super::members::BUFFER_BYTES];
+                let mut buffer = vec![0; crate::input::BUFFER_BYTES];
                 let mut source = source.take(size);
                 while let count @ 1.. = source.read(&mut buffer)? {
                     digest.update(&buffer[..count]);

@@ -4,12 +4,14 @@ use crate::{
     harness::{Cluster, awkward_keys, until},
     http::{Node, kv},
 };
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::{
     fs,
     process::{Child, Output},
     sync::atomic::{AtomicBool, Ordering},
     thread,
+    time::Duration,
 };
 
 /// Each key's record, value and attributes, but not its version.
@@ -80,6 +82,8 @@ fn an_archive_of_the_first_release_restores() {
     cluster.write("old.tgz", archive);
     assert_eq!(cluster.run("check-backup old.tgz --json").json()["keys"], 4);
     cluster.run("backup '' next.tar --since old.tgz").fails_with("no versions");
+    // That release's backup of no keys.
+    assert_eq!(cluster.pipe(&[0; 1024], "restore --json").json()["keys"], 0);
 }
 
 #[test]
@@ -206,6 +210,8 @@ fn a_backup_goes_to_a_bucket_and_comes_back() {
         succeeded(command.spawn().unwrap())
     };
     cluster.run("bench --size 1MB --load 10MB --steady 0 --prefix b/ --keep").text();
+    // A folder, as a console makes one.
+    vault.node(1).put("vault/monday/", "");
     assert_eq!(run("backup '' s3://vault/monday")["keys"], 10);
     cluster.node(1).put("later", "text");
     assert_eq!(run("backup '' s3://vault/tuesday --since s3://vault/monday")["keys"], 1);
@@ -293,4 +299,82 @@ fn large_values_pass_through_every_command() {
     assert!(["a", "b", "c/big.mp4", "d"].into_iter().all(has) && listed() == before);
     cluster.pipe(&[&value[1..], b"x"].concat(), "put b").text();
     cluster.run("restore 0.tar 1").fails_with("1 key had a value other");
+}
+
+#[test]
+fn a_folders_marker_does_not_stop_a_restore_to_the_top() {
+    let cluster = Cluster::start("--nodes 1");
+    cluster.node(1).put("dir/", "");
+    cluster.node(1).put("dir/a", "text");
+    cluster.run("backup dir/ dir.tar").text();
+    cluster.run("restore dir.tar --prefix dir/ --into ''").text();
+    cluster.run("restore dir.tar --prefix dir/ --into new/").text();
+    assert_eq!(cluster.run("ls").text(), "a\ndir/\ndir/a\nnew/\nnew/a\n");
+}
+
+#[test]
+fn a_bucket_with_its_own_authority_is_trusted_only_when_told() {
+    let mut secured = Cluster::unstarted();
+    secured.try_start("--nodes 1 --secure --set auth.required=false --set storage.capacity=1GiB").unwrap();
+    secured.scheme = "https";
+    let ca = secured.path("data/secrets/ca.crt").display().to_string();
+    let plain = Cluster::start("--nodes 1");
+    assert_eq!(plain.node(1).s3(Node::OPEN, "PUT", "/vault", &[], b"").status, 200);
+    plain.node(1).put("a", "text");
+    // This brings the bucket along.
+    secured.pipe(&plain.run("backup ''").out, &format!("restore --ca {ca}")).text();
+    let command = |cluster: &Cluster, line: &str| {
+        let mut command = cluster.command(&format!("{line} --json"));
+        command.env("AWS_ENDPOINT_URL", format!("https://127.0.0.1:{}", secured.node(1).s3_port()));
+        command.env("AWS_ACCESS_KEY_ID", Node::OPEN.0).env("AWS_SECRET_ACCESS_KEY", Node::OPEN.1);
+        command
+    };
+    let with_bundle = command(&plain, "backup a s3://vault/1").env("AWS_CA_BUNDLE", &ca).spawn();
+    assert_eq!(succeeded(with_bundle.unwrap())["keys"], 1);
+    for line in [
+        "check-backup s3://vault/1",
+        "backup a s3://vault/2 --since s3://vault/1",
+        "restore s3://vault/1 s3://vault/2 --into copy/",
+    ] {
+        assert_eq!(succeeded(command(&secured, &format!("{line} --ca {ca}")).spawn().unwrap())["keys"], 1);
+    }
+    assert!(!command(&plain, "check-backup s3://vault/1").output().unwrap().status.success());
+}
+
+#[test]
+fn a_key_with_fewer_rights_restores_its_values_from_a_whole_backup() {
+    let secrets = Cluster::unstarted();
+    secrets.run("secrets . localhost").text();
+    let admin = secrets.path("admin.key").display().to_string();
+    let cluster = Cluster::start(&format!("--nodes 1 --set auth.admin_key={admin}"));
+    let key =
+        cluster.run(&format!("key create ada --role read-write --prefix ada/ --json --token-file {admin}")).json();
+    cluster.write("ada.key", key["token"].as_str().unwrap());
+    let old = Cluster::start("--nodes 1");
+    assert_eq!(old.node(1).s3(Node::OPEN, "PUT", "/ada", &[], b"").status, 200);
+    old.node(1).put("ada/cat", "meow");
+    let ran = cluster.pipe(&old.run("backup ''").out, "restore --json --token-file ada.key");
+    assert!(ran.json()["keys"] == 1 && ran.err.contains("Left out 1 bucket"), "{}", ran.err);
+    assert_eq!(cluster.run("get ada/cat --token-file ada.key").text(), "meow");
+}
+
+#[test]
+fn a_backup_to_a_file_outlives_a_purge() {
+    let cluster = Cluster::start("--nodes 1");
+    cluster.run("bench --size 1MB --load 200MB --steady 0 --prefix b/ --keep").text();
+    cluster.node(1).put("secret", [7; 9000]);
+    fs::create_dir(cluster.path("out")).unwrap();
+    let backup = cluster.command("backup '' out/all.tar --json").spawn().unwrap();
+    let written_bytes = || -> u64 {
+        fs::read_dir(cluster.path("out")).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum()
+    };
+    while written_bytes() == 0 {
+        thread::sleep(Duration::from_millis(1));
+    }
+    kill_process(Pid::from_child(&backup), Signal::STOP).unwrap();
+    let steps = ["rm secret", "purge"].map(|line| cluster.run(line));
+    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
+    assert!(steps.iter().all(|ran| ran.ok));
+    assert_eq!(succeeded(backup)["keys"], 200);
+    assert_eq!(cluster.run("check-backup out/all.tar --json").json()["keys"], 200);
 }

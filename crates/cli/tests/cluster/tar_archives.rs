@@ -41,6 +41,9 @@ fn other_programs_archives_give_what_tar_gives() {
     cluster.write("bsdtar.tgz", include_bytes!("../formats/bsdtar.tar.gz"));
     let makers = [
         "cp bsdtar.tgz a",
+        // As bsdtar writes it to a pipe.
+        "dd if=bsdtar.tgz of=a bs=10240 conv=sync status=none",
+        "tar -C in -cJf a note sub",
         "tar -C in -cSf a --format=gnu --label=Monday .",
         "tar -C in -cSf a --format=posix --label=Monday .",
         "tar -C in -cSf a --format=posix --sparse-version=0.0 .",
@@ -61,8 +64,8 @@ fn other_programs_archives_give_what_tar_gives() {
         cluster.run(&format!("restore a --into file{number}/")).text();
         cluster.run(&format!("restore a --into file{number}/")).text();
         let piped = zstd::encode_all(&fs::read(cluster.path("a")).unwrap()[..], 1).unwrap();
-        let is_gzip = fs::read(cluster.path("a")).unwrap().starts_with(b"\x1f\x8b");
-        let piped = if is_gzip { fs::read(cluster.path("a")).unwrap() } else { piped };
+        let is_compressed = matches!(fs::read(cluster.path("a")).unwrap()[0], 0x1f | 0xfd);
+        let piped = if is_compressed { fs::read(cluster.path("a")).unwrap() } else { [piped, vec![0; 700]].concat() };
         cluster.pipe(&piped, &format!("restore --into pipe{number}/")).text();
         for prefix in [format!("file{number}/"), format!("pipe{number}/")] {
             assert!(keys(&cluster, &prefix) == expected, "{maker}: {:?}", keys(&cluster, &prefix).keys());
@@ -95,6 +98,9 @@ fn what_tar_would_not_give_as_plain_files_is_refused_whole() {
         ("cp ours.tar a; tar --delete -f a note", "missing from the backup"),
         ("tar -C in -cf a empty; tar -Af a ours.tar", "from a backup"),
         (": > a", "empty"),
+        ("head -c $(wc -c < ours.tar) /dev/zero > a", "zeros"),
+        ("head -c 10240 /dev/zero | gzip > a", "zeros"),
+        ("tar -C in -czf a note; printf '\\0\\0more' >> a", "end of file"),
     ];
     for (maker, cause) in refusals {
         shell(&cluster, &format!("rm -f a b; {maker}"));
@@ -128,4 +134,78 @@ fn of_two_files_with_one_name_in_an_archive_the_later_is_restored() {
     }
     cluster.pipe(&tar.into_inner().unwrap(), "restore --overwrite").text();
     assert_eq!(cluster.run("get twice").text(), "later");
+}
+
+#[test]
+fn a_name_that_tar_would_change_is_reported_or_kept() {
+    let cluster = Cluster::start("--nodes 1");
+    shell(&cluster, "touch a q; tar -cPf odd.tar --transform='s,^a,/srv/a,;s,^q,p//q,' a q");
+    let ran = cluster.run("restore odd.tar --into unpacked:");
+    assert!(ran.ok && ran.err.contains(r#""/srv/a" is "srv/a""#), "{}", ran.err);
+    cluster.run("restore odd.tar --into exact: --exact-names").text();
+    assert_eq!(cluster.run("ls").text(), "exact:/srv/a\nexact:p//q\nunpacked:p/q\nunpacked:srv/a\n");
+}
+
+/// One member, with these extended records, that claims to be `size` bytes long.
+fn member(path: &str, records: &[(&str, &str)], size: u64, contents: &[u8]) -> Vec<u8> {
+    let mut tar = tar::Builder::new(Vec::new());
+    let records = records.iter().copied().chain([("path", path)]);
+    tar.append_pax_extensions(records.map(|(name, text)| (name, text.as_bytes()))).unwrap();
+    let mut header = tar::Header::new_ustar();
+    header.set_path("short").unwrap();
+    header.set_mode(0o644);
+    header.set_uid(0);
+    header.set_gid(0);
+    header.set_mtime(0);
+    header.set_size(size);
+    header.set_cksum();
+    tar.append(&header, contents).unwrap();
+    tar.get_ref().clone()
+}
+
+/// Runs a command that may have 300 MB of data and write files of 10 MB. Gives its errors, or `None` if it succeeds.
+fn confined(cluster: &Cluster, line: &str) -> Option<String> {
+    let script = format!("ulimit -d 300000; ulimit -f 20000; cat a | {} {line}", env!("CARGO_BIN_EXE_oncekv"));
+    let output = Command::new("sh").args(["-c", &script]).current_dir(cluster.path("")).output().unwrap();
+    (!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into())
+}
+
+#[test]
+fn huge_claims_in_a_small_archive_fill_neither_memory_nor_the_temporary_folder() {
+    let cluster = Cluster::start("--nodes 1");
+    cluster.run("backup '' ours.tar").text();
+    let our_header = fs::read(cluster.path("ours.tar")).unwrap()[..4 * 512].to_vec();
+    let packed = |bytes: &[u8]| zstd::encode_all(bytes, 1).unwrap();
+    let gib_of_zeros = packed(&vec![0; 16 << 20]).repeat(64);
+    let then_zeros = |start: &[&[u8]]| [packed(&start.concat()), gib_of_zeros.clone()].concat();
+    let our_key = [("SCHILY.xattr.user.oncekv.key", "k"), ("SCHILY.xattr.user.oncekv.checksum", "0")];
+    let long_names = (0..30).flat_map(|number| packed(&member(&format!("{number:x<60000}").repeat(250), &[], 0, b"")));
+    let sparse = |size| {
+        [("GNU.sparse.major", "1"), ("GNU.sparse.minor", "0"), ("GNU.sparse.name", "s"), ("GNU.sparse.realsize", size)]
+    };
+    let listing = member(".oncekv/keys.jsonl.zst", &[], 1 << 30, b"");
+    let endless_line = packed(&vec![b' '; 16 << 20]).repeat(64);
+    let listing_of_one_line = member(".oncekv/keys.jsonl.zst", &[], endless_line.len() as u64, &endless_line);
+    let refusals = [
+        (then_zeros(&[&member("huge", &[], 2 << 40, b"")]), "1 TiB"),
+        (then_zeros(&[&member("cut", &[], 2 << 30, b"")]), "incomplete"),
+        (then_zeros(&[&member("s", &sparse("9000000000000"), 512, b"0\n")]), "1 TiB"),
+        (then_zeros(&[&member("s", &sparse("1"), 1 << 30, b"")]), "headers are over"),
+        (long_names.collect(), "a name in the archive"),
+        (then_zeros(&[&our_header, &member("k", &our_key, 1 << 30, b"")]), "damaged"),
+    ];
+    for (archive, cause) in refusals {
+        cluster.write("a", archive);
+        for line in ["check-backup a", "check-backup -"] {
+            let errors = confined(&cluster, line).expect("it is refused");
+            assert!(errors.contains(cause), "{line}: expected {cause:?}, and got {errors:.300}");
+        }
+    }
+    for archive in [then_zeros(&[&our_header, &listing]), then_zeros(&[&our_header, &listing_of_one_line])] {
+        cluster.write("a", archive);
+        let errors = confined(&cluster, "check-backup a a").expect("it is refused");
+        assert!(errors.contains("list of keys is damaged"), "{errors:.300}");
+    }
+    shell(&cluster, "rm a; truncate -s 500G big; ln big twin; tar -cSf a big twin; rm big twin");
+    assert_eq!(confined(&cluster, "check-backup -"), None);
 }
