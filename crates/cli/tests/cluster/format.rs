@@ -1,23 +1,30 @@
 //! Data that an earlier format wrote opens whole.
 //!
 //! `tests/formats/N.tar.gz` is a node's folder in format N, left by a crash. Those files never change. To add one for
-//! a new format, run the second test with `ONCEKV_SAVE_SAMPLE=FILE`.
+//! a format, run `a_sample_of_the_current_format_opens_whole` with `ONCEKV_SAVE_SAMPLE=FILE`, and with
+//! `ONCEKV_SAMPLE_WRITER=BINARY` if another release is to write it.
+
+mod objects;
 
 use crate::{
     harness::{Cluster, until},
     http::{Node, kv},
 };
 use flate2::{Compression, read::GzDecoder, write::GzEncoder};
-use std::{collections::BTreeMap, env, fs};
+use std::{collections::BTreeMap, env, fs, thread};
 
-const ONE_NODE: &str = "--nodes 1  --set storage.capacity=64MiB --set range.max_size=1MiB";
+const ONE_NODE: &str = "--nodes 1  --set storage.capacity=128MiB --set range.max_size=1MiB";
+/// From format 2 on, the index has the first, and only the journal has the second.
+const BUCKETS: [&str; 2] = ["early", "late"];
 const RECEIPT: [(&str, &str); 2] = [("Idempotency-Key", "first"), ("Content-Type", "text/markdown")];
 
-/// From format 2 on, the small values are noise. Compressed, they would be too few bytes to split or sort.
+/// From format 2 on, the small values are noise. Compressed, they would be too few bytes to split or sort. All have
+/// the same noise, which keeps the archive small.
 fn value(format: u16, key: &str, size: usize) -> Vec<u8> {
     if format >= 2 && key.starts_with("small/") {
-        let words = (0..).map(|word| oncekv_types::checksum(format!("{key}:{size}:{word}").as_bytes()));
-        return words.flat_map(|word| word.wrapping_mul(word | 1).to_le_bytes()).take(size).collect();
+        let words = (0..).map(|word| oncekv_types::checksum(format!("noise:{word}").as_bytes()));
+        let noise = words.flat_map(|word| word.wrapping_mul(word | 1).to_le_bytes());
+        return key.bytes().chain(noise).take(size).collect();
     }
     format!("<{key}:{size}>").bytes().cycle().take(size).collect()
 }
@@ -31,6 +38,11 @@ fn early() -> impl Iterator<Item = (String, usize)> {
 fn late() -> [(String, usize); 5] {
     [("empty", 0), ("inline", 700), ("large", 900_000), ("small/007", 9001), ("é\0/😀", 4096)]
         .map(|(key, size)| (key.into(), size))
+}
+
+/// From format 2 on. These are written at the same time, so that they share blocks.
+fn packed() -> impl Iterator<Item = (String, usize)> {
+    (0..32).map(|number| (format!("small/packed/{number:02}"), 1100 + number))
 }
 
 /// From format 2 on, the index and the journal each have one of these, as a delta from a compressed base.
@@ -55,14 +67,25 @@ fn save_twice(node: &Node, key: &str) {
 fn write_sample(cluster: &Cluster) {
     let node = cluster.node(1);
     save_twice(&node, DRAFTS[0]);
-    early().for_each(|(key, size)| drop(node.put(&key, value(2, &key, size))));
+    objects::write(cluster, BUCKETS[0]);
+    for (key, size) in early() {
+        node.put(&key, value(2, &key, size));
+    }
     assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200);
     node.put("once", "second body");
     cluster.until_status("it has split, sorted and checkpointed", |status| {
         status["ranges"].as_u64() > Some(2)
             && status["nodes"][0]["metrics"]["disk"]["freed_bytes_total"].as_u64() > Some(1 << 20)
     });
-    late().into_iter().for_each(|(key, size)| drop(node.put(&key, value(2, &key, size))));
+    objects::write(cluster, BUCKETS[1]);
+    for (key, size) in late() {
+        node.put(&key, value(2, &key, size));
+    }
+    thread::scope(|scope| {
+        for (key, size) in packed() {
+            scope.spawn(move || node.put(&key, value(2, &key, size)));
+        }
+    });
     save_twice(&node, DRAFTS[1]);
     assert_eq!(node.send("DELETE", &kv("small/100"), &[], b"").status, 204);
     cluster.kill(1);
@@ -87,7 +110,11 @@ fn check_sample(format: u16, archive: &[u8]) {
 
     let mut expected: BTreeMap<_, _> =
         early().chain(late()).map(|(key, size)| (key.clone(), value(format, &key, size))).collect();
-    expected.extend(DRAFTS.iter().filter(|_| format >= 2).map(|&key| (key.into(), draft(key, "second"))));
+    if format >= 2 {
+        expected.extend(DRAFTS.map(|key| (key.into(), draft(key, "second"))));
+        expected.extend(packed().map(|(key, size)| (key.clone(), value(format, &key, size))));
+        expected.extend(BUCKETS.into_iter().flat_map(objects::values));
+    }
     expected.remove("small/100");
     expected.insert("once".into(), "second body".into());
     assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200, "a repeat gets its first answer");
@@ -97,6 +124,9 @@ fn check_sample(format: u16, archive: &[u8]) {
         assert!(node.get(&kv(&key)).body == value, "{key:?} has changed");
     }
     cluster.run("verify").text();
+    if format >= 2 {
+        objects::check(&mut cluster);
+    }
 }
 
 #[test]
@@ -105,21 +135,31 @@ fn format_1_opens_whole() {
 }
 
 #[test]
+fn format_2_opens_whole() {
+    check_sample(2, include_bytes!("../formats/2.tar.gz"));
+}
+
+#[test]
 fn a_sample_of_the_current_format_opens_whole() {
     let mut cluster = Cluster::unstarted();
+    if let Some(binary) = env::var_os("ONCEKV_SAMPLE_WRITER") {
+        cluster.binary = binary.into();
+    }
     cluster.try_start(ONE_NODE).unwrap();
+    objects::write_access_keys(&mut cluster);
     write_sample(&cluster);
     let mut archive = tar::Builder::new(GzEncoder::new(Vec::new(), Compression::best()));
     archive.mode(tar::HeaderMode::Deterministic);
     archive.sparse(false);
     cluster.write("name", name_line(&cluster));
     archive.append_path_with_name(cluster.path("name"), "name").unwrap();
+    archive.append_dir_all("notes", cluster.path("data/notes")).unwrap();
     archive.append_dir_all("n1", cluster.path("data/n1")).unwrap();
     let archive = archive.into_inner().unwrap().finish().unwrap();
     if let Some(path) = env::var_os("ONCEKV_SAVE_SAMPLE") {
         fs::write(path, &archive).unwrap();
     }
-    check_sample(2, &archive);
+    check_sample(oncekv_types::Format::NEWEST.0, &archive);
 }
 
 /// An operator's commands may be upgraded before the nodes are.

@@ -77,6 +77,7 @@ pub struct Cluster {
     folder: TempDir,
     pub port: u16,
     pub scheme: &'static str,
+    pub binary: PathBuf,
     dev: Option<Child>,
     /// The last of its ten ports. Holding it keeps other tests off the rest, also while the cluster is stopped.
     _claim: TcpListener,
@@ -88,7 +89,8 @@ impl Cluster {
         let mut firsts = std::iter::repeat_with(|| rand::random_range(1300..1399) * 10);
         let claim = |port| Some((port, TcpListener::bind(("127.0.0.1", port + 9)).ok()?));
         let (port, _claim) = firsts.find_map(claim).unwrap();
-        Self { folder: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), port, scheme: "http", dev: None, _claim }
+        let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        Self { folder, port, scheme: "http", binary: env!("CARGO_BIN_EXE_oncekv").into(), dev: None, _claim }
     }
 
     pub fn start(arguments: &str) -> Self {
@@ -156,7 +158,7 @@ impl Cluster {
 
     /// The words of `line` are the arguments, and `''` is an empty one.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_oncekv"));
+        let mut command = Command::new(&self.binary);
         command.args(line.split_whitespace().map(|word| word.trim_matches('\''))).current_dir(&self.folder).env_clear();
         command.env("ONCEKV_ENDPOINT", format!("{}://127.0.0.1:{}", self.scheme, self.port));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
