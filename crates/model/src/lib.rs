@@ -1,12 +1,14 @@
 //! Checks, in every order of events within some bounds, the rules that `oncekv-replication` adds to Raft: doubt, the
-//! fence, suspension and parking. It is a second, much smaller statement of those rules, and shares no code with them.
+//! fence, suspension, parking, gaps, relays and giving way. It is a second, much smaller statement of those rules, and
+//! shares no code with them.
 //!
-//! One range has replicas 0, 1 and 2, and perhaps 3. A *disk* is anything that can act as a replica. The one fault is
+//! One range has replicas 0, 1 and 2, and perhaps 3. A *disk* is anything that can act as a replica. The main fault is
 //! a fork: a second disk of a replica appears, empty or copied, and both may then act at any time or never again. That
 //! covers a lost disk, an old image, a disk that returns, and two processes under one name. Only one replica forks,
-//! as the fault model says, but any may reboot.
+//! as the fault model says, but any may reboot. That same replica may find an entry's value damaged. Any number of
+//! replicas may lose the ends of their logs, provided that they know it.
 //!
-//! Left out: pre-votes and timing, which only delay; splits, merges and snapshots; damaged entries.
+//! Left out: pre-votes and timing, which only delay; splits, merges and snapshots.
 
 mod disk;
 mod members;
@@ -38,10 +40,22 @@ pub struct Bounds {
     /// Clean stops in which a replica parks
     #[arg(long, default_value_t = 0)]
     pub parkings: u8,
+    /// Times that a replica, which may be any, knowingly loses the end of its log. Use it with --forks 0
+    #[arg(long, default_value_t = 0)]
+    pub losses: u8,
+    /// Values that are damaged before their entries are known to be committed
+    #[arg(long, default_value_t = 0)]
+    pub spoils: u8,
+    /// Times that a replica asks the others again, for its floor or for a damaged value
+    #[arg(long, default_value_t = 0)]
+    pub reviews: u8,
+    /// Times that one follower hands entries to another
+    #[arg(long, default_value_t = 0)]
+    pub relays: u8,
     /// Messages that arrive at any later time, and at any disk of their receiver
     #[arg(long, default_value_t = 0)]
     pub late: u8,
-    /// Only this replica forks or parks [default: any]
+    /// Only this replica forks, parks or has a value damaged [default: any]
     #[arg(long)]
     pub replica: Option<usize>,
     /// Breaks a rule, to show that the model can tell
@@ -57,6 +71,12 @@ pub enum Flaw {
     SuspendInOneStep,
     /// A trustee vouches for a parked disk more than once
     VouchAgain,
+    /// Doubt ends although a majority has lost entries
+    IgnoreGaps,
+    /// A replica with a damaged value gives way without asking who else has the entry
+    GiveWayUnasked,
+    /// A relay goes out although its entries have been overwritten meanwhile
+    RelayOverwritten,
 }
 
 pub struct Verdict {

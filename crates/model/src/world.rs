@@ -14,21 +14,31 @@ pub mod sometimes {
     pub const FENCED: &str = "a predecessor is fenced";
     pub const WITHOUT_NON_VOTER: &str = "doubt ends without a non-voter";
     pub const BY_TRUSTEE: &str = "doubt ends on a trustee's word";
+    pub const HELD_BY_GAPS: &str = "doubt lasts as a majority has lost entries";
+    pub const FLOOR_SINKS: &str = "a review lowers a floor";
+    pub const RELAYED: &str = "a relay is taken";
+    pub const GAVE_WAY: &str = "a replica votes for a shorter log";
     pub const LAST_CHANGE: &str = "the last change of members commits";
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
     /// Each replica's first disk, and then the forks.
     disks: Vec<Disk>,
     /// The longest log that any disk has known to be committed.
     committed: Log,
     late: Vec<Message>,
+    /// The one replica that may fork, or have a value damaged, once that has happened.
+    victim: Option<usize>,
     /// How many of each have happened.
     writes: u8,
     forks: u8,
     reboots: u8,
     parkings: u8,
+    losses: u8,
+    spoils: u8,
+    reviews: u8,
+    relays: u8,
     delayed: u8,
     epochs: u8,
 }
@@ -52,6 +62,10 @@ pub enum Event {
     Fork { of: usize, empty: bool },
     Reboot(usize),
     Park { disk: usize, trustee: usize },
+    Lose { disk: usize, kept: usize },
+    Spoil { disk: usize, intact: usize },
+    Review(usize),
+    BeginRelay { from: usize, to: usize },
 }
 
 impl Bounds {
@@ -69,6 +83,8 @@ impl World {
     fn exchange(&mut self, from: usize, to: usize, fate: Fate, bounds: &Bounds) -> Option<()> {
         let request =
             self.disks[from].request(self.disks[to].replica, bounds).filter(|_| self.disks[to].role != Role::Ended)?;
+        let receiver = self.disks[to].replica;
+        self.disks[from].end_relay(receiver);
         self.delayed += u8::from(matches!(fate, Fate::ReplyLate | Fate::RequestLate));
         match fate {
             Fate::RequestLate => self.late.push(request),
@@ -116,18 +132,19 @@ impl Model for Bounds {
     fn init_states(&self) -> Vec<World> {
         let (first, ever) = (self.generations()[0].all, self.generations().iter().fold(0, |ever, it| ever | it.all));
         let disks = each(ever).map(|replica| Disk::new(replica, if first & only(replica) != 0 { first } else { 0 }));
-        let (committed, late, [writes, forks, reboots, parkings, delayed]) = Default::default();
-        vec![World { disks: disks.collect(), committed, late, writes, forks, reboots, parkings, delayed, epochs: 1 }]
+        vec![World { disks: disks.collect(), epochs: 1, ..World::default() }]
     }
 
     fn actions(&self, world: &World, events: &mut Vec<Event>) {
-        let victim = world.disks.last().map(|disk| disk.replica).filter(|_| world.forks > 0);
         let fates = [Fate::Answered, Fate::ReplyLost, Fate::ReplyLate, Fate::RequestLate];
         let fates = &fates[..if world.delayed < self.late { 4 } else { 2 }];
         for (at, disk) in world.disks.iter().enumerate() {
             for (to, other) in world.disks.iter().enumerate() {
                 if disk.request(other.replica, self).is_some() {
                     events.extend(fates.iter().map(|&fate| Event::Exchange { from: at, to, fate }));
+                }
+                if world.relays < self.relays && disk.may_relay_to(other) {
+                    events.push(Event::BeginRelay { from: at, to });
                 }
             }
             let arriving = (0..world.late.len()).filter(|&message| world.late[message].to == disk.replica);
@@ -136,10 +153,18 @@ impl Model for Bounds {
             events.extend((disk.is_leader() && world.writes < self.writes).then_some(Event::Write(at)));
             events.extend(disk.may_change(self).then_some(Event::Change(at)));
             events.extend((world.reboots < self.reboots || disk.is_stopping()).then_some(Event::Reboot(at)));
+            events.extend((world.reviews < self.reviews && disk.may_review()).then_some(Event::Review(at)));
+            if world.losses < self.losses {
+                events.extend((0..=disk.log.len()).map(|kept| Event::Lose { disk: at, kept }));
+            }
             if self.replica.is_some_and(|chosen| chosen != disk.replica) {
                 continue;
             }
-            if world.forks < self.forks && victim.is_none_or(|victim| victim == disk.replica) {
+            let may_suffer = world.victim.is_none_or(|victim| victim == disk.replica);
+            if world.spoils < self.spoils && may_suffer && disk.role != Role::Ended {
+                events.extend((disk.commit..disk.log.len()).map(|intact| Event::Spoil { disk: at, intact }));
+            }
+            if world.forks < self.forks && may_suffer {
                 events.extend([false, true].map(|empty| Event::Fork { of: at, empty }));
             }
             let trustees = (0..REPLICAS).filter(|&it| world.parkings < self.parkings && disk.may_park(it, self));
@@ -166,6 +191,7 @@ impl Model for Bounds {
             }
             Event::Fork { of, empty } => {
                 world.forks += 1;
+                world.victim = Some(world.disks[of].replica);
                 world.disks.push(if empty { world.disks[of].emptied() } else { world.disks[of].clone() });
                 world.reboot(world.disks.len() - 1, self);
             }
@@ -177,19 +203,37 @@ impl Model for Bounds {
                 world.parkings += 1;
                 world.disks[disk].park(trustee, self);
             }
+            Event::Lose { disk, kept } => {
+                world.losses += 1;
+                world.disks[disk].lose(kept);
+                world.reboot(disk, self);
+            }
+            Event::Spoil { disk, intact } => {
+                world.spoils += 1;
+                world.victim = Some(world.disks[disk].replica);
+                world.disks[disk].spoil(intact);
+            }
+            Event::Review(disk) => {
+                world.reviews += 1;
+                world.disks[disk].begin_review(world.reviews);
+            }
+            Event::BeginRelay { from, to } => {
+                world.relays += 1;
+                world.disks[from].begin_relay(&before.disks[to]);
+            }
         }
         let furthest = world.disks.iter().max_by_key(|disk| disk.commit).expect("there are disks");
         if furthest.log[..furthest.commit].starts_with(&world.committed) {
             world.committed = furthest.log[..furthest.commit].to_vec();
         }
-        let may_return = world.reboots < self.reboots || world.forks < self.forks;
+        let may_return = world.reboots < self.reboots || world.forks < self.forks || world.losses < self.losses;
         world.disks.iter_mut().for_each(|disk| disk.tidy(may_return));
         Some(world)
     }
 
     /// Two disks in doubt can outbid each other for ever.
     fn within_boundary(&self, world: &World) -> bool {
-        let most = 1 + (2 * self.forks).saturating_sub(1) + self.reboots + 2 * self.parkings;
+        let most = 1 + (2 * self.forks).saturating_sub(1) + self.reboots + self.losses + 2 * self.parkings;
         world.disks.iter().all(|disk| disk.incarnations[disk.replica].number <= most)
     }
 
@@ -204,6 +248,10 @@ impl Model for Bounds {
             Property::sometimes(sometimes::WITHOUT_NON_VOTER, |_, world: &World| {
                 world.shows(Feat::ClearedWithoutNonVoter)
             }),
+            Property::sometimes(sometimes::HELD_BY_GAPS, |_, world: &World| world.shows(Feat::HeldByGaps)),
+            Property::sometimes(sometimes::FLOOR_SINKS, |_, world: &World| world.shows(Feat::LoweredFloor)),
+            Property::sometimes(sometimes::RELAYED, |_, world: &World| world.shows(Feat::TookRelay)),
+            Property::sometimes(sometimes::GAVE_WAY, |_, world: &World| world.shows(Feat::GaveWay)),
             Property::sometimes(sometimes::LAST_CHANGE, |bounds: &Self, world: &World| {
                 let last = bounds.steps.min(bounds.generations().len() as u8 - 1);
                 last > 0 && world.disks.iter().any(|disk| disk.generation() == last)

@@ -38,11 +38,31 @@ fn nor_while_a_member_is_replaced() {
 }
 
 #[test]
+fn nor_when_a_replica_parks() {
+    holds("--parkings 1 --replica 1 --writes 0 --elections 0", &[FENCED, BY_TRUSTEE]);
+    holds("--parkings 1 --forks 0", &[BY_TRUSTEE]);
+}
+
+#[test]
+fn replicas_that_know_of_their_losses_forget_no_commit() {
+    holds("--forks 0 --losses 2", &[HELD_BY_GAPS]);
+}
+
+#[test]
+fn relays_and_giving_way_lose_nothing() {
+    holds("--forks 0 --reboots 1 --relays 1 --spoils 1 --reviews 1 --replica 0", &[RELAYED, GAVE_WAY, FLOOR_SINKS]);
+    holds("--forks 0 --relays 1 --spoils 1 --reviews 1", &[RELAYED, GAVE_WAY]);
+}
+
+#[test]
 fn the_model_finds_each_flaw() {
     for arguments in [
         "--flaw no-fence",
         "--flaw suspend-in-one-step --replica 1",
         "--flaw vouch-again --parkings 1 --writes 0 --replica 1",
+        "--flaw ignore-gaps --forks 0 --losses 2",
+        "--flaw give-way-unasked --forks 0 --spoils 1",
+        "--flaw relay-overwritten --forks 0 --relays 1",
     ] {
         assert!(check(arguments).counterexample.is_some(), "{arguments} passes");
     }

@@ -1,9 +1,17 @@
 //! What one disk knows, and what it does with a message. Every step is durable at once.
 
+mod raft;
+mod relay;
+mod trust;
+mod unreadable;
+
 use crate::{
-    Bounds, Flaw,
-    members::{Members, REPLICAS, Set, each, only, those},
+    Bounds,
+    members::{Members, REPLICAS, Set, each, only},
 };
+use relay::Relay;
+use trust::{Inquiry, Parked, Reply};
+use unreadable::Unreadable;
 
 /// A term, and a log's length.
 type Position = (u8, usize);
@@ -36,20 +44,6 @@ impl Incarnation {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Reply {
-    term: u8,
-    last: Position,
-    changing: Set,
-    asker_was: Incarnation,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Parked {
-    trustee: usize,
-    incarnation: Incarnation,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
     Follower,
@@ -61,8 +55,7 @@ pub enum Role {
     },
     /// While `stopping`, it has parked and not yet restarted.
     InDoubt {
-        generation: u8,
-        replies: [Option<Reply>; REPLICAS],
+        inquiry: Inquiry,
         parked: Option<Parked>,
         stopping: bool,
     },
@@ -77,8 +70,9 @@ enum Body {
     Appended(u8),
     Vote(Position),
     Voted,
-    Inquire,
-    InquireReply(Reply),
+    Inquire { round: u8 },
+    InquireReply { round: u8, reply: Reply },
+    Relay { relay: Relay, commit: usize },
     Refused,
 }
 
@@ -97,6 +91,10 @@ pub struct Message {
 pub enum Feat {
     ClearedWithoutNonVoter,
     ClearedByTrustee,
+    HeldByGaps,
+    LoweredFloor,
+    TookRelay,
+    GaveWay,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -113,7 +111,16 @@ pub struct Disk {
     epoch: u8,
     has_voted: bool,
     floor: Position,
+    /// The latest entry that anyone has reported to it as committed.
+    proven: Position,
+    /// It knows that it has lost entries, and has not reached a floor since.
+    has_gap: bool,
     previous: [Incarnation; REPLICAS],
+    /// An inquiry that it makes while it takes part.
+    review: Option<Inquiry>,
+    unreadable: Option<Unreadable>,
+    /// Entries whose values it is reading, to hand them on.
+    relay: Option<Relay>,
 }
 
 fn changes(log: &[(u8, Entry)]) -> u8 {
@@ -136,7 +143,12 @@ impl Disk {
             epoch: 1,
             has_voted: true,
             floor: (0, 0),
+            proven: (0, 0),
+            has_gap: false,
             previous: Default::default(),
+            review: None,
+            unreadable: None,
+            relay: None,
         }
     }
 
@@ -145,6 +157,11 @@ impl Disk {
         if self.floor <= self.position(self.commit) {
             self.floor = (0, 0);
         }
+        if self.proven <= self.position(self.commit) {
+            self.proven = (0, 0);
+        }
+        self.close_gap();
+        self.forget_settled_damage();
         match &mut self.role {
             Role::Leader { matched } => {
                 matched.iter_mut().filter(|it| **it as usize <= self.commit).for_each(|it| *it = 0)
@@ -172,7 +189,7 @@ impl Disk {
 
     /// While it is in doubt, the latest that it has heard of.
     fn latest_generation(&self) -> u8 {
-        if let Role::InDoubt { generation, .. } = self.role { generation } else { self.generation() }
+        if let Role::InDoubt { inquiry, .. } = self.role { inquiry.generation } else { self.generation() }
     }
 
     pub fn members(&self, bounds: &Bounds) -> Members {
@@ -200,42 +217,9 @@ impl Disk {
         self.is_leader() && self.position(self.commit).0 == self.term
     }
 
-    fn doubt(&mut self, parked: Option<Parked>, bounds: &Bounds) {
-        // Its replica is made only once some descriptor names it.
-        let named = bounds.generations().iter().position(|members| members.all & only(self.replica) != 0);
-        let generation = self.latest_generation().max(named.unwrap_or(0) as u8);
-        self.role = Role::InDoubt { generation, replies: Default::default(), parked, stopping: false };
-        if bounds.flaw != Some(Flaw::NoFence) {
-            let own = &mut self.incarnations[self.replica];
-            *own = Incarnation { number: own.number + 1, holder: self.epoch };
-        }
-    }
-
-    /// It starts with no witness.
-    pub fn reboot(&mut self, epoch: u8, bounds: &Bounds) {
-        let parked = if let Role::InDoubt { parked, .. } = self.role { parked } else { None };
-        (self.epoch, self.role, self.previous) = (epoch, Role::Follower, Default::default());
-        self.doubt(parked, bounds);
-    }
-
-    pub fn may_park(&self, trustee: usize, bounds: &Bounds) -> bool {
-        let members = self.members(bounds);
-        self.takes_part()
-            && trustee != self.replica
-            && members.votes(self.replica)
-            && members.may_vouch(self.replica, trustee)
-    }
-
-    pub fn park(&mut self, trustee: usize, bounds: &Bounds) {
-        self.doubt(None, bounds);
-        let (incarnation, generation) = (self.incarnations[self.replica], self.generation());
-        let parked = Some(Parked { trustee, incarnation });
-        self.role = Role::InDoubt { generation, replies: Default::default(), parked, stopping: true };
-    }
-
     pub fn may_stand(&self, bounds: &Bounds) -> bool {
         let is_free = matches!(self.role, Role::Follower | Role::Candidate { .. }) && self.term <= bounds.elections;
-        is_free && self.members(bounds).votes(self.replica) && self.last() >= self.floor
+        is_free && self.members(bounds).votes(self.replica) && self.last() >= self.floor && !self.is_disowned()
     }
 
     pub fn stand(&mut self) {
@@ -260,11 +244,18 @@ impl Disk {
 
     /// What it has to say to that replica unasked.
     pub fn request(&self, to: usize, bounds: &Bounds) -> Option<Message> {
-        let members = Some(self.members(bounds)).filter(|members| to != self.replica && members.all & only(to) != 0)?;
+        let members = self.members(bounds);
+        if to == self.replica || self.role == Role::Ended {
+            return None;
+        }
+        if let Some(body) = self.relay_to(to, bounds).or_else(|| self.inquiry()?.ask(to, bounds)) {
+            return Some(self.message(to, body));
+        }
         let body = match &self.role {
-            Role::Leader { .. } => Body::Append { log: self.log.clone(), commit: self.commit },
+            Role::Leader { .. } if members.all & only(to) != 0 => {
+                Body::Append { log: self.log.clone(), commit: self.commit }
+            }
             Role::Candidate { votes } if members.votes(to) && votes & only(to) == 0 => Body::Vote(self.last()),
-            Role::InDoubt { replies, .. } if replies[to].is_none() => Body::Inquire,
             _ => return None,
         };
         Some(self.message(to, body))
@@ -277,24 +268,28 @@ impl Disk {
         if self.role == Role::Ended {
             return None;
         }
-        if let Role::InDoubt { generation, .. } = &mut self.role {
-            *generation = message.generation.max(*generation);
+        if let Some(inquiry) = self.inquiry_mut() {
+            inquiry.generation = inquiry.generation.max(message.generation);
         }
         let claimed = message.incarnations[from];
         let body = match &message.body {
             Body::Refused => None,
             _ if claimed.join(self.incarnations[from]) != claimed => Some(Body::Refused),
-            Body::Inquire => {
+            &Body::Inquire { round } => {
                 self.forget_progress(from);
-                Some(Body::InquireReply(self.reply(from, bounds)))
+                Some(Body::InquireReply { round, reply: self.reply(from, bounds) })
             }
-            Body::InquireReply(reply) => {
+            &Body::InquireReply { round, reply } => {
                 if message.incarnations[me] == self.incarnations[me] {
-                    self.hear(from, *reply, bounds);
+                    self.hear(from, round, reply, bounds);
                 }
                 None
             }
             _ if self.is_in_doubt() => None,
+            Body::Relay { relay, commit } => {
+                self.take_relay(relay, *commit);
+                None
+            }
             _ if message.term < self.term => None,
             body => self.raft(from, message.term, body, bounds),
         };
@@ -325,10 +320,11 @@ impl Disk {
                 self.previous[replica] = before;
             }
             self.forget_progress(replica);
-            match &mut self.role {
-                Role::InDoubt { replies, .. } => replies[replica] = None,
-                Role::Candidate { .. } => self.role = Role::Follower,
-                _ => {}
+            if let Some(inquiry) = self.inquiry_mut() {
+                inquiry.ask_again(replica);
+            }
+            if let Role::Candidate { .. } = self.role {
+                self.role = Role::Follower;
             }
         }
     }
@@ -336,95 +332,6 @@ impl Disk {
     fn forget_progress(&mut self, replica: usize) {
         if let Role::Leader { matched } = &mut self.role {
             matched[replica] = 0;
-        }
-    }
-
-    fn reply(&self, asker: usize, bounds: &Bounds) -> Reply {
-        let votes = bounds.generations()[self.generation() as usize].votes(self.replica);
-        let unapplied = &bounds.generations()[self.generation() as usize + 1..changes(&self.log) as usize + 1];
-        Reply {
-            term: self.term,
-            last: if votes { self.last() } else { self.position(self.commit) },
-            changing: unapplied.iter().fold(0, |set, members| set | (members.old ^ members.new)),
-            asker_was: self.previous[asker],
-        }
-    }
-
-    fn hear(&mut self, from: usize, reply: Reply, bounds: &Bounds) {
-        let (me, members) = (self.replica, self.members(bounds));
-        let Role::InDoubt { replies, parked, stopping, .. } = &mut self.role else { return };
-        replies[from] = Some(reply);
-        let (replies, parked) = (*replies, *parked);
-        let changing = replies.iter().flatten().fold(0, |set, reply| set | reply.changing);
-        let unheard = those(|replica| replica != me && replies[replica].is_none()) & members.all;
-        let vouches = |Parked { trustee, incarnation }| {
-            let stays = members.may_vouch(me, trustee) && changing & only(trustee) == 0;
-            replies[trustee].is_some_and(|it| it.asker_was == incarnation || bounds.flaw == Some(Flaw::VouchAgain))
-                && stays
-        };
-        if *stopping {
-            return;
-        } else if unheard & (members.voters() | changing) == 0 {
-            self.floor = replies.iter().flatten().map(|reply| reply.last).max().expect("it has just heard one");
-            self.feat = (unheard != 0).then_some(Feat::ClearedWithoutNonVoter);
-        } else if parked.is_some_and(vouches) {
-            self.feat = Some(Feat::ClearedByTrustee);
-        } else {
-            return;
-        }
-        self.term = replies.iter().flatten().map(|reply| reply.term).fold(self.term, u8::max);
-        (self.role, self.has_voted) = (Role::Follower, true);
-    }
-
-    /// Plain Raft but for the floor, and an append always carries the whole log.
-    fn raft(&mut self, from: usize, term: u8, body: &Body, bounds: &Bounds) -> Option<Body> {
-        if matches!(body, Body::Vote(last) if *last < self.floor) {
-            return None;
-        }
-        if term > self.term {
-            (self.term, self.has_voted, self.role) = (term, false, Role::Follower);
-        }
-        let (members, own_last) = (self.members(bounds), self.last());
-        match (body, &mut self.role) {
-            (Body::Append { log, commit }, _) => {
-                if !self.log.starts_with(log) {
-                    self.log.clone_from(log);
-                }
-                self.commit = self.commit.max(*commit).min(self.log.len());
-                (self.role, self.has_voted) = (Role::Follower, true);
-                return Some(Body::Appended(log.len() as u8));
-            }
-            (Body::Vote(last), _) if !self.has_voted && *last >= own_last => {
-                self.has_voted = true;
-                return Some(Body::Voted);
-            }
-            (Body::Voted, Role::Candidate { votes }) => {
-                *votes |= only(from);
-                if members.has_quorum(*votes) {
-                    self.role = Role::Leader { matched: [0; REPLICAS] };
-                    self.log.push((term, Entry::Elected));
-                }
-            }
-            (Body::Appended(length), Role::Leader { matched }) => {
-                matched[from] = matched[from].max(*length);
-                let matched = *matched;
-                self.advance_commit(matched, bounds);
-            }
-            _ => {}
-        }
-        None
-    }
-
-    fn advance_commit(&mut self, matched: [u8; REPLICAS], bounds: &Bounds) {
-        let is_committed = |disk: &Self, length: usize| {
-            let holders = those(|replica| replica == disk.replica || matched[replica] as usize >= length);
-            disk.position(length).0 == disk.term && disk.members(bounds).has_quorum(holders)
-        };
-        while let Some(length) = (self.commit + 1..=self.log.len()).rfind(|&length| is_committed(self, length)) {
-            self.commit = length;
-        }
-        if !self.members(bounds).votes(self.replica) {
-            self.role = Role::Follower;
         }
     }
 }

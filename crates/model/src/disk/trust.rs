@@ -1,0 +1,187 @@
+//! Doubt, parking, gaps, and the review of a floor.
+
+use super::{Body, Disk, Feat, Incarnation, Position, Role, changes};
+use crate::{
+    Bounds, Flaw,
+    members::{REPLICAS, Set, only, those},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Reply {
+    term: u8,
+    last: Position,
+    commit: Position,
+    changing: Set,
+    asker_was: Incarnation,
+    has_gap: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Parked {
+    trustee: usize,
+    incarnation: Incarnation,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Inquiry {
+    /// The latest that it has heard of.
+    pub generation: u8,
+    /// Tells reviews apart. In doubt it is zero, as the incarnation does that.
+    round: u8,
+    replies: [Option<Reply>; REPLICAS],
+}
+
+impl Inquiry {
+    pub(super) fn ask(&self, to: usize, bounds: &Bounds) -> Option<Body> {
+        let is_member = bounds.generations()[self.generation as usize].all & only(to) != 0;
+        let is_due = self.replies[to].is_none_or(|reply| reply.has_gap);
+        (is_member && is_due).then_some(Body::Inquire { round: self.round })
+    }
+
+    pub fn ask_again(&mut self, replica: usize) {
+        self.replies[replica] = None;
+    }
+
+    fn replies(&self) -> impl Iterator<Item = &Reply> {
+        self.replies.iter().flatten()
+    }
+}
+
+impl Disk {
+    pub(super) fn inquiry(&self) -> Option<&Inquiry> {
+        match &self.role {
+            Role::InDoubt { inquiry, .. } => Some(inquiry),
+            _ => self.review.as_ref(),
+        }
+    }
+
+    pub(super) fn inquiry_mut(&mut self) -> Option<&mut Inquiry> {
+        match &mut self.role {
+            Role::InDoubt { inquiry, .. } => Some(inquiry),
+            _ => self.review.as_mut(),
+        }
+    }
+
+    pub(super) fn doubt(&mut self, parked: Option<Parked>, bounds: &Bounds) {
+        // Its replica is made only once some descriptor names it.
+        let named = bounds.generations().iter().position(|members| members.all & only(self.replica) != 0);
+        let generation = self.latest_generation().max(named.unwrap_or(0) as u8);
+        self.role = Role::InDoubt { inquiry: Inquiry { generation, ..Inquiry::default() }, parked, stopping: false };
+        self.review = None;
+        if bounds.flaw != Some(Flaw::NoFence) {
+            let own = &mut self.incarnations[self.replica];
+            *own = Incarnation { number: own.number + 1, holder: self.epoch };
+        }
+    }
+
+    /// It starts with no witness.
+    pub fn reboot(&mut self, epoch: u8, bounds: &Bounds) {
+        let parked = if let Role::InDoubt { parked, .. } = self.role { parked } else { None };
+        self.epoch = epoch;
+        self.role = Role::Follower;
+        self.previous = Default::default();
+        self.unreadable = None;
+        self.relay = None;
+        self.doubt(parked, bounds);
+    }
+
+    /// Damage to its journal leaves only this many entries. It has to reboot next.
+    pub fn lose(&mut self, kept: usize) {
+        self.log.truncate(kept);
+        self.commit = self.commit.min(kept);
+        self.has_gap = true;
+        self.role = Role::Follower;
+    }
+
+    pub(super) fn close_gap(&mut self) {
+        if !self.is_in_doubt() && self.last() >= self.floor {
+            self.has_gap = false;
+        }
+    }
+
+    pub fn may_park(&self, trustee: usize, bounds: &Bounds) -> bool {
+        let members = self.members(bounds);
+        self.takes_part()
+            && trustee != self.replica
+            && members.votes(self.replica)
+            && members.may_vouch(self.replica, trustee)
+    }
+
+    pub fn park(&mut self, trustee: usize, bounds: &Bounds) {
+        self.doubt(None, bounds);
+        let inquiry = Inquiry { generation: self.generation(), ..Inquiry::default() };
+        let parked = Some(Parked { trustee, incarnation: self.incarnations[self.replica] });
+        self.role = Role::InDoubt { inquiry, parked, stopping: true };
+    }
+
+    pub fn may_review(&self) -> bool {
+        let has_cause = self.last() < self.floor || self.unreadable.is_some();
+        self.takes_part() && !self.is_leader() && self.review.is_none() && has_cause
+    }
+
+    pub fn begin_review(&mut self, round: u8) {
+        self.review = Some(Inquiry { generation: self.generation(), round, ..Inquiry::default() });
+    }
+
+    pub(super) fn reply(&self, asker: usize, bounds: &Bounds) -> Reply {
+        let votes = bounds.generations()[self.generation() as usize].votes(self.replica);
+        let unapplied = &bounds.generations()[self.generation() as usize + 1..changes(&self.log) as usize + 1];
+        let commit = self.position(self.commit).max(self.proven);
+        Reply {
+            term: self.term,
+            last: if votes { self.last_readable().max(commit) } else { commit },
+            // Without reviews no floor sinks, and this would only multiply the states.
+            commit: if bounds.reviews > 0 { commit } else { (0, 0) },
+            changing: unapplied.iter().fold(0, |set, members| set | (members.old ^ members.new)),
+            asker_was: self.previous[asker],
+            has_gap: self.has_gap,
+        }
+    }
+
+    pub(super) fn hear(&mut self, from: usize, round: u8, reply: Reply, bounds: &Bounds) {
+        let Some(inquiry) = self.inquiry_mut().filter(|inquiry| inquiry.round == round) else { return };
+        inquiry.replies[from] = Some(reply);
+        let inquiry = *inquiry;
+        if self.is_stopping() {
+            return;
+        }
+        let me = self.replica;
+        let members = bounds.generations()[inquiry.generation as usize];
+        let changing = inquiry.replies().fold(0, |set, reply| set | reply.changing);
+        let unheard = those(|replica| replica != me && inquiry.replies[replica].is_none()) & members.all;
+        let gaps = only(me) | those(|replica| inquiry.replies[replica].is_some_and(|reply| reply.has_gap));
+        let vouches = |Parked { trustee, incarnation }| {
+            let stays = members.may_vouch(me, trustee) && changing & only(trustee) == 0;
+            let is_unused = |reply: Reply| reply.asker_was == incarnation || bounds.flaw == Some(Flaw::VouchAgain);
+            stays && inquiry.replies[trustee].is_some_and(is_unused)
+        };
+        if unheard & (members.voters() | changing) == 0 {
+            if self.has_gap && members.has_quorum(gaps) && bounds.flaw != Some(Flaw::IgnoreGaps) {
+                self.feat = Some(Feat::HeldByGaps);
+                return;
+            }
+            self.feat = (unheard != 0).then_some(Feat::ClearedWithoutNonVoter);
+            self.take_floor(&inquiry);
+        } else if matches!(self.role, Role::InDoubt { parked: Some(parked), .. } if vouches(parked)) {
+            self.feat = Some(Feat::ClearedByTrustee);
+        } else {
+            return;
+        }
+        self.review = None;
+        if self.is_in_doubt() {
+            self.term = inquiry.replies().map(|reply| reply.term).fold(self.term, u8::max);
+            self.role = Role::Follower;
+            self.has_voted = true;
+        }
+    }
+
+    fn take_floor(&mut self, inquiry: &Inquiry) {
+        self.proven = inquiry.replies().map(|reply| reply.commit).fold(self.proven, Position::max);
+        let floor = inquiry.replies().map(|reply| reply.last).fold(self.proven, Position::max);
+        if self.review.is_some() && floor < self.floor {
+            self.feat = Some(Feat::LoweredFloor);
+        }
+        self.floor = floor;
+        self.note_best_elsewhere(floor);
+    }
+}
