@@ -28,7 +28,7 @@ const REOPEN_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Site {
     pub config: Config,
-    pub folder: Folder,
+    pub folder: Arc<Folder>,
     pub listener: Arc<TcpListener>,
     pub tls: Option<Arc<Certificates>>,
     pub door: Arc<Door>,
@@ -129,6 +129,7 @@ impl Site {
         let node = Node::open(self.settings(capacity_bytes), disk.clone(), start, driver::now(self.began));
         let node = node.inspect_err(|_| disk.close())?;
         charter.map(|charter| self.folder.enrol(charter, formats)).transpose()?;
+        disk.look_after(self.folder.clone());
         tracing::info!(name = self.config.name, capacity_bytes, "the node is running");
         Ok((node, disk))
     }

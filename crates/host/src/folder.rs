@@ -4,7 +4,7 @@ use crate::{
     Config,
     disk::{self, DiskId},
     migration,
-    twin::{Twin, sync_folder},
+    twin::{Depth, Twin, sync_folder},
 };
 use anyhow::{Context, Result, bail, ensure};
 use minicbor::{CborLen, Decode, Encode};
@@ -13,7 +13,7 @@ use oncekv_types::{Format, Formats, Release, format};
 use parking_lot::Mutex;
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
-    io::ErrorKind,
+    io::{self, ErrorKind},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     thread,
@@ -156,6 +156,17 @@ impl Folder {
     /// False once the file system has been unmounted, or while its device fails every read.
     pub fn is_within_reach(&self) -> bool {
         identity_file(&self.path).is_within_reach()
+    }
+
+    /// Writes the identity again unless both its copies are right.
+    pub fn mend_identity(&self, depth: Depth) -> io::Result<()> {
+        let latest = self.latest.lock();
+        let (file, record) = (identity_file(&self.path), latest.to_bytes());
+        if !file.holds(&record, depth) {
+            file.write(&record)?;
+            tracing::warn!(folder = %self.path.display(), "the node's identity was damaged, and has been written again");
+        }
+        Ok(())
     }
 
     pub fn enrol(&self, charter: Charter, formats: Formats) -> Result<()> {

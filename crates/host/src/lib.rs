@@ -74,7 +74,8 @@ pub async fn start(config: &Config) -> Result<Host> {
     if let Some(certificates) = &tls {
         tokio::spawn(stop.clone().run_until_cancelled_owned(certificates.clone().watch()));
     }
-    let site = Site { config, folder, listener: listener.into(), tls, door, stop, began: Instant::now() };
+    let site =
+        Site { config, folder: folder.into(), listener: listener.into(), tls, door, stop, began: Instant::now() };
     let life = tokio::spawn(Arc::new(site).live());
     tokio::spawn(async move { ended.set(life.await.unwrap_or_else(|panic| Err(panic.into()))) });
     Ok(host)

@@ -8,7 +8,7 @@ use crate::{
     errors::{if_present, is_media_error, patiently},
     seal::{body, prefix},
 };
-use rustix::fs::OFlags;
+use rustix::fs::{Advice, OFlags, fadvise};
 use std::{
     fs::{self, File},
     io,
@@ -18,6 +18,14 @@ use std::{
 };
 
 const BLOCK_BYTES: usize = 4096;
+
+/// How far a check of a file reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Depth {
+    /// The page cache will do. That finds what other programs have done to the file.
+    Cache,
+    Device,
+}
 
 pub struct Twin {
     folder: PathBuf,
@@ -55,6 +63,16 @@ impl Twin {
     /// Whether both copies are whole, and the same.
     pub fn is_settled(&self) -> bool {
         matches!([0, 1].map(|side| self.read_copy(side)), [Ok(Some(a)), Ok(Some(b))] if a == b)
+    }
+
+    /// Whether both copies are whole, and hold this record.
+    pub fn holds(&self, record: &[u8], depth: Depth) -> bool {
+        if depth == Depth::Device {
+            for file in self.paths.iter().filter_map(|path| File::open(path).ok()) {
+                fadvise(file, 0, None, Advice::DontNeed).ok();
+            }
+        }
+        (0..2).all(|side| self.read_copy(side).is_ok_and(|copy| copy.as_deref() == Some(record)))
     }
 
     /// Whether the device itself, and not the page cache, gives the start of either copy.

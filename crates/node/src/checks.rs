@@ -1,4 +1,7 @@
 //! `verify`: every replica reads a span from its disk, as of one entry, and sums it up in a digest.
+//!
+//! Those reads don't show that a restart would find the same, so a check ends only after a checkup of the store too.
+//! That takes in the whole disk, so one serves for a series of checks.
 
 use crate::{
     cx::Cx,
@@ -17,11 +20,13 @@ pub struct Checks {
     cx: Cx,
     /// The latest first.
     results: Shared<VecDeque<(Unique, CheckProgress)>>,
+    /// The number of each series' checkup, the latest first.
+    checkups: Shared<VecDeque<(Unique, u64)>>,
 }
 
 impl Checks {
     pub fn new(cx: Cx) -> Self {
-        Self { cx, results: Shared::default() }
+        Self { cx, results: Shared::default(), checkups: Shared::default() }
     }
 
     /// The leader's part.
@@ -41,15 +46,40 @@ impl Checks {
 
     /// Waits a little for the check to finish, or to start if this replica is behind.
     pub async fn poll(&self, check: Unique) -> Served<Response> {
+        self.poll_as(check, |progress| progress).await
+    }
+
+    /// The same, but it counts as finished only once the series' checkup is too.
+    pub async fn poll_with_checkup(&self, check: Unique, series: Unique) -> Served<Response> {
+        self.poll_as(check, |progress| self.with_checkup(progress, series)).await
+    }
+
+    async fn poll_as(&self, check: Unique, show: impl Fn(CheckProgress) -> CheckProgress) -> Served<Response> {
         let deadline = self.cx.now() + FIND_WITHIN;
         loop {
             let late = self.cx.now() >= deadline;
-            match self.update(check, |progress| *progress) {
+            match self.update(check, |progress| *progress).map(&show) {
                 Ok(progress) if progress.finished || late => return Ok(Response::Check(progress)),
                 Err(gone) if late => return Err(gone),
                 _ => self.cx.news().await,
             }
         }
+    }
+
+    /// Begins the series' checkup, if need be. The check has been applied here by now, so every batch from before the
+    /// series is synced, and the checkup covers it.
+    fn with_checkup(&self, progress: CheckProgress, series: Unique) -> CheckProgress {
+        let number = self.checkups.with(|checkups| {
+            if let Some(&(_, number)) = checkups.iter().find(|(other, _)| *other == series) {
+                return number;
+            }
+            let number = self.cx.env(|env| env.store.request_checkup());
+            checkups.truncate(KEPT - 1);
+            checkups.push_front((series, number));
+            number
+        });
+        let file_steps = self.cx.env(|env| (env.store.checked_up() < number).then(|| env.store.checkup_steps()));
+        CheckProgress { finished: progress.finished && file_steps.is_none(), file_steps, ..progress }
     }
 
     /// Each replica's part, once it has applied the entry and pinned the snapshot.

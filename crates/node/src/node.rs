@@ -85,6 +85,11 @@ impl Node {
         self.core.cx().with(|replicas, _| replicas.iter().flat_map(|replica| replica.group().awaited()).collect())
     }
 
+    /// Those of the values that were last found damaged here.
+    pub fn damaged_keys(&self) -> Vec<oncekv_types::Key> {
+        self.core.cx().env(|env| env.store.damaged_keys())
+    }
+
     /// Checks the space accounts against the index. It reads every record.
     pub fn audit(&self) -> std::result::Result<(), String> {
         self.core.cx().env(|env| env.store.audit())

@@ -81,16 +81,18 @@ impl Cluster {
     /// Has every replica read all that it holds. Fails the run if two disagree; an error means "try again".
     pub fn verify(&mut self) -> Result<(), String> {
         let (node, mut rest) = (self.any_node(), Span::all());
+        let mut series = None;
         while !rest.is_empty() {
             let (check, range) = match self.call(node, Request::StartCheck(rest.clone())) {
                 Ok(Response::CheckStarted { check, range }) => (check, range),
                 other => return Err(format!("a check of {rest:?} got {other:?}")),
             };
+            series.get_or_insert(check);
             let mut readings: Vec<CheckProgress> = Vec::new();
             for member in range.voters().chain(range.suspended()) {
                 let deadline = self.now + secs(5);
                 readings.push(loop {
-                    match self.call(node, Request::PollCheck { node: member, check }) {
+                    match self.call(node, Request::PollCheck { node: member, check, series }) {
                         Ok(Response::Check(progress)) if progress.finished && progress.damaged == 0 => break progress,
                         Ok(Response::Check(progress)) if !progress.finished && self.now < deadline => {
                             self.sleep(ms(20))
@@ -106,7 +108,7 @@ impl Cluster {
     }
 
     /// Whether every range has all its copies intact, so that the promises allow the loss of a disk.
-    pub(crate) fn is_whole(&mut self) -> bool {
+    pub fn is_whole(&mut self) -> bool {
         self.healthy_status().and_then(|_| self.verify()).and_then(|_| self.healthy_status()).is_ok()
     }
 
@@ -187,10 +189,11 @@ impl Cluster {
     /// For a process at its end. Repair from peers would hide a node that loses values by itself, but for this.
     pub(crate) fn count_figures(&mut self, node: usize) {
         let machine = &self.machines[node];
-        let Some(metrics) = machine.process.as_ref().map(|process| process.node.metrics()) else { return };
-        let damaged = metrics.disk.damaged_values_total;
-        assert!(damaged == 0 || machine.media().spoiled, "own damage: n{node} lost {damaged} values on a sound disk");
-        self.coverage.add_metrics(&metrics);
+        let Some(process) = &machine.process else { return };
+        for key in process.node.damaged_keys() {
+            assert!(machine.media().may_have_harmed(&key), "own damage: n{node} lost {key:?}, which no fault touched");
+        }
+        self.coverage.add_metrics(&process.node.metrics());
     }
 
     pub(crate) fn written_keys(&self) -> Vec<String> {

@@ -50,6 +50,8 @@ impl Coverage {
             Job::Punch(_) => "disk: punch",
             Job::Remove(_) => "disk: remove a file",
             Job::Commit(_) => "disk: checkpoint",
+            Job::Relink => "disk: names checked",
+            Job::Scrub { .. } => "disk: index scrubbed",
             Job::Compact => "disk: index rewritten",
         });
     }

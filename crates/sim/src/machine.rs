@@ -57,7 +57,10 @@ impl Machine {
 
     /// Whether a change to its disk is under way.
     pub fn is_busy(&self) -> bool {
-        self.process.iter().flat_map(|process| process.jobs.values()).any(|job| !matches!(job, Job::Read(_)))
+        self.process
+            .iter()
+            .flat_map(|process| process.jobs.values())
+            .any(|job| !matches!(job, Job::Read(_) | Job::Relink))
     }
 
     pub fn restore_room(&self) {
@@ -134,6 +137,9 @@ impl Cluster {
         let opened =
             Node::open(machine.settings.clone(), machine.disk.clone(), Start { boot, known, genesis, formats }, now);
         machine.disk.set_fuse(None);
+        if fuse.is_some() || opened.is_err() {
+            machine.media().end_process();
+        }
         match opened {
             _ if fuse.is_some() => self.restart_soon(node),
             Err(error) => self.on_fatal(node, &error),
@@ -176,6 +182,7 @@ impl Cluster {
         for job in process.jobs.into_values() {
             machine.media().interrupt(&mut self.dice, job);
         }
+        machine.media().end_process();
         process.unread.into_iter().for_each(|packet| self.drain(&packet));
         self.abandon_calls(node);
         self.close_links(node);
@@ -234,6 +241,7 @@ impl Cluster {
     /// The disk as a snapshot of its volume would hold it.
     pub fn image(&mut self, node: usize) -> Media {
         let mut image = self.machines[node].media().clone();
+        image.end_process();
         image.lose_power(&mut self.dice);
         image
     }

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 type Fault = fn(&mut Nemesis, &mut Cluster, usize);
 
 /// Each with its weight. A run uses a random part of them, so that rare pairs meet.
-const FAULTS: [(&str, u32, Fault); 23] = [
+const FAULTS: [(&str, u32, Fault); 24] = [
     ("fault: kill", 6, |_, cluster, node| crash(cluster, &[node], Cluster::kill)),
     ("fault: kill all", 1, |_, cluster, _| crash(cluster, &Vec::from_iter(cluster.nodes()), Cluster::kill)),
     ("fault: power cut", 4, |_, cluster, node| crash(cluster, &[node], Cluster::cut_power)),
@@ -34,6 +34,7 @@ const FAULTS: [(&str, u32, Fault); 23] = [
     ("fault: a replaced disk returns", 2, Nemesis::put_back),
     ("fault: a second machine takes a name", 1, Nemesis::displace),
     ("fault: damage", 4, Nemesis::damage),
+    ("fault: damage to each node in turn", 1, Nemesis::damage_in_turn),
     ("fault: death", 1, Nemesis::destroy),
     ("fault: join", 1, |_, cluster, node| faults::join(cluster, node)),
     ("fault: drain", 2, Nemesis::drain),
@@ -71,12 +72,16 @@ impl Nemesis {
         }
     }
 
-    /// The node that may lose its disk now: `wanted` if the cluster is whole, or else the last one again.
-    fn choose_victim(&mut self, cluster: &mut Cluster, wanted: usize) -> Option<usize> {
+    fn release_victim(&mut self, cluster: &mut Cluster) {
         let all_up = cluster.machines.iter().all(|machine| machine.is_up() == machine.is_in_service());
         if self.victim.is_some() && all_up && cluster.is_whole() {
             self.victim = None;
         }
+    }
+
+    /// The node that may lose its disk now: `wanted` if the cluster is whole, or else the last one again.
+    fn choose_victim(&mut self, cluster: &mut Cluster, wanted: usize) -> Option<usize> {
+        self.release_victim(cluster);
         Some(*self.victim.get_or_insert(wanted)).filter(|&node| cluster.machines[node].is_in_service())
     }
 
@@ -123,16 +128,40 @@ impl Nemesis {
     fn damage(&mut self, cluster: &mut Cluster, node: usize) {
         let Some(node) = self.choose_victim(cluster, node) else { return };
         let damage = cluster.dice.pick(&[&Damage::ALL[..], &[Damage::FlipValueBits; 3]].concat());
-        tracing::info!("{damage:?} on n{node}");
-        // A running node never reads its journal, so that damage would stay hidden until another node's turn.
-        if damage.is_to_journal() || cluster.dice.chance(30) {
+        if cluster.dice.chance(30) {
             let how = cluster.dice.pick(&[Cluster::kill, Cluster::cut_power]);
             crash(cluster, &[node], how);
         }
-        cluster.machines[node].may_fail = true;
-        for _ in 0..cluster.dice.pick(&[1, 1, 12]) {
-            cluster.machines[node].media().damage(&mut cluster.dice, damage);
+        cluster.damage(node, damage);
+    }
+
+    /// Each node's turn comes as soon as the cluster looks whole. A restart of all then shows whether it was.
+    fn damage_in_turn(&mut self, cluster: &mut Cluster, _: usize) {
+        let damage = cluster.dice.pick(&Damage::ALL);
+        for node in cluster.nodes() {
+            if !cluster.machines[node].is_in_service() {
+                continue;
+            }
+            if !self.await_whole(cluster) {
+                return;
+            }
+            self.victim = Some(node);
+            cluster.damage(node, damage);
         }
+        cluster.coverage.hit("fault: every node was damaged in turn");
+        let how = cluster.dice.pick(&[Cluster::kill, Cluster::cut_power]);
+        crash(cluster, &Vec::from_iter(cluster.nodes()), how);
+    }
+
+    fn await_whole(&mut self, cluster: &mut Cluster) -> bool {
+        for _ in 0..5 {
+            self.release_victim(cluster);
+            if self.victim.is_none() {
+                return true;
+            }
+            cluster.sleep(ms(500));
+        }
+        false
     }
 
     fn destroy(&mut self, cluster: &mut Cluster, node: usize) {
@@ -223,6 +252,15 @@ impl Cluster {
             (self.dice.pick(&[any, self.delicate.1[0], self.delicate.1[1]]), self.dice.spread(ms(2)..secs(1)));
         self.sleep(delay);
         node
+    }
+
+    /// Only damage to its index is a reason for a node to start again.
+    fn damage(&mut self, node: usize, damage: Damage) {
+        tracing::info!("{damage:?} on n{node}");
+        self.machines[node].may_fail |= damage == Damage::Index;
+        for _ in 0..self.dice.pick(&[1, 1, 12]) {
+            self.machines[node].media().damage(&mut self.dice, damage);
+        }
     }
 
     fn end_displaced(&mut self) {

@@ -209,7 +209,7 @@ impl Cluster {
         }
         let Some(job) = self.process(life).and_then(|process| process.jobs.remove(&id)) else { return };
         self.coverage.add_job(&job);
-        if !matches!(job, Job::Read(_) | Job::Warm(_) | Job::Work(_)) {
+        if !matches!(job, Job::Read(_) | Job::Warm(_) | Job::Work(_) | Job::Relink) {
             self.machines[life.node].changed_at = self.now;
         }
         let machine = &mut self.machines[life.node];

@@ -1,6 +1,7 @@
 //! Decides when the index, the space accounts and the groups' logs become durable together.
 //!
-//! Replay starts at the last checkpoint, so they also bound the time to restart.
+//! Replay starts at the last checkpoint, so they also bound the time to restart, and how long a write depends on a
+//! journal that nobody reads.
 
 use crate::{Settings, model::Checkpoint};
 use oncekv_types::Moment;
@@ -14,6 +15,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Default)]
 pub struct Pressure {
     pub journal_is_half_full: bool,
+    /// Since the oldest batch that replay would need was synced.
+    pub journal_age: Duration,
     pub index_memory_bytes: u64,
     pub dead_bytes: u64,
     /// What the next puts can have without it.
@@ -70,6 +73,7 @@ impl Checkpoints {
         let needed = pressure.room_is_awaited || dead_bytes > pressure.free_bytes || waited >= LINGER;
         self.wanted > self.last.number
             || pressure.journal_is_half_full
+            || pressure.journal_age >= settings.checkpoint_age
             // It must start while the file system still has room for it.
             || pressure.index_memory_bytes > settings.memtable_bytes.min(pressure.file_system_free_bytes / 4)
             || dead_bytes >= settings.checkpoint_dead_bytes
@@ -95,6 +99,7 @@ mod tests {
 
     const CALM: Pressure = Pressure {
         journal_is_half_full: false,
+        journal_age: Duration::ZERO,
         index_memory_bytes: 0,
         dead_bytes: 4096,
         free_bytes: 1 << 30,

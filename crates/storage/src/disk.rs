@@ -61,7 +61,8 @@ pub type Changes = imbl::OrdMap<ShortBytes, Option<Bytes>>;
 
 #[derive(Clone, Debug)]
 pub enum Job {
-    /// Writes the runs, then syncs every file that they touch. An empty run only has its file synced.
+    /// Writes the runs, then syncs every file that they touch. An empty run only has its file synced. Once it has
+    /// ended well, the runs are in the files that a restart would open, whatever had become of those.
     Write(Vec<Run>),
     /// Answered by [`Done::Read`].
     Read(Vec<Region>),
@@ -80,6 +81,14 @@ pub enum Job {
     /// Rewrites the index, until none of its files holds a row that an earlier commit removed or replaced, even after
     /// a crash. Snapshots can still be read, and commits go on meanwhile.
     Compact,
+    /// Puts back each file that has been deleted or replaced, but that the disk still has open. Until then, reads
+    /// see what a restart would not.
+    Relink,
+    /// Reads the index's table with the highest number below this one from the device, mends it, and ends as
+    /// [`Done::Scrubbed`]. If none is left, it does so with the disk's other records, and ends as [`Done::Ok`].
+    Scrub {
+        below: u64,
+    },
     /// Looks these keys up in the index, so that the next lookup finds them cached.
     Warm(Vec<Bytes>),
     /// Work that reads the index, and so may wait for the disk.
@@ -96,6 +105,9 @@ pub enum Done {
     },
     /// One result for each region. One that the file doesn't hold in full is [`DiskError::Unreadable`].
     Read(Vec<Result<Bytes, DiskError>>),
+    Scrubbed {
+        table: u64,
+    },
     Failed(DiskError),
 }
 
@@ -231,7 +243,7 @@ impl Done {
         match self {
             Self::Read(regions) => Ok(regions),
             Self::Failed(error) => Err(error),
-            Self::Ok | Self::Written { .. } => panic!("a read ended with no bytes"),
+            Self::Ok | Self::Written { .. } | Self::Scrubbed { .. } => panic!("a read ended with no bytes"),
         }
     }
 
@@ -239,7 +251,7 @@ impl Done {
     pub fn into_result(self) -> Result<(), DiskError> {
         match self {
             Self::Failed(error) => Err(error),
-            Self::Ok | Self::Written { .. } | Self::Read(_) => Ok(()),
+            Self::Ok | Self::Written { .. } | Self::Read(_) | Self::Scrubbed { .. } => Ok(()),
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::{
     space::Space,
 };
 use oncekv_types::{Item, Key, Version};
+use std::collections::VecDeque;
 
 /// The parts that a change to a record touches, borrowed for one change.
 pub struct Items<'a> {
@@ -27,11 +28,13 @@ pub struct Items<'a> {
 pub struct Health {
     missing_keys: u64,
     damaged_total: u64,
+    /// Of the latest blobs that were found damaged.
+    damaged_keys: VecDeque<Key>,
 }
 
 impl Health {
     pub fn new(missing_keys: u64) -> Self {
-        Self { missing_keys, damaged_total: 0 }
+        Self { missing_keys, ..Self::default() }
     }
 
     /// Those with a blob that waits for repair.
@@ -41,6 +44,17 @@ impl Health {
 
     pub fn damaged_total(&self) -> u64 {
         self.damaged_total
+    }
+
+    pub fn damaged_keys(&self) -> impl Iterator<Item = &Key> {
+        self.damaged_keys.iter()
+    }
+
+    fn on_damage(&mut self, key: &Key) {
+        const KEPT: usize = 256;
+        self.damaged_total += 1;
+        self.damaged_keys.truncate(KEPT - 1);
+        self.damaged_keys.push_front(key.clone());
     }
 }
 
@@ -99,7 +113,7 @@ impl Items<'_> {
         let Some(old) = self.unchanged(blob)?.filter(intact) else { return Ok(()) };
         let region = blob.place().extents().first().map(Extent::region);
         tracing::warn!(key = ?blob.key, ?region, cause, "a value is damaged, and will be repaired from a peer");
-        self.health.damaged_total += 1;
+        self.health.on_damage(&blob.key);
         let new = old.with_slot(blob.version, Slot { damaged: true, ..blob.slot.clone() });
         self.replace(&blob.key, Some(&old), Some(&new));
         Ok(())

@@ -22,6 +22,7 @@ pub enum Task {
     /// Frees memory.
     Drop,
     Repair,
+    Checkup,
     /// Any step of an erasure.
     Erase,
     /// The stages of a step of cleanup.

@@ -13,7 +13,7 @@
 //! | Modules | What they own |
 //! |---|---|
 //! | `store`, `import`, `inspect` | Nothing: [`Store`] passes each call on to the owners |
-//! | `salvage` | The record of what a damaged index has lost |
+//! | `salvage`, `checkup` | The record of what a damaged index has lost; how far the check of the files has got |
 //! | `cleanup` | How far the scrub, joining and sorting have got, and what space to give back |
 //! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
 //! | `garbage`, `read`, `rewrite`, `lookahead` | Dead extents and pins; the cache and reads; copies being written; records that entries will replace |
@@ -24,6 +24,7 @@
 
 mod budget;
 mod checkpoint;
+mod checkup;
 mod cleanup;
 pub mod disk;
 mod format;

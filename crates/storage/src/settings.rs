@@ -21,8 +21,9 @@ pub struct Settings {
     /// The most that waits for a fast disk. Less does for a slow one.
     pub backlog_bytes: u64,
     /// A checkpoint starts once this much is dead, or the index's changes take `memtable_bytes` of memory, or the
-    /// journal is half full.
+    /// journal is half full, or a batch in it has reached `checkpoint_age`.
     pub checkpoint_dead_bytes: u64,
+    pub checkpoint_age: Duration,
     pub memtable_bytes: u64,
     /// What only open scans still keep in memory: index changes, and lists of dead extents.
     pub snapshot_bytes: u64,
@@ -68,6 +69,7 @@ impl Settings {
             batch_bytes: 4 * MIB,
             backlog_bytes: 8 * MIB,
             checkpoint_dead_bytes: share(48, MIB, if roomy { 2 * GIB } else { 256 * MIB }),
+            checkpoint_age: Duration::from_secs(30),
             memtable_bytes: 64 * MIB,
             snapshot_bytes: 256 * MIB,
             cache_bytes: if roomy { 128 * MIB } else { 40 * MIB },

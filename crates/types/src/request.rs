@@ -171,6 +171,9 @@ pub enum Request {
         node: NodeId,
         #[n(1)]
         check: Unique,
+        /// The first of a series of checks. A node checks its files once for the series, or else for each check.
+        #[n(2)]
+        series: Option<Unique>,
     },
     /// `Replicas`: those on one node.
     #[n(10)]
@@ -287,6 +290,9 @@ pub struct CheckProgress {
     /// Values that this replica could not read. Their repair has been started.
     #[n(3)]
     pub damaged: u64,
+    /// Set while the node checks the files that a restart needs, and rises as that gets on.
+    #[n(4)]
+    pub file_steps: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]

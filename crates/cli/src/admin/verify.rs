@@ -1,4 +1,5 @@
-//! `verify`. It succeeds only if every voter of every range has read its values, and all agree.
+//! `verify`. It succeeds only if every voter of every range has read its values, and all agree. Each node also
+//! makes sure of the rest that it needs to restart.
 
 use super::{Map, describe, status::settled};
 use crate::{
@@ -11,7 +12,10 @@ use oncekv_types::{
     CheckProgress, ClusterStatus, Health, Key, NodeId, RangeId, Request, Response, Space, Span, Unique,
 };
 use serde::Serialize;
-use std::time::{Duration, Instant};
+use std::{
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 
 /// Enough to keep each disk busy, and few enough to leave room for clients.
 const RANGES_PER_NODE: usize = 4;
@@ -41,6 +45,7 @@ struct Verifier<'a> {
     cluster: &'a Cluster,
     map: Map,
     down: Vec<NodeId>,
+    first_check: OnceLock<Unique>,
 }
 
 /// What each voter made of the part of a span that one range holds.
@@ -65,7 +70,8 @@ impl Options {
 
         let bar = progress("{bar:30} {pos} of {len} ranges, {msg}, about {eta} left");
         bar.set_length(pieces.len() as u64);
-        let (verifier, mut total) = (Verifier { cluster, map, down }, Findings::default());
+        let (verifier, mut total) =
+            (Verifier { cluster, map, down, first_check: OnceLock::new() }, Findings::default());
         let at_once = (status.nodes.len() * RANGES_PER_NODE / oncekv_types::REPLICAS).max(RANGES_PER_NODE);
         let mut results = stream::iter(pieces).map(|piece| verifier.piece(piece)).buffer_unordered(at_once);
         while let Some(found) = results.next().await {
@@ -140,11 +146,12 @@ impl Verifier<'_> {
 
     async fn reading(&self, node: NodeId, check: Unique) -> Result<CheckProgress> {
         ensure!(!self.down.contains(&node), "it is down");
+        let series = Some(*self.first_check.get_or_init(|| check));
         let (mut last, mut changed) = (CheckProgress::default(), Instant::now());
         while !last.finished {
             ensure!(changed.elapsed() < STUCK_AFTER, "it makes no progress");
             // The node holds this for a few seconds, unless the check finishes.
-            match self.cluster.maintain(Request::PollCheck { node, check }).await? {
+            match self.cluster.maintain(Request::PollCheck { node, check, series }).await? {
                 Response::Check(progress) if progress == last => {}
                 Response::Check(progress) => (last, changed) = (progress, Instant::now()),
                 other => bail!("expected its progress, and got {other:?}"),

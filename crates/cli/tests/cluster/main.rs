@@ -9,6 +9,7 @@ mod commands;
 mod crowds;
 mod damage;
 mod dev;
+mod files;
 mod format;
 mod harness;
 mod headers;

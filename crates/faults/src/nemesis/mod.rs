@@ -313,7 +313,7 @@ impl Nemesis {
             trial.wait(Duration::from_secs(2))?;
         }
         let harm = *Harm::ALL.choose(&mut trial.rng).expect("there are some");
-        let running = fault == Fault::Damage && harm == Harm::FlipBits && trial.rng.random();
+        let running = fault == Fault::Damage && trial.rng.random();
         let reboot = trial.rng.random();
         if running {
             trial.cluster.freeze(node)?;
@@ -324,8 +324,7 @@ impl Nemesis {
             Fault::EmptyDisk => files::empty(&data)?,
             Fault::OldDisk => files::copy(&old, &data)?,
             _ => {
-                let part =
-                    if running { Part::Values } else { *Part::ALL.choose(&mut trial.rng).expect("there are some") };
+                let part = *Part::ALL.choose(&mut trial.rng).expect("there are some");
                 let told = files::harm(&data, part, harm, &mut trial.rng)?;
                 trial.say(format_args!("  {told}"));
             }

@@ -90,6 +90,21 @@ pub fn damage(bench: &Bench) -> Result<()> {
             trial.client.at(node).must_scan("doc/")?;
             trial.mend()?;
         }
+
+        for (part, harm) in Part::ALL.into_iter().flat_map(|part| Harm::ALL.map(|harm| (part, harm))) {
+            trial.client.must_write_all(&puts(&format!("doc/{part:?}-{harm:?}/"), 10, 9000))?;
+            for node in trial.cluster.all() {
+                trial.cluster.freeze(node)?;
+                let told = files::harm(&trial.cluster.data(node), part, harm, &mut trial.rng)?;
+                trial.say(format_args!("while it runs: {told}"));
+                trial.cluster.thaw(node)?;
+                trial.mend()?;
+            }
+            trial.cluster.kill(trial.cluster.all())?;
+            trial.cluster.all().try_for_each(|node| trial.cluster.start(node))?;
+            trial.mend()?;
+            trial.client.must_scan("doc/")?;
+        }
         Ok(())
     })
 }

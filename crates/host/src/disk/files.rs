@@ -3,29 +3,24 @@
 use super::{
     aio::{self, Operation},
     buffers::Buffers,
-    requirements::open_file_limit,
+    handles::{Handle, Handles},
 };
 use crate::{
-    errors::{if_present, io_error, patiently, read_error},
+    errors::{io_error, patiently, read_error},
     twin::sync_folder,
 };
 use bytes::Bytes;
 use itertools::Itertools;
-use lru::LruCache;
 use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Region, Run};
-use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, OFlags, fallocate};
+use rustix::fs::{FallocateFlags, fallocate};
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs,
     io::{self, IoSlice},
-    num::NonZero,
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
-
-const MAX_OPEN_FILES: u64 = 1024;
 
 const BLOCK: usize = BLOCK_BYTES as usize;
 
@@ -33,42 +28,59 @@ const BLOCK: usize = BLOCK_BYTES as usize;
 const MAX_SLICES: usize = 1000;
 
 pub struct Files {
-    folder: PathBuf,
-    writable: bool,
-    open: Mutex<LruCache<FileId, Arc<File>>>,
+    handles: Handles,
     buffers: Buffers,
 }
 
 impl Files {
-    pub fn new(folder: &Path, writable: bool) -> Self {
-        // Handles that are only kept in case must not be what uses up the process's limit.
-        let handles = (open_file_limit() / 4).min(MAX_OPEN_FILES) as usize;
-        Self {
-            folder: folder.into(),
-            writable,
-            open: Mutex::new(LruCache::new(NonZero::new(handles).unwrap_or(NonZero::<usize>::MIN))),
-            buffers: Buffers::default(),
-        }
+    pub fn new(folder: &Path, writable: bool) -> Result<Self, DiskError> {
+        let handles = Handles::new(folder, writable).map_err(|error| io_error(folder.display(), error))?;
+        Ok(Self { handles, buffers: Buffers::default() })
     }
 
     /// Writes the runs side by side, and then syncs their files side by side.
     pub fn write(&self, runs: &[Run]) -> Result<(), DiskError> {
-        let mut files = BTreeMap::new();
-        for run in runs {
-            files.insert(run.region.file, self.get(run.region.file).map_err(|error| self.failed(run.region, error))?);
+        loop {
+            let mut files = BTreeMap::new();
+            for &Run { region, .. } in runs {
+                let handle = self.handles.get_or_create(region.file).map_err(|error| self.failed(region, error))?;
+                files.entry(region.file).or_insert(handle);
+            }
+            self.write_through(&files, runs)?;
+            if self.confirm(files)? {
+                return Ok(());
+            }
         }
+    }
+
+    /// Puts back the open files that have lost their names.
+    pub fn relink(&self) -> Result<(), DiskError> {
+        self.handles.check_folder().map_err(|error| io_error(self.handles.folder().display(), error))?;
+        self.confirm(self.handles.all()).map(drop)
+    }
+
+    /// Whether all still had their names. Any other is put back.
+    fn confirm(&self, files: impl IntoIterator<Item = (FileId, Arc<Handle>)>) -> Result<bool, DiskError> {
+        let mut all_named = true;
+        for (id, handle) in files {
+            all_named &= self.handles.confirm(id, &handle).map_err(|error| io_error(self.path(id).display(), error))?;
+        }
+        Ok(all_named)
+    }
+
+    fn write_through(&self, files: &BTreeMap<FileId, Arc<Handle>>, runs: &[Run]) -> Result<(), DiskError> {
         let runs: Vec<_> = runs.iter().filter(|run| run.region.len_bytes > 0).collect();
         let mut buffers: Vec<_> = runs.iter().map(|run| self.buffers.take(copied_bytes(run))).collect();
         let slices: Vec<_> = runs.iter().zip(&mut buffers).map(|(run, buffer)| lay_out(run, buffer.as_mut())).collect();
         let writes = runs.iter().zip(&slices).map(|(run, from)| Operation::Write {
-            file: &files[&run.region.file],
+            file: &files[&run.region.file].file,
             offset_bytes: run.region.offset_bytes,
             from,
         });
         for (run, result) in runs.iter().zip(aio::run(&mut writes.collect_vec())) {
             result.map_err(|error| self.failed(run.region, error))?;
         }
-        let synced = aio::run(&mut files.values().map(|file| Operation::Sync(file)).collect_vec());
+        let synced = aio::run(&mut files.values().map(|handle| Operation::Sync(&handle.file)).collect_vec());
         // Even for lack of space, a failed sync is final.
         let failed = |id, error| DiskError::Io(format!("{}: {error}", self.path(id).display()));
         files.keys().zip(synced).try_for_each(|(&id, result)| result.map_err(|error| failed(id, error)))
@@ -76,12 +88,13 @@ impl Files {
 
     /// Reads the regions side by side.
     pub fn read(&self, regions: &[Region]) -> Done {
-        let opened =
-            regions.iter().map(|region| Ok((self.get(region.file)?, self.buffers.take(region.len_bytes as usize))));
+        let opened = regions
+            .iter()
+            .map(|region| Ok((self.handles.get(region.file)?, self.buffers.take(region.len_bytes as usize))));
         let mut opened: Vec<io::Result<_>> = opened.collect();
         let reads = regions.iter().zip(&mut opened).filter_map(|(region, opened)| {
-            let (file, buffer) = opened.as_mut().ok()?;
-            Some(Operation::Read { file, offset_bytes: region.offset_bytes, into: buffer.as_mut() })
+            let (handle, buffer) = opened.as_mut().ok()?;
+            Some(Operation::Read { file: &handle.file, offset_bytes: region.offset_bytes, into: buffer.as_mut() })
         });
         let mut results = aio::run(&mut reads.collect_vec()).into_iter();
         let read = regions.iter().zip(opened).map(|(&region, opened)| {
@@ -94,18 +107,30 @@ impl Files {
 
     pub fn punch(&self, region: Region) -> Result<(), DiskError> {
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let punched = patiently(|| Ok(fallocate(self.get(region.file)?, mode, region.offset_bytes, region.len_bytes)?));
-        punched.map_err(|error| self.failed(region, error))
+        let punch = || loop {
+            let handle = self.handles.get(region.file)?;
+            patiently(|| Ok(fallocate(&handle.file, mode, region.offset_bytes, region.len_bytes)?))?;
+            if self.handles.confirm(region.file, &handle)? {
+                return Ok(());
+            }
+        };
+        punch().map_err(|error| self.failed(region, error))
     }
 
     pub fn create(&self, id: FileId, len_bytes: u64) -> Result<(), DiskError> {
         let path = self.path(id);
-        let is_new = !patiently(|| path.try_exists()).map_err(|error| io_error(path.display(), error))?;
-        let reserve = || {
-            let file = self.open(id, true)?;
-            patiently(|| Ok(fallocate(&file, FallocateFlags::empty(), 0, len_bytes)?))?;
-            file.sync_all()?;
-            sync_folder(&self.folder)
+        let exists = patiently(|| path.try_exists()).map_err(|error| io_error(path.display(), error))?;
+        let is_new = !exists && !self.handles.is_open(id);
+        let reserve = || loop {
+            let handle = self.handles.get_or_create(id)?;
+            patiently(|| Ok(fallocate(&handle.file, FallocateFlags::empty(), 0, len_bytes)?))?;
+            handle.file.sync_all()?;
+            if !is_new {
+                sync_folder(self.handles.folder())?;
+            }
+            if self.handles.confirm(id, &handle)? {
+                return Ok(());
+            }
         };
         let result = reserve().map_err(|error| io_error(path.display(), error));
         if result.is_err() && is_new {
@@ -115,16 +140,13 @@ impl Files {
     }
 
     pub fn remove(&self, id: FileId) -> Result<(), DiskError> {
-        // Closing the last handle frees the blocks, which is slow, so it must not happen under the lock.
-        let _handle = self.open.lock().pop(&id);
-        let path = self.path(id);
-        if_present(patiently(|| fs::remove_file(&path))).map(drop).map_err(|error| io_error(path.display(), error))
+        self.handles.remove(id).map_err(|error| io_error(self.path(id).display(), error))
     }
 
     pub fn list(&self) -> Result<Vec<FileInfo>, DiskError> {
         let list = || {
             let mut files = Vec::new();
-            for entry in fs::read_dir(&self.folder)? {
+            for entry in fs::read_dir(self.handles.folder())? {
                 let entry = entry?;
                 if let Some(file) = entry.file_name().to_str().and_then(FileId::from_name) {
                     let metadata = entry.metadata()?;
@@ -136,7 +158,7 @@ impl Files {
             files.sort_unstable_by_key(|info| info.file);
             Ok(files)
         };
-        patiently(list).map_err(|error| io_error(self.folder.display(), error))
+        patiently(list).map_err(|error| io_error(self.handles.folder().display(), error))
     }
 
     fn failed(&self, region: Region, error: io::Error) -> DiskError {
@@ -147,21 +169,8 @@ impl Files {
         format!("{} at byte {}", self.path(region.file).display(), region.offset_bytes)
     }
 
-    fn get(&self, id: FileId) -> io::Result<Arc<File>> {
-        let cached = self.open.lock().get(&id).cloned();
-        cached.map_or_else(|| self.open(id, false), Ok)
-    }
-
-    fn open(&self, id: FileId, create: bool) -> io::Result<Arc<File>> {
-        let mut options = File::options();
-        options.read(true).write(self.writable).create(create).mode(0o600).custom_flags(OFlags::DIRECT.bits() as i32);
-        let file = Arc::new(patiently(|| options.open(self.path(id)))?);
-        let _evicted = self.open.lock().push(id, file.clone());
-        Ok(file)
-    }
-
     fn path(&self, id: FileId) -> PathBuf {
-        self.folder.join(id.to_string())
+        self.handles.path(id)
     }
 }
 

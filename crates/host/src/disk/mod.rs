@@ -6,6 +6,7 @@ mod aio;
 mod ballast;
 mod buffers;
 mod files;
+mod handles;
 mod requirements;
 mod stopped;
 mod witness;
@@ -17,9 +18,10 @@ pub(crate) use {ballast::Ballast, witness::WitnessFile};
 
 use crate::{
     errors::{if_present, io_error, retry_while},
+    folder::Folder,
     index::{self, Index},
     pool::Pool,
-    twin::sync_folder,
+    twin::{Depth, sync_folder},
 };
 use ballast::BALLAST_BYTES;
 use bytes::Bytes;
@@ -29,7 +31,7 @@ use std::{
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Instant,
 };
 
@@ -40,6 +42,7 @@ pub struct RealDisk {
     folder: PathBuf,
     files: Files,
     index: Index,
+    identity: OnceLock<Arc<Folder>>,
     witness: WitnessFile,
     ballast: Ballast,
     writes: Pool,
@@ -61,7 +64,8 @@ impl RealDisk {
         let ballast = Ballast::open(folder).map_err(failed)?;
         let disk = Self {
             folder: folder.into(),
-            files: Files::new(folder, true),
+            files: Files::new(folder, true)?,
+            identity: OnceLock::new(),
             witness: WitnessFile::open(id),
             index: ballast.make_room_for(|| Index::open(&folder.join(INDEX), cache_bytes))?,
             ballast,
@@ -113,7 +117,9 @@ impl RealDisk {
             Job::Read(_) => &self.reads,
             Job::Commit(_) => &self.commits,
             Job::Warm(_) | Job::Work(_) => &self.lookups,
-            Job::Create { .. } | Job::Punch(_) | Job::Remove(_) | Job::Compact => &self.chores,
+            Job::Create { .. } | Job::Punch(_) | Job::Remove(_) | Job::Compact | Job::Relink | Job::Scrub { .. } => {
+                &self.chores
+            }
         };
         let disk = self.clone();
         pool.spawn(move || finished(disk.run(job)));
@@ -125,7 +131,34 @@ impl RealDisk {
         for pool in [&self.writes, &self.reads, &self.commits, &self.lookups, &self.chores] {
             pool.close();
         }
+        if let Err(error) = self.relink() {
+            tracing::error!(%error, "not all of the node's files could be found or put back");
+        }
         self.index.close();
+    }
+
+    /// From now on, this folder's identity is mended along with the disk's other files.
+    pub(crate) fn look_after(&self, folder: Arc<Folder>) {
+        self.identity.get_or_init(|| folder);
+    }
+
+    fn relink(&self) -> Result<(), DiskError> {
+        self.files.relink()?;
+        self.index.relink()?;
+        self.mend_records(Depth::Cache)
+    }
+
+    fn scrub(&self, below: u64) -> Result<Done, DiskError> {
+        match self.index.scrub_table(below)? {
+            Some(table) => Ok(Done::Scrubbed { table }),
+            None => self.mend_records(Depth::Device).map(|()| Done::Ok),
+        }
+    }
+
+    fn mend_records(&self, depth: Depth) -> Result<(), DiskError> {
+        self.index.mend_manifest(depth)?;
+        let mended = self.identity.get().map_or(Ok(()), |folder| folder.mend_identity(depth));
+        mended.map_err(|error| io_error(self.folder.display(), error))
     }
 
     fn commit(&self, changes: &Changes) -> Result<(), DiskError> {
@@ -169,6 +202,8 @@ impl Disk for RealDisk {
             Job::Remove(file) => self.files.remove(file),
             Job::Commit(changes) => self.commit(&changes),
             Job::Compact => self.index.compact(),
+            Job::Relink => self.relink(),
+            Job::Scrub { below } => return self.scrub(below).unwrap_or_else(Done::Failed),
             Job::Warm(keys) => self.warm(&keys),
             Job::Work(work) => {
                 work.run();

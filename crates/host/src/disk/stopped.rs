@@ -14,7 +14,7 @@ pub(crate) struct StoppedDisk {
 
 impl StoppedDisk {
     pub fn open(folder: &Path) -> Result<Self, DiskError> {
-        Ok(Self { files: Files::new(folder, false), tables: Index::read_only(&folder.join(INDEX), CACHE_BYTES)? })
+        Ok(Self { files: Files::new(folder, false)?, tables: Index::read_only(&folder.join(INDEX), CACHE_BYTES)? })
     }
 }
 

@@ -108,30 +108,42 @@ impl TableFile {
         if !image.lost.is_empty() {
             return Err(self.loss(&image));
         }
-        self.write_back(&image, &damaged.into_iter().merge(image.damaged.iter().copied()).collect_vec());
-        Ok(())
+        self.overwrite(&image, &damaged.into_iter().merge(image.damaged.iter().copied()).collect_vec())
     }
 
-    /// Overwrites the blocks that hold these pages. Failure leaves the file no worse, so it only costs a warning.
+    /// Whether a file is under its name, and long enough.
+    pub fn has_its_length(&self) -> Result<bool, DiskError> {
+        let found =
+            if_present(patiently(|| self.path.metadata())).map_err(|error| io_error(self.path.display(), error))?;
+        Ok(found.is_some_and(|found| found.len() >= self.layout.len_bytes() as u64))
+    }
+
+    /// For a reader. Failure leaves the file no worse, so it only costs a warning.
     pub fn write_back(&self, image: &Image, pages: &[usize]) {
+        if let Err(error) = self.overwrite(image, pages) {
+            tracing::warn!(%error, "the index is damaged, and is read through its parity");
+        }
+    }
+
+    /// Overwrites the blocks that hold these pages.
+    fn overwrite(&self, image: &Image, pages: &[usize]) -> Result<(), DiskError> {
         if !self.writable || pages.is_empty() {
-            return;
+            return Ok(());
         }
         let block = |page: &usize| page / PAGES_PER_BLOCK;
         let blocks = pages.iter().map(block).dedup().filter(|&at| !image.lost.iter().any(|page| block(page) == at));
         let write = || {
-            let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
-            for at in blocks.map(|block| block * BLOCK_BYTES) {
+            let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.path)?;
+            for at in blocks.clone().map(|block| block * BLOCK_BYTES) {
                 file.write_all_at(&image.bytes[at..][..BLOCK_BYTES], at as u64)?;
             }
             file.sync_data()?;
             sync_folder(&self.path.with_file_name("."))
         };
         let (file, pages) = (self.path.display(), pages.iter().dedup().count());
-        match write() {
-            Ok(()) => tracing::warn!(%file, pages, "the index was damaged, and has been mended; the disk is suspect"),
-            Err(error) => tracing::warn!(%file, pages, %error, "the index is damaged, and is read through its parity"),
-        }
+        patiently(write).map_err(|error| io_error(&file, error))?;
+        tracing::warn!(%file, pages, "the index was damaged, and has been mended; the disk is suspect");
+        Ok(())
     }
 
     fn loss(&self, image: &Image) -> DiskError {

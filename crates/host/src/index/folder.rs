@@ -18,7 +18,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     iter::Peekable,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -64,6 +64,15 @@ impl TableFolder {
         self.written_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
+    /// Makes the folder again if it has been deleted.
+    pub fn ensure_present(&self) -> Result<(), DiskError> {
+        let made = match fs::DirBuilder::new().mode(0o700).create(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(()),
+            made => made.and_then(|()| sync_folder(&self.path.with_file_name("."))),
+        };
+        made.map_err(|error| io_error(self.path.display(), error))
+    }
+
     /// Above the number and the age of every table so far.
     pub fn next_age(&self) -> u64 {
         self.next_number.load(Relaxed)
@@ -107,6 +116,7 @@ impl TableFolder {
         let (written, path, began) = (writer.finish(number), self.table_path(age, number), Instant::now());
         let data_pages = written.layout.data_pages as u32;
         let label = Label { age, number, data_pages, root: written.root, checksum: written.checksum };
+        self.ensure_present()?;
         let stored = patiently(|| {
             let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
             file.write_all(&written.bytes)?;
@@ -147,7 +157,7 @@ pub fn list(folder: &Path) -> Result<Vec<(u64, u64)>, DiskError> {
     Ok(names.iter().flatten().filter_map(|name| parse(name.to_str()?)).collect())
 }
 
-fn unlink(path: &Path) {
+pub fn unlink(path: &Path) {
     if let Err(error) = if_present(fs::remove_file(path)) {
         tracing::warn!(%error, file = %path.display(), "cannot remove an unused table of the index");
     }

@@ -38,7 +38,6 @@ pub(super) fn run(shared: &Arc<Shared>, chores: &Receiver<Chore>) {
                 scrub.step(shared);
                 if Instant::now() >= next_look {
                     let mut state = shared.state.lock();
-                    state.stack.scrub();
                     state.merge_failed = shared.check().is_err() || state.stack.settle(&shared.folder).is_err();
                     let idle = state.last_commit.elapsed() >= PATIENCE;
                     shared.start_merges(&mut state, idle);
@@ -60,15 +59,15 @@ impl Scrub {
         }
         let mut budget = SCRUB_PAGES;
         while let Some(&number) = self.tables.last().filter(|_| budget > 0) {
-            let file = tables().find(|table| table.label.number == number).map(|table| &table.file);
-            let Some(file) = file.filter(|file| self.page < file.layout.pages()) else {
+            let table = tables().find(|table| table.label.number == number);
+            let Some(table) = table.filter(|table| self.page < table.file.layout.pages()) else {
                 self.tables.pop();
                 self.page = 0;
                 continue;
             };
-            let pages = self.page..file.layout.pages().min(self.page + budget);
+            let pages = self.page..table.file.layout.pages().min(self.page + budget);
             (self.page, budget) = (pages.end, budget - pages.len());
-            if let Err(error) = file.scrub(pages) {
+            if let Err(error) = table.scrub(pages) {
                 tracing::warn!(%error, "the scrub of the index met a fault");
                 shared.note_damage(error);
             }

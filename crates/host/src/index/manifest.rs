@@ -3,7 +3,7 @@
 use super::{folder::TableFolder, parity::Layout, records::Handle, snapshot::Run};
 use crate::{
     errors::{io_error, read_error},
-    twin::Twin,
+    twin::{Depth, Twin},
 };
 use bytes::Bytes;
 use itertools::Itertools;
@@ -77,8 +77,9 @@ impl Manifest {
         record.map(|record| record.runs).ok_or_else(unknown)
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.file.is_settled()
+    /// Whether both copies list just these runs.
+    pub fn lists<'a>(&self, runs: impl IntoIterator<Item = &'a Run>, depth: Depth) -> bool {
+        self.file.holds(&encode(runs), depth)
     }
 
     /// Opens every listed table.
@@ -91,15 +92,19 @@ impl Manifest {
 
     /// Returns the bytes that the disk took. After a failure, this list or an earlier one may be read.
     pub fn write<'a>(&self, runs: impl IntoIterator<Item = &'a Run>) -> Result<usize, DiskError> {
-        let listed = |run: &Run| ListedRun {
-            floor: run.floor.clone(),
-            tables: run.tables.iter().map(|table| table.label).collect(),
-        };
-        let runs = runs.into_iter().filter(|run| !run.tables.is_empty()).map(listed).collect();
-        let record = format::encode(&Record { format: FORMAT, runs });
+        let record = encode(runs);
         self.file.write(&record).map_err(|error| io_error(self.folder.display(), error))?;
         Ok(2 * record.len().next_multiple_of(4096))
     }
+}
+
+fn encode<'a>(runs: impl IntoIterator<Item = &'a Run>) -> Bytes {
+    let listed = |run: &Run| ListedRun {
+        floor: run.floor.clone(),
+        tables: run.tables.iter().map(|table| table.label).collect(),
+    };
+    let runs = runs.into_iter().filter(|run| !run.tables.is_empty()).map(listed).collect();
+    format::encode(&Record { format: FORMAT, runs })
 }
 
 #[cfg(test)]

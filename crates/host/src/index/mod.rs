@@ -27,7 +27,7 @@ use crate::{
     errors::{if_present, io_error},
     pool::Pool,
     threads,
-    twin::sync_folder,
+    twin::{Depth, sync_folder},
 };
 use folder::TableFolder;
 use janitor::Chore;
@@ -176,6 +176,35 @@ impl Index {
         let removed = replaced.iter().try_for_each(|file| if_present(fs::remove_file(&file.path)).map(drop));
         let folder = &self.shared.folder.path;
         removed.and_then(|()| sync_folder(folder)).map_err(|error| io_error(folder.display(), error))
+    }
+
+    /// Writes each table again whose file has been deleted or cut short, from its open handle.
+    pub fn relink(&self) -> Result<(), DiskError> {
+        let snapshot = self.shared.latest.lock().clone();
+        for table in snapshot.0.iter().flat_map(|run| &run.tables) {
+            if !table.file.has_its_length()? {
+                self.shared.folder.ensure_present()?;
+                table.scrub(0..table.file.layout.pages())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks and mends all of the table with the highest number below this one, and returns its number.
+    pub fn scrub_table(&self, below: u64) -> Result<Option<u64>, DiskError> {
+        let snapshot = self.shared.latest.lock().clone();
+        let tables = snapshot.0.iter().flat_map(|run| &run.tables).filter(|table| table.label.number < below);
+        let Some(table) = tables.max_by_key(|table| table.label.number) else { return Ok(None) };
+        table.scrub(0..table.file.layout.pages())?;
+        Ok(Some(table.label.number))
+    }
+
+    /// Writes the manifest again unless both its copies are right.
+    pub(crate) fn mend_manifest(&self, depth: Depth) -> Result<(), DiskError> {
+        self.check()?;
+        let mut state = self.shared.state.lock();
+        state.stack.scrub(depth);
+        state.stack.settle(&self.shared.folder)
     }
 
     /// Each merge ends with its current step.

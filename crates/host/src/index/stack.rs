@@ -10,6 +10,7 @@ use super::{
     snapshot::{Run, Snapshot},
     table::Table,
 };
+use crate::twin::Depth;
 use oncekv_storage::disk::DiskError;
 use std::{
     collections::HashSet,
@@ -85,8 +86,9 @@ impl Stack {
     }
 
     /// Has the manifest written again if either copy is damaged.
-    pub fn scrub(&mut self) {
-        if !self.manifest.is_settled() {
+    pub fn scrub(&mut self, depth: Depth) {
+        if self.unsettled.is_none() && !self.manifest.lists(self.slots.iter().map(|slot| &slot.run), depth) {
+            tracing::warn!("the index's manifest was damaged, and will be written again");
             self.unsettled.get_or_insert_default();
         }
     }
@@ -94,6 +96,7 @@ impl Stack {
     /// Undoes a write of the manifest that failed, which frees its tables.
     pub fn settle(&mut self, folder: &TableFolder) -> Result<(), DiskError> {
         if self.unsettled.is_some() {
+            folder.ensure_present()?;
             folder.count_written(self.manifest.write(self.slots.iter().map(|slot| &slot.run))?);
             let unused = self.unsettled.take().unwrap_or_default();
             self.unlist(&unused);

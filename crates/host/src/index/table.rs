@@ -4,6 +4,7 @@ use super::{
     block::{Block, Entry, Kind},
     file::TableFile,
     filter::KeyHash,
+    folder::unlink,
     janitor::Chore,
     manifest::Label,
     records::Handle,
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_storage::disk::DiskError;
 use oncekv_types::format;
+use std::ops::Range;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
@@ -103,6 +105,16 @@ impl Table {
 
     pub fn set_listed(&self, listed: bool) {
         self.listed.store(listed, Relaxed);
+    }
+
+    /// Checks and mends these pages of its file.
+    pub fn scrub(&self, pages: Range<usize>) -> Result<(), DiskError> {
+        let scrubbed = self.file.scrub(pages);
+        // If it has been replaced meanwhile, a purge may have removed the file that this has just put back.
+        if !self.listed.load(Relaxed) {
+            unlink(&self.file.path);
+        }
+        scrubbed
     }
 
     /// The block that an entry of the root or of a partition names.

@@ -48,6 +48,10 @@ impl StoreHandle {
         self.0.request_checkpoint()
     }
 
+    pub fn request_checkup(&mut self) -> u64 {
+        self.0.request_checkup()
+    }
+
     pub fn start_work(&mut self, work: Work) -> JobId {
         self.0.start_work(work)
     }

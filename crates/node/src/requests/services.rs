@@ -183,7 +183,9 @@ impl Services {
             Request::Routes(span) => Ok(self.routes(&span)),
             Request::Metrics => Ok(Response::Metrics(Box::new(self.metrics.gather()))),
             Request::StartCheck(span) => self.checks.propose(span).await,
-            Request::PollCheck { check, .. } => self.checks.poll(check).await,
+            Request::PollCheck { check, series, .. } => {
+                self.checks.poll_with_checkup(check, series.unwrap_or(check)).await
+            }
             // Boxed, so that a get doesn't carry their state about.
             Request::DeleteSpan(delete) => {
                 Box::pin(spans::lead(&self.cx, &self.leader, delete)).await.map(Response::Step)

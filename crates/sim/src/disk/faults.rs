@@ -2,11 +2,12 @@
 
 use super::{
     Media,
-    media::{BLOCK, Block, pieces},
+    media::{BLOCK, Block, File, pieces},
 };
 use crate::Dice;
 use bytes::Bytes;
 use oncekv_storage::disk::{FileId, Job, LostSpan};
+use oncekv_types::Key;
 use std::sync::Arc;
 
 const SECTOR: usize = 512;
@@ -17,25 +18,29 @@ pub enum Damage {
     FlipValueBits,
     TruncateSegment,
     RemoveSegment,
+    ReplaceSegment,
     FlipJournalBit,
     TruncateJournal,
     RemoveJournal,
+    ReplaceJournal,
     Index,
 }
 
 impl Damage {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::FlipValueBits,
         Self::TruncateSegment,
         Self::RemoveSegment,
+        Self::ReplaceSegment,
         Self::FlipJournalBit,
         Self::TruncateJournal,
         Self::RemoveJournal,
+        Self::ReplaceJournal,
         Self::Index,
     ];
 
-    pub fn is_to_journal(self) -> bool {
-        matches!(self, Self::FlipJournalBit | Self::TruncateJournal | Self::RemoveJournal)
+    fn is_to_journal(self) -> bool {
+        matches!(self, Self::FlipJournalBit | Self::TruncateJournal | Self::RemoveJournal | Self::ReplaceJournal)
     }
 }
 
@@ -92,12 +97,15 @@ impl Media {
     }
 
     pub fn damage(&mut self, dice: &mut Dice, damage: Damage) {
-        self.spoiled = true;
+        self.spoiled |= !damage.is_to_journal() && damage != Damage::Index;
         let target = match damage.is_to_journal() {
             true => Some(FileId::Journal),
             false => dice.pick_any(self.files.keys().copied().filter(|&file| file != FileId::Journal)),
         };
         match (damage, target.and_then(|id| self.files.get_mut(&id))) {
+            (Damage::Index, _) if !self.open.is_empty() && dice.chance(50) => {
+                self.hidden_ruins.push(self.index.any_span(dice));
+            }
             (Damage::Index, _) => self.ruin_index(self.index.any_span(dice)),
             (_, None) => {}
             (Damage::FlipValueBits | Damage::FlipJournalBit, Some(file)) => {
@@ -111,8 +119,53 @@ impl Media {
             (Damage::TruncateSegment | Damage::TruncateJournal, Some(file)) => {
                 file.blocks.truncate(dice.within(0..file.blocks.len().max(1)));
             }
-            (Damage::RemoveSegment | Damage::RemoveJournal, Some(_)) => self.files.retain(|&id, _| Some(id) != target),
+            (Damage::RemoveSegment | Damage::RemoveJournal, Some(_)) => self.replace(dice, target, None),
+            (Damage::ReplaceSegment | Damage::ReplaceJournal, Some(file)) => {
+                let zeros = File { blocks: vec![Some(Bytes::new()); file.blocks.len()], ..File::default() };
+                self.replace(dice, target, Some(zeros));
+            }
         }
+    }
+
+    /// Gives a file's name to another, or to none. A process that has it open keeps it, though any handle may just have
+    /// been closed to make way for others.
+    fn replace(&mut self, dice: &mut Dice, target: Option<FileId>, other: Option<File>) {
+        let Some(id) = target else { return };
+        self.nameless.insert(id);
+        self.impostors.remove(&id);
+        self.impostors.extend(other.map(|other| (id, other)));
+        if !self.open.contains(&id) || (id != FileId::Journal && dice.chance(20)) {
+            self.close(id);
+        }
+    }
+
+    fn close(&mut self, id: FileId) {
+        self.open.remove(&id);
+        if self.nameless.remove(&id) {
+            self.files.remove(&id);
+            self.files.extend(self.impostors.remove_entry(&id));
+        }
+    }
+
+    /// What only its handles and caches had is gone.
+    pub fn end_process(&mut self) {
+        for id in std::mem::take(&mut self.open) {
+            self.close(id);
+        }
+        self.reveal_ruins();
+    }
+
+    pub(super) fn reveal_ruins(&mut self) {
+        for span in std::mem::take(&mut self.hidden_ruins) {
+            self.ruin_index(span);
+        }
+    }
+
+    /// Whether a fault can have harmed this key's value. If its row was lost, one from the past may point at blocks that
+    /// have been written again.
+    pub fn may_have_harmed(&self, key: &Key) -> bool {
+        let row = [b"k", key.raw()].concat();
+        self.spoiled || self.ruins.iter().any(|span| span.start <= row && row < span.end)
     }
 
     /// Flips a bit in every copy of the value that starts with these bytes. Returns how many there were.
@@ -128,8 +181,7 @@ impl Media {
 
     /// Damages a span of the index beyond its parity.
     pub fn ruin_index(&mut self, span: LostSpan) {
-        // A row from the past may point at blocks that have been written again.
-        self.spoiled = true;
+        self.ruins.push(span.clone());
         Arc::make_mut(&mut self.index).ruined.push(span);
     }
 

@@ -80,7 +80,7 @@ impl Index {
         Self { ruined: Vec::new(), ..self.with(&changes) }
     }
 
-    fn check(&self) -> Result<(), DiskError> {
+    pub fn check(&self) -> Result<(), DiskError> {
         let damage = || DiskError::IndexDamaged("a simulated table has lost more than its parity covers".into());
         self.ruined.is_empty().then_some(()).ok_or_else(damage)
     }

@@ -2,8 +2,12 @@
 
 use super::index::Index;
 use bytes::Bytes;
-use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Job, Region, Run, Usage};
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Job, LostSpan, Region, Run, Usage};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 pub(super) const BLOCK: usize = BLOCK_BYTES as usize;
 
@@ -36,9 +40,19 @@ pub struct Media {
     pub(super) files: BTreeMap<FileId, File>,
     /// Removed since the folder was last synced.
     pub(super) removed: BTreeMap<FileId, File>,
+    /// Files that the process has open. They have no name any more, and go when it ends.
+    pub(super) nameless: BTreeSet<FileId>,
+    /// What has taken the names of some of those.
+    pub(super) impostors: BTreeMap<FileId, File>,
+    /// The files that the process has open.
+    pub(super) open: BTreeSet<FileId>,
     pub(super) index: Arc<Index>,
-    /// Synced data has been harmed at some time.
-    pub spoiled: bool,
+    /// Damage to the index that the process's caches still hide.
+    pub(super) hidden_ruins: Vec<LostSpan>,
+    /// Every span of the index that has been ruined.
+    pub(super) ruins: Vec<LostSpan>,
+    /// Files of values have been harmed at some time.
+    pub(super) spoiled: bool,
     /// What jobs have asked to read.
     pub read_bytes: u64,
     /// What the file system lets the node have. Others may take some of it.
@@ -122,6 +136,7 @@ impl Media {
     }
 
     pub fn perform(&mut self, job: Job) -> Done {
+        self.use_handles(&job);
         let result = match job {
             Job::Read(regions) => {
                 self.read_bytes += regions.iter().map(|region| region.len_bytes).sum::<u64>();
@@ -145,13 +160,35 @@ impl Media {
                 Arc::make_mut(&mut self.index).forget_earlier_rows();
                 Ok(())
             }
-            Job::Warm(_) => Ok(()),
+            Job::Scrub { .. } => {
+                self.reveal_ruins();
+                self.index.check()
+            }
+            Job::Warm(_) | Job::Relink => Ok(()),
             Job::Work(work) => {
                 work.run();
                 Ok(())
             }
         };
         result.map_or_else(Done::Failed, |()| Done::Ok)
+    }
+
+    /// Opens the job's files. Those that it changes get their names back.
+    fn use_handles(&mut self, job: &Job) {
+        let files = match job {
+            Job::Read(regions) | Job::Punch(regions) => regions.iter().map(|region| region.file).collect(),
+            Job::Write(runs) => runs.iter().map(|run| run.region.file).collect(),
+            Job::Create { file, .. } | Job::Remove(file) => vec![*file],
+            Job::Relink => self.nameless.iter().copied().collect(),
+            _ => Vec::new(),
+        };
+        for file in files {
+            self.open.insert(file);
+            if !matches!(job, Job::Read(_)) {
+                self.nameless.remove(&file);
+                self.impostors.remove(&file);
+            }
+        }
     }
 
     /// A file system gives out space again only once its release is durable.
@@ -179,7 +216,7 @@ impl Media {
 
     fn write(&mut self, run: &Run) -> Result<(), DiskError> {
         let id = run.region.file;
-        let file = self.files.get(&id).ok_or_else(|| missing(id))?;
+        let file = self.files.entry(id).or_default();
         let holes = blocks_of(&run.region).filter(|&at| file.blocks.get(at).is_none_or(Option::is_none)).count();
         self.claim((holes * BLOCK) as u64)?;
         let file = self.files.entry(id).or_default();

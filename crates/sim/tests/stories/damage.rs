@@ -1,7 +1,7 @@
 //! Flipped bits, lost files and failed syncs.
 
 use crate::{fill, members, spoil, tell, time_to_write, version};
-use oncekv_sim::{Cut, Damage, Load, Shape, secs};
+use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, secs};
 use oncekv_types::{Error, Response};
 
 fn uncached() -> Shape {
@@ -64,6 +64,61 @@ fn a_damaged_node_that_has_to_lead_loses_nothing() {
             (0..20).step_by(6).for_each(|number| assert_ne!(cluster.get(c, &Load::key(number)), Ok(Response::Absent)));
         });
     }
+}
+
+/// Small values stay in the journal and large ones go to files. Nothing dies, so no checkpoint is due.
+fn fill_both_kinds(cluster: &mut Cluster) {
+    fill(cluster, 0, 0..20, 800);
+    fill(cluster, 0, 20..40, 9000);
+}
+
+fn restart_all_and_read(cluster: &mut Cluster) {
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.nodes().for_each(|node| cluster.start(node));
+    cluster.wait_until_healthy();
+    (0..40).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+}
+
+#[test]
+fn no_damage_outlasts_a_verify_that_passes() {
+    for damage in Damage::ALL {
+        println!("{damage:?}");
+        tell(Shape::default(), |cluster| {
+            fill_both_kinds(cluster);
+            for node in cluster.nodes() {
+                cluster.machines[node].may_fail = damage == Damage::Index;
+                cluster.machines[node].media().damage(&mut cluster.dice, damage);
+                cluster.eventually("not whole", |cluster| cluster.is_whole().then_some(()).ok_or_else(String::new));
+            }
+            restart_all_and_read(cluster);
+        });
+    }
+}
+
+#[test]
+fn no_write_depends_on_the_journal_for_long() {
+    tell(Shape::default(), |cluster| {
+        cluster.sleep(secs(30));
+        fill(cluster, 0, 0..40, 800);
+        cluster.sleep(cluster.shape.settings.storage.checkpoint_age + secs(5));
+        for node in cluster.nodes() {
+            cluster.machines[node].media().damage(&mut cluster.dice, Damage::FlipJournalBit);
+        }
+        restart_all_and_read(cluster);
+    });
+}
+
+#[test]
+fn a_journal_that_is_deleted_on_every_node_at_once_is_put_back() {
+    tell(Shape::default(), |cluster| {
+        fill_both_kinds(cluster);
+        cluster.sleep(secs(1));
+        for node in cluster.nodes() {
+            cluster.machines[node].media().damage(&mut cluster.dice, Damage::RemoveJournal);
+        }
+        cluster.sleep(secs(2));
+        restart_all_and_read(cluster);
+    });
 }
 
 #[test]

@@ -50,6 +50,7 @@ fn entries() -> Vec<Entry> {
 
 fn checkpoint() -> Checkpoint {
     Checkpoint {
+        lost_batches: false,
         number: 1,
         epoch: Epoch(3),
         salt: 4,

@@ -183,6 +183,8 @@ pub struct CheckpointRow {
     missing_values: u64,
     #[n(8)]
     scrub_from: Key,
+    #[n(9)]
+    lost_batches: Option<bool>,
 }
 
 impl From<&Checkpoint> for CheckpointRow {
@@ -197,6 +199,7 @@ impl From<&Checkpoint> for CheckpointRow {
             replay_offset_bytes: checkpoint.replay_from.offset_bytes,
             missing_values: checkpoint.missing_values,
             scrub_from: checkpoint.scrub_from.clone(),
+            lost_batches: checkpoint.lost_batches.then_some(true),
         }
     }
 }
@@ -215,5 +218,6 @@ pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
         replay_from: JournalPoint { batch: row.replay_after_batch, offset_bytes: row.replay_offset_bytes },
         missing_values: row.missing_values,
         scrub_from: row.scrub_from,
+        lost_batches: row.lost_batches.unwrap_or_default(),
     })
 }

@@ -111,4 +111,6 @@ pub struct Checkpoint {
     /// Keys with a blob that waits for repair.
     pub missing_values: u64,
     pub scrub_from: Key,
+    /// See [`crate::Store::has_lost_batches`].
+    pub lost_batches: bool,
 }

@@ -36,6 +36,11 @@ impl Store {
         self.audit_segments(live)
     }
 
+    /// Those of the last few hundred blobs that were found damaged since the store opened.
+    pub fn damaged_keys(&self) -> Vec<Key> {
+        self.health.damaged_keys().cloned().collect()
+    }
+
     /// Returns the extents that they point at.
     fn audit_items(&self) -> Result<BTreeMap<Extent, Key>, String> {
         let (mut live, mut missing) = (BTreeMap::new(), Vec::new());

@@ -196,6 +196,21 @@ impl Store {
         reading
     }
 
+    /// Asks for a checkup. Once [`Store::checked_up`] reaches the result, no damage done before this call is left in
+    /// what a restart needs, but for that in blobs.
+    pub fn request_checkup(&mut self) -> u64 {
+        self.checkups.request()
+    }
+
+    pub fn checked_up(&self) -> u64 {
+        self.checkups.finished()
+    }
+
+    /// Rises while checkups get on.
+    pub fn checkup_steps(&self) -> u64 {
+        self.checkups.steps()
+    }
+
     /// The blob, if it is in memory.
     pub fn recent(&self, version: Version) -> Option<&Value> {
         self.reads.recent(version)

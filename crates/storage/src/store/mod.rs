@@ -11,6 +11,7 @@ use crate::{
     Result, Settings,
     budget::Budget,
     checkpoint::{Checkpoints, Pressure},
+    checkup::Checkups,
     cleanup::{Cleanup, Tools},
     disk::{Changes, Disk, DiskError, Done, Job, JobId, Output, SegmentKind, Witness},
     format::{Table, rows::CheckpointRow},
@@ -30,7 +31,7 @@ use crate::{
 pub use erase::Erasing;
 use erase::Erasure;
 use oncekv_types::{DiskMetrics, Epoch, Moment, Value};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// The end of a job that the caller started.
 pub enum Finished {
@@ -51,6 +52,9 @@ pub struct Store {
     budget: Budget,
     index: Index,
     checkpoints: Checkpoints,
+    /// When the first batch was synced that no checkpoint has begun to cover.
+    uncovered_since: Option<Moment>,
+    checkups: Checkups,
     /// A checkpoint's changes, while a job puts them in order.
     frozen: Option<Output<Changes>>,
     waiters: Waiters,
@@ -64,6 +68,7 @@ pub struct Store {
     cleanup: Cleanup,
     erasure: Erasure,
     loss: Loss,
+    lost_batches: bool,
 }
 
 impl Store {
@@ -89,6 +94,7 @@ impl Store {
             |keys: &[&_], jobs: &mut _, task| self.lookahead.start(&self.index, index_bytes, keys, jobs, task);
         self.log.start_batches(now, is_behind, &self.budget, &mut self.space, &mut self.jobs, look_ahead);
         self.erase()?;
+        self.checkups.flush(now, self.settings.journal_bytes, self.checkpoints.last().number, &mut self.jobs);
         self.clean(Cleanup::flush);
         self.limit_pins();
         self.waiters.on_flush(self.prospects());
@@ -127,6 +133,7 @@ impl Store {
             Task::Resize => self.space.on_resize(job, done.into_result())?,
             Task::Work => return done.into_result().map(|()| Some(Finished::Worked)),
             Task::Erase => self.finish_erasure_job(job, done)?,
+            Task::Checkup => self.checkups.on_job(done, &mut self.checkpoints)?,
             Task::Drop => done.into_result()?,
             Task::Survey => done.into_result().and_then(|()| self.space.on_survey(job))?,
             Task::Sift => done.into_result().map(|()| self.garbage.on_sift())?,
@@ -149,7 +156,11 @@ impl Store {
 
     fn finish_batch(&mut self, number: u64) -> Result<()> {
         let more_synced = self.log.on_job(self.now, number, &mut self.budget, &mut self.reads, &mut self.garbage);
-        if more_synced { self.update_witness() } else { Ok(()) }
+        if !more_synced {
+            return Ok(());
+        }
+        self.uncovered_since.get_or_insert(self.now);
+        self.update_witness()
     }
 
     fn finish_read(&mut self, job: JobId, done: Done) -> Result<Found> {
@@ -195,6 +206,7 @@ impl Store {
     pub fn wants_checkpoint(&self) -> bool {
         let pressure = Pressure {
             journal_is_half_full: self.log.journal().wants_checkpoint(),
+            journal_age: self.uncovered_since.map_or(Duration::ZERO, |since| self.now - since),
             index_memory_bytes: self.index.fresh_bytes(),
             dead_bytes: self.garbage.buried_bytes(),
             free_bytes: self.free_bytes(),
@@ -218,11 +230,13 @@ impl Store {
             replay_from: self.log.journal().synced(),
             missing_values: self.health.missing_keys(),
             scrub_from: self.cleanup.scrub().next_key().clone(),
+            lost_batches: self.lost_batches,
         };
         self.space.save(&mut self.index);
         self.log.save(&mut self.index);
         self.index.insert(Table::Checkpoint, &[], &CheckpointRow::from(&checkpoint));
         self.garbage.on_checkpoint_start();
+        self.uncovered_since = None;
         self.checkpoints.start(checkpoint);
         self.index.freeze()
     }

@@ -44,6 +44,10 @@ impl Store {
         } else {
             replay(&*disk, &last, journal_bytes, witnessed, &mut groups)?
         };
+        // With no witness, nothing else shows what a journal that is cut short had held. One that a checkpoint has seen
+        // in use had its full length.
+        let was_used = last.replay_from.offset_bytes > 0 || (journal_bytes == 0 && last.replay_from.batch > 0);
+        replayed.damaged |= witness.is_none() && was_used && journal_bytes < last.journal_bytes;
         if !loss.is_empty() {
             let rebuild = Rebuild { disk: &*disk, index: &mut index, loss: &loss, step_bytes: settings.memtable_bytes };
             let found = rebuild.run(&files, &groups.held_extents())?;
@@ -76,7 +80,10 @@ impl Store {
             health: Health::new(last.missing_values),
             log: Log::new(settings.clone(), groups, Journal::new(settings.journal_bytes, salt, replayed.batch)),
             cleanup: Cleanup::new(last.scrub_from.clone()),
+            lost_batches: last.lost_batches || replayed.damaged,
             checkpoints: Checkpoints::new(last),
+            uncovered_since: None,
+            checkups: Default::default(),
             frozen: None,
             erasure: super::Erasure::new(journal_bytes),
             lookahead: Default::default(),
@@ -89,6 +96,19 @@ impl Store {
         store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
         store.space.tick(store.disk.usage(), store.budget.thrift());
         Ok(store)
+    }
+
+    /// Whether this start, or an earlier one, found that batches which had been synced are lost. Unlike a disk that
+    /// merely may be old, this one has forgotten something. It stays so until [`Store::forget_lost_batches`].
+    pub fn has_lost_batches(&self) -> bool {
+        self.lost_batches
+    }
+
+    /// Durable with the next checkpoint.
+    pub fn forget_lost_batches(&mut self) {
+        if std::mem::take(&mut self.lost_batches) {
+            self.checkpoints.request();
+        }
     }
 
     /// What damage has taken from the index. The node must see to it before it serves.

@@ -77,7 +77,7 @@ impl Disk for Memory {
                 None => _ = rows.0.remove(&key[..]),
             }),
             Job::Work(work) => work.run(),
-            Job::Warm(_) | Job::Compact => {}
+            Job::Warm(_) | Job::Compact | Job::Relink | Job::Scrub { .. } => {}
         }
         Done::Ok
     }
