@@ -12,6 +12,7 @@ mod dice;
 mod disaster;
 mod disk;
 mod faults;
+mod hidden_damage;
 mod losses;
 mod machine;
 mod meddle;

@@ -1,6 +1,6 @@
 //! Random runs: one from each seed.
 
-use crate::{Cluster, Coverage, Dice, Shape, nemesis::Nemesis};
+use crate::{Cluster, Coverage, Dice, Shape, nemesis::Nemesis, secs};
 use std::{
     cell::Cell,
     collections::BTreeMap,
@@ -53,6 +53,11 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             // A full disk beside a lost node would be two faults.
             shape.settings.storage.capacity_bytes = 8 << 20;
         }
+        if kind == 7 {
+            // With one of the other two suspended, a range would wait for the node that crashes.
+            shape.settings.storage.capacity_bytes = 8 << 20;
+            (shape.settings.suspend_after, shape.settings.repair_after) = (secs(50), secs(600));
+        }
         tracing::info!("{shape:?}");
         let mut cluster = Cluster::new(seed, shape);
         match kind {
@@ -60,6 +65,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             2 => cluster.suffer_disaster(),
             3 | 4 => Nemesis::with_decay().rampage(&mut cluster),
             5 => cluster.suffer_successions(),
+            7 => cluster.suffer_hidden_damage(),
             _ => Nemesis::default().rampage(&mut cluster),
         }
         cluster.finish();

@@ -6,7 +6,7 @@ use crate::{
     env::Env,
     replicas::{Replica, steer},
     routing::Router,
-    task::{Fail, Served, Shared, survive},
+    task::{ANSWER_WITHIN, Fail, Served, Shared, survive},
 };
 use oncekv_placement::Reporter;
 use oncekv_types::{Key, Moment, NodeId, NodeMetrics, RangeId, RangeReport, Report};
@@ -102,8 +102,9 @@ impl Reports {
         self.cx.with(|replicas, env| {
             self.state.with(|State { reporter, .. }| {
                 for replica in replicas.iter() {
-                    // A leader that can't reach a majority leads nothing.
-                    match replica.group().is_leader() && replica.group().has_working_quorum(&env.peers) {
+                    // A leader that can't reach a majority leads nothing. Nor does one that can't commit.
+                    let commits = replica.stuck_for(env.now.moment) < ANSWER_WITHIN;
+                    match replica.group().is_leader() && replica.group().has_working_quorum(&env.peers) && commits {
                         true => reporter.set_range(describe(replica, env)),
                         false => reporter.drop_range(replica.range().id),
                     }

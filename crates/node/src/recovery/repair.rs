@@ -150,7 +150,10 @@ impl Repair {
         let Reply::Values(fetched) = self.cx.ask(node, op).await? else { return Err(Fail::Lost) };
         for ((located, slot), value) in gaps.iter_mut().zip(fetched) {
             **slot = value.filter(|value| value.fingerprint() == located.fingerprint);
-            self.state.with(|state| state.fetched_bytes += slot.as_ref().map_or(0, Value::size_bytes));
+            match slot {
+                Some(value) => self.state.with(|state| state.fetched_bytes += value.size_bytes()),
+                None => self.cx.with(|replicas, _| replicas.note_lacking(node, &located.key, located.version)),
+            }
         }
         Ok(())
     }

@@ -35,7 +35,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
             match Proposal::check(&entry.command) {
                 Ok(Some(Proposal { command, id })) => {
                     let committed = index <= *commit;
-                    let lacks_base = !committed && replicas.absent.includes_base_of(&env.store, &command)?;
+                    let lacks_base = !committed && replicas.absent.awaits_base(&env.store, &command)?;
                     if lacks_base || !merge::may_take(replicas, env, range, &command, committed) {
                         break;
                     }

@@ -7,13 +7,15 @@ use super::{
     standing::{Standing, Title},
     watchers::Watchers,
 };
-use oncekv_replication::Group;
-use oncekv_types::{Descriptor, Key, Moment, NodeId, Route, Unique};
+use oncekv_replication::{Command, Group, Proposal};
+use oncekv_types::{Descriptor, Key, Moment, NodeId, Role, Route, Unique, Version};
 use oncekv_wire::{Basis, Merge, RangeState};
 use std::{fmt, time::Duration};
 
 /// Entries that have waited this long, with none committing, are stuck. A change is then proposed again.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The most entries that are searched for one that a member may lack.
+const LOOK_BACK: u64 = 1024;
 
 /// ```text
 /// Empty ──► Copying ──► AwaitingCheckpoint ──► Live
@@ -218,6 +220,20 @@ impl Replica {
 
     pub fn is_stuck(&self, now: Moment) -> bool {
         self.stuck_for(now) > PATIENCE
+    }
+
+    /// Whether it leads, and knows every member but the learners to hold the entry of this applied write.
+    pub fn has_spread(&self, version: Version) -> bool {
+        let members = self.range().members.iter().filter(|member| !matches!(member.role, Role::Learner { .. }));
+        let applied = self.group.applied().index;
+        let held = members.map(|member| self.group.matched(member.node)).fold(applied, u64::min);
+        if !self.group.is_leader() || held < self.group.trimmed().index || applied - held > LOOK_BACK {
+            return false;
+        }
+        // A merge brings in writes of another log.
+        let may_be_it =
+            |proposal: Proposal| proposal.id == version || matches!(proposal.command, Command::Absorb { .. });
+        !self.group.applied_after(held).filter_map(|(_, command)| Proposal::decode(command)).any(may_be_it)
     }
 
     /// Whether it leads, and no change of bounds or members that it has proposed is still likely to apply.

@@ -20,7 +20,7 @@ use crate::{
 use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Ballot, Command, Group, Proposal};
 use oncekv_storage::{PinId, Result, View};
-use oncekv_types::{Descriptor, Epoch, Key, Moment, NodeId, Position, RangeId, ReplicaId, Span, Unique};
+use oncekv_types::{Descriptor, Epoch, Key, Moment, NodeId, Position, RangeId, ReplicaId, Span, Unique, Version};
 use oncekv_wire::{Basis, GroupMessage, RangeState};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -209,6 +209,13 @@ impl Replicas {
     /// Call once entries have been applied.
     pub(super) fn forget_applied_absent(&mut self) {
         self.absent.forget_applied(|range| self.by_range.get(&range).map(|replica| replica.group.applied().index));
+    }
+
+    /// The node has answered that it can't give this blob of the key.
+    pub fn note_lacking(&mut self, node: NodeId, key: &Key, version: Version) {
+        if self.owner(key).is_some_and(|replica| replica.group.leader() == Some(node)) {
+            self.absent.note_leader_lacks(version);
+        }
     }
 
     /// More of the log is durable.

@@ -2,22 +2,28 @@
 //!
 //! A delta is made only from a base that this node has applied. Whether that is still the key's base is decided when
 //! the delta applies, on every replica alike. The checks here only make it rare that it isn't.
+//!
+//! Followers take a delta without reading its base, which may have been damaged since they wrote it. So the first delta
+//! on a base is made only once all members hold the base. One damaged copy and one node away then still leave a copy.
 
 use super::bases::{BaseCache, Odds, Replacing};
 use crate::{
     cx::Cx,
+    replicas::Replica,
     task::{Served, Shared},
 };
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use oncekv_codec::{Ancestry, Difference, Encoded};
-use oncekv_storage::{Reading, Result};
+use oncekv_storage::{Reading, Record, Result};
 use oncekv_types::{Error, Form, Key, Limit, RangeId, Value, Version};
 use std::{pin::pin, time::Duration};
 
 /// A put goes whole rather than queue for the disk behind more reads of bases, or wait longer for its own.
 const MAX_BASE_READS: usize = 16;
 const BASE_PATIENCE: Duration = Duration::from_millis(100);
+/// Nor does it wait longer for a base that was just written to reach the last member.
+const SPREAD_PATIENCE: Duration = Duration::from_millis(30);
 
 pub struct Encoder {
     cx: Cx,
@@ -133,6 +139,8 @@ impl Encoder {
         if !self.state.with(|state| !state.replacing.contains(key) && (is_proven || state.odds.should_try(range))) {
             return Ok(None);
         }
+        let record = if is_proven { Some(record) } else { self.once_spread(range, key, base).await? };
+        let Some(record) = record else { return Ok(None) };
         let cached = self.state.with(|state| state.bases.get(base));
         let was_cached = cached.is_some();
         let blob = match cached {
@@ -142,6 +150,22 @@ impl Encoder {
             cached => cached,
         };
         Ok(blob.map(|blob| Found { ancestry, blob, was_cached, is_proven }))
+    }
+
+    /// The key's record, once all members hold its base. It waits a moment for those that are about to.
+    async fn once_spread(&self, range: RangeId, key: &Key, base: Version) -> Result<Option<Record>> {
+        let deadline = self.cx.now() + SPREAD_PATIENCE;
+        while !self.cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| replica.has_spread(base))) {
+            let all_are_near = self.cx.with(|replicas, env| {
+                let group = replicas.get(range).map(Replica::group);
+                group.is_some_and(|group| group.range().voters().all(|node| group.is_near(node, &env.peers)))
+            });
+            if !all_are_near || self.cx.now() >= deadline {
+                return Ok(None);
+            }
+            self.cx.sleep_exactly(SPREAD_PATIENCE / 10).await;
+        }
+        self.cx.env(|env| env.store.view().item(key))
     }
 
     async fn read(&self, reading: Reading) -> Option<Value> {

@@ -1,8 +1,8 @@
 //! Drafts that are stored compressed, or as their difference from a base.
 
-use crate::{members, tell, version};
+use crate::{members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
-use oncekv_types::{Change, Error, Form, Item, Request, Response, Value};
+use oncekv_types::{Change, Error, Form, Health, Item, Request, Response, Value};
 use oncekv_wire::{Message, Op};
 
 fn uncached() -> Shape {
@@ -65,23 +65,86 @@ fn an_excepted_prefix_is_stored_as_it_comes() {
 }
 
 #[test]
-fn a_follower_that_missed_a_base_gets_it_from_the_log_or_by_copying() {
-    for retained_log_bytes in [1 << 20, 0] {
+fn a_follower_that_missed_deltas_gets_them_from_the_log_or_by_copying_and_their_base_if_it_lost_that() {
+    for (retained_log_bytes, loses_disk) in [(1 << 20, false), (0, false), (1 << 20, true), (0, true)] {
         let mut shape = uncached();
         shape.settings.retained_log_bytes = retained_log_bytes;
         tell(shape, |cluster| {
             let [a, b, c] = members(cluster, "k");
-            cluster.isolate(c, Cut::Drop);
             let base = save(cluster, a, "k", Some(40_000));
+            save(cluster, a, "k", None);
+            cluster.isolate(c, Cut::Drop);
             let text = [(); 3].map(|()| save(cluster, a, "k", None))[2].clone();
             cluster.sleep(secs(3));
+            if loses_disk {
+                cluster.take_over(c);
+            }
             cluster.heal_network();
+            cluster.sleep(secs(3));
             cluster.wait_until_healthy();
             spoil_base(cluster, &base, &[a, b]);
             let (item, found) = read(cluster, a, "k");
             assert!(matches!(item.form, Form::Delta { .. }) && found == text);
         });
     }
+}
+
+#[test]
+fn a_save_after_unseen_damage_to_its_base_is_served_without_its_leader() {
+    for misses_base in [true, false] {
+        tell(uncached(), |cluster| {
+            let [leader, damaged, away] = members(cluster, "k");
+            if misses_base {
+                cluster.kill(away);
+            }
+            let base = save(cluster, leader, "k", Some(40_000));
+            spoil_base(cluster, &base, &[damaged]);
+            cluster.kill(away);
+            let text = save(cluster, leader, "k", None);
+            assert_eq!(matches!(read(cluster, leader, "k").0.form, Form::Delta { .. }), !misses_base);
+            [leader, damaged].into_iter().for_each(|node| cluster.kill(node));
+            [damaged, away].into_iter().for_each(|node| cluster.start(node));
+            assert!(time_to_write(cluster, away, "other") < secs(5));
+            assert_eq!(read(cluster, away, "k").1, text);
+        });
+    }
+}
+
+/// Leaves the two followers with a delta that only one of them has taken, and with no base. Returns them.
+fn lose_every_copy_of_a_base(cluster: &mut Cluster) -> [usize; 2] {
+    let [leader, b, c] = members(cluster, "k");
+    let base = save(cluster, leader, "k", Some(40_000));
+    spoil_base(cluster, &base, &[b, c]);
+    cluster.script.censor = Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::Fetch(_), .. })));
+    cluster.get(c, "k").ok();
+    assert_eq!(cluster.metrics(c).disk.missing_values, 1);
+    save(cluster, leader, "k", None);
+    [leader, b].into_iter().for_each(|node| cluster.kill(node));
+    cluster.start(b);
+    cluster.isolate(leader, Cut::Drop);
+    [b, c]
+}
+
+#[test]
+fn a_base_that_nobody_has_costs_only_its_key() {
+    tell(uncached(), |cluster| {
+        let [b, c] = lose_every_copy_of_a_base(cluster);
+        cluster.script.censor = None;
+        assert!(time_to_write(cluster, c, "other") < secs(20));
+        assert_eq!(cluster.get(b, "k"), Err(Error::Unreadable));
+        let text = save(cluster, c, "k", None);
+        assert_eq!(read(cluster, b, "k").1, text);
+    });
+}
+
+#[test]
+fn a_range_whose_log_is_stuck_counts_as_unavailable() {
+    tell(uncached(), |cluster| {
+        let [b, _] = lose_every_copy_of_a_base(cluster);
+        cluster.sleep(secs(20));
+        let Ok(Response::Status(status)) = cluster.call(b, Request::Status) else { panic!("no status") };
+        assert_eq!(status.health, Health::Unavailable);
+    });
 }
 
 #[test]

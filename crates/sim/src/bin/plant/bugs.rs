@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 17] = [
+pub const BUGS: [Bug; 18] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -102,6 +102,10 @@ pub const BUGS: [Bug; 17] = [
             "record.locate_version(key, *version)",
             "Some(record.locate(key)).filter(|own| own.version == *version)",
         ),
+    },
+    Bug {
+        name: "delta-before-its-base-has-spread",
+        edit: ("crates/node/src/writes/encoder.rs", "replica.has_spread(base)", "true || replica.has_spread(base)"),
     },
     Bug {
         name: "recover-drops-a-key",
