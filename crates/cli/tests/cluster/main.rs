@@ -8,6 +8,7 @@ mod client;
 mod commands;
 mod crowds;
 mod damage;
+mod deltas;
 mod dev;
 mod files;
 mod format;
