@@ -12,6 +12,7 @@ pub struct Deletion {
     client: Client,
     prefix: String,
     query: String,
+    end: Option<String>,
     idempotency_key: HeaderValue,
     cursor: Option<String>,
     is_done: bool,
@@ -30,14 +31,14 @@ impl Client {
 
     fn deletion(&self, prefix: &str, query: String) -> Deletion {
         let idempotency_key = format!("{:x}", rand::random::<u128>()).try_into().expect("it is only digits");
-        Deletion { client: self.clone(), prefix: prefix.into(), query, idempotency_key, cursor: None, is_done: false }
+        Deletion { client: self.clone(), prefix: prefix.into(), query, end: None, idempotency_key, cursor: None, is_done: false }
     }
 }
 
 impl Deletion {
-    /// Only the keys before this one.
+    /// Only the keys before this one, which may not be empty.
     pub fn end(self, end: &str) -> Self {
-        Self { query: format!("{}&end={}", self.query, encode(end)), ..self }
+        Self { end: Some(end.into()), ..self }
     }
 
     /// Works for about a second, and gives the number of keys that went, or `None` once none is left. After an error,
@@ -46,8 +47,14 @@ impl Deletion {
         if self.is_done {
             return Ok(None);
         }
+        let end = match self.end.as_deref() {
+            // A node of release 0.2.0 would take it for no bound.
+            Some("") => return Err(Error::invalid("the end of a deletion may not be empty")),
+            Some(end) => format!("&end={}", encode(end)),
+            None => String::new(),
+        };
         let cursor = self.cursor.as_ref().map(|cursor| format!("&cursor={}", encode(cursor))).unwrap_or_default();
-        let path = format!("/v1/delete-prefix?{}{cursor}", self.query);
+        let path = format!("/v1/delete-prefix?{}{end}{cursor}", self.query);
         let mut call = Call { key: Some(self.prefix.clone()), repeatable: true, ..Call::new(Method::POST, path) };
         call.headers.insert(IDEMPOTENCY_KEY, self.idempotency_key.clone());
         let answer = self.client.0.fetch(&call).await?;

@@ -1,6 +1,6 @@
 //! Entity tags, and the headers that make a request conditional or partial (RFC 9110, sections 13 and 14).
 
-use crate::{failure::Failure, receive::text};
+use crate::failure::Failure;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use oncekv_types::{Condition, Item, Version, Versions};
 use std::{
@@ -39,8 +39,9 @@ pub struct ReadCondition {
 impl ReadCondition {
     /// `If-Modified-Since` is left out. Sending the value is always right, whereas a 304 by date may miss a write.
     pub fn of(headers: &HeaderMap) -> Result<Self, Failure> {
-        let date = text(headers, "if-unmodified-since")?.map(httpdate::parse_http_date).transpose();
-        let unmodified_since = date.map_err(|_| Failure::bad("bad_header", "if-unmodified-since is no HTTP date"))?;
+        // HTTP has an invalid date ignored (section 13.1.4).
+        let date = headers.get(header::IF_UNMODIFIED_SINCE).and_then(|text| text.to_str().ok());
+        let unmodified_since = date.and_then(|text| httpdate::parse_http_date(text).ok());
         Ok(Self { tags: condition(headers)?, unmodified_since })
     }
 

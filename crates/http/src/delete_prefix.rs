@@ -43,12 +43,13 @@ impl Api {
 }
 
 fn span(call: &mut Call) -> Result<Span, Failure> {
+    // A script's unset variable would otherwise stand for no bound at all.
+    call.query.refuse_empty()?;
     let (all, given) = (call.query.flag("all")?, call.query.text("cursor"));
     let (span, prefix_bytes) = call.query.span()?;
     call.query.finish()?;
-    // As when a script's variable is not set.
     if all == (prefix_bytes > 0) {
-        return Err(bad_query("give either a `prefix` that is not empty, or `all=true`"));
+        return Err(bad_query("give either a `prefix` or `all=true`"));
     }
     call.grant.require_span(Role::ReadWrite, &span)?;
     let Some(given) = given else { return Ok(span) };

@@ -50,6 +50,14 @@ impl Query {
         Ok((Span::prefix(Key::new(Space::User, &prefix)).intersection(&bounds), prefix.len()))
     }
 
+    /// Call it before any parameter is taken.
+    pub fn refuse_empty(&self) -> Result<(), Failure> {
+        match self.0.iter().find(|(_, text)| text.is_empty()) {
+            Some((name, _)) => Err(bad_query(format!("the parameter {name:?} is empty; give a text, or leave it out"))),
+            None => Ok(()),
+        }
+    }
+
     pub fn finish(&self) -> Result<(), Failure> {
         match self.0.keys().next() {
             Some(name) => Err(bad_query(format!("the parameter {name:?} has no meaning here"))),

@@ -95,6 +95,9 @@ fn a_prefix_goes_in_one_request_and_its_repeat_spares_later_puts() {
     for query in ["", "prefix=", "start=a", "prefix=a&all=true", "prefix=a&cursor=x", "prefix=a&limit=1"] {
         assert_eq!(delete(1, query, "bad").status, 400, "{query}");
     }
+    for query in ["prefix=a&end=", "prefix=a&end", "prefix=a&start=", "all=true&end=", "all=true&prefix="] {
+        assert_eq!(delete(1, query, "empty").status, 400, "{query}");
+    }
     assert_eq!(delete(1, "prefix=a/", "first").json(), json!({ "deleted": 3, "done": true }));
     cluster.node(1).put("a/1", "later");
     assert_eq!(delete(2, "prefix=a/", "first").json(), json!({ "deleted": 3, "done": true }));
