@@ -46,7 +46,20 @@ Copies live in memory. A node that restarts has none, so it vouches for nothing 
 one. It waits out one round of questions before it asks its peers, or it could confirm a revocation, restart, and take an
 older copy while that round still counted it.
 
-Each node counts halves by the nodes that it knows. A node that missed the cluster's growth could be vouched for by a half of
-the old nodes, but only if none of those can read the system range either.
+## Half of which nodes
+
+Release 0.2.0 had each node count halves by the nodes that it knew, and we took the gap for remote. It was not: with two of four
+cut off, a fifth joined, the revocation settled as 3 of 5, and the pair renewed its leases as 2 of 4. A revoked key read and wrote
+10 s later. These were reasoned, not measured:
+
+| Option | Why not, or why |
+|---|---|
+| Renew only with more than half | Two joins, or two forgotten nodes, open the same gap |
+| A list of nodes in a table of its own | A node could have the new list without the last revocation |
+| A list that changes only once more than half of the old one has confirmed | Replace three nodes of six, and no key can ever be revoked again |
+| **The list in the table, with the old one beside it until more than half of that has confirmed, or every node that is left** | Chosen |
+
+The last clause trusts that forgotten nodes are stopped, and matters only if they are half of a list. The list is an attribute of
+the table's value and an optional field of a copy, so 0.2.0 ignores it, and it needs no new format.
 
 Secrets are stored as they are, not hashed, because checking an S3 signature takes the secret itself.

@@ -1,10 +1,10 @@
 //! One node's copy of a table, and the lease under which it may be used.
 //!
-//! A lease runs from the moment at which the node began to ask whether its copy is current. It is timed by the
-//! monotonic clock, so it runs out while the process is paused, and the time of day means nothing to it.
+//! A lease runs from the moment at which the node began to ask whether its copy is current. It also runs out while
+//! the process is paused, or the machine suspended.
 
-use crate::Records;
-use oncekv_types::{Error, NameHash, TableCopy, Version};
+use crate::{Records, clock::Moment};
+use oncekv_types::{Error, NameHash, TableCopy};
 use serde::de::DeserializeOwned;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -20,14 +20,15 @@ pub(crate) struct Table<T> {
 }
 
 impl<T: DeserializeOwned> Table<T> {
-    pub fn parse(table: NameHash, serial: u64, version: Option<Version>, bytes: bytes::Bytes) -> Result<Self, Error> {
+    /// It works out the copy's `records` from its bytes.
+    pub fn parse(raw: TableCopy) -> Result<Self, Error> {
         // The parser's message can quote the text, which holds secrets.
-        let records: Records<T> = serde_json::from_slice(&bytes).map_err(|error| {
+        let records: Records<T> = serde_json::from_slice(&raw.bytes).map_err(|error| {
             tracing::error!(column = error.column(), "a table in the system range can't be parsed");
             Error::Unreadable
         })?;
         let names = records.keys().map(|name| NameHash::of(name)).collect();
-        Ok(Self { raw: TableCopy { table, serial, version, records: names, bytes }, records })
+        Ok(Self { raw: TableCopy { records: names, ..raw }, records })
     }
 }
 
@@ -35,7 +36,13 @@ pub(crate) struct Leased<T> {
     pub table: Arc<Table<T>>,
     /// When `table` was taken.
     since: Instant,
-    pub until: Instant,
+    until: Moment,
+}
+
+impl<T> Leased<T> {
+    fn time_left(&self) -> Duration {
+        Moment::now().until(self.until)
+    }
 }
 
 /// Who vouches for a table.
@@ -62,13 +69,13 @@ impl<T> LocalCopy<T> {
     }
 
     pub fn lease_left(&self) -> Duration {
-        self.0.borrow().as_ref().map_or(Duration::ZERO, |leased| leased.until.saturating_duration_since(Instant::now()))
+        self.0.borrow().as_ref().map_or(Duration::ZERO, |leased| leased.time_left())
     }
 
     /// No older than the last change that has settled. If the lease has run out, it waits a while for the next.
     pub async fn current(&self) -> Result<Arc<Table<T>>, Error> {
         let valid = |leased: &Option<Leased<T>>| {
-            leased.as_ref().filter(|leased| Instant::now() < leased.until).map(|leased| leased.table.clone())
+            leased.as_ref().filter(|leased| !leased.time_left().is_zero()).map(|leased| leased.table.clone())
         };
         let mut table = valid(&self.0.borrow());
         if table.is_none() {
@@ -83,12 +90,12 @@ impl<T> LocalCopy<T> {
     }
 
     /// `table` is the answer to a question that was begun at `asked`.
-    pub fn renew(&self, table: Arc<Table<T>>, asked: Instant, source: Source) {
+    pub fn renew(&self, table: Arc<Table<T>>, asked: Moment, source: Source) {
         let (since, until) = (Instant::now(), asked + LEASE);
         self.0.send_modify(|own| {
             let own = own.get_or_insert_with(|| Leased { table: table.clone(), since, until });
             // A forced recovery can take the system range back to an earlier change.
-            if table.raw.serial > own.table.raw.serial || (source == Source::SystemRange && asked >= own.since) {
+            if table.raw.serial > own.table.raw.serial || (source == Source::SystemRange && asked.awake >= own.since) {
                 (own.table, own.since) = (table, since);
             }
             own.until = own.until.max(until);

@@ -7,6 +7,7 @@
 mod access;
 mod backup;
 mod browser;
+mod clock;
 mod copy;
 mod credentials;
 mod grant;
@@ -14,6 +15,7 @@ mod holder;
 mod peers;
 mod registry;
 mod sealed;
+mod vouchers;
 
 pub use access::{Access, AccessError, KeyInfo, KeySpec, MAX_ACCESS_KEYS};
 pub use backup::Exported;

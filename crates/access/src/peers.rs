@@ -1,12 +1,16 @@
-//! Asks every node which copy of a table it has.
+//! Asks the nodes which copy of a table they have.
 //!
-//! A change settles only once more than half of the nodes have it, and the leases from before then have run out. So
-//! any half of them includes one that has it, and can vouch for a copy while the system range can't.
+//! A change settles only once more than half of the table's [vouchers](crate::vouchers) have it, and the leases from
+//! before then have run out. So any half of them includes one that has it, and can vouch for a copy while the system
+//! range can't.
 
-use crate::copy::LEASE;
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use oncekv_types::{Error, Key, NameHash, Request, Response, Service, Space, Span, TableReport};
-use std::time::Duration;
+use crate::{
+    copy::LEASE,
+    vouchers::{self, Nodes},
+};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use oncekv_types::{Error, NameHash, NodeId, Request, Response, Service, TableCopy, TableReport};
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// The longest that a round of questions takes.
@@ -20,48 +24,81 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 /// The answers of the nodes that have a copy.
 pub(crate) struct Round {
-    nodes: usize,
-    pub reports: Vec<TableReport>,
+    /// All that this node knows.
+    asked: Nodes,
+    reports: BTreeMap<NodeId, TableReport>,
 }
 
 impl Round {
     /// A node sends its copy if that is later than `own`, or if `own` is `None`.
     pub async fn ask(service: &dyn Service, table: NameHash, own: Option<u64>) -> Result<Self, Error> {
         let mut end = Instant::now() + ROUND;
-        let nodes = match service.call(Request::Routes(Span::prefix(Key::new(Space::System, "")))).await? {
-            Response::Routes { nodes, .. } => nodes,
-            other => panic!("a request for routes was answered with {other:?}"),
-        };
-        let mut answers: FuturesUnordered<_> =
-            nodes.iter().map(|node| service.call(Request::Table { node: node.id(), table, own })).collect();
-        let mut round = Self { nodes: nodes.len(), reports: Vec::new() };
-        while let Ok(Some(answer)) = timeout_at(end, answers.next()).await {
+        let asked = vouchers::known(service).await?;
+        let ask = |&node| service.call(Request::Table { node, table, own }).map(move |answer| (node, answer));
+        let mut answers: FuturesUnordered<_> = asked.iter().map(ask).collect();
+        let mut reports = BTreeMap::new();
+        while let Ok(Some((node, answer))) = timeout_at(end, answers.next()).await {
             if let Ok(Response::Table(report)) = answer {
-                round.reports.push(report);
+                reports.insert(node, report);
             }
-            if 2 * round.reports.len() > round.nodes {
+            if 2 * reports.len() > asked.len() {
                 end = end.min(Instant::now() + STRAGGLERS);
             }
         }
-        Ok(round)
+        Ok(Self { asked, reports })
     }
 
-    pub fn has_half(&self) -> bool {
-        2 * self.reports.len() >= self.nodes.max(1)
+    /// The latest of the copies that were sent.
+    pub fn newest(&self) -> Option<&TableCopy> {
+        let copies = self.reports.values().filter_map(|report| report.copy.as_deref());
+        copies.max_by_key(|copy| (copy.serial, copy.vouchers.is_some()))
+    }
+
+    /// Whether no later change can have settled, given that no answer had one.
+    pub fn vouches_for(&self, copy: &TableCopy) -> bool {
+        let vouchers = self.vouchers_of(copy);
+        2 * vouchers.iter().filter(|node| self.reports.contains_key(node)).count() >= vouchers.len()
+    }
+
+    /// Whether no copy from before this one can be vouched for any more. `members` were read after it.
+    pub fn outdates_all_before(&self, copy: &TableCopy, members: &Nodes) -> bool {
+        let informed = self.informed_of(copy);
+        let has_most_of = |nodes: &Nodes| 2 * nodes.intersection(&informed).count() > nodes.len();
+        let former = copy.vouchers.as_ref().and_then(|vouchers| vouchers.former.as_ref());
+        // Where half of a list has been forgotten, it has no majority to give. Then every node that is left must answer.
+        (has_most_of(self.vouchers_of(copy)) && former.is_none_or(has_most_of))
+            || (!members.is_empty() && members.is_subset(&informed))
+    }
+
+    /// Whether no node can still hold a lease on a copy from before this one.
+    fn has_informed_all(&self, copy: &TableCopy, members: &Nodes) -> bool {
+        let informed = self.informed_of(copy);
+        let former = copy.vouchers.as_ref().and_then(|vouchers| vouchers.former.as_ref());
+        [&self.asked, members, self.vouchers_of(copy)].into_iter().chain(former).all(|nodes| nodes.is_subset(&informed))
+    }
+
+    fn informed_of(&self, copy: &TableCopy) -> Nodes {
+        self.reports.iter().filter(|(_, report)| report.serial >= copy.serial).map(|(&node, _)| node).collect()
+    }
+
+    /// A table that release 0.2.0 wrote names none, and that release counts the nodes that it knows.
+    fn vouchers_of<'a>(&'a self, copy: &'a TableCopy) -> &'a Nodes {
+        copy.vouchers.as_ref().map_or(&self.asked, |vouchers| &vouchers.current)
     }
 }
 
-/// Returns once no node acts on a copy from before change `serial`, and the writes that such copies allowed have ended.
-pub(crate) async fn settle(service: &dyn Service, table: NameHash, serial: u64) -> Result<(), Error> {
+/// Returns once no node acts on a copy from before this one, and the writes that such copies allowed have ended.
+pub(crate) async fn settle(service: &dyn Service, copy: &TableCopy) -> Result<(), Error> {
+    let members = vouchers::members(service).await.map_err(|_| Error::OutcomeUnknown)?;
     let (give_up, mut leases_end) = (Instant::now() + SETTLE_WITHIN, None);
     while Instant::now() < give_up {
-        if let Ok(Round { nodes, reports }) = Round::ask(service, table, Some(u64::MAX)).await {
-            let informed = reports.iter().filter(|report| report.serial >= serial).count();
-            if 2 * informed > nodes {
-                let leases_end = *leases_end.get_or_insert(Instant::now() + LEASE_AT_MOST);
-                if (informed == nodes || Instant::now() >= leases_end) && !reports.iter().any(|it| it.finishing) {
-                    return Ok(());
-                }
+        if let Ok(round) = Round::ask(service, copy.table, Some(u64::MAX)).await
+            && round.outdates_all_before(copy, &members)
+        {
+            let leases_end = *leases_end.get_or_insert(Instant::now() + LEASE_AT_MOST);
+            let have_ended = round.has_informed_all(copy, &members) || Instant::now() >= leases_end;
+            if have_ended && !round.reports.values().any(|report| report.finishing) {
+                return Ok(());
             }
         }
         sleep(ASK_AGAIN).await;

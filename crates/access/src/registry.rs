@@ -2,15 +2,17 @@
 //!
 //! The whole table is one value in the system range, so a change is one conditional write, and a refresh that finds
 //! nothing new reads no value. A record is served from the copy with no read at all, under a lease that each refresh
-//! renews. While the system range can't be reached, half of the nodes can renew it.
+//! renews. While the system range can't be reached, half of its [vouchers] can renew it.
 
 use crate::{
+    clock::Moment,
     copy::{LEASE, LocalCopy, Source, Table},
     peers::{self, ROUND, Round},
+    vouchers,
 };
 use oncekv_types::{
     Change, Condition, Error, Key, Limit, NameHash, Outcome, Permit, Request, Response, Service, Space, TableCopy,
-    Value, Write,
+    Value, Vouchers, Write,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -33,6 +35,8 @@ pub const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The attribute that counts a table's changes. Format 1 has none, which reads as 0.
 const SERIAL: &str = "serial";
+/// The attribute that holds its [`Vouchers`], as JSON.
+const VOUCHERS: &str = "vouchers";
 
 pub type Records<T> = BTreeMap<String, T>;
 
@@ -67,6 +71,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         });
         tokio::spawn(Self::keep_fresh(Arc::downgrade(&registry)));
         tokio::spawn(Self::keep_leased(Arc::downgrade(&registry)));
+        tokio::spawn(Self::keep_vouchers(Arc::downgrade(&registry)));
         tokio::spawn(registry.keep_shared());
         registry
     }
@@ -116,7 +121,11 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             let table = self.fresh().await?;
             let mut records = table.records.clone();
             edit(&mut records)?;
-            if self.replace(through, &table.raw, &records).await? {
+            let vouchers = match table.raw.vouchers.clone() {
+                None => vouchers::first(&*self.service).await?,
+                kept => kept,
+            };
+            if self.replace(through, &table.raw, &records, vouchers).await? {
                 // The change stands even if this read fails. The background refresh then picks it up.
                 let _ = self.refresh().await;
                 return Ok(());
@@ -131,7 +140,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     /// second, or four or more if a node is silent. If half of them are, it fails with [`Error::OutcomeUnknown`].
     pub async fn settle(&self) -> Result<(), Error> {
         let table = self.fresh().await.map_err(|_| Error::OutcomeUnknown)?;
-        peers::settle(&*self.service, self.id, table.raw.serial).await
+        peers::settle(&*self.service, &table.raw).await
     }
 
     /// Brings the copy up to the moment of the call. Callers share reads, so a flood of misses has only one in flight.
@@ -149,7 +158,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         if last.serial > begun_before || (waited && last.serial == begun_before && last.result.is_err()) {
             return last.result;
         }
-        let (serial, asked) = (self.reads_begun.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());
+        let (serial, asked) = (self.reads_begun.fetch_add(1, Ordering::SeqCst) + 1, Moment::now());
         let result = self.read().await.map(|table| self.copy.renew(table, asked, Source::SystemRange));
         *last = Read { serial, result };
         result
@@ -187,15 +196,29 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
     }
 
     async fn ask_peers(&self) -> Option<()> {
-        let (asked, own) = (Instant::now(), self.copy.latest());
-        let round = Round::ask(&*self.service, self.id, own.as_ref().map(|table| table.raw.serial)).await;
-        let copies = round.ok().filter(Round::has_half)?.reports.into_iter().filter_map(|report| report.copy);
-        let table = match copies.max_by_key(|copy| copy.serial) {
-            Some(copy) => Arc::new(Table::parse(self.id, copy.serial, copy.version, copy.bytes).ok()?),
+        let (asked, own) = (Moment::now(), self.copy.latest());
+        let round = Round::ask(&*self.service, self.id, own.as_ref().map(|table| table.raw.serial)).await.ok()?;
+        let table = match round.newest() {
+            Some(copy) => Arc::new(Table::parse(copy.clone()).ok()?),
             None => own?,
         };
-        self.copy.renew(table, asked, Source::Peers);
-        Some(())
+        round.vouches_for(&table.raw).then(|| self.copy.renew(table, asked, Source::Peers))
+    }
+
+    /// Has the vouchers follow the cluster's members. Every node does, at moments that are spread so that few collide.
+    async fn keep_vouchers(registry: Weak<Self>) {
+        while let Some(registry) = registry.upgrade() {
+            let table = registry.copy.latest().filter(|table| table.raw.version.is_some());
+            let nodes = table.as_ref().and_then(|table| table.raw.vouchers.as_ref()).map_or(0, |it| it.current.len());
+            if let Some(table) = table
+                && let Ok(Some(next)) = vouchers::next(&*registry.service, &table.raw).await
+                && registry.replace(&*registry.service, &table.raw, &table.records, Some(next)).await == Ok(true)
+            {
+                tracing::debug!(table = %registry.key.name(), "its vouchers have changed");
+            }
+            drop(registry);
+            sleep(REFRESH_INTERVAL.mul_f64(1.0 + rand::random::<f64>() * nodes as f64 / 4.0)).await;
+        }
     }
 
     /// Gives the copy to this node, which checks permits against it and shows it to the others.
@@ -214,31 +237,46 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
 
     async fn read(&self) -> Result<Arc<Table<T>>, Error> {
         let get = |value| self.service.call(Request::Get { key: self.key.clone(), value });
-        let current = match get(false).await? {
-            Response::Found { item, .. } => Some(item.version),
-            _ => None,
-        };
-        if let Some(table) = self.copy.latest().filter(|table| table.raw.version == current) {
+        let head = self.describe(get(false).await?)?;
+        // A copy that came through a node of release 0.2.0 has lost its vouchers.
+        let is_same = |own: &TableCopy| own.version == head.version && own.vouchers == head.vouchers;
+        if let Some(table) = self.copy.latest().filter(|table| is_same(&table.raw)) {
             return Ok(table);
         }
-        let table = match get(true).await? {
-            Response::Found { item, value: Some(value) } => {
-                let serial = item.attributes.get(SERIAL).map_or(Ok(0), |text| text.parse());
-                Table::parse(self.id, serial.map_err(|_| Error::Unreadable)?, Some(item.version), value.bytes().clone())
-            }
-            _ => Table::parse(self.id, 0, None, "{}".into()),
-        };
-        table.map(Arc::new)
+        Table::parse(self.describe(get(true).await?)?).map(Arc::new)
+    }
+
+    /// The table in the answer to a get. Without a value, it has no records.
+    fn describe(&self, answer: Response) -> Result<TableCopy, Error> {
+        let (table, records, bytes) = (self.id, Default::default(), "{}".into());
+        let empty = TableCopy { table, serial: 0, version: None, records, bytes, vouchers: None };
+        let Response::Found { item, value } = answer else { return Ok(empty) };
+        let serial = item.attributes.get(SERIAL).map_or(Ok(0), |text| text.parse());
+        let vouchers = item.attributes.get(VOUCHERS).map(|text| serde_json::from_str(text)).transpose();
+        Ok(TableCopy {
+            serial: serial.map_err(|_| Error::Unreadable)?,
+            version: Some(item.version),
+            vouchers: vouchers.map_err(|_| Error::Unreadable)?,
+            bytes: value.map_or(empty.bytes, |value| value.bytes().clone()),
+            ..empty
+        })
     }
 
     /// False if the table is no longer `old`.
-    async fn replace(&self, through: &dyn Service, old: &TableCopy, records: &Records<T>) -> Result<bool, Error> {
+    async fn replace(
+        &self,
+        through: &dyn Service,
+        old: &TableCopy,
+        records: &Records<T>,
+        vouchers: Option<Vouchers>,
+    ) -> Result<bool, Error> {
         let value = Value::new(serde_json::to_vec(records).expect("records have text keys").into());
+        let vouchers = vouchers.map(|it| (VOUCHERS.into(), serde_json::to_string(&it).expect("they are only lists")));
         let write = Write {
             key: self.key.clone(),
             change: Change::Put {
                 value,
-                attributes: [(SERIAL.into(), (old.serial + 1).to_string())].into(),
+                attributes: [(SERIAL.into(), (old.serial + 1).to_string())].into_iter().chain(vouchers).collect(),
                 modified_unix_ms: None,
             },
             condition: old.version.map_or_else(Condition::absent, Condition::version),

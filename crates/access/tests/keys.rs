@@ -102,6 +102,62 @@ async fn a_revocation_is_not_acknowledged_until_most_nodes_have_it() {
     assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(AccessError::NoSuchKey));
 }
 
+/// A cluster of four with a key in use, of which the last two nodes are then cut off together.
+async fn split_in_halves() -> (Cluster, Credentials, Arc<MemStore>, Access) {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::ReadWrite, "").await;
+    let fourth = cluster.store.add_node();
+    let d = Access::required(fourth.clone(), cluster.first.clone());
+    sleep(REFRESH_INTERVAL * 10).await;
+    MemStore::cut_off_together(&[&cluster.nodes[2], &fourth]);
+    (cluster, key, fourth, d)
+}
+
+/// The pair can't know of the revocation, and is half of the nodes that it knows. So it is not acknowledged yet.
+async fn the_revocation_waits_for_the_pair(cluster: &Cluster, key: &Credentials, d: &Access) {
+    sleep(REFRESH_INTERVAL * 20).await;
+    assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(Error::OutcomeUnknown.into()));
+    assert!(d.authenticate(&bearer(key)).await.is_ok());
+    cluster.nodes[2].set_cut_off(false);
+    assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(AccessError::NoSuchKey));
+    assert!(d.authenticate(&bearer(key)).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_joins_does_not_outvote_a_half_that_is_cut_off() {
+    let (cluster, key, _fourth, d) = split_in_halves().await;
+    let _fifth = Access::required(cluster.store.add_node(), cluster.first.clone());
+    the_revocation_waits_for_the_pair(&cluster, &key, &d).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgetting_a_node_does_not_outvote_a_half_that_is_cut_off() {
+    let (cluster, key, fourth, d) = split_in_halves().await;
+    fourth.forget();
+    the_revocation_waits_for_the_pair(&cluster, &key, &d).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_are_revoked_and_outlast_an_outage_after_all_the_first_nodes_were_replaced() {
+    let cluster = Cluster::start().await;
+    let (revoked, kept) = (cluster.key(Role::ReadOnly, "").await, cluster.key(Role::ReadOnly, "").await);
+    let later = [(); 3].map(|()| cluster.store.add_node());
+    let [d, e, _f] = later.clone().map(|node| Access::required(node, cluster.first.clone()));
+    sleep(REFRESH_INTERVAL * 10).await;
+    for node in &cluster.nodes {
+        node.set_cut_off(true);
+        node.forget();
+    }
+    sleep(REFRESH_INTERVAL * 10).await;
+    later[2].set_cut_off(true);
+    d.revoke_key(&cluster.admin, &revoked.id).await.unwrap();
+
+    cluster.store.fail(Some(Error::Unavailable));
+    sleep(REFRESH_INTERVAL * 10).await;
+    assert!(e.authenticate(&bearer(&kept)).await.is_ok());
+    assert!(e.authenticate(&bearer(&revoked)).await.is_err());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_revoked_admin_makes_and_revokes_no_keys() {
     let cluster = Cluster::start().await;

@@ -31,7 +31,15 @@ impl Client {
 
     fn deletion(&self, prefix: &str, query: String) -> Deletion {
         let idempotency_key = format!("{:x}", rand::random::<u128>()).try_into().expect("it is only digits");
-        Deletion { client: self.clone(), prefix: prefix.into(), query, end: None, idempotency_key, cursor: None, is_done: false }
+        Deletion {
+            client: self.clone(),
+            prefix: prefix.into(),
+            query,
+            end: None,
+            idempotency_key,
+            cursor: None,
+            is_done: false,
+        }
     }
 }
 

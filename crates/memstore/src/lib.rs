@@ -5,7 +5,7 @@
 
 use oncekv_types::{
     Answer, BootId, Change, Cursor, Error, Fingerprint, Item, Key, NameHash, NodeId, NodeInfo, Outcome, Page, PageSize,
-    Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport, Unique, Value, Write,
+    Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport, Unique, Value, Write, node_key,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,9 +30,17 @@ struct State {
     calls: u64,
     failure: Option<(Span, Error)>,
     delay: Option<std::time::Duration>,
+    joined: u32,
     nodes: Vec<NodeInfo>,
-    cut_off: BTreeSet<NodeId>,
+    cut_off: BTreeMap<NodeId, Island>,
     tables: BTreeMap<(NodeId, NameHash), Box<TableCopy>>,
+}
+
+/// What is left to a node that is cut off.
+struct Island {
+    reachable: BTreeSet<NodeId>,
+    /// It hears of no change to these.
+    known: Vec<NodeInfo>,
 }
 
 impl MemStore {
@@ -47,7 +55,8 @@ impl MemStore {
 
     fn join(state: Arc<Mutex<State>>) -> Arc<Self> {
         let mut locked = state.lock().unwrap();
-        let info = NodeInfo { name: format!("n{}", locked.nodes.len() + 1), ..Default::default() };
+        locked.joined += 1;
+        let info = NodeInfo { name: format!("n{}", locked.joined), ..Default::default() };
         let node = info.id();
         locked.nodes.push(info);
         drop(locked);
@@ -56,8 +65,24 @@ impl MemStore {
 
     /// While it is cut off, this node reaches no key and no other node.
     pub fn set_cut_off(&self, cut_off: bool) {
-        let nodes = &mut self.state().cut_off;
-        _ = if cut_off { nodes.insert(self.node) } else { nodes.remove(&self.node) };
+        match cut_off {
+            true => Self::cut_off_together(&[self]),
+            false => _ = self.state().cut_off.remove(&self.node),
+        }
+    }
+
+    /// The same, but these still reach each other.
+    pub fn cut_off_together(nodes: &[&Self]) {
+        for node in nodes {
+            let mut state = node.state();
+            let island = Island { reachable: nodes.iter().map(|it| it.node).collect(), known: state.nodes.clone() };
+            state.cut_off.insert(node.node, island);
+        }
+    }
+
+    /// The cluster no longer counts this node as a member.
+    pub fn forget(&self) {
+        self.state().nodes.retain(|info| info.id() != self.node);
     }
 
     /// From now on, every call gets this error.
@@ -108,9 +133,15 @@ impl Service for MemStore {
 
 impl State {
     fn answer(&mut self, from: NodeId, request: Request) -> Answer {
-        let reaches = |node| node == from || !(self.cut_off.contains(&from) || self.cut_off.contains(&node));
+        let reaches = |node| match self.cut_off.get(&from) {
+            Some(island) => island.reachable.contains(&node),
+            None => !self.cut_off.contains_key(&node),
+        };
         match request {
-            Request::Routes(_) => Ok(Response::Routes { routes: Vec::new(), nodes: self.nodes.clone() }),
+            Request::Routes(_) => {
+                let nodes = self.cut_off.get(&from).map_or(&self.nodes, |island| &island.known).clone();
+                Ok(Response::Routes { routes: Vec::new(), nodes })
+            }
             Request::ShareTable(copy) => {
                 self.tables.insert((from, copy.table), copy);
                 Ok(Response::Done)
@@ -121,7 +152,7 @@ impl State {
                     Response::Table(TableReport { serial: copy.serial, finishing: false, copy: newer })
                 }))
             }
-            _ if self.cut_off.contains(&from) => Err(Error::Unavailable),
+            _ if self.cut_off.contains_key(&from) => Err(Error::Unavailable),
             Request::Write(Write { permit: Some(permit), .. })
                 if self.tables.get(&(self.nodes[0].id(), permit.table)).is_some_and(|copy| copy.voids(&permit)) =>
             {
@@ -150,6 +181,10 @@ impl State {
                 let cursor = Cursor { node: NodeId(1), scan: self.unique(), next: Key::default() };
                 self.scans.insert(cursor.scan, self.snapshot(&scan));
                 self.page(cursor, page)
+            }
+            Request::List { scan, .. } if scan.span == Span::prefix(node_key("")) => {
+                let entries = self.nodes.iter().map(|info| ScanEntry::Folder(node_key(&info.name))).collect();
+                Ok(Response::Page(Page { entries, cursor: None }))
             }
             Request::List { scan, entries } => {
                 let first = self.snapshot(&scan).into_iter().take(entries as usize);

@@ -1,6 +1,6 @@
 //! The small tables, such as the access keys, of which every node keeps a copy.
 
-use crate::{Version, checksum, format};
+use crate::{NodeId, Version, checksum, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,19 @@ pub struct TableCopy {
     /// That value. It may hold secrets.
     #[cbor(n(4), with = "format::bytes")]
     pub bytes: Bytes,
+    /// `None` from release 0.2.0, which neither writes nor reads them.
+    #[n(5)]
+    pub vouchers: Option<Vouchers>,
+}
+
+/// The nodes of which half can confirm that a copy is current.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Vouchers {
+    #[n(0)]
+    pub current: BTreeSet<NodeId>,
+    /// The list before that, for as long as half of it may know no other.
+    #[n(1)]
+    pub former: Option<BTreeSet<NodeId>>,
 }
 
 impl TableCopy {

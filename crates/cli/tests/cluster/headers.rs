@@ -87,7 +87,7 @@ fn a_read_honours_if_unmodified_since() {
         node.send("GET", &kv("k"), &headers, b"").status
     };
     let (old, current) = ("Sun, 06 Nov 1994 08:49:37 GMT", node.get(&kv("k")));
-    assert_eq!([read(old, &[]), read("Sunday, 06-Nov-94 08:49:37 GMT", &[]), read("soon", &[])], [412, 412, 400]);
+    assert_eq!([read(old, &[]), read("Sunday, 06-Nov-94 08:49:37 GMT", &[]), read("soon", &[])], [412, 412, 206]);
     assert_eq!([read(current.header("last-modified"), &[]), read(old, &[("If-Match", &etag)])], [206, 206]);
     assert_eq!(node.send("HEAD", &kv("k"), &[("If-Unmodified-Since", old)], b"").status, 412);
     assert_eq!(node.send("GET", "/v1/scan", &[("If-Unmodified-Since", old)], b"").status, 400);

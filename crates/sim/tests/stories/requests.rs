@@ -86,7 +86,14 @@ fn a_leader_refuses_a_permit_that_it_knows_to_be_void_and_owns_up_to_those_that_
         let [table, ada, bob] = ["keys", "ada", "bob"].map(NameHash::of);
         let share = |serial, records: &[_]| {
             let records = records.iter().copied().collect();
-            Request::ShareTable(Box::new(TableCopy { table, serial, version: None, records, bytes: "".into() }))
+            Request::ShareTable(Box::new(TableCopy {
+                table,
+                serial,
+                version: None,
+                records,
+                bytes: "".into(),
+                vouchers: None,
+            }))
         };
         let write = cluster.write("k", Some(5000));
         let put =

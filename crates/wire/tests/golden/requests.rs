@@ -34,7 +34,14 @@ fn cursor() -> Cursor {
 
 fn table() -> Box<TableCopy> {
     let records = [NameHash::of("r")].into();
-    Box::new(TableCopy { table: NameHash::of("t"), serial: 1, version: Some(UNIQUE), records, bytes: "b".into() })
+    Box::new(TableCopy {
+        table: NameHash::of("t"),
+        serial: 1,
+        version: Some(UNIQUE),
+        records,
+        bytes: "b".into(),
+        vouchers: None,
+    })
 }
 
 #[test]
