@@ -51,7 +51,8 @@ impl Api {
 
     pub(crate) async fn forget_node(&self, call: &Call, name: &str) -> Result<Reply, Failure> {
         let node = self.member(call, name).await?;
-        if node.up || node.replicas > 0 {
+        // While the members of some range are unknown, no node is safe to stop.
+        if node.up || node.replicas > 0 || !node.safe_to_stop {
             let message = "only a node that is stopped and has no replicas can be forgotten; drain it, then stop it";
             return Err(Failure::new(StatusCode::CONFLICT, "node_in_use", message));
         }

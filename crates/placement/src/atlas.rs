@@ -8,7 +8,7 @@ use crate::{
     node::{Node, Slot, Sum},
     range::{Footprint, Range, load_of},
 };
-use oncekv_types::{Key, Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Span, Tally, Unique};
+use oncekv_types::{Descriptor, Key, Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Span, Tally, Unique};
 use rustc_hash::FxHashMap;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -202,6 +202,17 @@ impl Atlas {
                 (range.tally, range.load) = (report.tally, load_of(&report));
                 (range.lagging, range.splittable, range.merging) = (report.lagging, report.splittable, report.merging);
             });
+        }
+    }
+
+    /// Takes a member's word for a range that has no leader, if nothing else is known of its keys. So the half of a
+    /// split that never gets a leader still counts on its members' nodes.
+    pub fn take_unled(&mut self, now: Moment, range: Descriptor) {
+        let id = range.id;
+        if self.routes.find(&range.span.start).is_none() && !self.ranges.contains_key(&id) {
+            let is_electing = self.has_just_split(now, &range.span);
+            self.learn(now, &Route { range, term: 0, leader: None });
+            self.edit(now, id, |range| range.unclaimed = is_electing.then_some(now));
         }
     }
 

@@ -153,7 +153,10 @@ impl Coordinator {
         let waiting = self.awaited(now, &[]).next().is_some();
         self.repair_clock.tick(now, self.atlas.nodes.lacking_bytes, waiting);
         if self.informed {
-            self.atlas.nodes.all.iter_mut().for_each(|node| events::note(node, now, &self.settings));
+            let Atlas { nodes, routes, .. } = &mut self.atlas;
+            for node in &mut nodes.all {
+                events::note(node, routes, now, &self.settings);
+            }
         }
     }
 
@@ -212,6 +215,9 @@ impl Coordinator {
         }
         for (id, tally, load) in report.tallies {
             self.atlas.take_tally(slot, id, tally, load);
+        }
+        for range in report.unled {
+            self.atlas.take_unled(now, range);
         }
     }
 

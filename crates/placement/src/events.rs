@@ -1,7 +1,7 @@
 //! Leaves a line in the log when a node goes down or comes back, and when its repair or drain begins or ends.
 
 use crate::{Settings, node::Node};
-use oncekv_types::Moment;
+use oncekv_types::{Key, Moment, RouteTable};
 
 /// What the log last said of a node.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -15,7 +15,7 @@ pub enum Logged {
     Drained,
 }
 
-pub fn note(node: &mut Node, now: Moment, settings: &Settings) {
+pub fn note(node: &mut Node, routes: &RouteTable, now: Moment, settings: &Settings) {
     let Some(name) = node.info.as_ref().map(|info| &info.name) else { return };
     let (replicas, bytes) = (node.holds.count + node.shedding.count, node.holds.bytes + node.shedding.bytes);
     let logged = match (node.draining, node.is_dead(now, settings), replicas) {
@@ -26,6 +26,10 @@ pub fn note(node: &mut Node, now: Moment, settings: &Settings) {
         _ if now - node.heard >= settings.down_after => Logged::Down,
         _ => Logged::Serving,
     };
+    // The node may hold keys of which nothing is known.
+    if logged != node.logged && matches!(logged, Logged::Repaired | Logged::Drained) && has_gap(routes) {
+        return;
+    }
     match (std::mem::replace(&mut node.logged, logged), logged) {
         (before, after) if before == after => {}
         (Logged::Draining | Logged::Drained, Logged::Serving) => tracing::info!(node = name, "a drain is called off"),
@@ -40,4 +44,15 @@ pub fn note(node: &mut Node, now: Moment, settings: &Settings) {
         (_, Logged::Draining) => tracing::info!(node = name, replicas, bytes, "a drain begins"),
         (_, Logged::Drained) => tracing::info!(node = name, "a drain is done"),
     }
+}
+
+fn has_gap(routes: &RouteTable) -> bool {
+    let mut reached = &Key::default();
+    for route in routes.iter() {
+        if route.range.span.start != *reached {
+            return true;
+        }
+        reached = &route.range.span.end;
+    }
+    *reached != Key::END
 }

@@ -5,7 +5,7 @@
 
 use crate::range::load_of;
 use oncekv_types::{
-    BootId, BulletinCursor, Epoch, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Unique, Update,
+    BootId, BulletinCursor, Descriptor, Epoch, NodeInfo, NodeMetrics, RangeId, RangeReport, Report, Unique, Update,
 };
 use std::collections::BTreeMap;
 
@@ -31,12 +31,12 @@ pub struct Reporter {
     behind: bool,
     led: BTreeMap<RangeId, Led>,
     dropped_in: BTreeMap<RangeId, u64>,
+    unled: Vec<Descriptor>,
 }
 
 impl Reporter {
     pub fn new(info: NodeInfo, boot: BootId, epoch: Epoch) -> Self {
-        let (led, dropped_in) = Default::default();
-        Self { info, boot, epoch, next_serial: 1, awaited: 1, base: None, cursor: None, behind: false, led, dropped_in }
+        Self { info, boot, epoch, next_serial: 1, awaited: 1, base: None, cursor: None, behind: false, led: BTreeMap::new(), dropped_in: BTreeMap::new(), unled: Vec::new() }
     }
 
     /// Call it for each range that the node leads, before each report.
@@ -61,6 +61,11 @@ impl Reporter {
         if self.led.remove(&range).is_some() {
             self.dropped_in.insert(range, self.next_serial);
         }
+    }
+
+    /// The ranges that the node holds, and knows no working leader of. Call it before each report.
+    pub fn set_unled(&mut self, ranges: Vec<Descriptor>) {
+        self.unled = ranges;
     }
 
     pub fn report(&mut self, metrics: NodeMetrics) -> Report {
@@ -96,6 +101,7 @@ impl Reporter {
             ranges,
             tallies,
             dropped: self.dropped_in.keys().copied().collect(),
+            unled: self.unled.clone(),
         }
     }
 

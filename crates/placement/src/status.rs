@@ -176,14 +176,19 @@ impl<'a> Census<'a> {
         }
     }
 
-    /// Keys without a route are either the other half of a fresh split, or a range of which nothing is heard.
+    /// Keys without a route are either the other half of a fresh split, or a range of which nothing is heard. Any
+    /// node that is down may be one that they need.
     fn count_gap(&mut self, start: &Key, end: &Key, splitting: impl Fn(&Span) -> bool) {
         if start != end {
             self.status.ranges += 1;
             self.rows.iter_mut().for_each(|row| row.status.safe_to_stop = false);
             let gap = Span { start: start.clone(), end: end.clone() };
-            if !splitting(&gap) {
-                self.count_outage(gap, Vec::new());
+            let down = self.rows.iter().filter(|row| !row.status.up);
+            let down: Vec<_> = down.map(|row| row.status.name.clone()).collect();
+            if splitting(&gap) {
+                self.all_led &= down.is_empty();
+            } else {
+                self.count_outage(gap, down);
             }
         }
     }

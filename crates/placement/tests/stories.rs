@@ -346,3 +346,48 @@ fn each_of_120_nodes_asks_again_soon_until_it_has_every_route() {
     }
     assert_eq!((routes, ticks), (3000, 16));
 }
+
+/// Node 2 dies just after a split. The lower half gets node 3 in its place, and the upper one never has a leader.
+fn split_beside_a_death() -> (Story, Descriptor) {
+    let (mut story, middle) = (Story::new(4), Key::new(Space::User, "m"));
+    story.second(&[0, 1, 2, 3]);
+    for _ in 0..12 {
+        story.second(&[0, 1, 3]);
+    }
+    let mut lower = range(1, Span { start: Key::default(), end: middle.clone() }, 1, &[0, 1, 3]);
+    lower.route.range.generation = 5;
+    story.reporters[0].set_range(lower);
+    (story, Descriptor { generation: 2, ..range(2, Span::all().from(&middle), 0, &[0, 1, 2]).route.range })
+}
+
+#[test]
+fn a_half_that_never_had_a_leader_counts_on_its_members_and_names_the_dead_one() {
+    let (mut story, upper) = split_beside_a_death();
+    story.reporters[0].set_unled(vec![upper]);
+    for health in [Health::Degraded, Health::Degraded, Health::Unavailable] {
+        story.second(&[0, 1, 3]);
+        assert_eq!((story.status().health, story.status().nodes[2].replicas), (health, 1));
+    }
+    assert_eq!(story.status().unavailable[0].waits_for, ["n2"]);
+}
+
+#[test]
+fn keys_that_nobody_reports_may_need_any_node_that_is_down() {
+    let (mut story, _) = split_beside_a_death();
+    for health in [Health::Degraded, Health::Degraded, Health::Degraded, Health::Unavailable] {
+        story.second(&[0, 1, 3]);
+        assert_eq!((story.status().health, story.safe_to_stop()[2]), (health, false));
+    }
+    assert_eq!(story.status().unavailable[0].waits_for, ["n2"]);
+}
+
+#[test]
+fn an_outage_names_the_voter_that_died_while_another_member_was_suspended() {
+    let mut route = everything().route;
+    route.range.members[2].role = Role::Suspended;
+    let (story, mut routes) = (Story::new(3), RouteTable::default());
+    routes.learn(&route);
+    let reports = [0, 2].map(|node| story.reporters[node].full_report(story.metrics[node].clone()));
+    let status = status_from_reports(settings(), &routes, (0..3).map(info).collect(), reports.into());
+    assert_eq!((status.health, &*status.unavailable[0].waits_for), (Health::Unavailable, &["n1".to_owned()][..]));
+}

@@ -1,6 +1,6 @@
 //! What nodes tell placement, and what it answers. Any of it may be lost, repeated or reordered.
 
-use crate::{BootId, Descriptor, Epoch, Formats, NodeId, NodeInfo, NodeMetrics, RangeId, Route, Tally, Unique};
+use crate::{BootId, Descriptor, Epoch, Formats, NodeId, NodeInfo, NodeMetrics, RangeId, Route, Tally, Unique, format};
 use minicbor::{CborLen, Decode, Encode};
 
 /// A range as its leader sees it.
@@ -128,6 +128,9 @@ pub struct Report {
     /// Ranges that it no longer leads.
     #[n(9)]
     pub dropped: Vec<RangeId>,
+    /// All the ranges that it holds and that have no working leader. Nobody else may ever report them.
+    #[cbor(n(10), skip_if = "Vec::is_empty", decode_with = "format::strict")]
+    pub unled: Vec<Descriptor>,
 }
 
 /// Placement's answer to one [`Report`].

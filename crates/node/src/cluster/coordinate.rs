@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use oncekv_placement::{Coordinator, status_from_reports};
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
-    Attributes, Change, ClusterStatus, Condition, Health, Key, NodeId, NodeInfo, Position, RangeId, Report, Request,
+    Attributes, Change, ClusterStatus, Condition, Key, NodeId, NodeInfo, Position, RangeId, Report, Request,
     Response, Span, Value, Write, drain_key, format, node_key,
 };
 use oncekv_wire::{Op, Reply};
@@ -132,7 +132,7 @@ impl Coordination {
         loop {
             let status = self.poll().await?;
             let unled = status.ranges - status.nodes.iter().map(|node| node.leaders).sum::<u64>();
-            if status.health != Health::Healthy || unled == 0 || self.cx.now() >= patience {
+            if status.ranges_at_risk + status.ranges_unavailable > 0 || unled == 0 || self.cx.now() >= patience {
                 return Ok(Response::Status(Box::new(status)));
             }
             self.cx.tick().await;

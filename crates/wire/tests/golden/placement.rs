@@ -115,6 +115,7 @@ pub fn report() -> Box<Report> {
         ranges: vec![range],
         tallies: vec![(RangeId(5), TALLY, 6)],
         dropped: vec![RangeId(6)],
+        unled: Vec::new(),
     })
 }
 
