@@ -46,7 +46,7 @@ fn dev_stops_its_nodes_and_reopens_with_more() {
 fn a_drained_node_can_be_stopped_and_forgotten() {
     let cluster = Cluster::start("--nodes 4 --set range.max_size=1MiB");
     for number in 0..40 {
-        cluster.node(1).put(&number.to_string(), [1; 100_000]);
+        cluster.node(1).put(&number.to_string(), rand::random_iter().take(100_000).collect::<Vec<u8>>());
     }
     cluster.until_status("n2 has data", |status| status["nodes"][1]["live_bytes"].as_u64() > Some(0));
     assert!(cluster.run("node drain n2 --dry-run").text().contains("would move"));

@@ -39,7 +39,8 @@ fn a_scan_takes_a_prefix_bounds_and_a_delimiter() {
 fn pages_stay_at_one_point_in_time_across_ranges_and_nodes() {
     let cluster = Cluster::start("--set range.max_size=1MiB");
     let keys: Vec<String> = (100..160).map(|number| format!("f{}/{number}", number / 10)).collect();
-    let etags: Vec<String> = keys.iter().map(|key| cluster.node(1).put(key, [0; 100_000])).collect();
+    let noise: Vec<u8> = rand::random_iter().take(100_000).collect();
+    let etags: Vec<String> = keys.iter().map(|key| cluster.node(1).put(key, &noise)).collect();
     cluster.until_status("the range has split", |status| status["ranges"].as_u64().unwrap() >= 6);
 
     let (mut records, mut query, mut node) = (Vec::new(), "prefix=f".to_string(), 1);

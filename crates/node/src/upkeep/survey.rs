@@ -37,7 +37,7 @@ pub async fn survey_forever(cx: Cx) -> Served<()> {
 fn is_oversized(replica: &Replica, env: &Env) -> bool {
     let (count, settings) = (replica.count(), &env.settings);
     let tally = count.tally();
-    let large = tally.bytes > settings.range_max_bytes || tally.keys > settings.range_max_keys;
+    let large = tally.stored_bytes > settings.range_max_bytes || tally.keys > settings.range_max_keys;
     (large || replica.is_to_be_halved()) && tally.keys > 1 && !count.estimated && steer::may_reshape(replica, env)
 }
 
@@ -86,7 +86,8 @@ async fn recount(cx: &Cx, range: RangeId) -> Served<()> {
 async fn split(cx: &Cx, range: RangeId) -> Served<()> {
     let (view, span, count, shape) = snapshot(cx, range)?;
     let by_bytes = cx.env(|env| count.tally().keys <= env.settings.range_max_keys);
-    let middle = Middle { by_bytes, total: if by_bytes { count.bytes } else { count.keys }, ..Middle::default() };
+    let middle =
+        Middle { by_bytes, total: if by_bytes { count.stored_bytes } else { count.keys }, ..Middle::default() };
     let at = walk(cx, &view, span, middle, Middle::visit).await?.best.ok_or(Fail::Lost)?;
     cx.with(|replicas, env| {
         replicas.in_shape(range, shape)?;
@@ -115,7 +116,7 @@ impl Middle {
                 self.best = Some(here);
             }
         }
-        self.passed += if self.by_bytes { item.size_bytes() as i64 } else { 1 };
+        self.passed += if self.by_bytes { item.stored_bytes() as i64 } else { 1 };
         self.previous = Some(key);
         let is_past = self.passed * 5 > self.total * 3 && self.best.is_some();
         if is_past { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

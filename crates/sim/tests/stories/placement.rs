@@ -2,7 +2,7 @@
 
 use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Epoch, Key, NodeStatus, Order, Space};
+use oncekv_types::{Change, Epoch, Key, NodeStatus, Order, Request, Space, Value, Write};
 
 fn wait_for(cluster: &mut Cluster, node: usize, wanted: impl Fn(&NodeStatus) -> bool) {
     cluster.eventually("placement", |cluster| {
@@ -109,4 +109,22 @@ fn a_range_moves_though_a_follower_that_stays_never_catches_up() {
             cluster.set_load(None);
         });
     }
+}
+
+#[test]
+fn values_that_take_no_space_split_no_range() {
+    let mut shape = Shape::default();
+    shape.settings.range_max_bytes = 1 << 20;
+    tell(shape, |cluster| {
+        let ranges = cluster.wait_until_healthy().ranges;
+        for number in 0..100 {
+            let value = Value::new(vec![0; 200_000].into());
+            let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None };
+            let write = Write { change, ..cluster.write(&Load::key(number), None) };
+            version(cluster.call(0, Request::Write(write)));
+        }
+        cluster.sleep(secs(5));
+        let status = cluster.wait_until_healthy();
+        assert_eq!((status.ranges, status.live_bytes), (ranges, 20_000_000));
+    });
 }
