@@ -34,9 +34,10 @@ The release divided what was lacking by the last 5 s of copying, also before the
 |---|---|
 | The fall in lacking bytes | 203 s with 76 left. Nothing falls until the first copies end |
 | That or the bytes copied, whichever is more | 14 s with 53 left. The last copies come from a few leaders |
-| **That, scaled by how much copying has lately slowed** | At worst 22 s with 55 left |
+| That, scaled by how much copying has lately slowed | At worst 22 s with 55 left |
+| **The second, or the longest queue of any leader at a sender's mean speed, whichever is more** | Within the test's limits |
 
-The test allows twice the true time, or a third of it, and 10 s. An estimate for each leader would do better at the end.
+The test allows twice the true time, or half of it, and 10 s.
 
 ## The page's plots
 

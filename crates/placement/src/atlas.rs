@@ -8,7 +8,9 @@ use crate::{
     node::{Node, Slot, Sum},
     range::{Footprint, Range, load_of},
 };
-use oncekv_types::{Descriptor, Key, Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Span, Tally, Unique};
+use oncekv_types::{
+    Descriptor, Key, Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Span, Tally, Unique,
+};
 use rustc_hash::FxHashMap;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -48,7 +50,11 @@ impl Nodes {
         footprint.receiver.inspect(|&slot| self.all[slot].receiving.replace(old, new));
         footprint.shedder.inspect(|&slot| self.all[slot].shedding.replace(old, new));
         self.total.replace(old, new);
-        self.lacking_bytes = self.lacking_bytes + new.bytes * footprint.lacks - old.bytes * footprint.lacks;
+        let recount = |sum: &mut u64| *sum = *sum + new.bytes * footprint.lacks - old.bytes * footprint.lacks;
+        recount(&mut self.lacking_bytes);
+        if let Some(slot) = footprint.leader {
+            recount(&mut self.all[slot].owed_bytes);
+        }
     }
 
     /// For new figures alone, which is all that most reports have to tell of most ranges.

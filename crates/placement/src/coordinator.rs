@@ -151,7 +151,7 @@ impl Coordinator {
         let up = nodes.iter().filter(|node| node.is_up(now, settings));
         self.history.tick(now, up.map(|node| &node.metrics.front_ends.requests));
         let waiting = self.awaited(now, &[]).next().is_some();
-        self.repair_clock.tick(now, self.atlas.nodes.lacking_bytes, waiting);
+        self.repair_clock.tick(now, &self.atlas.nodes, waiting);
         if self.informed {
             let Atlas { nodes, routes, .. } = &mut self.atlas;
             for node in &mut nodes.all {

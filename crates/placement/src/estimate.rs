@@ -1,8 +1,11 @@
 //! How long a repair has left, going by how fast it has gone since it began.
 //!
+//! A range's leader sends its copies, so a repair lasts at least as long as the leader with the most to send needs.
+//!
 //! Until there is enough to go by, there is no estimate: the first ranges to finish are the small ones, and a copy
 //! takes a moment to reach its speed.
 
+use crate::atlas::Nodes;
 use oncekv_types::Moment;
 use std::time::Duration;
 
@@ -12,9 +15,6 @@ const IDLE_AFTER: Duration = Duration::from_secs(5);
 const LEAST_TIME: Duration = Duration::from_secs(2);
 const LEAST_PART: u64 = 10;
 const LONG_TIME: Duration = Duration::from_secs(120);
-/// The time over which the recent speed of copying is averaged.
-const RECENT: Duration = Duration::from_secs(5);
-const MOST_SLOWDOWN: f64 = 4.0;
 
 #[derive(Default)]
 pub struct RepairClock {
@@ -24,8 +24,10 @@ pub struct RepairClock {
     most_bytes: u64,
     lacking_bytes: u64,
     copied_bytes: u64,
-    /// Fading with age.
-    recently_copied_bytes: f64,
+    /// The time that nodes have spent sending those, added up.
+    sending_time: Duration,
+    /// The most that one leader has yet to send.
+    longest_queue_bytes: u64,
 }
 
 impl RepairClock {
@@ -33,20 +35,27 @@ impl RepairClock {
     pub fn on_copy(&mut self, now: Moment, bytes: u64) {
         self.worked = Some(now);
         self.copied_bytes += bytes;
-        self.recently_copied_bytes += bytes as f64;
     }
 
     /// `waiting` says that some of what is lacking can't be copied yet.
-    pub fn tick(&mut self, now: Moment, lacking_bytes: u64, waiting: bool) {
+    pub fn tick(&mut self, now: Moment, nodes: &Nodes, waiting: bool) {
         let elapsed = now - std::mem::replace(&mut self.ticked, now);
-        self.recently_copied_bytes *= RECENT.div_duration_f64(RECENT + elapsed);
+        let senders = nodes.all.iter().filter(|node| node.sending.count > 0);
+        self.sending_time += elapsed * senders.count() as u32;
+        // On average, a copy that is under way is half done.
+        let queues = nodes.all.iter().map(|node| node.owed_bytes.saturating_sub(node.sending.bytes / 2));
+        self.longest_queue_bytes = queues.max().unwrap_or(0);
+        let lacking_bytes = nodes.lacking_bytes;
         if lacking_bytes < std::mem::replace(&mut self.lacking_bytes, lacking_bytes) {
             self.worked = Some(now);
         }
         let is_idle = waiting || lacking_bytes == 0 || self.worked.is_none_or(|at| now - at > IDLE_AFTER);
         let has_new_losses = lacking_bytes / 2 >= self.most_bytes;
         if is_idle || has_new_losses {
-            (self.began, self.most_bytes, self.copied_bytes) = (now, lacking_bytes, 0);
+            self.began = now;
+            self.most_bytes = lacking_bytes;
+            self.copied_bytes = 0;
+            self.sending_time = Duration::ZERO;
         }
         self.most_bytes = self.most_bytes.max(lacking_bytes);
     }
@@ -58,10 +67,8 @@ impl RepairClock {
         let left_bytes = uncopied_bytes.clamp(self.lacking_bytes / 2, self.lacking_bytes);
         let taken = now - self.began;
         let seconds = time_left(taken, self.most_bytes - left_bytes, left_bytes)?;
-        // Towards the end, fewer nodes have anything left to send.
-        let slowdown =
-            (self.copied_bytes as f64 / self.recently_copied_bytes.max(1.0)) * RECENT.div_duration_f64(taken);
-        Some((seconds as f64 * slowdown.clamp(1.0, MOST_SLOWDOWN)) as u64)
+        let seconds_per_byte = self.sending_time.as_secs_f64() / (self.most_bytes - left_bytes) as f64;
+        Some(seconds.max((self.longest_queue_bytes as f64 * seconds_per_byte) as u64))
     }
 }
 

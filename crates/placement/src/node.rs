@@ -63,6 +63,8 @@ pub struct Node {
     pub sending: Sum,
     pub receiving: Sum,
     pub shedding: Sum,
+    /// What it has to send for the ranges that it leads to have all their replicas.
+    pub owed_bytes: u64,
     /// How many ranges it will share with each other node.
     pub peers: BTreeMap<Slot, u64>,
 

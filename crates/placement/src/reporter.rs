@@ -36,7 +36,19 @@ pub struct Reporter {
 
 impl Reporter {
     pub fn new(info: NodeInfo, boot: BootId, epoch: Epoch) -> Self {
-        Self { info, boot, epoch, next_serial: 1, awaited: 1, base: None, cursor: None, behind: false, led: BTreeMap::new(), dropped_in: BTreeMap::new(), unled: Vec::new() }
+        Self {
+            info,
+            boot,
+            epoch,
+            next_serial: 1,
+            awaited: 1,
+            base: None,
+            cursor: None,
+            behind: false,
+            led: BTreeMap::new(),
+            dropped_in: BTreeMap::new(),
+            unled: Vec::new(),
+        }
     }
 
     /// Call it for each range that the node leads, before each report.

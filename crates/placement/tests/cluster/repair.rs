@@ -84,7 +84,7 @@ fn a_repair_takes_about_as_long_as_each_estimate_says() {
         }
         assert!(estimates.iter().flatten().count() * 2 > estimates.len(), "{estimates:?}");
         for (left, estimate) in (1..).zip(estimates.iter().rev()) {
-            let holds = |estimate| estimate <= 2 * left + 10 && left <= 3 * estimate + 10;
+            let holds = |estimate| estimate <= 2 * left + 10 && left <= 2 * estimate + 10;
             assert!(estimate.is_none_or(holds), "with {left} s left: {estimates:?}");
         }
     }
