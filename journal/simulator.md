@@ -134,9 +134,10 @@ The first two seeds pass with only the check changed, on their own commits. The 
 - Several bugs each showed in about one seed of 25,000 to 100,000, and one only after 100,000 had passed. Clean seeds don't rule out others like them.
 - Those that lost data, stranded it or stopped a node each have a story that fails without the fix. Most of those about space, and seed 60283's loop of moves, are covered only by random runs.
 
-## Open: seed 80347
+## Seed 80347
 
-100,000 seeds at a0cfd12 left six clusters unhealthy, from four causes that are fixed. At 06c6900 one does. A split's upper half has not had a
-leader yet when one of its nodes has rebooted and another dies. The rebooted replica stays in doubt, which is [the known window](reboots.md). But placement has
-never heard of the new range, so it counts no replica on the dead node and logs that repair is done. Status is rightly unavailable. Whether the operator's
-step ends it has not been tried; the run doesn't take that step, probably because of that count.
+At 06c6900, one seed of 100,000 ended unhealthy. A split's upper half had not had a leader yet when one of its nodes rebooted and another died, which
+is [the known window](reboots.md). Only leaders reported ranges, so placement saw a gap, and excused it as a fresh split. The status was healthy, and so the run
+skipped the operator's step. We had blamed placement's count of the dead node's replicas, which was wrong too, but was not the cause.
+
+Giving a gap its parent's members would have been a guess, which a new coordinator can't make. So members report the ranges that have no leader.
