@@ -8,7 +8,7 @@ use crate::{
 use http::StatusCode;
 use oncekv_access::Role;
 use oncekv_gate::Upload;
-use oncekv_types::{Change, Error, Format, Key, NodeStatus, Request, Value, Write, drain_key, node_key};
+use oncekv_types::{Change, ClusterStatus, Error, Format, Key, NodeStatus, Request, Value, Write, drain_key, node_key};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -39,7 +39,11 @@ impl Api {
     }
 
     pub(crate) async fn set_drain(&self, call: &Call, name: &str, draining: bool) -> Result<Reply, Failure> {
-        let node = self.member(call, name).await?;
+        let status = self.full_status(call).await?;
+        let node = member(&status, name)?;
+        if draining {
+            status.drain_targets(node).map_err(|why| Failure::new(StatusCode::CONFLICT, "no_room_to_drain", why))?;
+        }
         tracing::info!(node = node.name, draining, "an admin is changing whether a node is drained");
         let mark = Change::Put {
             value: Value::new(Default::default()),
@@ -50,7 +54,8 @@ impl Api {
     }
 
     pub(crate) async fn forget_node(&self, call: &Call, name: &str) -> Result<Reply, Failure> {
-        let node = self.member(call, name).await?;
+        let status = self.full_status(call).await?;
+        let node = member(&status, name)?;
         // While the members of some range are unknown, no node is safe to stop.
         if node.up || node.replicas > 0 || !node.safe_to_stop {
             let message = "only a node that is stopped and has no replicas can be forgotten; drain it, then stop it";
@@ -90,15 +95,13 @@ impl Api {
         Ok(body::json(&call.service.call(request).await?))
     }
 
-    async fn member(&self, call: &Call, name: &str) -> Result<NodeStatus, Failure> {
+    async fn full_status(&self, call: &Call) -> Result<ClusterStatus, Failure> {
         call.grant.require(Role::Admin)?;
-        let name = oncekv_api::decode_text(name).map_err(|error| Failure::bad("bad_key", error))?;
         let status = self.status().await?;
         if !status.complete {
             return Err(Error::Unavailable.into());
         }
-        let node = status.nodes.into_iter().find(|node| node.name == name);
-        node.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "not_found", format!("no node is called {name:?}")))
+        Ok(*status)
     }
 
     async fn change(&self, call: &Call, key: Key, change: Change) -> Result<Reply, Failure> {
@@ -106,4 +109,10 @@ impl Api {
             .await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
+}
+
+fn member<'a>(status: &'a ClusterStatus, name: &str) -> Result<&'a NodeStatus, Failure> {
+    let name = oncekv_api::decode_text(name).map_err(|error| Failure::bad("bad_key", error))?;
+    let node = status.nodes.iter().find(|node| node.name == name);
+    node.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "not_found", format!("no node is called {name:?}")))
 }

@@ -5,6 +5,7 @@
 
 mod buffer;
 mod cluster;
+mod drain;
 mod error;
 pub mod format;
 mod ids;
@@ -24,6 +25,7 @@ mod time;
 
 pub use buffer::*;
 pub use cluster::*;
+pub use drain::*;
 pub use error::*;
 pub use ids::*;
 pub use item::*;

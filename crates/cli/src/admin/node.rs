@@ -6,12 +6,9 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use oncekv_client::Method;
-use oncekv_types::{ClusterStatus, NodeStatus, REPLICAS};
+use oncekv_types::{ClusterStatus, DrainTargets, NodeStatus};
 use serde_json::json;
-use std::{
-    collections::BTreeSet,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(500);
 /// Where there is no terminal for a bar, progress is a line this often.
@@ -73,25 +70,14 @@ fn find<'a>(status: &'a ClusterStatus, name: &str) -> Result<&'a NodeStatus> {
     status.nodes.iter().find(|node| node.name == name).with_context(|| format!("no node is called {name:?}"))
 }
 
-/// Refuses a drain that could never finish.
+/// Fails for a drain that the server would refuse.
 async fn preview(cluster: &Cluster, name: &str, dry_run: bool) -> Result<()> {
     let status = cluster.client.status().await?;
     ensure!(status.complete, "placement can't be reached, so nothing can move; see `oncekv status`");
     let node = find(&status, name)?;
-    let others: Vec<_> =
-        status.nodes.iter().filter(|other| other.name != name && other.up && !other.draining).collect();
-    let hosts = others.iter().map(|other| &other.host).collect::<BTreeSet<_>>().len();
-    let free_bytes: u64 = others.iter().map(|other| other.metrics.disk.available_bytes).sum();
+    let DrainTargets { nodes, free_bytes } = status.drain_targets(node)?;
     let (replicas, stored, free) = (counted(node.replicas, "replica"), bytes(node.stored_bytes), bytes(free_bytes));
-    if node.replicas > 0 {
-        let left = counted(hosts as u64, "host");
-        ensure!(hosts >= REPLICAS, "without {name} there would be {left} for {REPLICAS} replicas; add a node first");
-        ensure!(
-            free_bytes >= node.stored_bytes,
-            "{name} holds {stored}, and the others have {free} free; add a node first"
-        );
-    }
-    let (verb, targets) = (if dry_run { "would" } else { "will" }, counted(others.len() as u64, "other node"));
+    let (verb, targets) = (if dry_run { "would" } else { "will" }, counted(nodes, "other node"));
     cluster.report(
         json!({ "node": name, "replicas": node.replicas, "live_bytes": node.live_bytes, "stored_bytes": node.stored_bytes, "free_bytes": free_bytes }),
         format_args!("{replicas} ({stored}) {verb} move from {name} to {targets}, which have {free} free"),

@@ -122,3 +122,11 @@ fn a_batch_delete_that_fails_for_one_key_is_counted_as_failed() {
         assert!(node.get("/metrics").text().contains(labels), "{labels}");
     }
 }
+
+#[test]
+fn the_server_refuses_a_drain_that_could_never_finish() {
+    let cluster = Cluster::start("");
+    let answer = cluster.node(2).send("PUT", "/v1/drains/n1", &[], b"");
+    assert_eq!((answer.status, &answer.json()["error"]), (409, &json!("no_room_to_drain")));
+    assert_eq!(status(&cluster, 1)["nodes"][0]["draining"], false);
+}

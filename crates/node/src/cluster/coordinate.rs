@@ -13,8 +13,8 @@ use futures_util::future::join_all;
 use oncekv_placement::{Coordinator, status_from_reports};
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
-    Attributes, Change, ClusterStatus, Condition, Key, NodeId, NodeInfo, Position, RangeId, Report, Request,
-    Response, Span, Value, Write, drain_key, format, node_key,
+    Attributes, Change, ClusterStatus, Condition, Key, NodeId, NodeInfo, Position, RangeId, Report, Request, Response,
+    Span, Value, Write, drain_key, format, node_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
