@@ -122,7 +122,8 @@ impl Cluster {
         Self::write_of(key, Some(self.clients.next_draft(&mut self.dice, &Key::new(Space::User, key), new_bytes)))
     }
 
-    fn write_of(key: &str, bytes: Option<bytes::Bytes>) -> Write {
+    /// An unconditional write. The checks need each value to be like no other.
+    pub fn write_of(key: &str, bytes: Option<bytes::Bytes>) -> Write {
         let change = bytes.map(Value::new).map_or(Change::Delete, |value| {
             let attributes = Attributes::from([("sum".into(), value.fingerprint().checksum.to_string())]);
             Change::Put { value, attributes, modified_unix_ms: None }

@@ -2,7 +2,7 @@
 
 use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Change, Epoch, Key, NodeStatus, Order, Request, Space, Value, Write};
+use oncekv_types::{Epoch, Key, NodeStatus, Order, Request, Space};
 
 fn wait_for(cluster: &mut Cluster, node: usize, wanted: impl Fn(&NodeStatus) -> bool) {
     cluster.eventually("placement", |cluster| {
@@ -118,9 +118,7 @@ fn values_that_take_no_space_split_no_range() {
     tell(shape, |cluster| {
         let ranges = cluster.wait_until_healthy().ranges;
         for number in 0..100 {
-            let value = Value::new(vec![0; 200_000].into());
-            let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None };
-            let write = Write { change, ..cluster.write(&Load::key(number), None) };
+            let write = Cluster::write_of(&Load::key(number), Some(vec![number as u8; 200_000].into()));
             version(cluster.call(0, Request::Write(write)));
         }
         cluster.sleep(secs(5));
