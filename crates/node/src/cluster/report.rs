@@ -109,7 +109,7 @@ impl Reports {
                         false => reporter.drop_range(replica.range().id),
                     }
                 }
-                let unled = replicas.iter().filter(|it| it.is_live() && !it.group().has_able_leader(&env.peers));
+                let unled = replicas.iter().filter(|it| !it.group().has_able_leader(&env.peers));
                 reporter.set_unled(unled.map(|replica| replica.range().clone()).collect());
                 write(reporter, metrics)
             })
