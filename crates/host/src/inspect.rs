@@ -4,10 +4,15 @@ use crate::{
     disk::{RealDisk, StoppedDisk},
     folder::Folder,
 };
-use anyhow::Result;
-use oncekv_storage::{Inspection, disk::DiskError};
+use anyhow::{Context, Result};
+use oncekv_storage::{Inspection, Remnant, disk::DiskError};
 use serde::Serialize;
-use std::path::Path;
+use std::{
+    fs::{DirBuilder, File},
+    io::{BufWriter, Write},
+    os::unix::fs::DirBuilderExt,
+    path::Path,
+};
 
 #[derive(Debug, Serialize)]
 pub struct FolderReport {
@@ -32,4 +37,30 @@ pub fn inspect(path: &Path, progress: impl Fn(u64)) -> Result<FolderReport> {
         }
     }
     Ok(FolderReport { name: folder.identity.name, cluster: folder.identity.cluster, found })
+}
+
+#[derive(Serialize)]
+struct SavedPiece<'a> {
+    key: &'a str,
+    file: &'a str,
+}
+
+/// Copies into a new folder what is left of the values whose rows the index has lost, and returns how many pieces.
+pub fn save_remnants(path: &Path, to: &Path) -> Result<u64> {
+    let _folder = Folder::visit(path)?;
+    let disk = StoppedDisk::open(path)?;
+    DirBuilder::new().mode(0o700).create(to).with_context(|| format!("cannot make {}", to.display()))?;
+    let mut list = BufWriter::new(File::create_new(to.join("keys.jsonl"))?);
+    let mut pieces = 0;
+    oncekv_storage::read_remnants(&disk, |Remnant { key, file, offset_bytes, bytes }| -> Result<()> {
+        let name = format!("{file}-{offset_bytes}");
+        std::fs::write(to.join(&name), bytes).with_context(|| format!("cannot write to {}", to.display()))?;
+        writeln!(list, "{}", serde_json::to_string(&SavedPiece { key: &key.name(), file: &name })?)?;
+        pieces += 1;
+        Ok(())
+    })?;
+    list.flush()?;
+    // The operator may give up the originals next.
+    rustix::fs::syncfs(list.get_ref())?;
+    Ok(pieces)
 }

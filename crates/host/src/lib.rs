@@ -23,7 +23,7 @@ mod tls;
 mod twin;
 
 pub use config::Config;
-pub use inspect::{FolderReport, inspect};
+pub use inspect::{FolderReport, inspect, save_remnants};
 pub use secrets::{make_secrets, renew_certificates};
 pub use tls::Certificates;
 

@@ -13,7 +13,7 @@
 //! | Modules | What they own |
 //! |---|---|
 //! | `store`, `import`, `inspect` | Nothing: [`Store`] passes each call on to the owners |
-//! | `salvage`, `checkup` | The record of what a damaged index has lost; how far the check of the files has got |
+//! | `salvage`, `unlisted`, `checkup` | The record of what a damaged index has lost; the blobs that it no longer lists; how far the check of the files has got |
 //! | `cleanup` | How far the scrub, joining and sorting have got, and what space to give back |
 //! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
 //! | `garbage`, `read`, `rewrite`, `lookahead` | Dead extents and pins; the cache and reads; copies being written; records that entries will replace |
@@ -44,6 +44,7 @@ mod salvage;
 mod settings;
 mod space;
 mod store;
+mod unlisted;
 mod work;
 
 pub use budget::Duty;
@@ -57,5 +58,6 @@ pub use room::Room;
 pub use salvage::Loss;
 pub use settings::Settings;
 pub use store::{Erasing, Finished, Store};
+pub use unlisted::{Remnant, read_remnants};
 
 pub type Result<T> = std::result::Result<T, disk::DiskError>;

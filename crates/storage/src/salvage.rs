@@ -9,7 +9,7 @@ use crate::{
     disk::{Disk, FileId, FileInfo, Job, LostSpan, Pair, SegmentId},
     format::{
         self, Shelf, Table,
-        rows::{RecordRow, SegmentRow},
+        rows::{ExtentRow, RecordRow, SegmentRow},
     },
     index::{Index, View},
     model::{Extent, Record, Slot, padded},
@@ -43,6 +43,11 @@ impl Loss {
 
     pub fn touches_items(&self, span: &Span) -> bool {
         self.is_total() || self.touches(&Table::Items.key(span.start.raw()), &Table::Items.key(span.end.raw()))
+    }
+
+    /// Whether blobs may be on the disk that the index no longer lists.
+    pub(crate) fn hides_blobs(&self) -> bool {
+        self.is_total() || self.touches_table(Table::Items) || self.touches_table(Table::Spares)
     }
 
     /// From `start` to before `end`.
@@ -99,6 +104,7 @@ impl Rebuild<'_> {
         }));
         self.clear(Table::Claims)?;
         if self.loss.touches_table(Table::Items) {
+            self.note_unlisted()?;
             self.list_claims(&sizes)?;
             self.settle_claims(&sizes, held)?;
         }
@@ -124,6 +130,23 @@ impl Rebuild<'_> {
         for row in self.index.view().clone().range(table, &[], None) {
             self.index.remove(table, &row?.0);
             self.commit_if_due()?;
+        }
+        Ok(())
+    }
+
+    /// The list of extents is about to be made afresh, and is all that knows whose the unlisted blobs were.
+    fn note_unlisted(&mut self) -> Result<()> {
+        let view = self.index.view().clone();
+        for row in view.range(Table::Extents, &[], None) {
+            let (at, row) = row?;
+            let row: ExtentRow = format::decode(&row)?;
+            let key = Key::from_raw(&row.key[..]);
+            let is_here = |extent: &Extent| format::extent_key(extent.segment, extent.offset_bytes) == *at;
+            let has_it = |record: Record| record.slots().flat_map(|slot| slot.place.extents()).any(is_here);
+            if self.loss.touches_item(&key) && !view.item(&key)?.is_some_and(has_it) {
+                self.index.insert(Table::Unlisted, &at, &row);
+                self.commit_if_due()?;
+            }
         }
         Ok(())
     }

@@ -112,6 +112,13 @@ impl Plan {
         lines.push(
             "Acknowledged writes that a kept copy lacks will be lost for good, and deleted keys may return.".into(),
         );
+        if self.steps.iter().any(|step| step.merged) {
+            lines.push(
+                "Values that a damaged index has lost are still on disk, and will be written over. To copy them out \
+                 first, stop the node and run `oncekv inspect DIR --save-lost FOLDER`."
+                    .into(),
+            );
+        }
         if self.partial {
             lines.push("The asked node does not know all members, so more lost ranges may show afterwards.".into());
         }

@@ -9,10 +9,18 @@ use std::path::PathBuf;
 pub struct Options {
     /// The node's data folder. Nothing in it is changed
     dir: PathBuf,
+    /// Instead of checking, copy into this new folder what is left of the values that a damaged index has lost
+    #[arg(long, value_name = "FOLDER")]
+    save_lost: Option<PathBuf>,
 }
 
 impl Options {
     pub fn run(self, json: bool) -> Result<()> {
+        if let Some(to) = &self.save_lost {
+            let pieces = oncekv_host::save_remnants(&self.dir, to)?;
+            let text = format!("Saved {}; keys.jsonl names their keys", counted(pieces, "piece"));
+            return say(if json { serde_json::json!({ "pieces": pieces }).to_string() } else { text });
+        }
         let bar = progress("{spinner} checked {decimal_bytes}, at {decimal_bytes_per_sec}");
         let report = oncekv_host::inspect(&self.dir, |checked| bar.set_position(checked))?;
         drop(bar);

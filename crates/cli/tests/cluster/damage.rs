@@ -18,17 +18,23 @@ fn value(number: usize) -> Vec<u8> {
     (0..40).flat_map(|at| oncekv_types::checksum(&(number * 40 + at).to_le_bytes()).to_le_bytes()).collect()
 }
 
-/// Returns it stopped, with every key in its index's tables.
-fn loaded(nodes: &str) -> Cluster {
-    let mut cluster = Cluster::start(nodes);
+fn put_all(cluster: &Cluster, pair: impl Fn(usize) -> (String, Vec<u8>) + Sync) {
     std::thread::scope(|scope| {
         for first in 0..16 {
-            let node = cluster.node(1);
+            let (node, pair) = (cluster.node(1), &pair);
             scope.spawn(move || {
-                (first..KEYS).step_by(16).for_each(|number| drop(node.put(&key(number), value(number))))
+                for (key, value) in (first..KEYS).step_by(16).map(pair) {
+                    node.put(&key, value);
+                }
             });
         }
     });
+}
+
+/// Returns it stopped, with every key in its index's tables.
+fn loaded(nodes: &str) -> Cluster {
+    let mut cluster = Cluster::start(nodes);
+    put_all(&cluster, |number| (key(number), value(number)));
     for _ in 0..2 {
         cluster.stop();
         cluster.try_start(nodes).unwrap();
@@ -97,4 +103,40 @@ fn recover_merges_three_copies_that_each_lost_other_keys() {
     assert_eq!(preview["plan"]["steps"][0]["merged"], true, "{preview}");
     cluster.run(&format!("recover --accept-data-loss {}", preview["code"].as_str().unwrap())).text();
     check_all(&cluster);
+}
+
+#[test]
+fn a_lone_node_keeps_the_values_whose_rows_are_lost_for_its_operator() {
+    let large = |number: usize| (0..20).flat_map(|part| value(number * 20 + part)).collect::<Vec<_>>();
+    let mut cluster = Cluster::start("--nodes 1");
+    let long_key = |number: usize| format!("{}/{:x}", key(number), oncekv_types::checksum(&large(number)));
+    put_all(&cluster, |number| (long_key(number), large(number)));
+    cluster.run("verify").text();
+    cluster.stop();
+    spoil(&cluster, 1, 1, 24_000);
+
+    // The preview takes some seconds, in which an idle node would give its free blocks back.
+    let node = Served::start(&cluster, 1);
+    let mut preview = serde_json::Value::Null;
+    until("it has met its damage", || {
+        preview = serde_json::from_slice(&cluster.run("recover --json").out).unwrap_or_default();
+        preview["code"].is_string()
+    });
+    drop(node);
+    cluster.run("inspect data/n1 --save-lost saved").text();
+    let saved = std::collections::BTreeMap::from_iter(cluster.read("saved/keys.jsonl").lines().map(|line| {
+        let piece: serde_json::Value = serde_json::from_str(line).unwrap();
+        let bytes = fs::read(cluster.path("saved").join(piece["file"].as_str().unwrap())).unwrap();
+        (piece["key"].as_str().unwrap().to_owned(), bytes)
+    }));
+    assert!(!saved.is_empty());
+
+    let _node = Served::start(&cluster, 1);
+    let accept = format!("recover --accept-data-loss {}", preview["code"].as_str().unwrap());
+    until("it is recovered", || cluster.run(&accept).out.starts_with(b"Recovered"));
+    for number in 0..KEYS {
+        let served = cluster.node(1).get(&kv(&long_key(number)));
+        let bytes = if served.status == 404 { &saved[&long_key(number)] } else { &served.body };
+        assert!(bytes.starts_with(&large(number)), "value {number} is lost");
+    }
 }

@@ -3,14 +3,14 @@
 //! Each one whose keys may be wrong goes back to copying. It then serves nothing and can't lead, compares its keys
 //! with its leader's, and fetches only the values that it lacks. The others go on as they were.
 
-use super::{receipts, settle, table::Replicas};
+use super::{Replica, receipts, settle, table::Replicas};
 use crate::{
     env::Env,
     records::{self, SavedReplica},
 };
 use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Result, Shelf, Store};
-use oncekv_types::{RangeId, Span};
+use oncekv_types::{Key, RangeId, Route, Span};
 use std::cmp::Reverse;
 
 /// Makes the saved replicas fit to load. Returns the spans of those that the loss touches.
@@ -52,6 +52,32 @@ pub(super) fn finish(replicas: &mut Replicas, env: &mut Env, touched: &[Span]) -
     }
     env.store.writable(replicas.custody).forget_loss();
     replicas.checkpoint_now(env)
+}
+
+/// The store keeps the values whose rows it lost, as they may be the last copies. This gives them up once every range
+/// that they may belong to is whole here. If they take room that is needed, a leader to copy from is enough.
+pub(super) fn give_up_unlisted(replicas: &Replicas, env: &mut Env) {
+    if !env.store.keeps_unlisted() {
+        return;
+    }
+    let needs_room = env.store.needs_room_of_unlisted();
+    let has_other_copy = |replica: &Replica| match needs_room {
+        true => replica.is_complete() || replica.group().has_able_leader(&env.peers),
+        false => replica.is_complete() && !env.store.is_missing_any(),
+    };
+    // The loss may have taken whole replicas, so this goes by the routes, and a gap in those may hide one.
+    let mut next = Key::default();
+    for Route { range, .. } in env.routes.iter() {
+        let is_safe = range.member(env.id).is_none() || replicas.get(range.id).is_some_and(has_other_copy);
+        if range.span.start != next || !is_safe {
+            return;
+        }
+        next = range.span.end.clone();
+    }
+    if next == Key::END {
+        tracing::info!("the blocks that were kept after damage to the index are free again");
+        env.store.writable(replicas.custody).give_up_unlisted();
+    }
 }
 
 /// A range's only member commits a write by syncing it, and may not have noted so.

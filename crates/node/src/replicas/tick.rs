@@ -1,6 +1,6 @@
 //! What every replica does as time passes.
 
-use super::{membership, spares, standing::Title, steer, table::Replicas};
+use super::{membership, salvage, spares, standing::Title, steer, table::Replicas};
 use crate::env::Env;
 use oncekv_replication::Surroundings;
 use oncekv_storage::Result;
@@ -67,6 +67,7 @@ impl Ticker {
         }
         if each_second {
             replicas.assert_invariants();
+            salvage::give_up_unlisted(replicas, env);
             spares::salvage(replicas, env)?;
         }
         Ok(elections)

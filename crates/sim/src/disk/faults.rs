@@ -6,8 +6,8 @@ use super::{
 };
 use crate::Dice;
 use bytes::Bytes;
-use oncekv_storage::disk::{FileId, Job, LostSpan};
-use oncekv_types::Key;
+use oncekv_storage::disk::{Changes, FileId, Job, LostSpan};
+use oncekv_types::{Key, ShortBytes};
 use std::sync::Arc;
 
 const SECTOR: usize = 512;
@@ -183,6 +183,14 @@ impl Media {
     pub fn ruin_index(&mut self, span: LostSpan) {
         self.ruins.push(span.clone());
         Arc::make_mut(&mut self.index).ruined.push(span);
+    }
+
+    /// A salvage that has found no row in the span. The node must be down.
+    pub fn lose_rows(&mut self, span: LostSpan) {
+        let rows = self.index.rows.range(span.start.clone()..span.end.clone());
+        let mut changes = Changes::from_iter(rows.map(|(key, _)| (ShortBytes::from(&key[..]), None::<Bytes>)));
+        changes.insert(span.key()[..].into(), Some(Bytes::new()));
+        self.index = Arc::new(self.index.with(&changes));
     }
 
     /// What a host does once the index has proved damaged.

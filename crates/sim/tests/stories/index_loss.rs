@@ -101,6 +101,38 @@ fn a_lone_node_serves_the_ranges_that_were_spared_and_keeps_its_last_writes() {
 }
 
 #[test]
+fn a_lone_node_writes_over_no_value_whose_row_was_lost() {
+    tell(Shape { nodes: 1, founders: 1, ..Shape::tiny() }, |cluster| {
+        load(cluster);
+        let start_of = |cluster: &mut Cluster, number| match cluster.get(0, &Load::key(number)) {
+            Ok(Response::Found { value: Some(value), .. }) => value.bytes().slice(..64),
+            other => panic!("{other:?}"),
+        };
+        let values = Vec::from_iter((0..8).map(|number| start_of(cluster, number)));
+        let on_disk = |cluster: &Cluster| values.iter().filter(|it| cluster.machines[0].media().holds(it)).count();
+        let before = on_disk(cluster);
+        assert!(before > 0);
+        cluster.kill(0);
+        cluster.machines[0].media().lose_rows(items(0..8));
+        for _ in 0..3 {
+            cluster.start(0);
+            cluster.sleep(secs(10));
+            fill(cluster, 0, KEYS - 4..KEYS, 9000);
+            cluster.sleep(secs(10));
+            cluster.kill(0);
+        }
+        assert_eq!(on_disk(cluster), before);
+        cluster.start(0);
+        cluster.sleep(secs(5));
+        for rescue in cluster.preview_recovery().unwrap() {
+            cluster.call(0, rescue.request()).unwrap();
+        }
+        cluster.wait_until_healthy();
+        fill(cluster, 0, 0..8, 9000);
+    });
+}
+
+#[test]
 fn an_entry_that_only_an_incomplete_replica_has_is_handed_to_one_that_can_lead() {
     tell(Shape::default(), |cluster| {
         load(cluster);

@@ -51,6 +51,7 @@ fn entries() -> Vec<Entry> {
 fn checkpoint() -> Checkpoint {
     Checkpoint {
         lost_batches: false,
+        kept_below: None,
         number: 1,
         epoch: Epoch(3),
         salt: 4,

@@ -12,6 +12,7 @@
 //! | `n` | any | the node's own state |
 //! | `r` | any | the node's receipts for idempotent writes |
 //! | `s` | segment | its size, and how much of it is live |
+//! | `u` | segment, offset | a row of `x` whose item was lost, while its blocks are kept |
 //! | `v` | | spares: dropped entries whose blobs may still be wanted |
 //! | `x` | segment, offset | a live extent's length, and its key |
 //! | `y` | segment, offset, key | only during a salvage: an extent's length, and the batch since which the key has it |
@@ -43,6 +44,7 @@ pub enum Table {
     Node = b'n' as isize,
     Receipts = b'r' as isize,
     Segments = b's' as isize,
+    Unlisted = b'u' as isize,
     Spares = b'v' as isize,
     Extents = b'x' as isize,
     Claims = b'y' as isize,
@@ -72,6 +74,12 @@ impl Table {
 
 pub fn extent_key(segment: SegmentId, offset_bytes: u32) -> [u8; 8] {
     (u64::from(segment.number) << 32 | u64::from(offset_bytes)).to_be_bytes()
+}
+
+/// The segment's number, and the offset.
+pub fn split_extent_key(key: &[u8]) -> (u32, u32) {
+    let both = number(key);
+    ((both >> 32) as u32, both as u32)
 }
 
 /// The number that a key of up to eight bytes spells.

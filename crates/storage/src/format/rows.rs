@@ -185,6 +185,8 @@ pub struct CheckpointRow {
     scrub_from: Key,
     #[n(9)]
     lost_batches: Option<bool>,
+    #[n(10)]
+    kept_below: Option<u32>,
 }
 
 impl From<&Checkpoint> for CheckpointRow {
@@ -200,6 +202,7 @@ impl From<&Checkpoint> for CheckpointRow {
             missing_values: checkpoint.missing_values,
             scrub_from: checkpoint.scrub_from.clone(),
             lost_batches: checkpoint.lost_batches.then_some(true),
+            kept_below: checkpoint.kept_below,
         }
     }
 }
@@ -219,5 +222,6 @@ pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
         missing_values: row.missing_values,
         scrub_from: row.scrub_from,
         lost_batches: row.lost_batches.unwrap_or_default(),
+        kept_below: row.kept_below,
     })
 }

@@ -113,4 +113,6 @@ pub struct Checkpoint {
     pub scrub_from: Key,
     /// See [`crate::Store::has_lost_batches`].
     pub lost_batches: bool,
+    /// Segments with lower numbers may hold blobs that the index has lost.
+    pub kept_below: Option<u32>,
 }

@@ -48,8 +48,14 @@ pub struct Space {
 
 impl Space {
     /// `held` are the extents of unapplied entries.
-    pub fn load(settings: Settings, view: &View, files: &[FileInfo], held: &[Extent]) -> Result<Self> {
-        let segments = Segments::load(view, files, held)?;
+    pub fn load(
+        settings: Settings,
+        view: &View,
+        files: &[FileInfo],
+        held: &[Extent],
+        kept_below: Option<u32>,
+    ) -> Result<Self> {
+        let segments = Segments::load(view, files, held, kept_below)?;
         let files = Files::new(settings.clone(), &segments);
         Ok(Self { settings, segments, open: OpenSegments::default(), files, sorted: None })
     }
@@ -92,7 +98,7 @@ impl Space {
     /// What is neither live nor out of reach: free, about to be, or still with the file system.
     pub fn available_bytes(&self) -> u64 {
         let totals = self.totals();
-        (totals.backed - totals.live - totals.stranded + self.growable_bytes()).max(0) as u64
+        (totals.backed - totals.live - totals.stranded - totals.kept + self.growable_bytes()).max(0) as u64
     }
 
     /// What can be allocated right now.
@@ -150,7 +156,7 @@ impl Space {
         match (whole.own_blocks(), self.segments[whole.segment].state) {
             (Some(blocks), State::InUse) => self.open.on_release(blocks),
             (Some(blocks), State::Retired) => self.files.on_release(blocks),
-            (None, _) | (_, State::Reserved) => {}
+            (None, _) | (_, State::Reserved | State::Kept) => {}
         }
     }
 
@@ -246,6 +252,15 @@ impl Space {
     /// Has a retired segment's holes punched out.
     pub fn punch(&mut self, id: SegmentId) {
         self.files.punch(id);
+    }
+
+    /// The dead blocks of kept segments become free.
+    pub fn stop_keeping(&mut self) {
+        for id in self.segments.stop_keeping() {
+            if self.segments[id].state == State::Retired {
+                self.files.punch(id);
+            }
+        }
     }
 
     pub fn has_more_to_give_back(&self) -> bool {

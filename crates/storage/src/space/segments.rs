@@ -22,6 +22,8 @@ pub enum State {
     Reserved,
     /// Its dead blocks are not written again, and it is removed once it is empty.
     Retired,
+    /// Any block of it may hold a blob that the index has lost, so none is written or given back.
+    Kept,
 }
 
 /// All counts are bytes.
@@ -44,6 +46,11 @@ impl Segment {
         if self.state == State::InUse { unused } else { 0 }
     }
 
+    /// For one that nothing is being done to. A file with holes can't be written to until they are filled in.
+    fn resting_state(&self) -> State {
+        if self.size > 0 && self.backed == self.size { State::InUse } else { State::Retired }
+    }
+
     /// How much of it is free, in percent, rounded up.
     pub fn emptiness(&self) -> u8 {
         (self.free() / BLOCK * 100).div_ceil((self.size / BLOCK).max(1)) as u8
@@ -55,6 +62,8 @@ impl Segment {
 pub struct Totals {
     pub live: i64,
     pub stranded: i64,
+    /// What is not live in segments that are kept. `stranded` leaves those out.
+    pub kept: i64,
     pub backed: i64,
     pub free: i64,
     /// The part of `free` that is in roomy segments, where it lies in runs long enough to write to.
@@ -67,7 +76,10 @@ impl Totals {
     fn add(&mut self, segment: &Segment, sign: i64) {
         let free = sign * i64::from(segment.free());
         self.live += sign * i64::from(segment.live);
-        self.stranded += sign * i64::from(segment.stranded);
+        match segment.state {
+            State::Kept => self.kept += sign * i64::from(segment.backed.saturating_sub(segment.live)),
+            _ => self.stranded += sign * i64::from(segment.stranded),
+        }
         self.backed += sign * i64::from(segment.backed);
         self.free += free;
         self.roomy += if segment.emptiness() >= self.roomy_percent { free } else { 0 };
@@ -97,7 +109,7 @@ pub struct Segments {
 
 impl Segments {
     /// `held` are the extents of unapplied entries.
-    pub fn load(view: &View, files: &[FileInfo], held: &[Extent]) -> Result<Self> {
+    pub fn load(view: &View, files: &[FileInfo], held: &[Extent], kept_below: Option<u32>) -> Result<Self> {
         let mut found = BTreeMap::<SegmentId, Segment>::new();
         for row in view.range(Table::Segments, &[], None) {
             let row: SegmentRow = format::decode(&row?.1)?;
@@ -119,7 +131,7 @@ impl Segments {
         found.keys().for_each(|&id| _ = segments.accounts.insert(id, Account::default()));
         held.iter().for_each(|&extent| segments.hold(extent));
         for (id, loaded) in found {
-            let state = if loaded.size > 0 && loaded.backed == loaded.size { State::InUse } else { State::Retired };
+            let state = if Some(id.number) < kept_below { State::Kept } else { loaded.resting_state() };
             segments.update(id, |segment| *segment = Segment { state, busy: segment.busy, ..loaded });
         }
         Ok(segments)
@@ -188,6 +200,15 @@ impl Segments {
 
     pub fn set_state(&mut self, id: SegmentId, state: State) {
         self.update(id, |segment| segment.state = state);
+    }
+
+    /// Returns those that were kept.
+    pub fn stop_keeping(&mut self) -> Vec<SegmentId> {
+        let kept = Vec::from_iter(self.iter().filter(|(_, it)| it.state == State::Kept).map(|(id, _)| id));
+        for &id in &kept {
+            self.update(id, |segment| segment.state = segment.resting_state());
+        }
+        kept
     }
 
     pub fn set_backed(&mut self, id: SegmentId, backed: u32) {

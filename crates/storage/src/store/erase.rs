@@ -118,7 +118,8 @@ impl Store {
     /// None may be under way. Every entry that was appended before the last of those blobs died must have been taken.
     pub fn start_erasing(&mut self) {
         assert!(!self.erasure.is_under_way(), "two erasures at once");
-        self.erasure = Erasure { stage: Stage::Begun, ..Erasure::new(self.erasure.journal_file_bytes) };
+        self.erasure =
+            Erasure { stage: Stage::Begun, progress_at: self.now, ..Erasure::new(self.erasure.journal_file_bytes) };
         self.await_all_jobs();
     }
 
@@ -151,6 +152,12 @@ impl Store {
         Ok(match stage {
             Stage::Wipe(wipe) => self.wipe(wipe)?,
             _ if self.erasure.failure.is_some() => Stage::Ended,
+            stage if !self.unlisted.is_empty() => {
+                self.put_off(
+                    "values that a damaged index lost are kept until their ranges are whole; see `oncekv status`",
+                );
+                stage
+            }
             Stage::Begun => self.begin_pass(Stage::Unpack),
             Stage::Unpack => self.unpack_next_segment(),
             Stage::Locate(output) => self.read_located(output.take()?),

@@ -27,6 +27,7 @@ use crate::{
     room::{Prospects, Waiters},
     salvage::Loss,
     space::{Demand, Space},
+    unlisted::Unlisted,
 };
 pub use erase::Erasing;
 use erase::Erasure;
@@ -68,6 +69,7 @@ pub struct Store {
     cleanup: Cleanup,
     erasure: Erasure,
     loss: Loss,
+    unlisted: Unlisted,
     lost_batches: bool,
 }
 
@@ -79,6 +81,7 @@ impl Store {
         self.index.refresh(self.disk.tables());
         self.budget.tick(now, self.written());
         self.space.tick(self.disk.usage(), self.budget.thrift());
+        self.unlisted.tick(&mut self.index)?;
         if tidy {
             self.clean(Cleanup::tick);
         }
@@ -231,6 +234,7 @@ impl Store {
             missing_values: self.health.missing_keys(),
             scrub_from: self.cleanup.scrub().next_key().clone(),
             lost_batches: self.lost_batches,
+            kept_below: self.unlisted.kept_below(),
         };
         self.space.save(&mut self.index);
         self.log.save(&mut self.index);

@@ -20,6 +20,7 @@ use crate::{
     read::Reads,
     salvage::{Loss, Rebuild},
     space::Space,
+    unlisted::Unlisted,
 };
 use oncekv_types::{Epoch, Key, Moment};
 use std::sync::Arc;
@@ -55,7 +56,15 @@ impl Store {
             // An item from the past may point at a place that its blob has left.
             last.scrub_from = Key::default();
         }
-        let space = Space::load(settings.clone(), index.view(), &files, &groups.held_extents())?;
+        if loss.hides_blobs() {
+            let numbers = files.iter().filter_map(|info| match info.file {
+                FileId::Segment(id) => Some(id.number + 1),
+                FileId::Journal => None,
+            });
+            last.kept_below = numbers.max();
+        }
+        let unlisted = Unlisted::load(index.view(), last.kept_below)?;
+        let space = Space::load(settings.clone(), index.view(), &files, &groups.held_extents(), last.kept_below)?;
         if replayed.damaged && !loss.is_total() {
             let batch = replayed.batch + 1;
             tracing::error!(batch, "the journal is damaged; what it lost will be fetched from peers");
@@ -88,6 +97,7 @@ impl Store {
             erasure: super::Erasure::new(journal_bytes),
             lookahead: Default::default(),
             loss,
+            unlisted,
             settings,
             disk,
         };
@@ -119,6 +129,23 @@ impl Store {
     /// Durable with the next checkpoint, together with what the node has done about it.
     pub fn forget_loss(&mut self) {
         self.loss.forget(&mut self.index);
+    }
+
+    /// Whether blocks are set aside because they may hold blobs that the index has lost. That outlasts restarts.
+    pub fn keeps_unlisted(&self) -> bool {
+        self.unlisted.kept_below().is_some()
+    }
+
+    /// Whether those blocks are most of the room that is left.
+    pub fn needs_room_of_unlisted(&self) -> bool {
+        self.spare_bytes() < self.space.totals().kept as u64 + self.settings.max_segment_bytes
+    }
+
+    /// From now on they are written over.
+    pub fn give_up_unlisted(&mut self) {
+        self.unlisted.give_up();
+        self.space.stop_keeping();
+        self.checkpoints.request();
     }
 
     /// Blocks, so it is only for a node that is opening.

@@ -2,7 +2,11 @@
 
 use crate::rig::{MIB, Rig, key};
 use bytes::Bytes;
-use oncekv_storage::{Settings, disk::LostSpan};
+use oncekv_storage::{
+    Settings,
+    disk::{DiskError, LostSpan},
+    read_remnants,
+};
 use oncekv_types::Span;
 
 const KEYS: usize = 400;
@@ -43,4 +47,43 @@ fn an_item_from_the_past_never_takes_the_blocks_of_a_current_one() {
         rig.reopen().unwrap();
         assert!(rig.store.loss().is_empty());
     }
+}
+
+#[test]
+fn a_blob_whose_item_is_lost_is_not_written_over_until_it_is_given_up() {
+    let mut rig = Rig::new(Settings::new(24 * MIB));
+    (0..KEYS).step_by(20).for_each(|first| assert!(rig.put(first..first + 20, 9000)));
+    rig.checkpoint();
+    let lost = Vec::from_iter((0..KEYS / 2).map(|number| rig.record(&key(number)).locate(&key(number))));
+    let span = LostSpan { start: row(0), end: row(KEYS / 2) };
+    (0..KEYS / 2).for_each(|number| _ = rig.disk.image().rows.0.remove(&row(number)));
+    rig.disk.image().rows.0.insert(span.key(), Bytes::new());
+    let remnants = |rig: &Rig| {
+        let mut keys = Vec::new();
+        read_remnants(&*rig.disk, |remnant| {
+            keys.push(remnant.key);
+            Ok::<_, DiskError>(())
+        })
+        .unwrap();
+        keys
+    };
+    rig.reopen().unwrap();
+    rig.store.forget_loss();
+    rig.checkpoint();
+    rig.reopen().unwrap();
+
+    let mut next = KEYS;
+    while rig.put(next..next + 20, 9000) {
+        next += 20;
+    }
+    rig.store.audit().unwrap();
+    assert!(rig.read(lost).iter().all(Option::is_some));
+    assert_eq!(remnants(&rig).len(), KEYS / 2);
+
+    assert!(rig.store.needs_room_of_unlisted());
+    rig.store.give_up_unlisted();
+    assert!(rig.put(next..next + 20, 9000));
+    rig.checkpoint();
+    rig.reopen().unwrap();
+    assert!(!rig.store.keeps_unlisted() && remnants(&rig).is_empty());
 }

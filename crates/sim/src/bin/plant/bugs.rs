@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 18] = [
+pub const BUGS: [Bug; 22] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -114,6 +114,26 @@ pub const BUGS: [Bug; 18] = [
             "store.needing_repair(span, usize::MAX)?",
             "Vec::from_iter(store.view().items(span).flatten().take(1).map(|(key, _)| key))",
         ),
+    },
+    Bug {
+        name: "verify-only-values",
+        edit: ("crates/node/src/checks.rs", "env.store.request_checkup()", "env.store.checked_up()"),
+    },
+    Bug {
+        name: "verify-without-checkpoint",
+        edit: (
+            "crates/storage/src/checkup.rs",
+            "AwaitCheckpoint(checkpoints.request())",
+            "AwaitCheckpoint(checkpoints.last().number)",
+        ),
+    },
+    Bug {
+        name: "trust-open-handles",
+        edit: ("crates/storage/src/checkup.rs", "=> Job::Relink,", "=> Job::Warm(Vec::new()),"),
+    },
+    Bug {
+        name: "verify-cached-index",
+        edit: ("crates/storage/src/checkup.rs", "=> Job::Scrub { below },", "=> Job::Relink,"),
     },
     Bug {
         name: "trust-salvaged-keys",
