@@ -278,6 +278,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 value,
                 attributes: [(SERIAL.into(), (old.serial + 1).to_string())].into_iter().chain(vouchers).collect(),
                 modified_unix_ms: None,
+                guard: None,
             },
             condition: old.version.map_or_else(Condition::absent, Condition::version),
             idempotency_key: None,

@@ -184,7 +184,7 @@ async fn the_table_of_format_1_is_read_and_its_keys_can_be_revoked() {
     let value = Value::new(format!(r#"{{"OLD":{{"info":{info},"secret":"{secret}"}}}}"#).into());
     let (key, change) = (
         Key::new(Space::System, "access-keys"),
-        Change::Put { value, attributes: Default::default(), modified_unix_ms: None },
+        Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None },
     );
     let write = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
     cluster.store.call(Request::Write(write)).await.unwrap();

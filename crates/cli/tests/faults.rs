@@ -31,5 +31,6 @@ scenarios! {
     a_rolling_restart_fails_no_request: RollingRestart,
     overload_stays_within_memory: Overload,
     faults_with_tls_and_credentials_keep_the_record_right: Secure,
+    large_values_stay_whole_and_their_unused_pieces_go: LargeValuesBriefly,
     ranges_serve_while_placement_has_no_majority: NoPlacement,
 }

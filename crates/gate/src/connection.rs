@@ -121,7 +121,7 @@ impl Gate {
             link.set_shows_data(reads && response.status().is_success());
             // An HTTP/1.0 request is refused if it does not say where its body ends.
             let body_is_left = !read_whole.load(Ordering::Relaxed) || (is_old && response.status().is_client_error());
-            if self.is_draining() || body_is_left {
+            if self.is_draining() || self.is_outdated() || body_is_left {
                 response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
             } else {
                 link.begin_answer();

@@ -4,6 +4,7 @@
 
 mod budget;
 mod connection;
+mod dating;
 mod deadline;
 mod download;
 mod gather;
@@ -29,7 +30,7 @@ use budget::Budget;
 use ledger::Line;
 use spool::Spool;
 use std::{path::PathBuf, sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 /// The most that a request's first line and headers may take. More gets 431.
@@ -62,6 +63,8 @@ pub struct Gate {
     connections: Arc<Semaphore>,
     draining: CancellationToken,
     tasks: TaskTracker,
+    /// When the node's last absence ended.
+    back_at: watch::Sender<oncekv_types::Moment>,
 }
 
 impl Gate {
@@ -75,6 +78,7 @@ impl Gate {
             connections: Arc::new(Semaphore::new(limits.connections)),
             draining,
             tasks: TaskTracker::new(),
+            back_at: watch::Sender::default(),
         })
     }
 

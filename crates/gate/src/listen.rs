@@ -3,7 +3,11 @@
 //! A client that is refused while still sending gets to read why, and one that is busy when the node stops is told to
 //! reconnect before its connection closes.
 
-use crate::{Gate, Upload, socket::Link};
+use crate::{
+    Gate, Upload,
+    dating::{DatingListener, OPENED_AFTER},
+    socket::Link,
+};
 use http::{Request, Response};
 use hyper::body::Body;
 use std::{error::Error, pin::pin, sync::Arc, time::Duration};
@@ -32,6 +36,7 @@ impl Gate {
         B: Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + 'static,
     {
         let gate = self.clone();
+        let mut listener = DatingListener::new(listener, self);
         self.tasks.spawn(async move {
             loop {
                 // Connections that the kernel has already accepted are served, also when stopping.
@@ -41,7 +46,10 @@ impl Gate {
                     () = gate.draining.cancelled() => return,
                 };
                 match accepted {
-                    Ok((socket, _)) => drop(gate.tasks.spawn(gate.clone().admit(socket, tls.clone(), handler.clone()))),
+                    Ok((socket, opened_after)) => {
+                        let connection = gate.clone().admit(socket, tls.clone(), handler.clone());
+                        gate.tasks.spawn(OPENED_AFTER.scope(opened_after, connection));
+                    }
                     Err(error) => {
                         tracing::warn!(%error, "can't accept a connection");
                         sleep(Duration::from_millis(100)).await;

@@ -57,7 +57,7 @@ async fn write(node: Arc<dyn Service>, counts: Arc<Counts>, keys: u64, loading: 
         let number = Some(counts.begun.fetch_add(1, Relaxed)).filter(|&next| loading && next < keys);
         let key = key(number.unwrap_or_else(|| rand::random_range(0..keys)));
         let value = Value::new(rand::random::<[u8; 8]>().to_vec().into());
-        let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None };
+        let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
         let began = Instant::now();
         call(
             &*node,

@@ -97,7 +97,7 @@ impl Site {
         let opened = spawn_blocking(move || site.open(boot, membership)).await?;
         // An membership is good for this run only, so its failure is final.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
-        let driver = Driver::start(node, disk.clone(), peers.clone(), self.began, self.stop.clone())?;
+        let driver = Driver::start(node, disk.clone(), peers.clone(), &self.door, self.began, self.stop.clone())?;
         let result = self.run(driver, &peers).await;
         self.door.lead_to(None);
         let closed = spawn_blocking(move || disk.close());

@@ -32,9 +32,13 @@ use boot::Site;
 use driver::Door;
 use folder::Folder;
 use oncekv_node::Event;
-use oncekv_types::{FrontEndMetrics, RecentRequests, Service};
+use oncekv_types::{FrontEndMetrics, Moment, RecentRequests, Service};
 use std::{sync::Arc, time::Instant};
-use tokio::{net::TcpListener, sync::SetOnce, task::spawn_blocking};
+use tokio::{
+    net::TcpListener,
+    sync::{SetOnce, watch},
+    task::spawn_blocking,
+};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// A running node. Dropping it begins a clean stop.
@@ -84,6 +88,11 @@ pub async fn start(config: &Config) -> Result<Host> {
 impl Host {
     pub fn service(&self) -> Arc<dyn Service> {
         self.door.clone()
+    }
+
+    /// When the node's last absence ended, for [`Service::call_sent_after`].
+    pub fn back_at(&self) -> watch::Receiver<Moment> {
+        self.door.back_at.subscribe()
     }
 
     /// `None` if the node speaks no TLS.

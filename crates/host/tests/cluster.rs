@@ -98,7 +98,7 @@ const SIZES: [usize; 5] = [0, 100, 5000, 150_000, MAX_VALUE_BYTES];
 
 async fn save(host: &Host) {
     for (key, value) in SIZES.map(document) {
-        let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None };
+        let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
         let write = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
         until(host, Request::Write(write), Some).await;
     }

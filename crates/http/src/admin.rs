@@ -49,6 +49,7 @@ impl Api {
             value: Value::new(Default::default()),
             attributes: Default::default(),
             modified_unix_ms: None,
+            guard: None,
         };
         self.change(call, drain_key(&node.name), if draining { mark } else { Change::Delete }).await
     }

@@ -25,7 +25,8 @@ impl Api {
         let idempotency_key = idempotency_key.unwrap_or_else(|| format!("{:x}", rand::random::<u128>()));
         let (began, mut deleted) = (Instant::now(), 0);
         while !rest.is_empty() {
-            let delete = DeleteSpan { span: rest.clone(), idempotency_key: idempotency_key.clone(), permit: None };
+            let delete =
+                DeleteSpan { span: rest.clone(), idempotency_key: idempotency_key.clone(), permit: None, expiry: None };
             match call.service.call(Request::DeleteSpan(delete)).await {
                 Ok(Response::Step(step)) => (deleted, rest.start) = (deleted + step.keys, step.next),
                 Ok(other) => panic!("a delete was answered with {other:?}"),

@@ -20,8 +20,8 @@ impl Api {
         let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
         let modified_unix_ms = given_time(&call.head.headers)?;
         let staged = self.receive_value(call, &write.key, upload).await?;
-        let put = |value, attributes| {
-            self.write(call, Write { change: Change::Put { value, attributes, modified_unix_ms }, ..write })
+        let put = |value, attributes, guard| {
+            self.write(call, Write { change: Change::Put { value, attributes, modified_unix_ms, guard }, ..write })
         };
         staged.commit(attributes, put, Failure::is_unknown).await?
     }

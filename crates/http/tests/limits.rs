@@ -45,6 +45,7 @@ impl Server {
             value: Value::new(vec![b'x'; size].into()),
             attributes: Default::default(),
             modified_unix_ms: None,
+            guard: None,
         };
         let write = Write { key, change, condition: Default::default(), idempotency_key: None, permit: None };
         self.store.call(Request::Write(write)).await.unwrap();

@@ -1,7 +1,7 @@
 //! A bundle's life as its writer sees it: open it, write pieces, seal it, write the manifest, and settle it.
 //!
 //! Each step is conditional on the record's version. So a writer whose bundle was collected while it stalled fails to
-//! seal it, and never commits a manifest without its pieces.
+//! seal it. The manifest's write has the sealed record as its [`Guard`], so one that stalls any later is refused.
 
 use crate::{
     BundleId, Hold, Large, Manifest,
@@ -11,11 +11,11 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_gate::{Download, Lease};
-use oncekv_types::{Attributes, Condition, Error, Key, Span, Value, Version, format};
+use oncekv_types::{Attributes, Condition, Error, Guard, Item, Key, Span, Value, Version, format};
 use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 use tokio::time::Instant;
 
-/// No manifest is handed to the store later than this after its seal. A collector waits many times as long.
+/// No manifest is handed to the store later than this after its seal.
 pub(crate) const SEAL_LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
@@ -88,14 +88,14 @@ impl Staged {
     pub async fn commit<T, E, F: Future<Output = Result<T, E>>>(
         self,
         mut attributes: Attributes,
-        write: impl FnOnce(Value, Attributes) -> F,
+        write: impl FnOnce(Value, Attributes, Option<Box<Guard>>) -> F,
         is_unknown: impl FnOnce(&E) -> bool,
     ) -> Result<Result<T, E>, CommitError> {
         match self.0 {
-            Stage::Whole { value, _lease } => Ok(write(value, attributes).await),
+            Stage::Whole { value, _lease } => Ok(write(value, attributes, None).await),
             Stage::Same(Download { item, bytes }) => {
                 Summary::of(&item).inspect(|summary| summary.add_to(&mut attributes));
-                Ok(write(Value::new(bytes), attributes).await)
+                Ok(write(Value::new(bytes), attributes, None).await)
             }
             Stage::Pieces(pieces) => Box::pin(pieces.commit(attributes, write, is_unknown)).await,
         }
@@ -106,7 +106,7 @@ impl Pieces {
     async fn commit<T, E, F: Future<Output = Result<T, E>>>(
         self,
         mut attributes: Attributes,
-        write: impl FnOnce(Value, Attributes) -> F,
+        write: impl FnOnce(Value, Attributes, Option<Box<Guard>>) -> F,
         is_unknown: impl FnOnce(&E) -> bool,
     ) -> Result<Result<T, E>, CommitError> {
         let Self { store, bundle, manifest, draft } = self;
@@ -116,7 +116,8 @@ impl Pieces {
 
         let began = Instant::now();
         let (record, sealed) = store.seal(bundle).await?;
-        let mut writing = pin!(write(value, attributes));
+        let guard = Guard { key: bundle.record(), fingerprint: record.in_phase(Phase::Sealed).fingerprint() };
+        let mut writing = pin!(write(value, attributes, Some(Box::new(guard))));
         // The time is read before each step, because a timer may fire late in a process that was paused.
         let result = poll_fn(|cx| match began.elapsed() < SEAL_LASTS {
             true => writing.as_mut().poll(cx).map(Ok),
@@ -124,7 +125,7 @@ impl Pieces {
         });
         let result = result.await?;
 
-        // If we found it sealed, an earlier manifest may be on its way too, and only a collector waits long enough.
+        // If we found it sealed, an earlier manifest may be on its way too, which only a collector can rule out.
         if record.phase == Phase::Open && !result.as_ref().err().is_some_and(is_unknown) {
             let phase = if result.is_ok() { Phase::Settled } else { Phase::Open };
             tokio::spawn(async move {
@@ -139,7 +140,7 @@ impl Pieces {
 impl Large {
     /// A new bundle for `object`. It is collected once the key `keeper` is gone, unless it has been committed.
     pub async fn open_bundle(&self, object: &Key, keeper: &Key) -> Result<BundleId, Error> {
-        let record = Record { object: object.clone(), keeper: keeper.clone(), phase: Phase::Open };
+        let record = Record { object: object.clone(), keeper: keeper.clone(), phase: Phase::Open, is_broken: false };
         // Each attempt has an id of its own, as one that failed may still land, and must not bring a record back.
         let put = || async {
             let bundle = BundleId(rand::random());
@@ -166,10 +167,36 @@ impl Large {
     }
 }
 
+/// A bundle's record, as it was read.
+pub(crate) struct Found {
+    pub record: Record,
+    pub item: Item,
+}
+
+impl Record {
+    pub(crate) fn in_phase(&self, phase: Phase) -> Value {
+        Value::new(format::encode(&Self { phase, ..self.clone() }))
+    }
+}
+
 impl Store {
-    pub(crate) async fn record(&self, bundle: BundleId) -> Result<Option<(Record, Version)>, Error> {
+    pub(crate) async fn record(&self, bundle: BundleId) -> Result<Option<Found>, Error> {
         let found = self.get(&bundle.record()).await?;
-        found.map(|(item, value)| Ok((layout::decode(value.bytes())?, item.version))).transpose()
+        found.map(|(item, value)| Ok(Found { record: layout::decode(value.bytes())?, item })).transpose()
+    }
+
+    /// Once its key has been flushed after this, no manifest of the bundle can take effect. Returns the record's version,
+    /// or `None` if it was no longer at `version`.
+    pub(crate) async fn break_seal(
+        &self,
+        bundle: BundleId,
+        record: &Record,
+        version: Version,
+    ) -> Result<Option<Version>, Error> {
+        if record.is_broken {
+            return Ok(Some(version));
+        }
+        self.set_phase(bundle, &Record { is_broken: true, ..record.clone() }, version, Phase::Sealed).await
     }
 
     /// `None` if the record is no longer at `version`.
@@ -180,15 +207,15 @@ impl Store {
         version: Version,
         phase: Phase,
     ) -> Result<Option<Version>, Error> {
-        let value = Value::new(format::encode(&Record { phase, ..record.clone() }));
-        self.put(&bundle.record(), value, Condition::version(version)).await
+        self.put(&bundle.record(), record.in_phase(phase), Condition::version(version)).await
     }
 
     /// Gives the record as it was before, and its version now.
     async fn seal(&self, bundle: BundleId) -> Result<(Record, Version), CommitError> {
         loop {
             let found = patiently(PATIENCE, || self.record(bundle)).await?;
-            let (record, version) = found.filter(|(it, _)| it.phase != Phase::Settled).ok_or(CommitError::Ended)?;
+            let is_unfinished = |found: &Found| found.record.phase != Phase::Settled && !found.record.is_broken;
+            let Found { record, item: Item { version, .. } } = found.filter(is_unfinished).ok_or(CommitError::Ended)?;
             if let Some(sealed) = self.set_phase(bundle, &record, version, Phase::Sealed).await.map_err(not_applied)? {
                 return Ok((record, sealed));
             }
@@ -196,8 +223,8 @@ impl Store {
     }
 
     async fn discard(&self, bundle: BundleId) -> Result<(), Error> {
-        if let Some((Record { phase: Phase::Open, .. }, version)) = self.record(bundle).await? {
-            self.delete(&bundle.record(), Condition::version(version)).await?;
+        if let Some(Found { record: Record { phase: Phase::Open, .. }, item }) = self.record(bundle).await? {
+            self.delete(&bundle.record(), Condition::version(item.version)).await?;
         }
         Ok(())
     }

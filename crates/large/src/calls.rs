@@ -3,7 +3,7 @@
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_types::{
     Change, Condition, Error, Folders, Item, Key, Outcome, PageSize, Request, Response, Route, Scan, ScanEntry,
-    Service, Span, Value, Version, Versions, Write,
+    Service, Span, Value, Version, Write,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -42,7 +42,11 @@ impl Store {
     /// `None` if the condition failed.
     pub async fn put(&self, key: &Key, value: Value, condition: Condition) -> Result<Option<Version>, Error> {
         let outcome = self
-            .write(key, Change::Put { value, attributes: Default::default(), modified_unix_ms: None }, condition)
+            .write(
+                key,
+                Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None },
+                condition,
+            )
             .await?;
         Ok(if let Outcome::Stored { version, .. } = outcome { Some(version) } else { None })
     }
@@ -52,9 +56,9 @@ impl Store {
         Ok(self.write(key, Change::Delete, condition).await? == Outcome::Deleted)
     }
 
-    /// Changes nothing, and returns once every write to `key` that its leader had taken has been decided.
-    pub async fn flush(&self, key: &Key) -> Result<(), Error> {
-        self.delete(key, Condition { if_match: Some(Versions::OneOf(Vec::new())), if_none_match: None }).await.map(drop)
+    /// Returns once no write to `key` can take effect whose guard was void before. False if the cluster can't promise that.
+    pub async fn flush(&self, key: &Key) -> Result<bool, Error> {
+        Ok(self.0.call(Request::Flush(key.clone())).await? == Response::Done)
     }
 
     async fn write(&self, key: &Key, change: Change, condition: Condition) -> Result<Outcome, Error> {

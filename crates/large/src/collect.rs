@@ -1,18 +1,19 @@
 //! Deletes the pieces that no manifest names, whatever replaced the manifest and whatever crashed.
 //!
-//! Each node walks the ranges that it leads, a bounded stretch in each round. It needs only reads and deletes, so it
-//! works on a full disk. Two nodes may meet the same bundle, and any step may be repeated or cut short.
+//! Each node walks the ranges that it leads, a bounded stretch in each round. It adds no key, so it works on a full
+//! disk. Two nodes may meet the same bundle, and any step may be repeated or cut short.
 //!
-//! It reads no clock: it counts the rounds in which it has seen the same thing, so a clock's jump brings forward one.
+//! It reads no clock: it counts [`Rounds`], so a clock's jump brings forward one.
 
 use crate::{
-    BundleId, Manifest,
+    BundleId, Manifest, Rounds, Wait,
+    bundle::Found,
     calls::Store,
-    layout::{self, Phase, Record, Summary},
+    layout::{self, Phase, ROUNDS, Record, Summary},
     write::ONLY_RUN,
 };
 use futures_util::{StreamExt, stream};
-use oncekv_types::{Condition, Error, Item, Key, NodeId, Request, Response, ScanEntry, Service, Span, Version};
+use oncekv_types::{Condition, Error, Item, Key, NodeId, Request, Response, ScanEntry, Service, Span, Value, Version};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::OnceCell;
 
@@ -27,16 +28,17 @@ const HOLD_ROUNDS: u32 = 5;
 /// A scan's hold is not renewed between pages, and its cursor lasts a minute.
 const SCAN_HOLD_ROUNDS: u32 = 14;
 
-/// For how many rounds a bundle must have been unwanted.
-fn patience(phase: Phase) -> u32 {
-    match phase {
+/// How long a bundle must have been unwanted.
+fn patience(record: &Record) -> Wait {
+    let rounds = match record.phase {
         // Its last readers have written their holds by then.
         Phase::Settled => 2,
-        // So has a writer that is alive, even through an election.
-        Phase::Open => 4,
-        // Its writer gave up 10 s after sealing it, and the store 9 s after that. This is five minutes.
-        Phase::Sealed => 60,
-    }
+        // Only before format 3, while a leader may ignore a manifest's guard. This is five minutes.
+        Phase::Sealed if record.is_broken => 60,
+        // A writer that is alive has written its hold by then, even through an election.
+        Phase::Open | Phase::Sealed => 4,
+    };
+    Wait { attribute: ROUNDS, rounds }
 }
 
 /// Works in the background, for as long as the current runtime does.
@@ -57,15 +59,13 @@ struct Collector {
     walks: u128,
     /// These are looked at in every round.
     suspects: BTreeMap<BundleId, Suspect>,
-    /// Each hold's version, and for how many rounds it has had it.
-    holds: BTreeMap<Key, (Version, u32)>,
+    holds: BTreeMap<Key, Rounds>,
 }
 
 /// A bundle that has been unwanted, or sealed, in each of the last rounds.
 #[derive(Clone)]
 struct Suspect {
-    version: Version,
-    rounds: u32,
+    rounds: Rounds,
     /// The holds that it waits for. Those that began later can't be for it.
     holds: Option<Vec<Key>>,
 }
@@ -139,12 +139,14 @@ impl Collector {
             return Ok(());
         }
         let mut kept = BTreeMap::new();
-        for (key, (version, _)) in round.holds().await? {
-            let rounds = self.holds.get(key).filter(|(seen, _)| seen == version).map_or(0, |(_, rounds)| rounds + 1);
-            if rounds < if layout::is_scan_hold(key) { SCAN_HOLD_ROUNDS } else { HOLD_ROUNDS } {
-                kept.insert(key.clone(), (*version, rounds));
+        for (key, StoredHold { item, value, .. }) in round.holds().await? {
+            let rounds = if layout::is_scan_hold(key) { SCAN_HOLD_ROUNDS } else { HOLD_ROUNDS };
+            let wait = Wait { attribute: ROUNDS, rounds };
+            let rounds = wait.count(round.store.service(), key, item, value, self.holds.get(key).copied()).await;
+            if rounds.is_over {
+                round.store.delete(key, Condition::version(rounds.version)).await?;
             } else {
-                round.store.delete(key, Condition::version(*version)).await?;
+                kept.insert(key.clone(), rounds);
             }
         }
         self.holds = kept;
@@ -156,7 +158,13 @@ fn note<T>(result: Result<T, Error>) -> Option<T> {
     result.inspect_err(|error| tracing::debug!(%error, "unused pieces are left for a later round")).ok()
 }
 
-type Holds = BTreeMap<Key, (Version, Span)>;
+struct StoredHold {
+    item: Item,
+    value: Value,
+    span: Span,
+}
+
+type Holds = BTreeMap<Key, StoredHold>;
 
 struct Round<'a> {
     store: &'a Store,
@@ -167,7 +175,7 @@ struct Round<'a> {
 impl Round<'_> {
     /// Returns what to remember, if the bundle is a suspect.
     async fn visit(&self, bundle: BundleId, met: Met, before: Option<Suspect>) -> Result<Option<Suspect>, Error> {
-        let Some((record, version)) = self.store.record(bundle).await? else {
+        let Some(Found { record, item }) = self.store.record(bundle).await? else {
             return self.store.delete_runs(bundle, met.runs).await.map(|()| None);
         };
         let is_due = bundle.0.wrapping_add(self.walks).is_multiple_of(WALKS_BETWEEN_PRUNINGS);
@@ -177,38 +185,50 @@ impl Round<'_> {
         if !met.record {
             return Ok(None);
         }
-        let suspect = match before.filter(|before| before.version == version) {
-            Some(before) => Suspect { rounds: before.rounds + 1, ..before },
-            None => Suspect { version, rounds: 0, holds: None },
+        // The record was read before this, so a settled bundle's manifest can't be written after the look at its key.
+        let is_wanted = match record.phase {
+            Phase::Settled => self.store.is_current(bundle, &record).await?,
+            Phase::Open | Phase::Sealed => !record.is_broken && self.store.head(&record.keeper).await?.is_some(),
         };
-        self.judge(bundle, &record, suspect).await
-    }
-
-    /// The record was read before this, so a settled bundle's manifest can't be written after the look at its key.
-    async fn judge(&self, bundle: BundleId, record: &Record, mut suspect: Suspect) -> Result<Option<Suspect>, Error> {
-        let (is_ripe, is_sealed) = (suspect.rounds >= patience(record.phase), record.phase == Phase::Sealed);
-        if record.phase != Phase::Settled && self.store.head(&record.keeper).await?.is_some() {
+        if is_wanted {
             return Ok(None);
         }
-        if is_sealed && is_ripe {
-            self.store.flush(&record.object).await?;
+        let before = before.filter(|before| before.rounds.version == item.version);
+        let (key, value) = (bundle.record(), record.in_phase(record.phase));
+        let counted = before.as_ref().map(|before| before.rounds);
+        let rounds = patience(&record).count(self.store.service(), &key, &item, &value, counted).await;
+        let suspect = Suspect { rounds, holds: before.and_then(|before| before.holds) };
+        match record.phase {
+            Phase::Sealed if rounds.is_over || record.is_broken => self.settle(bundle, &record, suspect).await,
+            _ if rounds.is_over => self.delete_unless_held(bundle, &record, suspect).await,
+            _ => Ok(Some(suspect)),
         }
-        if self.store.is_current(bundle, record).await? {
-            if is_sealed && is_ripe {
-                self.store.set_phase(bundle, record, suspect.version, Phase::Settled).await?;
+    }
+
+    /// Makes sure that no manifest is on its way. The next rounds see whether one has arrived.
+    async fn settle(&self, bundle: BundleId, record: &Record, suspect: Suspect) -> Result<Option<Suspect>, Error> {
+        if let Some(broken) = self.store.break_seal(bundle, record, suspect.rounds.version).await? {
+            let has_waited = record.is_broken && suspect.rounds.is_over;
+            if self.store.flush(&record.object).await? || has_waited {
+                self.store.set_phase(bundle, record, broken, Phase::Settled).await?;
             }
-            return Ok(is_sealed.then_some(suspect));
         }
-        if !is_ripe {
-            return Ok(Some(suspect));
-        }
+        Ok(Some(suspect))
+    }
+
+    async fn delete_unless_held(
+        &self,
+        bundle: BundleId,
+        record: &Record,
+        mut suspect: Suspect,
+    ) -> Result<Option<Suspect>, Error> {
         let holds = self.holds().await?;
         let covering =
-            || holds.iter().filter(|(_, (_, span))| span.contains(&record.object)).map(|(key, _)| key.clone());
+            || holds.iter().filter(|(_, hold)| hold.span.contains(&record.object)).map(|(key, _)| key.clone());
         if suspect.holds.get_or_insert_with(|| covering().collect()).iter().any(|key| holds.contains_key(key)) {
             return Ok(Some(suspect));
         }
-        self.store.delete_bundle(bundle, suspect.version).await.map(|()| None)
+        self.store.delete_bundle(bundle, suspect.rounds.version).await.map(|()| None)
     }
 
     async fn holds(&self) -> Result<&Holds, Error> {
@@ -219,7 +239,7 @@ impl Round<'_> {
                 (page, rest) = self.store.page(span, None, true).await?;
                 for entry in page {
                     if let ScanEntry::Item { key, item, value: Some(value) } = entry {
-                        holds.insert(key, (item.version, layout::decode(value.bytes())?));
+                        holds.insert(key, StoredHold { span: layout::decode(value.bytes())?, item, value });
                     }
                 }
             }

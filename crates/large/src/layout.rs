@@ -19,6 +19,8 @@ pub const PIECE_BYTES: usize = 1 << 20;
 const PIECE: u64 = PIECE_BYTES as u64;
 
 const SUMMARY: &str = "oncekv-pieces";
+/// The attribute in which collectors count the rounds that a record or a hold has stood unchanged.
+pub(crate) const ROUNDS: &str = "rounds";
 const BUNDLES: &str = "large/";
 const HOLDS: &str = "large-hold/";
 const SCAN_HOLDS: &str = "large-hold/scan/";
@@ -54,6 +56,13 @@ pub(crate) struct Record {
     pub keeper: Key,
     #[n(2)]
     pub phase: Phase,
+    /// A collector has given up on a sealed bundle's writer. It voids the guard of every manifest that is on its way.
+    #[cbor(n(3), default, skip_if = "is_false")]
+    pub is_broken: bool,
+}
+
+fn is_false(flag: &bool) -> bool {
+    !flag
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -65,7 +74,7 @@ pub(crate) enum Phase {
     /// A manifest may be on its way.
     #[n(1)]
     Sealed,
-    /// The manifest has been written. Once it is replaced, it never comes back.
+    /// No manifest is on its way, and none will be. One that has been replaced never comes back.
     #[n(2)]
     Settled,
 }
@@ -232,6 +241,10 @@ pub(crate) fn scan_hold(scan: Unique) -> Key {
     internal(&format!("{SCAN_HOLDS}{scan}"))
 }
 
+pub(crate) fn is_hold(key: &Key) -> bool {
+    all_holds().contains(key)
+}
+
 pub(crate) fn is_scan_hold(hold: &Key) -> bool {
     hold.name().starts_with(SCAN_HOLDS)
 }
@@ -248,7 +261,9 @@ mod tests {
         Summary::new(bundle, &manifest).add_to(&mut attributes);
         let mut golden = Golden::default();
         golden.record(manifest).variants([Phase::Open, Phase::Sealed, Phase::Settled]);
-        golden.record(Record { object: Key::user("a").unwrap(), keeper: internal("b"), phase: Phase::Sealed });
+        let record =
+            Record { object: Key::user("a").unwrap(), keeper: internal("b"), phase: Phase::Sealed, is_broken: false };
+        golden.record(record.clone()).record(Record { is_broken: true, ..record });
         let keys = [bundle.record(), bundle.piece(run.id, 17), all_holds().start];
         insta::assert_snapshot!(format!("{golden}\n{attributes:?}\n{run}\n{keys:#?}"));
     }

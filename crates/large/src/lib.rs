@@ -19,6 +19,7 @@ mod hold;
 mod layout;
 mod purge;
 mod read;
+mod rounds;
 mod write;
 
 pub use body::{Body, Digest, ReceiveError};
@@ -28,6 +29,7 @@ pub use hold::{Hold, PageHold, ScanHolds};
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};
 pub use purge::collect_now;
 pub use read::Content;
+pub use rounds::{Rounds, Wait};
 pub use write::WrittenRun;
 
 use calls::Store;

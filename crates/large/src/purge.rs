@@ -1,61 +1,103 @@
-//! Deletes at once the pieces of every value that has been replaced or deleted. Those who still read one fail.
+//! Deletes at once the pieces of every value that has been replaced or deleted, and those whose writer has died. Those
+//! who still read one fail.
 
 use crate::{
     BundleId,
-    bundle::SEAL_LASTS,
+    bundle::{Found, SEAL_LASTS},
     calls::Store,
     collect::{BUNDLES_AT_ONCE, Met},
-    layout::{self, Phase},
+    layout::{self, Phase, ROUNDS},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use oncekv_types::{Error, Key, Service, Span};
+use oncekv_types::{Error, Item, Key, Service, Span, Version};
 use std::{collections::BTreeMap, sync::Arc};
+
+/// A bundle that is not settled. Its writer may be at work, or dead.
+struct Doubt {
+    bundle: BundleId,
+    was_sealed: bool,
+    keeper: Option<Version>,
+}
 
 /// Walks every range, from this node. It may be repeated after an error.
 ///
-/// Returns the keys that it could not settle: the writer of each died just as it committed, so its pieces may or may
-/// not have been a value. They go within six minutes, or with their multipart upload.
+/// Returns the keys that it could not settle, which takes format 3: the writer of each died just as it committed, so its
+/// pieces may or may not have been a value. They go within six minutes.
 pub async fn collect_now(service: Arc<dyn Service>) -> Result<Vec<Key>, Error> {
-    let (store, all) = (&Store::new(service), layout::all_bundles());
-    let mut cuts: Vec<Key> = store.routes(&all).await?.into_iter().map(|route| route.range.span.start).collect();
-    cuts.retain(|cut| all.start < *cut);
-    let bounds: Vec<Key> = [all.start].into_iter().chain(cuts).chain([all.end]).collect();
-
-    let mut unsettled = BTreeMap::new();
-    for number in 1..bounds.len() {
-        let mut rest = Some(Span { start: bounds[number - 1].clone(), end: bounds[number].clone() });
-        while let Some(span) = rest {
-            let (page, mut met);
-            ((page, rest), met) = (store.page(span, Some(layout::by_run()), false).await?, BTreeMap::new());
-            Met::note(&mut met, &page);
-            unsettled.extend(collect_each(store, met).await?);
-        }
-    }
-    if unsettled.is_empty() {
+    let store = &Store::new(service);
+    let doubts = store.collect_within(layout::all_bundles()).await?;
+    if doubts.is_empty() {
         return Ok(Vec::new());
     }
-    // Most are only being committed right now.
+    // By then a writer that is alive has finished committing, or has renewed its hold twice.
     tokio::time::sleep(SEAL_LASTS).await;
-    let again = unsettled.into_keys().map(|bundle| (bundle, Met::default())).collect();
-    Ok(collect_each(store, again).await?.into_iter().map(|(_, object)| object).collect())
-}
-
-async fn collect_each(store: &Store, met: BTreeMap<BundleId, Met>) -> Result<Vec<(BundleId, Key)>, Error> {
-    let visits = stream::iter(met).map(|(bundle, met)| collect(store, bundle, met.runs));
+    let visits = stream::iter(doubts.into_values()).map(|doubt| store.resolve(doubt));
     let unsettled: Vec<_> = visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await?;
     Ok(unsettled.into_iter().flatten().collect())
 }
 
-async fn collect(store: &Store, bundle: BundleId, runs: Vec<u64>) -> Result<Option<(BundleId, Key)>, Error> {
-    let Some((record, version)) = store.record(bundle).await? else {
-        return store.delete_runs(bundle, runs).await.map(|()| None);
-    };
-    match (record.phase, store.is_current(bundle, &record).await?) {
-        (Phase::Settled, false) => store.delete_bundle(bundle, version).await?,
-        (Phase::Settled, true) => store.prune(bundle, &record, runs).await?,
-        (Phase::Sealed, false) => return Ok(Some((bundle, record.object))),
-        // It has never been a value, or is one still.
-        (Phase::Open, _) | (Phase::Sealed, true) => {}
+impl Store {
+    /// Collects what is settled, and returns what has to be looked at again.
+    async fn collect_within(&self, all: Span) -> Result<BTreeMap<BundleId, Doubt>, Error> {
+        let mut cuts: Vec<Key> = self.routes(&all).await?.into_iter().map(|route| route.range.span.start).collect();
+        cuts.retain(|cut| all.start < *cut);
+        let bounds: Vec<Key> = [all.start].into_iter().chain(cuts).chain([all.end]).collect();
+
+        let mut doubts = BTreeMap::new();
+        for number in 1..bounds.len() {
+            let mut rest = Some(Span { start: bounds[number - 1].clone(), end: bounds[number].clone() });
+            while let Some(span) = rest {
+                let page;
+                (page, rest) = self.page(span, Some(layout::by_run()), false).await?;
+                let mut met = BTreeMap::new();
+                Met::note(&mut met, &page);
+                let visits = stream::iter(met).map(|(bundle, met)| self.collect(bundle, met.runs));
+                let found: Vec<_> = visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await?;
+                doubts.extend(found.into_iter().flatten().map(|doubt| (doubt.bundle, doubt)));
+            }
+        }
+        Ok(doubts)
     }
-    Ok(None)
+
+    async fn collect(&self, bundle: BundleId, runs: Vec<u64>) -> Result<Option<Doubt>, Error> {
+        let Some(Found { record, item }) = self.record(bundle).await? else {
+            return self.delete_runs(bundle, runs).await.map(|()| None);
+        };
+        if record.phase == Phase::Settled {
+            match self.is_current(bundle, &record).await? {
+                true => self.prune(bundle, &record, runs).await?,
+                false => self.delete_bundle(bundle, item.version).await?,
+            }
+            return Ok(None);
+        }
+        let keeper = self.head(&record.keeper).await?.map(|item| item.version);
+        let was_sealed = record.phase == Phase::Sealed;
+        let is_open_upload = !layout::is_hold(&record.keeper) && keeper.is_some() && !was_sealed;
+        Ok((!is_open_upload).then_some(Doubt { bundle, was_sealed, keeper }))
+    }
+
+    /// Returns the bundle's key if its pieces may be a dead value's, and have to stay.
+    async fn resolve(&self, doubt: Doubt) -> Result<Option<Key>, Error> {
+        let bundle = doubt.bundle;
+        // A step fails only if a writer or a collector has just changed the record.
+        while let Some(Found { record, item }) = self.record(bundle).await? {
+            let is_unrenewed = |hold: &Item| Some(hold.version) == doubt.keeper || hold.attributes.contains_key(ROUNDS);
+            let keeper = self.head(&record.keeper).await?;
+            let is_dead = keeper.is_none_or(|keeper| layout::is_hold(&record.keeper) && is_unrenewed(&keeper));
+            match record.phase {
+                Phase::Open if is_dead => self.delete_bundle(bundle, item.version).await?,
+                Phase::Sealed if is_dead || doubt.was_sealed => {
+                    let Some(broken) = self.break_seal(bundle, &record, item.version).await? else { continue };
+                    if !self.flush(&record.object).await? {
+                        return Ok((!self.is_current(bundle, &record).await?).then_some(record.object));
+                    }
+                    self.set_phase(bundle, &record, broken, Phase::Settled).await?;
+                }
+                Phase::Open | Phase::Sealed => return Ok(None),
+                Phase::Settled => break,
+            }
+        }
+        let all = Span { start: bundle.record(), end: bundle.pieces().end };
+        self.collect_within(all).await.map(|_| None)
+    }
 }

@@ -158,6 +158,12 @@ impl State {
             {
                 Err(Error::Revoked)
             }
+            Request::Write(Write { change: Change::Put { guard: Some(guard), .. }, .. })
+                if self.items.get(&guard.key).is_none_or(|(item, _)| item.fingerprint != guard.fingerprint) =>
+            {
+                Err(Error::Unavailable)
+            }
+            Request::Flush(_) => Ok(Response::Done),
             _ => self.answer_on_keys(request),
         }
     }
@@ -233,7 +239,7 @@ impl State {
         if !write.condition.holds(current) {
             return Outcome::ConditionFailed { current };
         }
-        let Change::Put { value, attributes, modified_unix_ms } = write.change else {
+        let Change::Put { value, attributes, modified_unix_ms, .. } = write.change else {
             self.items.remove(&write.key);
             return Outcome::Deleted;
         };

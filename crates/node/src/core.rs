@@ -73,9 +73,9 @@ impl Core {
     }
 
     pub fn handle(&mut self, now: Now, event: Event) -> Result<()> {
-        self.cx.env(|env| env.now = now);
+        self.cx.env(|env| env.set_now(now));
         match event {
-            Event::Request { id, request } => self.requests.on_request(now.moment, id, request),
+            Event::Request { id, sent_after, request } => self.requests.on_request(id, sent_after, request),
             Event::Message { from, message } => self.on_message(from, message)?,
             Event::Drained { peer, bytes } => self.services.feeds.with(|feeds| feeds.on_drained(peer, bytes)),
             Event::LinkDown(node) => self.cx.with(|replicas, env| {
@@ -101,8 +101,13 @@ impl Core {
 
     fn on_message(&self, from: NodeId, message: Message) -> Result<()> {
         match message {
-            Message::Ping { id } => self.cx.env(|env| env.peers.on_ping(from, id)),
-            Message::Pong { id, vitals } => self.cx.with(|replicas, env| {
+            Message::Ping { id, time } => self.cx.env(|env| {
+                env.hear_time(time);
+                env.peers.on_ping(from, id, env.clock.leapt_to());
+            }),
+            Message::Pong { id, vitals, time, leapt_to } => self.cx.with(|replicas, env| {
+                env.clock.hear_answer(leapt_to);
+                env.hear_time(time);
                 env.peers.on_pong(from, id, vitals);
                 self.spread_peer_news(replicas, env);
             }),
@@ -174,7 +179,7 @@ impl Core {
     /// Does all that needs no task.
     pub fn work(&self, now: Now) -> Result<()> {
         let (own_id, calls) = self.cx.with(|replicas, env| {
-            env.now = now;
+            env.set_now(now);
             env.waiters.on_time(now.moment);
             receive::lapse_holds(replicas, env)?;
             self.move_entries(replicas, env)?;
@@ -221,6 +226,7 @@ impl Core {
         self.cx.with(|replicas, env| {
             env.save_peers();
             if env.store.wants_checkpoint() {
+                env.save_clock();
                 replicas.start_checkpoint(env);
             }
             effects.extend(env.store.flush(env.now.moment)?.into_iter().map(|(id, job)| Effect::Disk { id, job }));

@@ -44,6 +44,8 @@ pub struct WorkId(pub u64);
 pub enum Event {
     Request {
         id: RequestId,
+        /// What [`Node::back_at`](crate::Node::back_at) gave at some time before the client sent it.
+        sent_after: Moment,
         request: Request,
     },
     Message {

@@ -20,7 +20,7 @@
 //! | `routing`, `shipping` | The search for a leader; entries on their way to and from peers |
 //! | `cx` | Nothing: it is a task's handle on what follows |
 //! | `replicas` | Each replica's life, its Raft group and its applied state |
-//! | `env` | The store, the peers, the routes, and what tasks wait for |
+//! | `env` | The store, the cluster's time, the peers, the routes, and what tasks wait for |
 
 mod checks;
 mod cluster;

@@ -72,6 +72,11 @@ impl Node {
         self.core.wants_log()
     }
 
+    /// When its last absence ended. It takes no change that may have been sent before then.
+    pub fn back_at(&self) -> oncekv_types::Moment {
+        self.core.cx().env(|env| env.clock.back_at())
+    }
+
     pub fn metrics(&self) -> oncekv_types::NodeMetrics {
         self.core.metrics()
     }

@@ -15,6 +15,8 @@ use oncekv_wire::{RangeState, Receipt};
 /// The first byte of a key in the node's table. An id follows, big-endian.
 #[derive(Clone, Copy)]
 enum Tag {
+    /// Under the id 0: by how many milliseconds the cluster's time is ahead of this node's time of day.
+    Clock = b'c' as isize,
     /// By node: a [`SavedPeer`].
     Peer = b'p' as isize,
     /// By range: a [`SavedReplica`].
@@ -74,6 +76,14 @@ pub fn save_peer(store: &mut Store, node: NodeId, known: Option<(NodeInfo, Epoch
         Some((info, epoch)) => store.shelve(Shelf::Node, &Tag::Peer.key(node.0), &SavedPeer { info, epoch }),
         None => store.unshelve(Shelf::Node, &Tag::Peer.key(node.0)),
     }
+}
+
+pub fn load_clock_lead_ms(view: &View) -> Result<i64> {
+    Ok(Tag::Clock.load(view)?.pop().unwrap_or(0))
+}
+
+pub fn save_clock_lead_ms(store: &mut Store, lead_ms: i64) {
+    store.shelve(Shelf::Node, &Tag::Clock.key(0), &lead_ms);
 }
 
 pub fn load_replicas(view: &View) -> Result<Vec<SavedReplica>> {

@@ -85,7 +85,8 @@ impl Settings {
             waiting_bytes: 128 * MIB,
             message_bytes: MIB,
             step_keys: 1000,
-            receipt_life: Duration::from_secs(310),
+            // Five minutes, and as long as a repeat can take unnoticed: 10 s in a socket, 10 s in a front end and 15 s after.
+            receipt_life: Duration::from_secs(335),
             scan_life: Duration::from_secs(62),
         }
     }

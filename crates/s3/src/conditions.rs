@@ -11,7 +11,7 @@ use crate::{
     error,
 };
 use http::{HeaderMap, StatusCode};
-use oncekv_types::{Change, Condition, Item, Key, Outcome, Versions, Write};
+use oncekv_types::{Change, Condition, Item, Key, Outcome, Write};
 use s3s::{S3Error, S3Result, s3_error};
 use std::time::SystemTime;
 
@@ -147,7 +147,8 @@ impl Call<'_> {
             let (condition, refusal) = match conditions.pin(current.as_ref()) {
                 Ok(condition) => (condition, None),
                 Err(refusal) if idempotency_key.is_none() || self.is_first_try() => return Err(refusal),
-                Err(refusal) => (never(), Some(refusal)),
+                // It changes nothing, but still gets the outcome of an earlier write with its idempotency key.
+                Err(refusal) => (Condition::never(), Some(refusal)),
             };
             let of_attempt = |text: &String| md5_hex(format!("{attempt} {text}").as_bytes());
             let idempotency_key = idempotency_key.as_ref().map(of_attempt);
@@ -199,11 +200,6 @@ impl Call<'_> {
         let counted = self.header("amz-sdk-request").filter(|_| self.header("idempotency-key").is_none());
         counted.is_some_and(|fields| fields.split(';').any(|field| field.trim() == "attempt=1"))
     }
-}
-
-/// A write on this condition changes nothing, but still gets the outcome of an earlier one with its idempotency key.
-fn never() -> Condition {
-    Condition { if_match: Some(Versions::OneOf(Vec::new())), if_none_match: None }
 }
 
 /// `None` if the condition failed.

@@ -92,7 +92,7 @@ impl S3 {
 
     /// For a purge. Deletes at once the parts of uploads that have ended.
     pub async fn sweep_parts(self: Arc<Self>) -> Result<(), String> {
-        self.store.drop_orphans().await.map_err(|error| error.to_string())
+        self.store.drop_ended().await.map_err(|error| error.to_string())
     }
 
     /// The label that metrics count a request under.

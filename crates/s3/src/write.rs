@@ -33,7 +33,7 @@ pub fn etag(digests: &Attributes) -> Option<ETag> {
 }
 
 pub fn put(value: Value, attributes: Attributes) -> Change {
-    Change::Put { value, attributes, modified_unix_ms: None }
+    Change::Put { value, attributes, modified_unix_ms: None, guard: None }
 }
 
 pub fn body_of(blob: Option<StreamingBlob>) -> S3Result<Body<StreamingBlob>> {
@@ -101,13 +101,13 @@ impl Call<'_> {
         Ok((staged, digests.finish()))
     }
 
-    pub async fn commit<T, F: Future<Output = S3Result<T>>>(
+    async fn commit<T, F: Future<Output = S3Result<T>>>(
         &self,
         staged: Staged,
         attributes: Attributes,
         write: impl FnOnce(Change) -> F,
     ) -> S3Result<T> {
-        let write = |value, attributes| write(put(value, attributes));
+        let write = |value, attributes, guard| write(Change::Put { value, attributes, modified_unix_ms: None, guard });
         staged.commit(attributes, write, error::is_unknown).await.map_err(error::bad_commit)?
     }
 

@@ -1,6 +1,6 @@
 //! Requests from outside. Each must be answered exactly once, and in time.
 
-use crate::{Cluster, cluster::Life, secs};
+use crate::{Cluster, cluster::Life, ms, secs};
 use oncekv_node::{Event, RequestId};
 use oncekv_types::{
     Answer, Attributes, Change, ClusterStatus, Condition, Error, Key, NodeMetrics, Request, Response, Route, Space,
@@ -36,9 +36,18 @@ impl Cluster {
         match self.life(node) {
             Some(life) => {
                 let now = self.now;
-                let paused_for = self.process(life).expect("it is alive").paused_by(now);
+                let process = self.process(life).expect("it is alive");
+                let (paused_for, sent_after) = (process.paused_by(now), process.node.back_at());
+                let wakes_in = process.paused_by(Duration::MAX) - paused_for;
                 self.calls.open.insert(id, Call { life, request: request.clone(), sent: self.now, paused_for, client });
-                self.tell(life, Event::Request { id: RequestId(id), request });
+                let event = Event::Request { id: RequestId(id), sent_after, request };
+                if wakes_in > ANSWER_WITHIN && self.dice.chance(70) {
+                    // It lies in a socket, which may be read after the node has heard from its peers.
+                    let delay = wakes_in + self.dice.spread(ms(1)..ms(500));
+                    self.after(delay, move |cluster| cluster.tell(life, event));
+                } else {
+                    self.tell(life, event);
+                }
             }
             None => self.calls.answers.extend(client.is_none().then_some((id, Err(Error::Unavailable)))),
         }
@@ -96,8 +105,19 @@ impl Cluster {
         self.coverage.add_answer(&call.request, &answer);
         self.record.add(&call, &answer, self.now);
         match call.client {
+            // Its client has long given up.
+            Some(_) if self.now - call.sent > secs(60) => {}
             Some(client) => self.follow_up(client, call.request, answer),
             None => drop(self.calls.answers.insert(id.0, answer)),
+        }
+    }
+
+    /// Clients that wait for the node take their answers for lost. Those may still come, and are recorded.
+    pub(crate) fn give_up_on(&mut self, node: usize) {
+        let waiting = self.calls.open.values().filter(|call| call.life.node == node);
+        let waiting: Vec<_> = waiting.filter_map(|call| Some((call.client?, call.request.clone()))).collect();
+        for (client, request) in waiting {
+            self.follow_up(client, request, Err(Error::OutcomeUnknown));
         }
     }
 
@@ -126,7 +146,7 @@ impl Cluster {
     pub fn write_of(key: &str, bytes: Option<bytes::Bytes>) -> Write {
         let change = bytes.map(Value::new).map_or(Change::Delete, |value| {
             let attributes = Attributes::from([("sum".into(), value.fingerprint().checksum.to_string())]);
-            Change::Put { value, attributes, modified_unix_ms: None }
+            Change::Put { value, attributes, modified_unix_ms: None, guard: None }
         });
         Write {
             key: Key::new(Space::User, key),

@@ -3,8 +3,8 @@
 use crate::{Cluster, Dice, ms, secs, us};
 use bytes::Bytes;
 use oncekv_types::{
-    Answer, Change, Condition, Error, Folders, Key, Outcome, Page, PageSize, Request, Response, Scan, Space, Span,
-    Version, Write,
+    Answer, Change, Condition, DeleteSpan, Error, Folders, Key, Outcome, Page, PageSize, Request, Response, Scan,
+    Space, Span, Version, Write,
 };
 use std::{collections::BTreeMap, ops::Range, sync::LazyLock, time::Duration};
 
@@ -111,7 +111,11 @@ impl Cluster {
         let number = self.dice.within(load.keys.clone());
         let key = key.unwrap_or_else(|| Key::new(Space::User, &Load::key(number)));
         let request = if self.dice.chance(load.write_percent) {
-            Request::Write(self.draw_write(&key, &load))
+            if self.dice.chance(load.delete_percent) && self.dice.chance(5) {
+                Request::DeleteSpan(self.draw_span_deletion(number, &load))
+            } else {
+                Request::Write(self.draw_write(&key, &load))
+            }
         } else if self.dice.chance(load.scan_percent) {
             let (scan, page) = (self.draw_scan(number), self.draw_page());
             if self.dice.chance(25) {
@@ -147,6 +151,13 @@ impl Cluster {
         Write { condition, idempotency_key, ..write }
     }
 
+    fn draw_span_deletion(&mut self, first: usize, load: &Load) -> DeleteSpan {
+        let last = load.keys.end.min(first + self.dice.within(1..12)) - 1;
+        let [start, last] = [first, last].map(|number| Key::new(Space::User, &Load::key(number)));
+        let idempotency_key = format!("{:x}", self.dice.within(0..u64::MAX));
+        DeleteSpan { span: Span { start, end: last.successor() }, idempotency_key, permit: None, expiry: None }
+    }
+
     fn draw_scan(&mut self, number: usize) -> Scan {
         let user = |name: &str| Key::new(Space::User, name);
         if self.dice.chance(40) {
@@ -171,6 +182,14 @@ impl Cluster {
         let think = self.dice.spread(us(20)..ms(5));
         match (request, answer) {
             (Request::Write(write), answer) => self.after_write(client, write, &answer, think),
+            (Request::DeleteSpan(delete), Ok(Response::Step(step))) if step.next < delete.span.end => {
+                let rest = Request::DeleteSpan(DeleteSpan { span: delete.span.from(&step.next), ..delete });
+                self.after(think, move |cluster| cluster.ask_if_loaded(client, rest));
+            }
+            (again @ Request::DeleteSpan(_), Err(Error::OutcomeUnknown)) if self.remembers_retries() => {
+                let wait = self.dice.spread(ms(1)..secs(3));
+                self.after(wait, move |cluster| cluster.ask_if_loaded(client, again));
+            }
             (Request::Get { key, .. }, Ok(Response::Found { item, .. })) => {
                 _ = self.clients.last_seen.insert(key, item.version)
             }
@@ -193,6 +212,11 @@ impl Cluster {
         }
     }
 
+    /// Some runs have receipts age within seconds, and a retry could then outlive its receipt.
+    fn remembers_retries(&self) -> bool {
+        self.shape.settings.receipt_life >= secs(300)
+    }
+
     fn after_write(&mut self, client: u32, mut write: Write, answer: &Answer, think: Duration) {
         if let Ok(Response::Written(Outcome::Stored { version, .. })) = answer {
             self.clients.last_seen.insert(write.key.clone(), *version);
@@ -202,8 +226,7 @@ impl Cluster {
             Err(_) => 40,
             Ok(_) => 15,
         };
-        // Some runs have receipts age within seconds, and a retry could then outlive its receipt.
-        let remembered = write.idempotency_key.is_some() && self.shape.settings.receipt_life >= secs(300);
+        let remembered = write.idempotency_key.is_some() && self.remembers_retries();
         if remembered && self.dice.chance(retry_percent) {
             if matches!(write.change, Change::Put { .. }) && self.dice.chance(15) {
                 write.change = self.write("", Some(100)).change;

@@ -3,6 +3,7 @@
 //! Invariant: a run depends on nothing but its seed. [`run`] draws a cluster, a load and a series of faults from one;
 //! tests that tell a particular story drive a [`Cluster`] themselves. A check that fails panics, with its name first.
 
+mod absence;
 mod calls;
 mod checks;
 mod clients;

@@ -4,7 +4,7 @@
 //! until the cluster has shown that it is whole again.
 
 use crate::{
-    Cluster, Damage, Load, Media,
+    Cluster, Damage, Load, Media, absence,
     faults::{self, crash, later, revive_later},
     ms, secs,
 };
@@ -14,13 +14,15 @@ use std::{collections::BTreeMap, time::Duration};
 type Fault = fn(&mut Nemesis, &mut Cluster, usize);
 
 /// Each with its weight. A run uses a random part of them, so that rare pairs meet.
-const FAULTS: [(&str, u32, Fault); 24] = [
+const FAULTS: [(&str, u32, Fault); 26] = [
     ("fault: kill", 6, |_, cluster, node| crash(cluster, &[node], Cluster::kill)),
     ("fault: kill all", 1, |_, cluster, _| crash(cluster, &Vec::from_iter(cluster.nodes()), Cluster::kill)),
     ("fault: power cut", 4, |_, cluster, node| crash(cluster, &[node], Cluster::cut_power)),
     ("fault: power cut of several", 2, |_, cluster, node| faults::cut_several(cluster, node)),
     ("fault: clean stop", 2, |_, cluster, node| faults::stop(cluster, node)),
     ("fault: pause", 4, |_, cluster, node| faults::pause(cluster, node)),
+    ("fault: long absence", 1, |_, cluster, node| absence::long_absence(cluster, node)),
+    ("fault: a guard ends", 2, |_, cluster, node| absence::race_a_guard(cluster, node)),
     ("fault: partition", 8, |_, cluster, node| faults::partition(cluster, node)),
     ("fault: bad links", 4, |_, cluster, node| faults::degrade_links(cluster, node)),
     ("fault: broken connections", 2, |_, cluster, node| faults::break_connections(cluster, node)),

@@ -3,16 +3,22 @@
 use crate::calls::Call;
 use oncekv_history::{self as history, Action, Body, Entry, Operation, Seen};
 use oncekv_types::{
-    Answer, Change, Error, Item, Key, Outcome, Page, Request, Response, Scan, ScanEntry, Space, Span, Unique, Value,
-    Versions, Write,
+    Answer, Change, Condition, DeleteSpan, Error, Item, Key, Outcome, Page, Request, Response, Scan, ScanEntry, Space,
+    Span, Unique, Value, Versions, Write,
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 #[derive(Default)]
 pub(crate) struct Record {
     pub operations: Vec<Operation>,
     /// Each open scan's place among the operations, and the key that its next page starts at.
     pub scans: BTreeMap<Unique, (usize, Key)>,
+    written: BTreeSet<Key>,
+    /// Each step of deleting a span is recorded as a delete of every key in it that is ever written.
+    span_deletions: Vec<(Span, Operation)>,
 }
 
 fn name(key: &Key) -> String {
@@ -57,6 +63,27 @@ fn write(write: &Write, answer: &Answer) -> history::Write {
     history::Write { key: name(&write.key), body, condition, idempotency_key: write.idempotency_key.clone(), outcome }
 }
 
+/// The keys that the step may have covered, and its delete of any one of them.
+fn span_deletion(delete: &DeleteSpan, answer: &Answer) -> (Span, history::Write) {
+    let (end, answer) = match answer {
+        Ok(Response::Step(step)) => (step.next.clone(), Ok(Response::Written(Outcome::Deleted))),
+        other => (delete.span.end.clone(), other.clone()),
+    };
+    let start = delete.span.start.clone();
+    let idempotency_key = Some(format!("{} from {}", delete.idempotency_key, name(&start)));
+    let condition = Condition::default();
+    let first = Write { key: start.clone(), change: Change::Delete, condition, idempotency_key, permit: None };
+    (Span { start, end }, write(&first, &answer))
+}
+
+fn for_key(deletion: &Operation, key: &Key) -> Operation {
+    let mut deletion = deletion.clone();
+    if let Action::Write(write) = &mut deletion.action {
+        write.key = name(key);
+    }
+    deletion
+}
+
 fn empty_scan(Scan { span, folders }: &Scan) -> history::Scan {
     let span = match *span == Span::prefix(span.start.clone()) {
         true => history::Span::Prefix(name(&span.start)),
@@ -75,7 +102,19 @@ impl Record {
         };
         match (&call.request, answer) {
             (Request::Write(sent), _) if sent.key.raw()[0] == Space::User as u8 => {
-                _ = push(Action::Write(write(sent, answer)))
+                push(Action::Write(write(sent, answer)));
+                if self.written.insert(sent.key.clone()) {
+                    let covering = self.span_deletions.iter().filter(|(span, _)| span.contains(&sent.key));
+                    self.operations.extend(covering.map(|(_, deletion)| for_key(deletion, &sent.key)));
+                }
+            }
+            (Request::DeleteSpan(delete), _) => {
+                let (span, delete) = span_deletion(delete, answer);
+                let client = call.client.unwrap_or(0);
+                let deletion = Operation { client, sent_us, answered_us, action: Action::Write(delete) };
+                let keys = self.written.iter().filter(|key| span.contains(key));
+                self.operations.extend(keys.map(|key| for_key(&deletion, key)));
+                self.span_deletions.push((span, deletion));
             }
             (Request::Get { key, .. }, Ok(Response::Absent)) => _ = push(Action::Get { key: name(key), found: None }),
             (Request::Get { key, value: wanted }, Ok(Response::Found { item, value })) => {

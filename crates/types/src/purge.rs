@@ -1,6 +1,6 @@
 //! Work that goes through a span of keys in steps, and a node's part in a purge.
 
-use crate::{Key, Permit, Span};
+use crate::{ClusterTime, Key, Permit, Span};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,9 @@ pub struct DeleteSpan {
     /// As a write's.
     #[n(2)]
     pub permit: Option<Permit>,
+    /// No leader proposes it later. The node that takes it from the client sets this.
+    #[n(3)]
+    pub expiry: Option<ClusterTime>,
 }
 
 /// One step through a span.

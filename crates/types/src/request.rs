@@ -21,9 +21,21 @@ pub enum Change {
         /// For a value that is being restored. Any other gets the leader's time.
         #[n(2)]
         modified_unix_ms: Option<u64>,
+        #[n(3)]
+        guard: Option<Box<Guard>>,
     },
     #[n(1)]
     Delete,
+}
+
+/// Has a put refused unless another key holds this value. Once that has changed, and the put's own key has then had a
+/// [`Request::Flush`], the put has either taken effect or never will.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Guard {
+    #[n(0)]
+    pub key: Key,
+    #[n(1)]
+    pub fingerprint: crate::Fingerprint,
 }
 
 /// What must be true of the key, in commit order, for a write to take effect. The default is nothing.
@@ -61,6 +73,11 @@ impl Condition {
 
     pub fn version(version: Version) -> Self {
         Self { if_match: Some(Versions::OneOf(vec![version])), if_none_match: None }
+    }
+
+    /// A write on this condition changes nothing.
+    pub fn never() -> Self {
+        Self { if_match: Some(Versions::OneOf(Vec::new())), if_none_match: None }
     }
 
     pub fn holds(&self, current: Option<Version>) -> bool {
@@ -228,6 +245,41 @@ pub enum Request {
         #[n(1)]
         purge: u64,
     },
+    /// `Done`, once every write to the key that its leader had proposed is decided, and no [`Guard`] that was read
+    /// earlier still counts. Before format 3 a leader may ignore guards, and the answer is `Absent`.
+    #[n(53)]
+    Flush(#[n(0)] Key),
+}
+
+impl Request {
+    /// Whether a client could see a difference afterwards.
+    pub fn may_change(&self) -> bool {
+        match self {
+            Self::Write(_) | Self::DeleteSpan(_) | Self::ForceRange { .. } | Self::RequireFormat(_) => true,
+            Self::Get { .. }
+            | Self::GetWithin { .. }
+            | Self::Scan { .. }
+            | Self::List { .. }
+            | Self::NextPage { .. }
+            | Self::CloseScan(_)
+            | Self::Status
+            | Self::Routes(_)
+            | Self::Metrics
+            | Self::StartCheck(_)
+            | Self::PollCheck { .. }
+            | Self::Replicas { .. }
+            | Self::ShareTable(_)
+            | Self::Table { .. }
+            | Self::DropBases(_)
+            | Self::Purge { .. }
+            | Self::Flush(_) => false,
+        }
+    }
+
+    /// What its client is told if it was passed on, and no answer came.
+    pub fn if_unanswered(&self) -> Error {
+        if self.may_change() { Error::OutcomeUnknown } else { Error::Unavailable }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -314,4 +366,14 @@ pub type Answer = Result<Response, Error>;
 /// A node as its front ends see it. Every call is answered within nine seconds.
 pub trait Service: Send + Sync + 'static {
     fn call(&self, request: Request) -> std::pin::Pin<Box<dyn Future<Output = Answer> + Send>>;
+
+    /// For a request of which it is known only that it was sent after this moment. If the node has been away since, it
+    /// may be of any age, and so a change is refused.
+    fn call_sent_after(
+        &self,
+        _: crate::Moment,
+        request: Request,
+    ) -> std::pin::Pin<Box<dyn Future<Output = Answer> + Send>> {
+        self.call(request)
+    }
 }

@@ -1,5 +1,7 @@
 //! Time, as the outside world tells it to the logic.
 
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
 use std::{
     ops::{Add, Sub},
     time::Duration,
@@ -25,3 +27,8 @@ impl Sub for Moment {
         self.0.saturating_sub(earlier.0)
     }
 }
+
+/// Milliseconds on the clock that a cluster's nodes share. It never goes back, and is no time of day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct ClusterTime(#[n(0)] pub u64);

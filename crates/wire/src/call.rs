@@ -34,6 +34,9 @@ pub enum Op {
         /// Since the client's request arrived.
         #[n(6)]
         waited_ms: u32,
+        /// It is not proposed later.
+        #[n(7)]
+        expiry: Option<oncekv_types::ClusterTime>,
     },
     /// Always refused, with the routes that the callee knows.
     #[n(2)]

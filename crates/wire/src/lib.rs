@@ -13,7 +13,7 @@ pub use frame::*;
 pub use group::*;
 pub use incarnation::*;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{BootId, Change, Epoch, Request, Response, Route, ScanEntry, Unique, Value};
+use oncekv_types::{BootId, Change, ClusterTime, Epoch, Request, Response, Route, ScanEntry, Unique, Value};
 
 /// Each pair of nodes has one ordered connection for each lane, each way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
@@ -63,6 +63,8 @@ pub enum Message {
     Ping {
         #[n(0)]
         id: Unique,
+        #[n(1)]
+        time: Option<ClusterTime>,
     },
     #[n(1)]
     Pong {
@@ -70,6 +72,11 @@ pub enum Message {
         id: Unique,
         #[n(1)]
         vitals: Vitals,
+        #[n(2)]
+        time: Option<ClusterTime>,
+        /// Where the sender's time last leapt to.
+        #[n(3)]
+        leapt_to: Option<ClusterTime>,
     },
     #[n(2)]
     Group(#[n(0)] GroupMessage),

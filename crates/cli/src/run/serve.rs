@@ -40,18 +40,19 @@ impl Options {
         let http_listener = bind("http.listen", config.http.listen)?;
         let s3_listener = bind("s3.listen", config.s3.listen)?;
 
-        let access = match admin {
-            Some(admin) => Access::required(host.service(), admin),
-            None => Access::open(host.service(), vec![config.http_address().host().into()]),
-        };
         let gate = Gate::new(limits(&config), config.dir.clone());
-        oncekv_large::start_collecting(host.service(), config.info().id());
+        let service = gate.date_calls(host.service(), host.back_at());
+        let access = match admin {
+            Some(admin) => Access::required(service.clone(), admin),
+            None => Access::open(service.clone(), vec![config.http_address().host().into()]),
+        };
+        oncekv_large::start_collecting(service.clone(), config.info().id());
         let names =
             oncekv_s3::Names { domain: config.s3.domain.clone(), own: Some(config.http_address().host().into()) };
-        let s3 = S3::start(host.service(), gate.clone(), access.clone(), names, config.s3.upload_lifetime);
+        let s3 = S3::start(service.clone(), gate.clone(), access.clone(), names, config.s3.upload_lifetime);
         let sweeper = s3.clone();
         let sweep_parts = Box::new(move || sweeper.clone().sweep_parts().boxed());
-        let api = Api::new(host.service(), gate.clone(), access, s3.buckets(), sweep_parts);
+        let api = Api::new(service.clone(), gate.clone(), access, s3.buckets(), sweep_parts);
         let counter = api.clone();
         gate.listen(s3_listener, tls.clone(), move |request| {
             let operation = s3.operation(&request);

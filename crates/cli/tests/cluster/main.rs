@@ -16,6 +16,7 @@ mod harness;
 mod headers;
 mod http;
 mod on_call;
+mod pauses;
 mod purge;
 mod revocation;
 mod scans;

@@ -1,8 +1,11 @@
 //! `purge`, judged by searching every file of every node; and deleting a prefix.
 
-use crate::{harness::Cluster, http::kv};
+use crate::{
+    harness::{Cluster, until},
+    http::kv,
+};
 use serde_json::json;
-use std::{collections::BTreeSet, fs, path::Path, thread};
+use std::{collections::BTreeSet, fs, io::Write, net::TcpStream, path::Path, thread};
 
 const MARK_BYTES: usize = 16;
 
@@ -83,6 +86,25 @@ fn purge_leaves_no_dead_value_in_any_file_and_names_the_nodes_that_are_down() {
 
     cluster.kill(3);
     cluster.run("purge").fails_with("could not reach n3");
+}
+
+#[test]
+fn purge_erases_the_pieces_of_a_put_whose_node_was_killed() {
+    let mut cluster = Cluster::start("");
+    let value = noise(20 << 20);
+    let marks = [("piece".to_owned(), value[100..][..MARK_BYTES].to_vec())];
+    let mut socket = TcpStream::connect(("127.0.0.1", cluster.port)).unwrap();
+    let head = format!("PUT {} HTTP/1.1\r\nhost: 127.0.0.1\r\ncontent-length: {}\r\n\r\n", kv("film"), value.len());
+    socket.write_all(&[head.as_bytes(), &value[..19 << 20]].concat()).unwrap();
+    until("its first piece is stored", || holders(&cluster, &marks)[0].1.len() == 3);
+    cluster.kill(1);
+    cluster.stop();
+    cluster.try_start("").unwrap();
+
+    cluster.node(2).put("film", &value);
+    assert_eq!(cluster.node(2).send("DELETE", &kv("film"), &[], b"").status, 204);
+    cluster.run("purge").text();
+    assert_eq!(holders(&cluster, &marks)[0].1, BTreeSet::new());
 }
 
 #[test]

@@ -14,17 +14,16 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use std::{sync::Arc, thread, time::Duration};
 
-/// The pieces of a put whose node crashed just as it wrote the manifest are kept for six minutes.
-const COLLECTED_WITHIN: Duration = Duration::from_secs(420);
+/// A scan that was left keeps its pieces for 70 s, and a put whose node crashed for about as long.
+const COLLECTED_WITHIN: Duration = Duration::from_secs(150);
 
 pub fn large_put(key: &str, rng: &mut SmallRng) -> Change {
     let size_bytes = LARGE_BYTES + rng.random_range(1..3 << 20);
     if rng.random() { Change::put(key, size_bytes) } else { Change::put_value(key, text::passage(rng, size_bytes)) }
 }
 
-pub fn large_values(bench: &Bench) -> Result<()> {
-    // Each crash starts the collectors' counts again, so there must be room for all that is put meanwhile.
-    bench.trial(Shape::sized(4, "8GiB", "16MiB"), |trial| {
+pub fn large_values(bench: &Bench, fault_time: Duration) -> Result<()> {
+    bench.trial(Shape::sized(4, "1GiB", "16MiB"), |trial| {
         trial.client.must_make_bucket()?;
         trial.client.must_write(&large_put("faults/http/cold", &mut trial.rng))?;
         let (mut crowd, uploads) = (Crowd::default(), Arc::new(Mutex::new(Vec::new())));
@@ -55,10 +54,10 @@ pub fn large_values(bench: &Bench) -> Result<()> {
                     9..12 => drop(client.scan(&ScanPlan { page_size: Some(1), ..ScanPlan::whole("faults/http/") })),
                     _ => drop(client.get_and_part(&key, s3, 1.0, &mut rng)),
                 }
-                thread::sleep(Duration::from_millis(600));
+                thread::sleep(Duration::from_millis(300));
             });
         }
-        trial.strike_for(Duration::from_secs(150))?;
+        trial.strike_for(fault_time)?;
         drop(crowd);
         for upload in uploads.lock().iter() {
             trial.until(|client| client.s3_abort(upload).then_some(()).context("an abort failed"))?;

@@ -68,6 +68,8 @@ pub enum Scenario {
     LongAbsence,
     /// Values over 16 MiB stay linearizable and whole under faults, and their unused pieces go. Takes minutes
     LargeValues,
+    /// The same, with 20 s of faults
+    LargeValuesBriefly,
     /// Backups that are taken and restored under faults hold what the store held. Takes minutes
     Backups,
     /// Crashes while small values are being sorted lose and revive nothing. Takes minutes
@@ -106,7 +108,8 @@ impl Scenario {
             Self::NoPlacement => placement::no_majority(&secure),
             Self::OldRetries => lasting::old_retries(bench),
             Self::LongAbsence => lasting::long_absence(bench),
-            Self::LargeValues => large::large_values(bench),
+            Self::LargeValues => large::large_values(bench, Duration::from_secs(150)),
+            Self::LargeValuesBriefly => large::large_values(bench, Duration::from_secs(20)),
             Self::Backups => backups::backups(bench),
             Self::Sorting => sorting::sorting(bench),
         }

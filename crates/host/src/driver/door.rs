@@ -2,7 +2,7 @@
 
 use super::Inbox;
 use oncekv_node::Event;
-use oncekv_types::{Answer, Error, Request, Service};
+use oncekv_types::{Answer, Error, Moment, Request, Service};
 use std::{pin::Pin, time::Duration};
 use tokio::{
     sync::watch,
@@ -15,16 +15,20 @@ const LAST_MOMENT: Duration = Duration::from_millis(8900);
 const OPEN_WITHIN: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
-pub struct Door(watch::Sender<Option<Inbox>>);
+pub struct Door {
+    inbox: watch::Sender<Option<Inbox>>,
+    /// When the node's last absence ended.
+    pub back_at: watch::Sender<Moment>,
+}
 
 impl Door {
     pub fn lead_to(&self, inbox: Option<Inbox>) {
-        self.0.send_replace(inbox);
+        self.inbox.send_replace(inbox);
     }
 
     /// Dropped unless the node is running.
     pub fn post(&self, event: Event) {
-        if let Some(inbox) = self.0.borrow().as_ref() {
+        if let Some(inbox) = self.inbox.borrow().as_ref() {
             inbox.post(event);
         }
     }
@@ -32,11 +36,16 @@ impl Door {
 
 impl Service for Door {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        let unanswered = if matches!(request, Request::Write(_)) { Error::OutcomeUnknown } else { Error::Unavailable };
+        let back_at = *self.back_at.borrow();
+        self.call_sent_after(back_at, request)
+    }
+
+    fn call_sent_after(&self, sent_after: Moment, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+        let unanswered = request.if_unanswered();
         let deadline = Instant::now() + LAST_MOMENT;
-        let posted = match self.0.borrow().as_ref() {
-            Some(inbox) => Ok(inbox.call(request)),
-            None => Err((self.0.subscribe(), request)),
+        let posted = match self.inbox.borrow().as_ref() {
+            Some(inbox) => Ok(inbox.call(sent_after, request)),
+            None => Err((self.inbox.subscribe(), request)),
         };
         Box::pin(async move {
             let answer = match posted {
@@ -44,7 +53,11 @@ impl Service for Door {
                 Err((_, Request::Metrics)) => return Err(Error::Unavailable),
                 Err((mut door, request)) => {
                     let opened = timeout(OPEN_WITHIN, door.wait_for(Option::is_some)).await;
-                    opened.ok().and_then(|inbox| inbox.ok()?.clone()).ok_or(Error::Unavailable)?.call(request)
+                    opened
+                        .ok()
+                        .and_then(|inbox| inbox.ok()?.clone())
+                        .ok_or(Error::Unavailable)?
+                        .call(sent_after, request)
                 }
             };
             timeout_at(deadline, answer).await.ok().and_then(Result::ok).unwrap_or(Err(unanswered))

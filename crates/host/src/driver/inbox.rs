@@ -1,7 +1,7 @@
 //! The one queue into the node's loop. What peers put in it is bounded in bytes, lane by lane.
 
 use oncekv_node::Event;
-use oncekv_types::{Answer, NodeId, Request};
+use oncekv_types::{Answer, Moment, NodeId, Request};
 use oncekv_wire::{Lane, Message};
 use parking_lot::{Condvar, Mutex};
 use std::{sync::Arc, time::Instant};
@@ -12,7 +12,11 @@ const LANE_BYTES: u64 = 16 << 20;
 pub enum Input {
     /// A peer's message holds its share of the queue until the node has taken it.
     Event(Event, Option<OwnedSemaphorePermit>),
-    Call(Request, oneshot::Sender<Answer>),
+    Call {
+        sent_after: Moment,
+        request: Request,
+        reply: oneshot::Sender<Answer>,
+    },
 }
 
 /// Once it is closed, what is put in is dropped.
@@ -57,9 +61,9 @@ impl Inbox {
         self.push(Input::Event(event, None));
     }
 
-    pub fn call(&self, request: Request) -> oneshot::Receiver<Answer> {
+    pub fn call(&self, sent_after: Moment, request: Request) -> oneshot::Receiver<Answer> {
         let (reply, answer) = oneshot::channel();
-        self.push(Input::Call(request, reply));
+        self.push(Input::Call { sent_after, request, reply });
         answer
     }
 

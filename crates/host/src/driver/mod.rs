@@ -32,12 +32,14 @@ impl Driver {
         node: Node,
         disk: Arc<RealDisk>,
         peers: Arc<Peers>,
+        door: &Door,
         began: Instant,
         stop: CancellationToken,
     ) -> Result<Self> {
         let (inbox, (outbox, deliveries), (end, ended)) = (Inbox::default(), unbounded_channel(), oneshot::channel());
         let turns = Loop::new(node, disk, inbox.clone(), outbox, began)?;
-        threads::spawn("node", move || _ = end.send(turns.run(&stop)))?;
+        let back_at = door.back_at.clone();
+        threads::spawn("node", move || _ = end.send(turns.run(&stop, &back_at)))?;
         Ok(Self { courier: Courier::new(peers, inbox.clone(), deliveries), inbox, ended })
     }
 

@@ -16,7 +16,7 @@ use std::{
     thread,
     time::{Duration, Instant, SystemTime},
 };
-use tokio::sync::{mpsc::UnboundedSender, oneshot};
+use tokio::sync::{mpsc::UnboundedSender, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 /// How long a clean stop may take.
@@ -57,7 +57,7 @@ impl Loop {
     }
 
     /// Returns once the node has stopped or failed, or the inbox has been closed.
-    pub fn run(mut self, stop: &CancellationToken) -> Result<(), DiskError> {
+    pub fn run(mut self, stop: &CancellationToken, back_at: &watch::Sender<Moment>) -> Result<(), DiskError> {
         let (mut inputs, mut tick_at) = (Vec::new(), Moment::default());
         while !self.stopped {
             let wake_at = self.node.wake_at().map_or(tick_at, |at| at.min(tick_at));
@@ -70,6 +70,9 @@ impl Loop {
                 self.tick(now, stop)?;
             }
             let effects = self.node.flush(now)?;
+            if self.node.back_at() > *back_at.borrow() {
+                back_at.send_replace(self.node.back_at());
+            }
             self.hand_on(effects);
             self.inbox.set_wants_log(self.node.wants_log());
         }
@@ -79,10 +82,10 @@ impl Loop {
     fn feed(&mut self, now: Now, input: Input) -> Result<(), DiskError> {
         match input {
             Input::Event(event, _room) => self.node.handle(now, event),
-            Input::Call(request, reply) => {
+            Input::Call { sent_after, request, reply } => {
                 self.last_request.0 += 1;
                 self.callers.insert(self.last_request, reply);
-                self.node.handle(now, Event::Request { id: self.last_request, request })
+                self.node.handle(now, Event::Request { id: self.last_request, sent_after, request })
             }
         }
     }

@@ -3,7 +3,7 @@
 mod world;
 
 use oncekv_large::{Body, CommitError, Manifest, ReceiveError, ScanHolds, checksum, collect_now, is_large};
-use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Space, Span, Unique, Value};
+use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Service, Space, Span, Unique, Value};
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use world::*;
 
@@ -46,7 +46,8 @@ async fn a_body_that_is_too_long_or_too_short_leaves_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_range_reads_only_its_pieces_and_runs_that_are_not_named_go() {
     let (node, keeper) = (Process::start(), Key::new(Space::Internal, "upload"));
-    let empty = Change::Put { value: Value::default(), attributes: Default::default(), modified_unix_ms: None };
+    let empty =
+        Change::Put { value: Value::default(), attributes: Default::default(), modified_unix_ms: None, guard: None };
     node.write(keeper.clone(), empty, Condition::default(), None).await;
     let (bundle, mut runs) = (node.large.open_bundle(&key(), &keeper).await.unwrap(), Vec::new());
     let parts = [bytes(1, 2 * MIB + 3), bytes(2, 0), bytes(3, MIB), bytes(4, 7), bytes(5, 3 * MIB)];
@@ -212,7 +213,7 @@ async fn conditions_and_idempotency_keys_work_and_their_losers_leave_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn collecting_now_waits_for_no_reader_and_names_what_it_cannot_settle() {
+async fn collecting_now_waits_for_no_reader_and_spares_a_writer_that_is_alive() {
     let (node, value) = (Process::start(), bytes(2, SIZE));
     node.put(&bytes(1, SIZE)).await.unwrap();
     let reader = node.open(None).await;
@@ -220,14 +221,74 @@ async fn collecting_now_waits_for_no_reader_and_names_what_it_cannot_settle() {
     pass(3).await;
     let upload = node.stage(&bytes(3, SIZE)).await;
     assert_eq!(tokio::spawn(collect_now(node.link.clone())).await.unwrap(), Ok(Vec::new()));
-    assert_eq!(node.internal_keys(), 2 * KEYS + 1, "the value, the upload, and the reader's hold");
+    assert_eq!(node.internal_keys(), 2 * KEYS + 2, "the value, the upload, and the holds of its writer and the reader");
     assert!(drain(reader).await.is_err() && node.get().await == value);
-    drop(upload);
+    node.commit(upload, Condition::default(), None).await.unwrap();
+}
 
-    let dying = node.another();
-    let staged = dying.stage(&bytes(4, SIZE)).await;
-    dying.link.calls_left.store(3, SeqCst);
-    dying.commit(staged, Condition::default(), None).await.unwrap();
-    node.delete(key()).await;
+#[tokio::test(start_paused = true)]
+async fn collecting_now_leaves_no_piece_of_a_writer_that_died_at_any_call() {
+    for calls in 0..4 {
+        let node = Process::alone();
+        let dying = node.another();
+        let staged = dying.stage(&bytes(1, SIZE)).await;
+        pass(3).await;
+        dying.link.calls_left.store(calls, SeqCst);
+        let _or_it_hangs =
+            tokio::time::timeout(Duration::from_secs(1), dying.commit(staged, Condition::default(), None)).await;
+        node.delete(key()).await;
+        assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new()));
+        assert_eq!(node.internal_keys(), 1, "only its hold, after {calls} calls");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn collecting_now_prunes_a_value_that_was_committed_twice_at_once() {
+    let (node, keeper) = (Process::alone(), Key::new(Space::Internal, "upload"));
+    let bundle = node.large.open_bundle(&key(), &keeper).await.unwrap();
+    let write_run = async |seed| node.large.write_run(bundle, body(&bytes(seed, MIB), true), NoDigest).await.unwrap();
+    let manifest = Manifest { runs: vec![write_run(1).await.0.keep()] };
+    write_run(2).await.0.keep();
+    let late = node.delay_manifest(node.large.stage(bundle, manifest.clone())).await;
+    node.commit(node.large.stage(bundle, manifest), Condition::default(), None).await.unwrap();
+    node.link.call(late).await.unwrap();
+    assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new()));
+    assert_eq!((node.internal_keys(), node.get().await), (2, bytes(1, MIB)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_arrives_after_its_pieces_have_gone_is_refused() {
+    let (node, value) = (Process::start(), bytes(2, 10));
+    let late = node.delay_manifest(node.stage(&bytes(1, SIZE)).await).await;
+    node.put(&value).await.unwrap();
+    pass(60).await;
+    assert_eq!(node.internal_keys(), 0);
+    assert_eq!(node.link.call(late).await, Err(Error::Unavailable));
+    assert!(node.get().await == value);
+}
+
+#[tokio::test(start_paused = true)]
+async fn before_format_3_a_sealed_bundle_stays_for_five_minutes_and_fails_a_purge() {
+    let node = Process::start();
+    node.link.has_guards.store(false, SeqCst);
+    node.delay_manifest(node.stage(&bytes(1, SIZE)).await).await;
     assert_eq!(collect_now(node.link.clone()).await, Ok(vec![key()]));
+    pass(280).await;
+    assert_eq!(node.internal_keys(), KEYS);
+    pass(60).await;
+    assert_eq!(node.internal_keys(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn collectors_that_keep_dying_still_get_to_the_end_of_every_wait() {
+    let node = Process::alone();
+    let dying = node.another();
+    let _never_committed = dying.stage(&bytes(1, SIZE)).await;
+    let _left_scan = ScanHolds::new(dying.link.clone()).hold(Unique::default(), Span::all());
+    pass(3).await;
+    dying.link.calls_left.store(0, SeqCst);
+    for _ in 0..16 {
+        node.collect_for(11).await;
+    }
+    assert_eq!(node.internal_keys(), 0);
 }

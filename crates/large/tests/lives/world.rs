@@ -55,11 +55,14 @@ pub struct Link {
     /// Calls past this many wait until it is raised.
     pub calls_left: Arc<AtomicI64>,
     pub is_full: AtomicBool,
+    /// False before format 3.
+    pub has_guards: AtomicBool,
 }
 
 impl Service for Link {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         let (store, calls_left, is_full) = (self.store.clone(), self.calls_left.clone(), self.is_full.load(SeqCst));
+        let has_guards = self.has_guards.load(SeqCst);
         Box::pin(async move {
             while calls_left.load(SeqCst) <= 0 {
                 pass(1).await;
@@ -68,6 +71,7 @@ impl Service for Link {
             match request {
                 Request::Routes(span) => Ok(Response::Routes { routes: routes(&store, &span), nodes: Vec::new() }),
                 Request::Write(Write { change: Change::Put { .. }, .. }) if is_full => Err(Error::NoSpace),
+                Request::Flush(_) if !has_guards => Ok(Response::Absent),
                 request => store.call(request).await,
             }
         })
@@ -101,12 +105,45 @@ impl Process {
         process
     }
 
+    /// A new store, in which nothing collects.
+    pub fn alone() -> Self {
+        Self::on(MemStore::new())
+    }
+
+    /// Collects for a while, as a process that then dies, and that remembers nothing of earlier ones.
+    pub async fn collect_for(&self, seconds: u64) {
+        let collector = self.another();
+        start_collecting(collector.link.clone(), NODE);
+        pass(seconds).await;
+        collector.link.calls_left.store(0, SeqCst);
+    }
+
+    /// Seals the bundle, and gives the manifest's write without sending it.
+    pub async fn delay_manifest(&self, staged: Staged) -> Request {
+        let keep = async |value, attributes, guard| {
+            Err::<(), _>(Change::Put { value, attributes, modified_unix_ms: None, guard })
+        };
+        let change = staged.commit(Attributes::new(), keep, |_| true).await.unwrap().unwrap_err();
+        Request::Write(Write {
+            key: key(),
+            change,
+            condition: Condition::default(),
+            idempotency_key: None,
+            permit: None,
+        })
+    }
+
     pub fn another(&self) -> Self {
         Self::on(self.link.store.clone())
     }
 
     fn on(store: Arc<MemStore>) -> Self {
-        let link = Arc::new(Link { store, calls_left: Arc::new(i64::MAX.into()), is_full: false.into() });
+        let link = Arc::new(Link {
+            store,
+            calls_left: Arc::new(i64::MAX.into()),
+            is_full: false.into(),
+            has_guards: true.into(),
+        });
         let gate = Gate::new(Limits::default(), std::env::temp_dir());
         Self { large: Large::new(link.clone(), gate.clone(), Caller::default()), link, gate }
     }
@@ -129,8 +166,8 @@ impl Process {
         condition: Condition,
         once: Option<&str>,
     ) -> Result<Outcome, CommitError> {
-        let write = async |value, attributes| match self
-            .write(key(), Change::Put { value, attributes, modified_unix_ms: None }, condition, once)
+        let write = async |value, attributes, guard| match self
+            .write(key(), Change::Put { value, attributes, modified_unix_ms: None, guard }, condition, once)
             .await
         {
             stored @ Outcome::Stored { .. } => Ok(stored),

@@ -93,7 +93,7 @@ impl Coordination {
 
     async fn register(self: Arc<Self>, info: NodeInfo) -> Served<()> {
         let value = Value::new(format::encode(&info));
-        let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None };
+        let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
         let write = Write {
             key: node_key(&info.name),
             change,

@@ -1,5 +1,6 @@
 //! What every part of a node stands on. Each field guards its own state.
 
+mod clock;
 mod peers;
 mod routes;
 mod store;
@@ -7,9 +8,10 @@ mod waiters;
 mod waits;
 
 use crate::{Effect, Now, Settings, Start, task::Fail};
+use clock::Clock;
 use oncekv_placement::FormatKeeper;
 use oncekv_storage::{Result, Store, disk::Disk};
-use oncekv_types::{BootId, Epoch, Error, Format, Formats, Key, Limit, NodeId, Route, Unique};
+use oncekv_types::{BootId, ClusterTime, Epoch, Error, Format, Formats, Key, Limit, NodeId, Route, Unique};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -23,6 +25,7 @@ pub struct Env {
     pub id: NodeId,
     pub settings: Settings,
     pub now: Now,
+    pub clock: Clock,
     pub rng: StdRng,
     pub store: StoreHandle,
     pub peers: Peers,
@@ -43,6 +46,7 @@ impl Env {
         let store = Store::open(settings.storage.clone(), disk, Epoch(boot.0), rng.random(), now.moment)?;
         let own = Vitals { boot, epoch: store.epoch(), spare_bytes: store.spare_bytes(), ..Vitals::default() };
         let peers = Peers::new(id, own, crate::records::load_peers(store.view())?);
+        let clock = Clock::new(now, crate::records::load_clock_lead_ms(store.view())?);
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
@@ -51,6 +55,7 @@ impl Env {
             id,
             settings,
             now,
+            clock,
             rng,
             store,
             peers,
@@ -63,6 +68,28 @@ impl Env {
             calls_to_self,
         };
         Ok((env, custody))
+    }
+
+    pub fn set_now(&mut self, now: Now) {
+        self.now = now;
+        self.clock.advance(now.moment);
+        if self.clock.has_lead_leapt(now.unix_ms) {
+            self.store.request_checkpoint();
+        }
+        self.peers.set_time(self.clock.time());
+    }
+
+    /// Call it before anything else that the peer's message says is acted on.
+    pub fn hear_time(&mut self, time: Option<ClusterTime>) {
+        if let Some(time) = time {
+            self.clock.hear(time);
+        }
+        self.peers.set_time(self.clock.time());
+    }
+
+    /// For a checkpoint that is about to start.
+    pub fn save_clock(&mut self) {
+        crate::records::save_clock_lead_ms(&mut self.store.0, self.clock.lead_ms(self.now.unix_ms));
     }
 
     pub fn unique(&mut self) -> Unique {

@@ -5,7 +5,7 @@
 
 use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
-use oncekv_types::{BootId, Epoch, NodeId, NodeInfo, Unique};
+use oncekv_types::{BootId, ClusterTime, Epoch, NodeId, NodeInfo, Unique};
 use oncekv_wire::{Message, Vitals};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,6 +49,8 @@ pub struct Peers {
     me: NodeId,
     own: Vitals,
     tick: u64,
+    /// What its pings and pongs say.
+    time: Option<ClusterTime>,
     /// The tick by which its peers will know that it is leaving.
     left_by: Option<u64>,
     /// Rises while entries wait for the disk.
@@ -94,6 +96,7 @@ impl Peers {
             me,
             own,
             tick: 1,
+            time: None,
             left_by: None,
             pressure: 0,
             all,
@@ -107,6 +110,10 @@ impl Peers {
     /// What this node says of itself.
     pub fn own(&self) -> &Vitals {
         &self.own
+    }
+
+    pub(super) fn set_time(&mut self, time: ClusterTime) {
+        self.time = Some(time);
     }
 
     pub fn begin_stop(&mut self) {
@@ -213,7 +220,7 @@ impl Peers {
         let now = self.tick;
         let peer = self.all.get_mut(&node).expect("only known peers are pinged");
         peer.ping_at = now + if peer.up { PING_TICKS } else { 1 + (now - peer.answered).min(40) / 20 };
-        self.send(node, Message::Ping { id: Unique { boot: self.own.boot, serial: now } });
+        self.send(node, Message::Ping { id: Unique { boot: self.own.boot, serial: now }, time: self.time });
     }
 
     /// The arguments describe this node's disk.
@@ -246,8 +253,8 @@ impl Peers {
         }
     }
 
-    pub fn on_ping(&mut self, from: NodeId, id: Unique) {
-        self.send(from, Message::Pong { id, vitals: self.own });
+    pub fn on_ping(&mut self, from: NodeId, id: Unique, leapt_to: Option<ClusterTime>) {
+        self.send(from, Message::Pong { id, vitals: self.own, time: self.time, leapt_to });
     }
 
     pub fn on_pong(&mut self, from: NodeId, id: Unique, vitals: Vitals) {
@@ -319,7 +326,7 @@ mod tests {
 
     fn last_ping(peers: &mut Peers) -> Unique {
         let ping =
-            |effect| if let Effect::Send { message: Message::Ping { id }, .. } = effect { Some(id) } else { None };
+            |effect| if let Effect::Send { message: Message::Ping { id, .. }, .. } = effect { Some(id) } else { None };
         peers.drain_effects().filter_map(ping).last().expect("it is being pinged")
     }
 

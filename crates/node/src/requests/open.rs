@@ -34,12 +34,18 @@ impl Requests {
         self.state.with(|state| state.open.is_empty() && state.calls == 0)
     }
 
-    pub fn on_request(self: &Arc<Self>, now: Moment, id: RequestId, request: Request) {
-        let late = if matches!(request, Request::Write(_)) { Error::OutcomeUnknown } else { Error::Unavailable };
-        self.state.with(|state| state.open.insert(id, (now + ANSWER_WITHIN, late)));
+    pub fn on_request(self: &Arc<Self>, id: RequestId, sent_after: Moment, request: Request) {
+        let cx = &self.services.cx;
+        if request.may_change() && sent_after < cx.env(|env| env.clock.back_at()) {
+            return self.state.with(|state| state.replies.push(Effect::Reply { id, answer: Err(Error::Unavailable) }));
+        }
+        // Read here, as the node may learn of an absence before the task first runs.
+        let expiry = cx.env(|env| env.clock.expiry());
+        let late = request.if_unanswered();
+        self.state.with(|state| state.open.insert(id, (cx.now() + ANSWER_WITHIN, late)));
         let this = self.clone();
-        self.services.cx.spawn(async move {
-            let answer = match this.services.route(request).await {
+        cx.spawn(async move {
+            let answer = match this.services.route(request, expiry).await {
                 Ok(response) => Ok(response),
                 Err(Fail::Refused(Refusal::Failed(error))) => Err(error),
                 Err(Fail::Refused(Refusal::Elsewhere(_))) => Err(Error::Unavailable),

@@ -15,7 +15,7 @@ use crate::{
     writes::{Attempt, Forwarder, Leader, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
-use oncekv_types::{Error, Formats, Key, NodeId, Request, Response, Span};
+use oncekv_types::{ClusterTime, Error, Formats, Key, NodeId, Request, Response, Span};
 use oncekv_wire::{Op, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -46,7 +46,7 @@ impl Services {
         let (router, inbox) = (Arc::new(Router::new(cx.clone())), Arc::<Shared<Inbox>>::default());
         let repair = Arc::new(Repair::new(cx.clone()));
         let catch_up = Arc::new(CatchUp::new(cx.clone(), repair.clone()));
-        let leader = Arc::new(Leader::new(cx.clone()));
+        let leader = Arc::new(Leader::new(cx.clone(), router.clone()));
         let forwarder = Arc::new(Forwarder::new(cx.clone(), router.clone(), leader.clone(), inbox.clone()));
         let parts = Arc::new(Parts::new(cx.clone(), repair.clone()));
         let metrics = Arc::new(Metrics::new(cx.clone(), catch_up.clone(), repair.clone(), parts.clone()));
@@ -72,15 +72,15 @@ impl Services {
     }
 
     /// Takes a client's request to whichever node can serve it.
-    pub(super) fn route(&self, request: Request) -> BoxFuture<'_, Served<Response>> {
+    pub(super) fn route(&self, request: Request, expiry: ClusterTime) -> BoxFuture<'_, Served<Response>> {
         match request {
             // Apart, since a future is as large as its largest branch, and is copied as it is made.
-            Request::Write(write) => self.forwarder.write(write).map_ok(Response::Written).boxed(),
-            other => self.route_other(other).boxed(),
+            Request::Write(write) => self.forwarder.write_before(write, expiry).map_ok(Response::Written).boxed(),
+            other => self.route_other(other, expiry).boxed(),
         }
     }
 
-    async fn route_other(&self, request: Request) -> Served<Response> {
+    async fn route_other(&self, request: Request, expiry: ClusterTime) -> Served<Response> {
         let (key, who) = match request {
             Request::Write(_) => unreachable!("a write finds its own way"),
             Request::Status => return self.coordination.status().await,
@@ -90,7 +90,8 @@ impl Services {
             }
             Request::Scan { ref scan, .. } => self.cx.env(|env| scans::coordinator(env, &scan.span)),
             Request::List { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
-            Request::DeleteSpan(delete) => return spans::forward(&self.cx, &self.router, delete).await,
+            Request::DeleteSpan(delete) => return spans::forward(&self.cx, &self.router, delete, expiry).await,
+            Request::Flush(key) => return Box::pin(self.forwarder.flush(key)).await,
             Request::StartCheck(ref span) | Request::DropBases(ref span) => (span.start.clone(), Who::Leader),
             Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {
                 return response(self.router.call_keeper(cursor.node, Op::Client(request), FIND_WITHIN).await?);
@@ -113,21 +114,18 @@ impl Services {
         if !self.cx.env(|env| env.peers.knows(node)) {
             return Err(Error::Unavailable.into());
         }
-        match self.cx.call(node, Op::Client(request), self.cx.now() + ANSWER_WITHIN).await {
-            Err(Fail::Lost) => Err(Error::Unavailable.into()),
-            other => response(other?),
-        }
+        response(self.cx.call(node, Op::Client(request), self.cx.now() + ANSWER_WITHIN).await?)
     }
 
     /// Serves a call on this node, or refuses it.
     pub(super) async fn serve(&self, from: NodeId, op: Op) -> Served<Reply> {
         match op {
             Op::Client(request) => self.serve_client(request).await.map(Reply::Client),
-            Op::Write { range, term, version, write, kept, waited_ms, .. } => {
+            Op::Write { range, term, version, write, kept, waited_ms, expiry, .. } => {
                 if kept {
                     self.feeds.with(|feeds| feeds.note_kept(from, version));
                 }
-                let outcome = self.leader.lead(Attempt { range, term, version, write, waited_ms }).await?;
+                let outcome = self.leader.lead(Attempt { range, term, version, write, waited_ms, expiry }).await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
             Op::LaterRoutes(ranges) => Ok(self.cx.env(|env| recovery::later_routes(env, &ranges))),
@@ -169,7 +167,7 @@ impl Services {
 
     async fn serve_client(&self, request: Request) -> Served<Response> {
         match request {
-            Request::Write(_) => Err(self.cx.elsewhere(&Key::END)),
+            Request::Write(_) | Request::Flush(_) => Err(self.cx.elsewhere(&Key::END)),
             Request::Get { key, value } => reads::get(&self.cx, &self.repair, key, value.then_some(u32::MAX)).await,
             Request::GetWithin { key, room_bytes } => reads::get(&self.cx, &self.repair, key, Some(room_bytes)).await,
             Request::Scan { scan, page } => self.scans.start(scan, page).await.map(Response::Page),

@@ -2,7 +2,10 @@
 //!
 //! Every wait has a [`Limit`] as its reason, which a refusal names and the metrics count.
 
-use super::flight::Flight;
+use super::{
+    flight::Flight,
+    terms::{Unflushed, has_expired},
+};
 use crate::{
     env::Env,
     replicas::{
@@ -14,7 +17,7 @@ use crate::{
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::WriteCommand;
 use oncekv_storage::Room;
-use oncekv_types::{Error, Limit, Moment, RangeId, Value, Version};
+use oncekv_types::{ClusterTime, Condition, Error, Limit, Moment, RangeId, Space, Value, Version};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -33,6 +36,8 @@ pub struct Ready {
     pub blob: Option<Value>,
     /// When it began to wait, which gives its place in line.
     pub since: Moment,
+    pub expiry: Option<ClusterTime>,
+    pub guarded_at: Option<Unflushed>,
 }
 
 struct Waiting {
@@ -63,6 +68,7 @@ enum Verdict {
 /// One pass over the queue.
 #[derive(Default)]
 struct Round {
+    flushes: u64,
     admitted_bytes: u64,
     /// Once a put waits for room, later puts wait behind it, or small ones would starve the large.
     waits_for_room: bool,
@@ -76,16 +82,23 @@ pub struct Admission {
     flight: Flight,
     /// What a write last had to wait for.
     limit: Limit,
+    /// How many flushes it has taken, of any key.
+    flushes: u64,
 }
 
 impl Default for Admission {
     fn default() -> Self {
-        Self { queue: VecDeque::new(), bytes: 0, flight: Flight::default(), limit: Limit::Disk }
+        Self { queue: VecDeque::new(), bytes: 0, flight: Flight::default(), limit: Limit::Disk, flushes: 0 }
     }
 }
 
 impl Admission {
+    pub fn flushes(&self) -> u64 {
+        self.flushes
+    }
+
     pub fn queue(&mut self, env: &Env, write: Ready) -> Receiver<Fate> {
+        self.flushes += u64::from(write.command.condition == Condition::never());
         let (fate, receiver) = oneshot::channel();
         let waiting = Waiting { write, fate, queued_at: env.now.moment, waits_for: None };
         if self.bytes > env.settings.waiting_bytes {
@@ -110,7 +123,7 @@ impl Admission {
     pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env) {
         let now = env.now.moment;
         let mut batches = BTreeMap::<RangeId, Vec<_>>::new();
-        let mut round = Round::default();
+        let mut round = Round { flushes: self.flushes, ..Round::default() };
         let mut passed_over = Vec::new();
         while let Some(mut waiting) = self.queue.pop_front() {
             let is_overdue = now - waiting.write.since > WAIT_AT_MOST;
@@ -173,7 +186,11 @@ fn limit_on_puts(replica: &Replica, env: &Env) -> Option<Limit> {
 
 impl Round {
     fn judge(&mut self, replicas: &Replicas, env: &mut Env, waiting: &Waiting) -> Verdict {
-        let Ready { range, term, command: WriteCommand { key, .. }, blob, .. } = &waiting.write;
+        let Ready { range, term, command: WriteCommand { key, condition, .. }, blob, expiry, guarded_at, .. } =
+            &waiting.write;
+        if has_expired(env, *expiry) {
+            return Verdict::End(Fate::Refused(Error::Unavailable));
+        }
         let leading = replicas.serving(key).filter(|replica| {
             let group = replica.group();
             group.range().id == *range
@@ -184,6 +201,10 @@ impl Round {
         let Some(replica) = leading else {
             return Verdict::End(Fate::Void);
         };
+        let unflushed = Unflushed { generation: replica.range().generation, flushes: self.flushes };
+        if guarded_at.is_some_and(|before| before != unflushed) {
+            return Verdict::End(Fate::Void);
+        }
         // Behind a split in the log it would be void, and its value would be written again in the new range.
         if !replica.group().takes_proposals() || replica.is_losing(key, env.now.moment) {
             return Verdict::Wait(Limit::RangeChange);
@@ -195,7 +216,9 @@ impl Round {
         };
         let disk_bytes = env.store.bytes_on_disk(value.fingerprint());
         // The cluster's own small records are what lets an operator add a node or drain one.
-        let exempt = *range == RangeId::SYSTEM && disk_bytes == 0;
+        // A front end's are rewritten on the way to freeing space.
+        let is_rewritten_record = key.raw()[0] == Space::Internal as u8 && condition.if_match.is_some();
+        let exempt = (*range == RangeId::SYSTEM || is_rewritten_record) && disk_bytes == 0;
         if !exempt && replica.range().voters().filter_map(spare).any(|spare_bytes| spare_bytes <= value.size_bytes()) {
             return Verdict::End(Fate::Refused(Error::NoSpace));
         }

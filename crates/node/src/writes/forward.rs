@@ -4,6 +4,7 @@ use super::{
     admission::WAIT_AT_MOST,
     flight::Flight,
     lead::{Attempt, Leader},
+    terms::has_expired,
 };
 use crate::{
     cx::Cx,
@@ -12,7 +13,9 @@ use crate::{
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
-use oncekv_types::{Change, Error, Limit, Moment, NodeId, Outcome, Response, Write};
+use oncekv_types::{
+    Change, ClusterTime, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Response, Write,
+};
 use oncekv_wire::{Op, Refusal};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -39,11 +42,27 @@ impl Forwarder {
         self.flights.with(|flights| flights.values_mut().for_each(|flight| flight.tick(now, ANSWER_WITHIN)));
     }
 
+    /// For a write of the node's own.
     pub async fn write(&self, write: Write) -> Served<Outcome> {
+        self.write_before(write, self.cx.env(|env| env.clock.expiry())).await
+    }
+
+    pub async fn flush(&self, key: Key) -> Served<Response> {
+        let has_guards = self.cx.env(|env| env.formats.active() >= Format::THIRD);
+        let condition = Condition::never();
+        self.write(Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None }).await?;
+        Ok(if has_guards { Response::Done } else { Response::Absent })
+    }
+
+    pub async fn write_before(&self, write: Write, expiry: ClusterTime) -> Served<Outcome> {
         let (own_id, began) = self.cx.env(|env| (env.id, env.now.moment));
         loop {
             let lead @ Lead { range, term, node: leader, .. } =
                 self.router.find_leader(&write.key, began + FIND_WITHIN).await?;
+            // The leader decides this, but one of release 0.2.0 would not.
+            if self.cx.env(|env| has_expired(env, Some(expiry))) {
+                return Err(Error::Unavailable.into());
+            }
             if matches!(write.change, Change::Put { .. }) && self.is_jammed(leader) {
                 if self.cx.now() >= began + WAIT_AT_MOST {
                     return Err(Error::Overloaded(Limit::Leader).into());
@@ -55,7 +74,7 @@ impl Forwarder {
             }
             let version = self.cx.env(|env| env.unique());
             let waited_ms = (self.cx.now() - began).as_millis() as u32;
-            let attempt = Attempt { range, term, version, write: write.clone(), waited_ms };
+            let attempt = Attempt { range, term, version, write: write.clone(), waited_ms, expiry: Some(expiry) };
             let result = match leader == own_id {
                 true => self.leader.lead(attempt).await,
                 false => Box::pin(self.forward(leader, attempt, began + ANSWER_WITHIN)).await,
@@ -75,7 +94,7 @@ impl Forwarder {
 
     /// It fails with `Elsewhere` only if the attempt will never apply.
     async fn forward(&self, leader: NodeId, attempt: Attempt, deadline: Moment) -> Served<Outcome> {
-        let Attempt { range, term, version, write, waited_ms } = attempt;
+        let Attempt { range, term, version, write, waited_ms, expiry } = attempt;
         let (callee, seen_here, kept) = self.cx.with(|replicas, env| {
             // If the leader's answer is lost, a replica here still sees what became of the write.
             let (seen_here, now) = (replicas.watch(range, version, term, deadline), env.now.moment);
@@ -88,8 +107,8 @@ impl Forwarder {
             }
             (env.peers.vitals(leader).expect("it was just found up").boot, seen_here, kept)
         });
-        let result =
-            self.cx.call(leader, Op::Write { callee, range, term, version, write, kept, waited_ms }, deadline).await;
+        let op = Op::Write { callee, range, term, version, write, kept, waited_ms, expiry };
+        let result = self.cx.call(leader, op, deadline).await;
         if self.is_jammed(leader) {
             self.cx.env(|env| env.waiters.on_news());
         }

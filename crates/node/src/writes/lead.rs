@@ -4,17 +4,22 @@ use super::{
     admission::{Admission, Ready, WAIT_AT_MOST},
     encoder::Encoder,
     permits::Permits,
+    terms::{Unflushed, check_guard},
 };
 use crate::{
     cx::Cx,
     env::Env,
     replicas::{Fate, Replicas},
+    routing::Router,
     task::{Served, Shared},
 };
 use oncekv_codec::Encoded;
 use oncekv_replication::{Put, WriteCommand};
-use oncekv_types::{Blob, Change, Condition, Error, Form, Item, Key, Moment, Outcome, RangeId, Value, Version, Write};
-use std::time::Duration;
+use oncekv_types::{
+    Blob, Change, ClusterTime, Condition, Error, Form, Guard, Item, Key, Moment, Outcome, RangeId, Value, Version,
+    Write,
+};
+use std::{sync::Arc, time::Duration};
 
 /// One try at a write, which only the leader of this range in this term may propose.
 pub struct Attempt {
@@ -24,18 +29,20 @@ pub struct Attempt {
     pub write: Write,
     /// How long earlier tries took, which a split or a hand-over made void.
     pub waited_ms: u32,
+    pub expiry: Option<ClusterTime>,
 }
 
 pub struct Leader {
     cx: Cx,
+    router: Arc<Router>,
     encoder: Encoder,
     admission: Shared<Admission>,
     pub permits: Shared<Permits>,
 }
 
 impl Leader {
-    pub fn new(cx: Cx) -> Self {
-        Self { encoder: Encoder::new(cx.clone()), cx, admission: Shared::default(), permits: Shared::default() }
+    pub fn new(cx: Cx, router: Arc<Router>) -> Self {
+        Self { encoder: Encoder::new(cx.clone()), cx, router, admission: Shared::default(), permits: Shared::default() }
     }
 
     /// It refuses with `Elsewhere` only a write that will never apply.
@@ -65,7 +72,9 @@ impl Leader {
             Put { fingerprint: item.fingerprint, unix_ms: item.modified_unix_ms, attributes: item.attributes, form };
         let condition = Condition::version(item.version);
         let command = WriteCommand { key: key.clone(), put: Some(put), condition, idempotency_key: None };
-        self.submit(Ready { range, term, version, command, blob: Some(blob), since: self.cx.now() }).await
+        let since = self.cx.now();
+        let expiry = Some(self.cx.env(|env| env.clock.expiry()));
+        self.submit(Ready { range, term, version, command, blob: Some(blob), since, expiry, guarded_at: None }).await
     }
 
     async fn submit(&self, write: Ready) -> Served<Outcome> {
@@ -87,14 +96,19 @@ impl Leader {
         }
     }
 
-    async fn prepare(&self, Attempt { range, term, version, write, waited_ms }: Attempt) -> Served<Ready> {
+    async fn prepare(&self, attempt: Attempt) -> Served<Ready> {
+        let Attempt { range, term, version, write, waited_ms, expiry } = attempt;
         let Write { key, change, condition, idempotency_key, .. } = write;
         // A write keeps its place in line from one try to the next, but still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
+        let guarded_at = match &change {
+            Change::Put { guard: Some(guard), .. } => Some(Box::pin(self.pass_guard(&key, guard)).await?),
+            _ => None,
+        };
         let (put, blob) = match change {
             Change::Delete => (None, None),
-            Change::Put { value, attributes, modified_unix_ms } => {
+            Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = value.fingerprint();
                 let Encoded { blob, form } = match self.cx.env(|env| env.settings.compression.suits(&key, &value)) {
                     // Boxed, so that a put which is stored plain doesn't carry this state about.
@@ -105,7 +119,16 @@ impl Leader {
                 (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
             }
         };
-        Ok(Ready { range, term, version, command: WriteCommand { key, put, condition, idempotency_key }, blob, since })
+        let command = WriteCommand { key, put, condition, idempotency_key };
+        Ok(Ready { range, term, version, command, blob, since, expiry, guarded_at })
+    }
+
+    async fn pass_guard(&self, key: &Key, guard: &Guard) -> Served<Unflushed> {
+        let generation = self.cx.with(|replicas, _| replicas.serving(key).map(|replica| replica.range().generation));
+        let generation = generation.ok_or_else(|| self.cx.elsewhere(key))?;
+        let before = Unflushed { generation, flushes: self.admission.with(|admission| admission.flushes()) };
+        check_guard(&self.cx, &self.router, guard).await?;
+        Ok(before)
     }
 
     pub fn on_removed(&self, range: RangeId) {

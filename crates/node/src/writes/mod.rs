@@ -12,6 +12,7 @@ mod lead;
 mod permits;
 mod repeats;
 pub mod spans;
+mod terms;
 
 pub use forward::Forwarder;
 pub use lead::{Attempt, Leader};

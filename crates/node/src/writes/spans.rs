@@ -3,7 +3,7 @@
 //! The leader only finds where a step ends. Each replica then deletes whatever keys the step has when its entry applies.
 //! The step's receipt says where the next begins, so a repeat takes the same steps however the ranges have changed.
 
-use super::Leader;
+use super::{Leader, terms::has_expired};
 use crate::{
     cx::Cx,
     reads, records,
@@ -13,21 +13,21 @@ use crate::{
 };
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_storage::{Result, View};
-use oncekv_types::{DeleteSpan, Error, Request, Response, Span, Step, checksum};
-use oncekv_wire::{Op, Refusal};
+use oncekv_types::{ClusterTime, DeleteSpan, Error, Request, Response, Span, Step, checksum};
+use oncekv_wire::Op;
 
 /// Times the usual keys of a step. Each holds up every replica's loop for two microseconds, and each step waits for a commit.
 const STEP_KEYS_FACTOR: usize = 8;
 
 /// The part of the node that a client gave the request to.
-pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan) -> Served<Response> {
+pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan, expiry: ClusterTime) -> Served<Response> {
     let (start, deadline) = (delete.span.start.clone(), cx.now() + FIND_WITHIN);
+    let op = Op::Client(Request::DeleteSpan(DeleteSpan { expiry: Some(expiry), ..delete }));
     router.find_leader(&start, deadline).await?;
-    match router.call(&start, Who::Leader, deadline, Op::Client(Request::DeleteSpan(delete))).await {
+    match router.call(&start, Who::Leader, deadline, op).await {
         Ok((_, reply)) => response(reply),
         Err(fatal @ Fail::Disk(_)) => Err(fatal),
-        Err(revoked @ Fail::Refused(Refusal::Failed(Error::Revoked))) => Err(revoked),
-        // An earlier try may have been proposed.
+        // An earlier try may have been proposed, whatever the last was told.
         Err(_) => Err(Error::OutcomeUnknown.into()),
     }
 }
@@ -43,7 +43,7 @@ pub async fn lead(cx: &Cx, leader: &Leader, delete: DeleteSpan) -> Served<Step> 
     step
 }
 
-async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, .. }: DeleteSpan) -> Served<Step> {
+async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: DeleteSpan) -> Served<Step> {
     // No header can hold a zero byte, so this is no write's key.
     let idempotency_key = format!("\0{:x}\0{idempotency_key}", checksum(span.end.raw()));
     let part = reads::confirm(cx, &span).await?;
@@ -57,6 +57,9 @@ async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, .. }: DeleteSpan
         Ok(spans) => spans,
         Err(first) => return Ok(first),
     };
+    if cx.env(|env| has_expired(env, expiry)) {
+        return Err(Error::Unavailable.into());
+    }
     let command = Command::DeleteSpan(SpanDeletion { step, found, idempotency_key });
     let proposed = cx.with(|replicas, env| replicas.propose(env, replicas.owner(&span.start)?.range().id, command));
     if let Some((_, fate)) = proposed

@@ -1,19 +1,20 @@
 //! Makes an upload's parts its object, with one write. A client that repeats the call gets the same answer.
 
-use super::{MAX_PART_NUMBER, Upload, algorithm_of, no_such_upload, part_bytes, run_of};
+use super::{COMPLETING, MAX_PART_NUMBER, Upload, algorithm_of, no_such_upload, part_bytes, run_of};
 use crate::{
     attributes::{self, ETAG, PART_SIZES, UPLOAD},
     call::{Call, Reply},
     conditions::Conditions,
     digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, checksum_fields, with_checksum},
-    error::{failed, too_large},
+    error::{failed, is_unknown, too_large},
+    write::put,
 };
 use base64::prelude::*;
 use futures_util::{StreamExt, TryStreamExt, future::ready};
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
-use oncekv_large::{MAX_LARGE_BYTES, Manifest, Staged};
-use oncekv_types::{Attributes, Item, Key, Value};
+use oncekv_large::{CommitError, MAX_LARGE_BYTES, Manifest, Staged};
+use oncekv_types::{Attributes, Change, Condition, Item, Key, Outcome, Value, Version, Write};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 use std::time::Duration;
 
@@ -33,8 +34,8 @@ impl Call<'_> {
         let upload = Upload::new(&object, &input.upload_id)?;
         let attributes = match self.complete(&object, &upload, &mut input).await {
             Ok(attributes) => attributes,
-            // An earlier attempt may be why the parts are gone, or why the condition no longer holds.
-            Err(error) if error.status_code().is_some_and(|status| status.is_client_error()) => {
+            // An earlier attempt may be why the parts are gone, why the bundle has ended, or why the condition fails.
+            Err(error) if !is_unknown(&error) => {
                 let current = self.store.head(&object).await?.map(|item| item.attributes);
                 current.filter(|attributes| attributes.get(UPLOAD) == Some(&input.upload_id)).ok_or(error)?
             }
@@ -99,8 +100,42 @@ impl Call<'_> {
         attributes.extend(checksum.map(|(algorithm, sum)| (algorithm.header().into(), sum)));
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
         let staged = self.stage(upload, record, &parts).await?;
-        self.commit(staged, attributes.clone(), |change| self.write_if(object.clone(), change, &conditions)).await?;
-        Ok(attributes)
+        let first_mark = self.mark_completing(upload).await?;
+        let write = |value, attributes, guard| {
+            let change = Change::Put { value, attributes, modified_unix_ms: None, guard };
+            self.write_if(object.clone(), change, &conditions)
+        };
+        let error = match staged.commit(attributes.clone(), write, is_unknown).await {
+            Ok(Ok(_)) => return Ok(attributes),
+            Ok(Err(error)) => error,
+            Err(CommitError::Store(error)) => failed(error),
+            // Another attempt has settled the bundle.
+            Err(CommitError::Ended) => return Err(no_such_upload()),
+        };
+        if let Some((unmarked, version)) = first_mark.filter(|_| !is_unknown(&error)) {
+            let _or_a_purge_ends_the_upload = self.rewrite_record(upload, version, unmarked).await;
+        }
+        Err(error)
+    }
+
+    /// If no other attempt had, returns the record's attributes from before, and its version now.
+    async fn mark_completing(&self, upload: &Upload) -> S3Result<Option<(Attributes, Version)>> {
+        loop {
+            let record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
+            let mut marked = record.attributes.clone();
+            let is_first = marked.insert(COMPLETING.into(), String::new()).is_none();
+            // Written even if it is there, so that the attempt which set it can't take it away.
+            if let Some(version) = self.rewrite_record(upload, record.version, marked).await? {
+                return Ok(is_first.then_some((record.attributes, version)));
+            }
+        }
+    }
+
+    /// `None` if the record is no longer at `version`.
+    async fn rewrite_record(&self, upload: &Upload, version: Version, with: Attributes) -> S3Result<Option<Version>> {
+        let (change, condition) = (put(Value::default(), with), Condition::version(version));
+        let write = Write { key: upload.record(), change, condition, idempotency_key: None, permit: None };
+        Ok(if let Outcome::Stored { version, .. } = self.store.write(write).await? { Some(version) } else { None })
     }
 
     /// The parts that the client named, if they are as it says and make an object that we can keep.

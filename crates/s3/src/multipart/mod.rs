@@ -33,6 +33,8 @@ const TIME_DIGITS: usize = 12;
 pub const MAX_PART_NUMBER: PartNumber = 10_000;
 const ALGORITHM: &str = "x-amz-checksum-algorithm";
 const BUNDLE: &str = "s3-bundle";
+/// On the record of an upload whose object may have been written.
+const COMPLETING: &str = "s3-completing";
 const RUN: &str = "s3-run";
 
 /// An upload's place in the key space: `BUCKET/NAME\0ID`.

@@ -3,28 +3,28 @@
 //! No single clock decides that an upload is abandoned. It must be old by the time of day, and must also have sat
 //! through a lifetime of sweeps. A clock that jumps, by whatever amount, brings forward one sweep.
 
-use super::{PARTS, RECORDS, Upload, begun_unix_ms, bundle_of};
+use super::{COMPLETING, PARTS, RECORDS, Upload, begun_unix_ms, bundle_of};
 use crate::{attributes::now_unix_ms, store::Store};
 use futures_util::TryStreamExt;
 use oncekv_gate::Caller;
-use oncekv_large::Large;
-use oncekv_types::{Change, Item, Key, Space, Span};
+use oncekv_large::{Large, Rounds, Wait};
+use oncekv_types::{Change, Item, Key, Space, Span, Value};
 use s3s::S3Result;
 use std::{collections::HashMap, sync::Weak, time::Duration};
 
-const SWEEPS_IN_A_LIFETIME: u32 = 24;
-/// The attribute of an upload's record that keeps its count of sweeps, for when the nodes restart.
-const SWEEPS: &str = "s3-sweeps";
+const LIFETIME: Wait = Wait { attribute: "s3-sweeps", rounds: 24 };
+/// A completion that is under way has ended by then.
+const COMPLETES_WITHIN: Duration = Duration::from_secs(10);
 const DELETES_AT_ONCE: usize = 128;
 
-/// For each upload's record, how many sweeps it has sat through. A full store can't keep this for us.
-type Counts = HashMap<Key, u32>;
+/// For each upload's record, the sweeps that it has sat through.
+type Counts = HashMap<Key, Rounds>;
 
 /// Sweeps until the store is dropped.
 pub async fn keep_sweeping(store: Weak<Store>, lifetime: Duration) {
     let mut counts = Counts::new();
     loop {
-        tokio::time::sleep(lifetime / SWEEPS_IN_A_LIFETIME).await;
+        tokio::time::sleep(lifetime / LIFETIME.rounds).await;
         let Some(store) = store.upgrade() else { return };
         let cutoff_unix_ms = now_unix_ms().saturating_sub(lifetime.as_millis() as u64);
         let swept = async {
@@ -82,21 +82,35 @@ impl Store {
     async fn drop_abandoned(&self, before: &Counts, cutoff_unix_ms: u64) -> S3Result<Counts> {
         let (mut records, mut counts) = (self.list_all(under(RECORDS, "")), Counts::new());
         while let Some((key, record)) = records.try_next().await? {
-            let stored = record.attributes.get(SWEEPS).and_then(|count| count.parse().ok()).unwrap_or(0);
-            let count = before.get(&key).map_or(0, |count| count + 1).max(stored);
-            if count >= SWEEPS_IN_A_LIFETIME && begun_unix_ms(&key) < cutoff_unix_ms {
+            let counted = before.get(&key).copied();
+            let sweeps = LIFETIME.count(&*self.service, &key, &record, &Value::default(), counted).await;
+            if sweeps.is_over && begun_unix_ms(&key) < cutoff_unix_ms {
                 self.abandon(&Upload::of_record(&key), &record).await?;
-                continue;
+            } else {
+                counts.insert(key, sweeps);
             }
-            if count > stored {
-                let _or_it_is_kept_in_memory = self.annotate(key.clone(), record, SWEEPS, count.to_string()).await;
-            }
-            counts.insert(key, count);
         }
         Ok(counts)
     }
 
-    pub async fn drop_orphans(&self) -> S3Result {
+    /// For a purge. An upload whose completion was cut short may have become an object, of which its parts are a copy.
+    pub async fn drop_ended(&self) -> S3Result {
+        let is_completing = |record: &Item| record.attributes.contains_key(COMPLETING);
+        let records = self.list_all(under(RECORDS, ""));
+        let completing = records.try_filter_map(async |(key, record)| Ok(is_completing(&record).then_some(key)));
+        let completing: Vec<Key> = completing.try_collect().await?;
+        if !completing.is_empty() {
+            tokio::time::sleep(COMPLETES_WITHIN).await;
+        }
+        for key in completing {
+            if let Some(record) = self.head(&key).await?.filter(is_completing) {
+                self.abandon(&Upload::of_record(&key), &record).await?;
+            }
+        }
+        self.drop_orphans().await
+    }
+
+    async fn drop_orphans(&self) -> S3Result {
         let (mut parts, mut last) = (self.list_all(under(PARTS, "")), None);
         while let Some((key, _)) = parts.try_next().await? {
             let (upload, _) = Upload::of_part(&key);

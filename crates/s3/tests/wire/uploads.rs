@@ -1,7 +1,7 @@
 //! However a multipart upload ends, nothing of it stays.
 
 use crate::client::Server;
-use oncekv_types::{Change, Condition, Key, Request, Service, Space, Span, Value, Write};
+use oncekv_types::{Change, Condition, Error, Key, Request, Response, Service, Space, Span, Value, Write};
 use s3s::crypto::{Checksum, Md5};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -68,7 +68,12 @@ async fn an_abandoned_upload_expires() {
 async fn plant(server: &Server, parts: &[String]) -> (String, String) {
     let (id, mut list) = ("0".repeat(32), String::new());
     let put = async |name: String, text: &str, attributes| {
-        let change = Change::Put { value: Value::new(text.to_owned().into()), attributes, modified_unix_ms: Some(0) };
+        let change = Change::Put {
+            value: Value::new(text.to_owned().into()),
+            attributes,
+            modified_unix_ms: Some(0),
+            guard: None,
+        };
         let key = Key::new(Space::Internal, &name);
         let write = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
         server.store.call(Request::Write(write)).await.unwrap();
@@ -112,4 +117,48 @@ async fn parts_that_a_crash_left_without_their_record_are_swept() {
         Write { key, change: Change::Delete, condition: Condition::default(), idempotency_key: None, permit: None };
     server.store.call(Request::Write(write)).await.unwrap();
     until_swept(&server).await;
+}
+
+#[tokio::test]
+async fn a_purge_ends_an_upload_that_may_have_become_an_object_and_no_other() {
+    let server = Server::open().await;
+    let (cut_short, parts) = begin(&server).await;
+    let (refused, _) = begin(&server).await;
+    let (untouched, _) = begin(&server).await;
+    server.put("/docs/a", "there").await;
+    let conditional = server.request("POST", &refused).header("if-none-match", "*").body(&*parts);
+    assert_eq!(conditional.send().await.outcome(), "412 PreconditionFailed");
+    server.store.fail_span(Span::prefix(Key::user("docs/").unwrap()), Error::OutcomeUnknown);
+    assert_eq!(server.request("POST", &cut_short).body(&*parts).send().await.outcome(), "504 InternalError");
+    server.store.fail(None);
+
+    server.s3.clone().sweep_parts().await.unwrap();
+    assert_eq!(server.keys_in(Space::Internal), 4);
+    for (target, outcome) in [(cut_short, "404 NoSuchUpload"), (refused, "200"), (untouched, "200")] {
+        assert_eq!(server.request("POST", &target).body(&*parts).send().await.outcome(), outcome);
+    }
+}
+
+#[tokio::test]
+async fn a_completion_is_repeated_after_a_crash_that_left_its_record() {
+    let server = Server::open().await;
+    let created = server.request("POST", "/docs/a?uploads=").send().await;
+    let target = format!("/docs/a?uploadId={}", created.element("UploadId").unwrap());
+    let part = server.put(&format!("{target}&partNumber=1"), &"1".repeat(2 << 20)).await;
+    let part = format!("<Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part>", part.header("etag").unwrap());
+    let complete =
+        server.request("POST", &target).body(format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"));
+    let mut left = Vec::new();
+    for key in server.store.keys(&Span::prefix(Key::new(Space::Internal, "s3/"))) {
+        let found = server.store.call(Request::Get { key: key.clone(), value: false }).await;
+        let Ok(Response::Found { item, .. }) = found else { panic!("{found:?}") };
+        let change =
+            Change::Put { value: Value::default(), attributes: item.attributes, modified_unix_ms: None, guard: None };
+        left.push(Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None });
+    }
+    assert_eq!(complete.clone().send().await.outcome(), "200");
+    for write in left {
+        server.store.call(Request::Write(write)).await.unwrap();
+    }
+    assert_eq!(complete.send().await.outcome(), "200");
 }

@@ -260,7 +260,8 @@ fn a_follower_that_missed_the_deletion_of_a_span_drops_its_keys() {
         version(cluster.call(node, Request::Write(write)));
     };
     let delete = |cluster: &mut Cluster, node, prefix: &str| {
-        let delete = DeleteSpan { span: Span::prefix(key(prefix)), idempotency_key: prefix.into(), permit: None };
+        let delete =
+            DeleteSpan { span: Span::prefix(key(prefix)), idempotency_key: prefix.into(), permit: None, expiry: None };
         cluster.call(node, Request::DeleteSpan(delete)).unwrap();
     };
     tell(short_log(), |cluster| {

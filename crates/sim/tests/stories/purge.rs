@@ -19,7 +19,7 @@ fn noise(cluster: &mut Cluster, key: &str, size_bytes: usize, doomed: bool) -> R
     let value = Value::new(bytes.into());
     let attributes = [("sum".into(), value.fingerprint().checksum.to_string())].into();
     Request::Write(Write {
-        change: Change::Put { value, attributes, modified_unix_ms: None },
+        change: Change::Put { value, attributes, modified_unix_ms: None, guard: None },
         ..cluster.write(key, None)
     })
 }
@@ -210,7 +210,7 @@ fn a_repeated_delete_of_a_span_spares_later_puts_however_the_ranges_have_changed
     let delete = |cluster: &mut Cluster, prefix: &str, text: &str| {
         let (mut span, mut counts) = (Span::prefix(key(prefix)), Vec::new());
         while !span.is_empty() {
-            let delete = DeleteSpan { span: span.clone(), idempotency_key: text.into(), permit: None };
+            let delete = DeleteSpan { span: span.clone(), idempotency_key: text.into(), permit: None, expiry: None };
             let Step { keys, next } = step(insist(cluster, Request::DeleteSpan(delete)));
             counts.push(keys);
             span.start = next;
@@ -248,7 +248,7 @@ fn a_follower_that_misses_the_delete_of_a_span_does_not_keep_its_keys() {
         cluster.sleep(secs(11));
         cluster.kill(c);
         cluster.sleep(secs(2));
-        let delete = DeleteSpan { span: Span::prefix(key), idempotency_key: "once".into(), permit: None };
+        let delete = DeleteSpan { span: Span::prefix(key), idempotency_key: "once".into(), permit: None, expiry: None };
         assert_eq!(step(cluster.call(a, Request::DeleteSpan(delete)).unwrap()).keys, 1);
         (0..20).for_each(|_| fill(cluster, a, 0..10, 100));
         cluster.sleep(secs(1));

@@ -23,8 +23,8 @@ fn envelopes() {
     let vitals =
         Vitals { boot, epoch, spare_bytes: 3, stalled: true, backlogged: false, stopping: true, leaving: false };
     golden.variants([
-        Message::Ping { id },
-        Message::Pong { id, vitals },
+        Message::Ping { id, time: None },
+        Message::Pong { id, vitals, time: None, leapt_to: None },
         Message::Group(GroupMessage {
             range: RangeId(1),
             from: ReplicaId(2),
@@ -72,7 +72,16 @@ fn calls() {
     let (mut golden, range, generation, id) = (Golden::default(), RangeId(1), 2, UNIQUE);
     golden.variants([
         Op::Client(Request::Status),
-        Op::Write { callee: BootId(3), range, term: 4, version: id, write: write(), kept: true, waited_ms: 5 },
+        Op::Write {
+            callee: BootId(3),
+            range,
+            term: 4,
+            version: id,
+            write: write(),
+            kept: true,
+            waited_ms: 5,
+            expiry: None,
+        },
         Op::Locate(key()),
         Op::ReadState(range),
         Op::Fetch(vec![(key(), id)]),
@@ -135,5 +144,33 @@ fn replies() {
     ]);
     golden.variants([Merge::None, Merge::Absorbing(descriptor()), Merge::Frozen(POSITION)]);
     golden.variants([Refusal::Elsewhere(Some(route().into())), Refusal::Failed(Error::NoSpace)]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn expiries_and_guards() {
+    use oncekv_types::{Change, ClusterTime, DeleteSpan, Guard, Unique};
+    let (id, time) = (Unique::default(), Some(ClusterTime(300)));
+    let guard = Some(Box::new(Guard { key: key(), fingerprint: value().fingerprint() }));
+    let mut golden = Golden::default();
+    golden.record(Message::Ping { id, time }).record(Message::Pong {
+        id,
+        vitals: Vitals::default(),
+        time,
+        leapt_to: time,
+    });
+    golden.record(Change::Put { value: value(), attributes: attributes(), modified_unix_ms: None, guard });
+    golden.record(DeleteSpan { span: span(), idempotency_key: "i".into(), permit: None, expiry: time });
+    let (callee, range) = (BootId(3), RangeId(2));
+    golden.record(Op::Write {
+        callee,
+        range,
+        term: 4,
+        version: id,
+        write: write(),
+        kept: true,
+        waited_ms: 5,
+        expiry: time,
+    });
     insta::assert_snapshot!(golden);
 }

@@ -71,7 +71,7 @@ fn requests() {
     let (mut golden, node) = (Golden::default(), NodeId(3));
     golden.variants([Versions::Any, Versions::OneOf(vec![UNIQUE])]);
     golden.variants([
-        Change::Put { value: value(), attributes: attributes(), modified_unix_ms: Some(1) },
+        Change::Put { value: value(), attributes: attributes(), modified_unix_ms: Some(1), guard: None },
         Change::Delete,
     ]);
     golden.variants([
@@ -92,7 +92,13 @@ fn requests() {
         Request::RequireFormat(Format(3)),
         Request::ShareTable(table()),
         Request::Table { node, table: NameHash::of("t"), own: Some(1) },
-        Request::DeleteSpan(DeleteSpan { span: span(), idempotency_key: "i".into(), permit: write().permit }),
+        Request::DeleteSpan(DeleteSpan {
+            span: span(),
+            idempotency_key: "i".into(),
+            permit: write().permit,
+            expiry: None,
+        }),
+        Request::Flush(key()),
         Request::DropBases(span()),
         Request::Purge { node, purge: 1 },
     ]);

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 22] = [
+pub const BUGS: [Bug; 27] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -142,5 +142,29 @@ pub const BUGS: [Bug; 22] = [
     Bug {
         name: "overlook-a-changed-key",
         edit: ("crates/node/src/replicas/changes.rs", "index > since.index &&", "index > since.index + 1 &&"),
+    },
+    Bug {
+        name: "take-a-change-from-before-a-pause",
+        edit: ("crates/node/src/requests/open.rs", "if request.may_change() &&", "if false &&"),
+    },
+    Bug {
+        name: "propose-an-expired-change",
+        edit: ("crates/node/src/writes/terms.rs", "expiry < env.clock.time()", "expiry.0 == 0"),
+    },
+    Bug {
+        name: "overlook-small-leaps",
+        edit: ("crates/node/src/env/clock.rs", "if self.leaps > LONGEST_STEP {", "if leap > LONGEST_STEP {"),
+    },
+    Bug {
+        name: "call-a-late-deletion-unapplied",
+        edit: ("crates/types/src/request.rs", "if self.may_change() {", "if matches!(self, Self::Write(_)) {"),
+    },
+    Bug {
+        name: "flush-past-a-guard",
+        edit: (
+            "crates/node/src/writes/admission.rs",
+            "before != unflushed",
+            "before.generation != unflushed.generation",
+        ),
     },
 ];

@@ -1,0 +1,50 @@
+//! Measures how long a record has stood unchanged, with no clock: in the rounds of those who walk over it.
+//!
+//! The count is kept in an attribute of the record, so it outlives restarts and changes of leader. It is kept in memory
+//! too, for when that write fails. A walker adds to it only after it has seen no change for a whole round of its own, so
+//! many walkers count no faster than one.
+
+use oncekv_types::{Change, Condition, Item, Key, Outcome, Request, Response, Service, Value, Version, Write};
+
+/// What a walker remembers of one record from round to round.
+#[derive(Clone, Copy)]
+pub struct Rounds {
+    /// The record's, after this round.
+    pub version: Version,
+    pub is_over: bool,
+    count: u32,
+}
+
+/// A wait that records sit through.
+#[derive(Clone, Copy)]
+pub struct Wait {
+    pub attribute: &'static str,
+    pub rounds: u32,
+}
+
+impl Wait {
+    /// Counts a round in which `key` was found to hold `item` and `value`.
+    pub async fn count(
+        self,
+        service: &dyn Service,
+        key: &Key,
+        item: &Item,
+        value: &Value,
+        before: Option<Rounds>,
+    ) -> Rounds {
+        let stored = item.attributes.get(self.attribute).and_then(|count| count.parse().ok()).unwrap_or(0);
+        let count = before.filter(|before| before.version == item.version).map_or(stored, |before| before.count + 1);
+        let mut rounds = Rounds { version: item.version, is_over: count >= self.rounds, count };
+        if count > stored && !rounds.is_over {
+            let mut attributes = item.attributes.clone();
+            attributes.insert(self.attribute.into(), count.to_string());
+            let change = Change::Put { value: value.clone(), attributes, modified_unix_ms: None, guard: None };
+            let condition = Condition::version(item.version);
+            let write = Write { key: key.clone(), change, condition, idempotency_key: None, permit: None };
+            if let Ok(Response::Written(Outcome::Stored { version, .. })) = service.call(Request::Write(write)).await {
+                rounds.version = version;
+            }
+        }
+        rounds
+    }
+}

@@ -1,0 +1,172 @@
+//! The cluster's time, by which a change expires, and which tells a node that it has been away.
+//!
+//! It runs with this node's monotonic clock, and leaps ahead to any later time that a peer gives in a ping or a pong. So
+//! it has gone at least as far as the clocks that age receipts, even on a machine whose own clock stood still. A wrong
+//! clock can make it leap for nothing, which costs some refusals.
+//!
+//! Invariant: by the time that it has leapt, [`Clock::back_at`] has moved too.
+
+use crate::Now;
+use oncekv_types::{ClusterTime, Moment};
+use std::time::Duration;
+
+/// A longer gap between two turns is an absence. So are leaps that add up to more.
+const LONGEST_STEP: Duration = Duration::from_secs(10);
+/// Leaps are forgiven at this fraction of the time that passes, since no two clocks have the same pace.
+const DRIFT_DIVISOR: u32 = 8;
+/// From when a node takes a change until a leader proposes it. Both may be some seconds off the cluster's time.
+const CHANGE_LASTS: Duration = Duration::from_secs(15);
+/// A smaller change of the lead waits for the next checkpoint.
+const LEAST_LEAP_MS: u64 = 1000;
+
+pub struct Clock {
+    time: Duration,
+    moment: Moment,
+    back_at: Moment,
+    /// Pings that waited for a paused node bring it up to date in many small leaps.
+    leaps: Duration,
+    /// Where its last absence left it.
+    leapt_to: Option<ClusterTime>,
+    /// The time that it started with or leapt to, until a peer has shown that it knows as much.
+    unshared: Option<ClusterTime>,
+    last_lead_ms: i64,
+}
+
+impl Clock {
+    /// The lead over the time of day carries the time through a restart of every node.
+    pub fn new(now: Now, saved_lead_ms: i64) -> Self {
+        let time = ClusterTime(now.unix_ms.saturating_add_signed(saved_lead_ms));
+        let mut clock = Self {
+            // The process may have been listening since its clock read zero.
+            time: Duration::from_millis(time.0).saturating_sub(now.moment.0),
+            moment: Moment::default(),
+            back_at: Moment::default(),
+            leaps: Duration::ZERO,
+            leapt_to: None,
+            unshared: Some(time),
+            last_lead_ms: saved_lead_ms,
+        };
+        clock.advance(now.moment);
+        clock
+    }
+
+    pub fn advance(&mut self, moment: Moment) {
+        let passed = moment - self.moment;
+        self.moment = moment;
+        self.time += passed;
+        self.leaps = self.leaps.saturating_sub(passed / DRIFT_DIVISOR);
+        if passed > LONGEST_STEP {
+            self.note_absence();
+        }
+    }
+
+    pub fn hear(&mut self, time: ClusterTime) {
+        let leap = Duration::from_millis(time.0).saturating_sub(self.time);
+        self.time += leap;
+        self.leaps += leap;
+        if self.leaps > LONGEST_STEP {
+            self.leaps = Duration::ZERO;
+            self.leapt_to = Some(time);
+            self.unshared = Some(time);
+            self.note_absence();
+        }
+    }
+
+    /// Takes a pong's word of where its sender last leapt to. If that was to this node's time, this node was ahead of the
+    /// others, and so could have stood still without falling behind.
+    pub fn hear_answer(&mut self, leapt_to: Option<ClusterTime>) {
+        if self.unshared.take().is_some_and(|own| leapt_to >= Some(own)) {
+            self.note_absence();
+        }
+    }
+
+    fn note_absence(&mut self) {
+        if self.back_at == Moment::default() || self.moment - self.back_at > LONGEST_STEP {
+            tracing::info!("the node may have been away, and takes no change that waited for it");
+        }
+        // It must rise even if the monotonic clock has not.
+        self.back_at = self.moment.max(self.back_at + Duration::from_nanos(1));
+    }
+
+    pub fn leapt_to(&self) -> Option<ClusterTime> {
+        self.leapt_to
+    }
+
+    pub fn time(&self) -> ClusterTime {
+        ClusterTime(self.time.as_millis() as u64)
+    }
+
+    /// When its last absence ended. A request that may have been sent before then could be of any age.
+    pub fn back_at(&self) -> Moment {
+        self.back_at
+    }
+
+    /// For a change that is taken now.
+    pub fn expiry(&self) -> ClusterTime {
+        ClusterTime((self.time + CHANGE_LASTS).as_millis() as u64)
+    }
+
+    /// How far it is ahead of the time of day.
+    pub(super) fn lead_ms(&self, unix_ms: u64) -> i64 {
+        self.time().0.wrapping_sub(unix_ms) as i64
+    }
+
+    /// Whether either has leapt since the last call, so that the lead should be saved soon.
+    pub(super) fn has_lead_leapt(&mut self, unix_ms: u64) -> bool {
+        let lead_ms = self.lead_ms(unix_ms);
+        std::mem::replace(&mut self.last_lead_ms, lead_ms).abs_diff(lead_ms) > LEAST_LEAP_MS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(seconds: u64) -> Moment {
+        Moment(Duration::from_secs(seconds))
+    }
+
+    #[test]
+    fn an_absence_shows_on_its_own_clock_or_on_a_peers() {
+        let mut clock = Clock::new(Now { moment: at(1), unix_ms: 100_000 }, 0);
+        clock.advance(at(10));
+        clock.hear(ClusterTime(5_000));
+        clock.hear(ClusterTime(110_000));
+        assert_eq!((clock.time(), clock.back_at()), (ClusterTime(110_000), at(0)));
+        clock.advance(at(21));
+        assert_eq!((clock.time(), clock.back_at()), (ClusterTime(121_000), at(21)));
+        clock.hear(ClusterTime(800_000));
+        assert!(clock.time() == ClusterTime(800_000) && clock.back_at() > at(21));
+    }
+
+    #[test]
+    fn small_leaps_add_up_unless_they_are_only_drift() {
+        let mut clock = Clock::new(Now { moment: at(0), unix_ms: 0 }, 0);
+        for second in 1..1000 {
+            clock.advance(at(second));
+            clock.hear(ClusterTime(second * 1060));
+        }
+        assert_eq!(clock.back_at(), at(0));
+        for _ in 0..40 {
+            clock.hear(ClusterTime(clock.time().0 + 300));
+        }
+        assert_eq!(clock.back_at(), at(999));
+    }
+
+    #[test]
+    fn a_node_that_started_ahead_of_the_others_may_have_been_away() {
+        for (peer_leapt_to, back_at) in [(None, at(0)), (Some(500), at(0)), (Some(900_100), at(1))] {
+            let mut clock = Clock::new(Now { moment: at(1), unix_ms: 900_000 }, 0);
+            clock.hear_answer(peer_leapt_to.map(ClusterTime));
+            assert_eq!(clock.back_at(), back_at);
+        }
+    }
+
+    #[test]
+    fn the_time_outlives_a_restart_after_the_time_of_day_was_set_back() {
+        let mut clock = Clock::new(Now { moment: at(0), unix_ms: 900_000 }, 0);
+        assert!(!clock.has_lead_leapt(900_000) && clock.has_lead_leapt(100_000));
+        let lead_ms = clock.lead_ms(100_000);
+        assert_eq!(Clock::new(Now { moment: at(0), unix_ms: 160_000 }, lead_ms).time(), ClusterTime(960_000));
+    }
+}
