@@ -1,8 +1,9 @@
 //! `cargo xtask check` runs formatting, lints and every test. It needs only Rust and a C compiler.
 //! `cargo xtask upgrade` runs only its last part: an upgrade from this code to a made-up next release.
+//! `cargo xtask releases` upgrades from each real release to this code. It needs `git` with the whole history, and `tar`.
 
 use std::{
-    env,
+    env, fs,
     path::Path,
     process::{Command, ExitCode},
 };
@@ -20,23 +21,58 @@ const UPGRADE: [&str; 2] = [
     "test --workspace --locked --no-fail-fast --features next-format --test upgrade --test stories upgrades",
 ];
 
+/// Each with its commit.
+const RELEASES: [(&str, &str); 2] =
+    [("0.1.0", "91fa9d1754f6c6062712dd389a196775b9870d5a"), ("0.2.0", "8ca5414ebbd98f25b225c08e638a6550fd9bbf83")];
+
 fn main() -> ExitCode {
-    let steps = match Vec::from_iter(env::args().skip(1)).join(" ").as_str() {
-        "check" => [&CHECK[..], &UPGRADE].concat(),
-        "upgrade" => UPGRADE.into(),
+    env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).expect("the workspace is there");
+    let outcome = match Vec::from_iter(env::args().skip(1)).join(" ").as_str() {
+        "check" => CHECK.into_iter().chain(UPGRADE).try_for_each(cargo),
+        "upgrade" => UPGRADE.into_iter().try_for_each(cargo),
+        "releases" => releases(),
         _ => {
-            eprintln!("usage: cargo xtask check | upgrade");
+            eprintln!("usage: cargo xtask check | upgrade | releases");
             return ExitCode::from(2);
         }
     };
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
-    for step in steps {
-        eprintln!("==> cargo {step}");
-        let status = Command::new(env!("CARGO")).args(step.split(' ')).current_dir(&root).status();
-        if !status.expect("cargo started us, so it can be run").success() {
-            eprintln!("FAILED: cargo {step}");
-            return ExitCode::FAILURE;
-        }
+    if let Err(failure) = outcome {
+        eprintln!("FAILED: {failure}");
+        return ExitCode::FAILURE;
     }
     ExitCode::SUCCESS
+}
+
+fn releases() -> Result<(), String> {
+    for (name, commit) in RELEASES {
+        install_release(name, commit)?;
+    }
+    cargo("test --workspace --locked --no-fail-fast --test releases -- --ignored")
+}
+
+/// Builds it only once, and with the libraries that this code has built already.
+fn install_release(name: &str, commit: &str) -> Result<(), String> {
+    let root = format!("target/releases/{name}");
+    if Path::new(&root).join("bin/oncekv").exists() {
+        return Ok(());
+    }
+    fs::create_dir_all(&root).map_err(|error| format!("making {root}: {error}"))?;
+    run("git", &format!("archive --prefix source/ --output {root}/source.tar {commit}"))?;
+    run("tar", &format!("--extract --file {root}/source.tar --directory {root}"))?;
+    cargo(&format!(
+        "install --path {root}/source/crates/cli --root {root} --target-dir target --debug --locked --quiet"
+    ))
+}
+
+fn cargo(arguments: &str) -> Result<(), String> {
+    run(env!("CARGO"), arguments)
+}
+
+fn run(program: &str, arguments: &str) -> Result<(), String> {
+    eprintln!("==> {program} {arguments}");
+    match Command::new(program).args(arguments.split(' ')).status() {
+        Ok(status) if status.success() => Ok(()),
+        Ok(_) => Err(format!("{program} {arguments}")),
+        Err(error) => Err(format!("starting {program}: {error}")),
+    }
 }
