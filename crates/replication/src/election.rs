@@ -42,7 +42,8 @@ pub fn ticket(range: RangeId, node: NodeId) -> u64 {
 
 /// How many voters that are able go before this one.
 fn turn(raft: &Consensus, around: &impl Surroundings) -> u64 {
-    let (range, own) = (raft.range(), ticket(raft.range().id, raft.node()));
+    let range = raft.range();
+    let own = ticket(range.id, raft.node());
     range.voters().filter(|&node| around.is_able(node) && ticket(range.id, node) < own).count() as u64
 }
 
@@ -53,7 +54,8 @@ impl Election {
     }
 
     pub fn note_leader(&mut self, now: u64) {
-        (self.heard_leader_at, self.was_led) = (now, true);
+        self.heard_leader_at = now;
+        self.was_led = true;
     }
 
     pub fn has_heard_leader_lately(&self, now: u64) -> bool {
@@ -103,7 +105,9 @@ impl Election {
     }
 
     fn announce_resignation(&self, raft: &mut Consensus) {
-        raft.others().into_iter().for_each(|member| raft.say_in_term(member.replica, self.led_term, Body::Resign));
+        for member in raft.others() {
+            raft.say_in_term(member.replica, self.led_term, Body::Resign);
+        }
     }
 
     pub fn ignore_pre_vote(&mut self, now: u64, from: ReplicaId, term: u64, body: Body) {

@@ -86,6 +86,16 @@ impl Inquiry {
         self.unheard().filter(|member| member.role.votes() || may_be_promoted(member.replica)).collect()
     }
 
+    /// Whether this replica and the members that report a gap could have committed an entry among themselves.
+    pub fn has_majority_of_gaps(&self) -> bool {
+        let lost = |member: &Member| member.replica == self.me || self.reports_gap(member.replica);
+        self.range.has_quorum(|node| self.range.member(node).is_some_and(lost))
+    }
+
+    fn reports_gap(&self, member: ReplicaId) -> bool {
+        self.replies.get(&member).is_some_and(|(_, log)| log.has_gap)
+    }
+
     /// Whether the trustee has said that nobody has acted as this replica since it parked.
     pub fn is_vouched_for(&self, parked: &Parked) -> bool {
         self.replies.get(&parked.trustee).is_some_and(|(_, log)| log.asker_was == parked.incarnation)
@@ -93,11 +103,12 @@ impl Inquiry {
             && !self.is_changing(parked.trustee)
     }
 
-    /// Asks those that have not replied, if it is time to.
+    /// Asks those that have not replied, and those whose gap may have closed since, if it is time to.
     pub fn ask(&mut self, raft: &mut Consensus, around: &impl Surroundings) {
         if around.tick() >= self.ask_at {
             self.ask_at = around.tick() + ASK_EVERY_TICKS;
-            for member in self.unheard() {
+            let with_gaps = self.range.members.iter().copied().filter(|member| self.reports_gap(member.replica));
+            for member in self.unheard().chain(with_gaps) {
                 raft.note_address(member.replica, member.node);
                 raft.say(member.replica, Body::Inquire { round: self.round(around) });
             }

@@ -21,7 +21,7 @@
 //! | `Outbox` | Records that are not synced yet, and the messages that wait for them |
 //! | `Election` | When to stand, and what is known of the leader |
 //! | `Followers` | What a leader knows of its followers, and when each is due a heartbeat |
-//! | `Trust` | Whether the replica is in doubt, and which candidates it may support afterwards |
+//! | `Trust` | Whether the replica is in doubt or has a gap, and which candidates it may support afterwards |
 //! | `Fence` | The latest incarnation of each member |
 //! | `Unreadable` | An uncommitted entry whose value is damaged here |
 
@@ -44,7 +44,7 @@ mod unreadable;
 
 pub use ballot::{Ballot, Parked};
 pub use command::*;
-pub use group::Group;
+pub use group::{Group, Received, Start, Ticked};
 pub use members::Step;
 use oncekv_types::{BootId, Epoch, NodeId};
 pub use outbox::Durable;

@@ -48,7 +48,8 @@ impl Outbox {
     ) {
         if let Some(ballot) = ballot {
             self.ballot_lsn = write(Durable::Ballot(ballot.clone()));
-            (self.ballot, self.last_lsn) = (ballot, self.ballot_lsn);
+            self.last_lsn = self.ballot_lsn;
+            self.ballot = ballot;
         }
         let entries = raft.take_new_entries();
         if let Some((first, _)) = entries.first() {
@@ -64,7 +65,8 @@ impl Outbox {
             let range = range.unwrap_or(raft.range());
             let lsn = if claims_entries(&body) { self.last_lsn } else { self.ballot_lsn };
             let descriptor = introduces(&body).then(|| Box::new(range.clone()));
-            let (from, incarnations) = (raft.replica(), self.ballot.incarnations.clone());
+            let from = raft.replica();
+            let incarnations = self.ballot.incarnations.clone();
             let message = GroupMessage { range: range.id, from, to, term, descriptor, body, incarnations };
             self.held.push_back((lsn, node, message));
         }

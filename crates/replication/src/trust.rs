@@ -11,6 +11,10 @@
 //!
 //! A replica that stops cleanly while a voter is down *parks*: it goes into doubt at once, and names one voter as its
 //! trustee. After the restart, that one's word is enough if it shows that nobody has acted as the replica meanwhile.
+//!
+//! All that rests on someone else still having what this replica forgot. A replica that *knows* that it has lost synced
+//! entries has a *gap*, until its log has reached a floor. If the replicas with gaps make a majority, a committed entry
+//! may be in no log, and none of them takes a floor. The range then waits for an operator.
 
 use crate::{Ballot, Parked, Surroundings, consensus::Consensus, inquiry::Inquiry};
 use oncekv_types::{Descriptor, Epoch, Position};
@@ -29,6 +33,7 @@ enum State {
 
 pub struct Trust {
     state: State,
+    has_gap: bool,
     /// These four are as in the [`Ballot`].
     floor: Position,
     proven: Position,
@@ -44,7 +49,7 @@ impl Trust {
         };
         // Damage may have cost it entries, and left the ballot.
         let parked = ballot.parked.filter(|parked| parked.last == raft.last());
-        Self { state, floor: ballot.floor, proven: ballot.proven, cleared: ballot.cleared, parked }
+        Self { state, has_gap: false, floor: ballot.floor, proven: ballot.proven, cleared: ballot.cleared, parked }
     }
 
     /// Its own fields of the ballot.
@@ -68,6 +73,26 @@ impl Trust {
             State::InDoubt(inquiry) | State::Parking(inquiry) => Some(inquiry.range()),
             State::Clear | State::Reviewing(_) => None,
         }
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
+    }
+
+    pub fn open_gap(&mut self) {
+        self.has_gap = true;
+    }
+
+    /// Does nothing until the synced log has reached the floor.
+    pub fn close_gap(&mut self, raft: &Consensus) {
+        if self.has_gap && !self.is_in_doubt() && raft.position(raft.persisted()) >= Some(self.floor) {
+            self.has_gap = false;
+        }
+    }
+
+    /// Whether all the voters have answered, and still nobody can tell what was committed.
+    pub fn may_have_lost_commits(&self) -> bool {
+        self.has_gap && self.inquiry().is_some_and(|it| it.awaited().is_empty() && it.has_majority_of_gaps())
     }
 
     pub fn floor(&self) -> Position {
@@ -95,9 +120,12 @@ impl Trust {
     /// Begins a new inquiry, for a new incarnation.
     pub fn doubt(&mut self, raft: &Consensus, now: u64, parked: Option<Parked>) {
         let mut inquiry = Inquiry::new(raft.replica(), raft.range().clone(), now, 0);
-        self.inquiry().into_iter().for_each(|earlier| inquiry.learn_members(earlier.range()));
+        if let Some(earlier) = self.inquiry() {
+            inquiry.learn_members(earlier.range());
+        }
         self.state = if parked.is_some() { State::Parking(inquiry) } else { State::InDoubt(inquiry) };
-        (self.cleared, self.parked) = (Epoch::default(), parked);
+        self.cleared = Epoch::default();
+        self.parked = parked;
     }
 
     pub fn awaits_trustee(&self) -> bool {
@@ -118,8 +146,9 @@ impl Trust {
 
     /// Asks those that have not replied, or ends the inquiry. Returns the new floor, if that has set one.
     pub fn inquire(&mut self, raft: &mut Consensus, around: &impl Surroundings) -> Option<Position> {
+        let is_answered = |inquiry: &Inquiry| inquiry.awaited().is_empty() && !self.may_have_lost_commits();
         let floor = match &self.state {
-            State::InDoubt(inquiry) | State::Reviewing(inquiry) if inquiry.awaited().is_empty() => {
+            State::InDoubt(inquiry) | State::Reviewing(inquiry) if is_answered(inquiry) => {
                 self.proven = inquiry.replies().map(|(_, log)| log.commit).fold(self.proven, Position::max);
                 self.floor = inquiry.replies().map(|(_, log)| log.last).fold(self.proven, Position::max);
                 Some(self.floor)
@@ -133,7 +162,8 @@ impl Trust {
         };
         if let State::InDoubt(inquiry) = std::mem::replace(&mut self.state, State::Clear) {
             raft.abstain(inquiry.replies().map(|(term, _)| *term).max().unwrap_or(0));
-            (self.cleared, self.parked) = (around.epoch(), None);
+            self.cleared = around.epoch();
+            self.parked = None;
         }
         floor
     }

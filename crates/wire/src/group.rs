@@ -166,6 +166,13 @@ pub struct LogState {
     /// The asker's incarnation before its present one, if the member remembers that.
     #[n(3)]
     pub asker_was: Incarnation,
+    /// The member knows that it has lost entries which it had synced, and it has not made up for them yet.
+    #[cbor(n(4), default, skip_if = "is_false")]
+    pub has_gap: bool,
+}
+
+fn is_false(flag: &bool) -> bool {
+    !flag
 }
 
 impl Body {

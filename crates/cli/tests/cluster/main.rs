@@ -12,6 +12,7 @@ mod deltas;
 mod dev;
 mod files;
 mod format;
+mod gaps;
 mod harness;
 mod headers;
 mod http;

@@ -50,7 +50,7 @@ impl Metrics {
                 ready: reaches_a_leader && !env.peers.own().stopping,
                 backlogged: env.peers.own().backlogged,
                 replicas: count(|_| true),
-                replicas_recovering: count(|replica| !replica.standing().takes_entries()),
+                replicas_recovering: count(|replica| !replica.standing().takes_entries() || replica.group().has_gap()),
                 leaders: count(|replica| replica.group().is_leader()),
                 elections_total: elections.stood,
                 failovers_total: elections.failovers,

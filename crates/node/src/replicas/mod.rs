@@ -11,6 +11,7 @@ pub mod copies;
 mod count;
 pub mod disowned;
 pub mod force;
+mod gaps;
 mod holds;
 mod leftovers;
 pub mod membership;

@@ -10,7 +10,7 @@ use crate::{
     env::{Env, PeerNews},
     records,
 };
-use oncekv_replication::Proposal;
+use oncekv_replication::{Proposal, Received};
 use oncekv_storage::Result;
 use oncekv_types::{NodeId, Route, Unique};
 use oncekv_wire::{Body, GroupMessage, Message};
@@ -64,7 +64,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         Body::Heartbeat { .. } => !env.store.needing_repair(&replica.range().span, 1)?.is_empty(),
         _ => false,
     };
-    if replica.group.receive(from, message, &env.peers, repairing) {
+    if replica.group.receive(from, message, &env.peers, repairing) == Received::MustCopy {
         replicas.notify(Notice::Behind { range, leader: from });
     }
     settle::persist(replicas, env, range, values);

@@ -18,7 +18,7 @@ use crate::{
     task::{ANSWER_WITHIN, Fail, Served},
 };
 use futures_channel::oneshot::Receiver;
-use oncekv_replication::{Ballot, Command, Group, Proposal};
+use oncekv_replication::{Ballot, Command, Group, Proposal, Start};
 use oncekv_storage::{PinId, Result, View};
 use oncekv_types::{Descriptor, Epoch, Key, Moment, NodeId, Position, RangeId, ReplicaId, Span, Unique, Version};
 use oncekv_wire::{Basis, GroupMessage, RangeState};
@@ -273,9 +273,16 @@ impl Replicas {
         }
         let log = env.store.groups().get(&id).filter(|_| phase != Phase::Empty);
         let entries = log.iter().flat_map(|log| &log.entries).map(|entry| (entry.position, entry.command.clone()));
-        let commit = log.map_or(0, |log| log.commit);
-        let ballot = (ballot.clone(), stored == Some(ballot));
-        let group = Group::new(range, env.id, ballot, (applied, commit), entries, env.store.epoch());
+        let start = Start {
+            range,
+            is_ballot_stored: stored.as_ref() == Some(&ballot),
+            ballot,
+            applied,
+            entries: entries.collect(),
+            commit: log.map_or(0, |log| log.commit),
+            has_gap: env.store.has_lost_batches(),
+        };
+        let group = Group::new(start, env.id, env.store.epoch());
         self.by_range.insert(id, Replica::new(group, phase, merge, count, env.unique(), env.now.moment));
         if self.rejoining {
             self.at(id).set_title(Title::Unconfirmed);

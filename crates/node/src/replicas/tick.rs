@@ -1,8 +1,8 @@
 //! What every replica does as time passes.
 
-use super::{membership, salvage, spares, standing::Title, steer, table::Replicas};
+use super::{gaps, membership, salvage, spares, standing::Title, steer, table::Replicas};
 use crate::env::Env;
-use oncekv_replication::Surroundings;
+use oncekv_replication::{Surroundings, Ticked};
 use oncekv_storage::Result;
 use oncekv_types::RangeId;
 use std::collections::BTreeSet;
@@ -39,7 +39,9 @@ impl Ticker {
         for replica in replicas.iter_mut() {
             let range = replica.range().id;
             let may_stand = may_stand && replica.standing().takes_entries();
-            elections.stood += u64::from(replica.group.tick(&env.peers, may_stand, &mut env.rng));
+            if replica.group.tick(&env.peers, may_stand, &mut env.rng) == Ticked::StoodForElection {
+                elections.stood += 1;
+            }
             elections.failovers += replica.group.take_failovers();
             replica.watchers.expire(now);
             replica.note_progress(now, false);
@@ -65,6 +67,7 @@ impl Ticker {
                 needed_after(range).filter(|_| retained_bytes < 2 * limit_bytes)
             });
         }
+        gaps::tick(replicas, env);
         if each_second {
             replicas.assert_invariants();
             salvage::give_up_unlisted(replicas, env);

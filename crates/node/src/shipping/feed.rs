@@ -157,14 +157,10 @@ impl Parcel {
         let Self { mut message, puts: unreadable, .. } = self;
         let group = replicas.get(message.range)?.group();
         let relays = message.term == RELAY_TERM;
-        if !relays && (!group.is_leader() || group.term() != message.term) {
+        if !group.may_send(&message) {
             return None;
         }
         if let Body::Append { after, commit, entries } = &mut message.body {
-            // No term vouches for a relay. A leader may have overwritten its entries while their values were read.
-            if relays && last_of(*after, entries).is_some_and(|last| group.position(last.index) != Some(last)) {
-                return None;
-            }
             // A follower takes a put without its value only as committed.
             *commit = group.committed();
             let mut indexes = unreadable.iter().map(|(at, ..)| after.index + 1 + *at as u64);

@@ -67,7 +67,10 @@ impl Consensus {
         let unstable = self.raft.raft_log.unstable_entries().iter();
         let entries: Vec<_> =
             unstable.map(|entry| (Position { term: entry.term, index: entry.index }, entry.data.clone())).collect();
-        entries.iter().for_each(|(position, command)| self.raft.mut_store().append(*position, command.clone()));
+        for (position, command) in &entries {
+            assert!(position.index > self.applied.index, "{position:?} overwrites applied {:?}", self.applied);
+            self.raft.mut_store().append(*position, command.clone());
+        }
         if let Some((last, _)) = entries.last() {
             self.raft.raft_log.stable_entries(last.index, last.term);
         }
@@ -105,13 +108,14 @@ impl Consensus {
         let agrees = self.raft.raft_log.match_term(applied.index, applied.term);
         let kept = (applied.index + 1..).map_while(|index| self.entry(index).filter(|_| agrees));
         let same_term = self.term() >= applied.term;
-        let term_and_vote = if same_term { (self.term(), self.vote()) } else { (applied.term, INVALID_ID) };
+        let (term, vote) = if same_term { (self.term(), self.vote()) } else { (applied.term, INVALID_ID) };
         let kept = kept.map(|(position, command)| (position, command.clone()));
-        let mut raft = new_raft(&range, self.replica(), term_and_vote, applied, kept);
+        let mut raft = new_raft(&range, self.replica(), term, vote, applied, kept);
         if same_term && !self.is_leader() {
             raft.leader_id = self.raft.leader_id;
         }
-        (self.raft, self.applied) = (raft, applied);
+        self.raft = raft;
+        self.applied = applied;
         self.set_range(range);
         if agrees { applied.index } else { u64::MAX }
     }

@@ -9,6 +9,7 @@ mod memory;
 mod progress;
 mod relay;
 
+use crate::Ballot;
 use bytes::Bytes;
 use memory::MemoryLog;
 use oncekv_types::{Descriptor, Member, NodeId, Position, ReplicaId};
@@ -37,12 +38,12 @@ impl Consensus {
     /// `entries` follow `applied`, and are durable.
     pub fn new(
         range: Descriptor,
-        (node, replica): (NodeId, ReplicaId),
-        (term, vote): (u64, u64),
+        node: NodeId,
+        ballot: &Ballot,
         applied: Position,
         entries: impl IntoIterator<Item = (Position, Bytes)>,
     ) -> Self {
-        let raft = new_raft(&range, replica, (term, vote), applied, entries);
+        let raft = new_raft(&range, ballot.replica, ballot.term, ballot.vote, applied, entries);
         let addresses = range.members.iter().map(|member| (member.replica, member.node)).collect();
         Self { raft, range, node, applied, addresses, said: Vec::new() }
     }
@@ -154,7 +155,8 @@ impl Consensus {
     pub fn take_messages(&mut self) -> Vec<Outgoing> {
         let mut messages = Vec::new();
         for mut message in std::mem::take(&mut self.raft.msgs) {
-            let (to, term) = (ReplicaId(message.to), message.term);
+            let to = ReplicaId(message.to);
+            let term = message.term;
             // A probe is sent again and again, so it goes without entries and their values.
             if self.is_probing(to) {
                 message.entries.clear();
@@ -169,7 +171,8 @@ impl Consensus {
 fn new_raft(
     range: &Descriptor,
     replica: ReplicaId,
-    (term, vote): (u64, u64),
+    term: u64,
+    vote: u64,
     applied: Position,
     entries: impl IntoIterator<Item = (Position, Bytes)>,
 ) -> Raft<MemoryLog> {

@@ -37,6 +37,6 @@ impl Consensus {
         let numbered = entries.into_iter().zip(after.index + 1..);
         let entries: Vec<_> =
             numbered.map(|(it, index)| raft_entry(Position { term: it.term, index }, it.command)).collect();
-        self.raft.raft_log.maybe_append(after.index, after.term, commit, &entries);
+        self.raft.raft_log.maybe_append(after.index, after.term, commit, &entries).expect("its log ends there");
     }
 }

@@ -1,6 +1,6 @@
 //! Takes each message, tick and change among the nodes to the owners that it concerns.
 
-use super::Group;
+use super::{Group, Received, Ticked};
 use crate::{Parked, Proposal, Surroundings, inquiry::may_vouch};
 use oncekv_types::{NodeId, Position, ReplicaId};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState, RELAY_TERM};
@@ -9,16 +9,19 @@ use rand::Rng;
 const ASK_RELAY_TICKS: u64 = 20;
 
 impl Group {
-    /// Call ten times a second. Returns true if it stood for election.
-    pub fn tick(&mut self, around: &impl Surroundings, may_stand: bool, rng: &mut impl Rng) -> bool {
+    /// Call ten times a second.
+    pub fn tick(&mut self, around: &impl Surroundings, may_stand: bool, rng: &mut impl Rng) -> Ticked {
+        self.trust.close_gap(&self.raft);
         if self.is_in_doubt() {
             self.inquire(around);
-            return false;
+            return Ticked::Quietly;
         }
         self.review_floor(around);
         if around.tick().is_multiple_of(ASK_RELAY_TICKS) && self.needs_relay(around) {
             let after = self.last();
-            self.raft.others().into_iter().for_each(|member| self.raft.say(member.replica, Body::AskRelay { after }));
+            for member in self.raft.others() {
+                self.raft.say(member.replica, Body::AskRelay { after });
+            }
         }
         if self.is_leader() {
             self.adopt_commit(self.trust.proven());
@@ -26,36 +29,40 @@ impl Group {
         }
         if self.is_leader() || self.has_able_leader(around) {
             self.election.tick_with_leader(&self.raft);
-            return false;
+            return Ticked::Quietly;
         }
         if let Some((from, term, body)) = self.election.take_ignored_pre_vote(around.tick()) {
             self.on_election(from, term, body, around);
         }
-        let stood = self.election.tick_without_leader(&mut self.raft, around) && may_stand && self.stand(around);
-        if stood {
+        let is_its_turn = self.election.tick_without_leader(&mut self.raft, around);
+        if is_its_turn && may_stand && self.stand(around) {
             self.election.back_off(around.tick(), rng);
+            return Ticked::StoodForElection;
         }
-        stood
+        Ticked::Quietly
     }
 
-    /// `repairing` says that some of the range's values wait for repair. Returns true if the sender leads, and this
-    /// replica can follow it only by copying the difference.
+    /// `repairing` says that some of the range's values wait for repair.
     pub fn receive(
         &mut self,
         node: NodeId,
         message: GroupMessage,
         around: &impl Surroundings,
         repairing: bool,
-    ) -> bool {
+    ) -> Received {
         let GroupMessage { from, term, descriptor, body, incarnations, .. } = message;
         self.raft.note_address(from, node);
         self.learn_incarnations(&incarnations, around);
-        descriptor.iter().for_each(|range| self.learn_members(range));
+        if let Some(range) = &descriptor {
+            self.learn_members(range);
+        }
         match body {
             Body::Fenced => {}
             // This comes from a node, which has no replica left to give its incarnation.
             Body::Gone => {
-                self.trust.inquiry_mut().into_iter().for_each(|inquiry| inquiry.on_gone(from));
+                if let Some(inquiry) = self.trust.inquiry_mut() {
+                    inquiry.on_gone(from);
+                }
                 self.inquire(around);
             }
             _ if self.fence.refuses(from, &incarnations) => self.raft.say(from, Body::Fenced),
@@ -71,14 +78,17 @@ impl Group {
                 }
             }
             Body::Heartbeat { .. } if self.is_in_doubt() => {
-                let (state, commit) = (FollowerState::InDoubt, Position::default());
-                self.raft.say_in_term(from, term, Body::HeartbeatReply { state, applied: 0, lacks: None, commit });
+                let state = FollowerState::InDoubt;
+                let reply = Body::HeartbeatReply { state, applied: 0, lacks: None, commit: Position::default() };
+                self.raft.say_in_term(from, term, reply);
             }
             _ if self.is_in_doubt() => {}
             Body::Heartbeat { commit, trimmed } => {
                 self.raft.step(from, term, body);
                 let leads = term == self.term() && self.note_leader(from, around);
-                return leads && !self.reply_to_heartbeat(from, commit, trimmed, repairing);
+                if leads {
+                    return self.reply_to_heartbeat(from, commit, trimmed, repairing);
+                }
             }
             Body::AskRelay { .. } if self.whole => {}
             Body::AskRelay { after } => self.raft.relay(from, after),
@@ -103,7 +113,7 @@ impl Group {
                 self.on_election(from, term, body, around)
             }
         }
-        false
+        Received::Done
     }
 
     /// What was on its way to the node is lost.
@@ -135,7 +145,9 @@ impl Group {
                 continue;
             }
             // Nothing that its earlier incarnation has said may count towards a majority any more.
-            self.trust.inquiry_mut().into_iter().for_each(|inquiry| inquiry.ask_again(replica));
+            if let Some(inquiry) = self.trust.inquiry_mut() {
+                inquiry.ask_again(replica);
+            }
             self.followers.forget_progress(&mut self.raft, replica);
             if self.raft.is_candidate() {
                 self.raft.step_down();
@@ -215,6 +227,7 @@ impl Group {
             commit,
             changing: self.raft.changing_voters(),
             asker_was: self.fence.previous(asker),
+            has_gap: self.trust.has_gap(),
         }
     }
 
@@ -232,11 +245,18 @@ impl Group {
 
     /// Under a leader, the entry may have spread since the members were asked.
     fn reconsider_unreadable(&mut self) {
-        self.unreadable.entry(&self.raft).into_iter().for_each(|position| self.note_unreadable(position.index));
+        if let Some(position) = self.unreadable.entry(&self.raft) {
+            self.note_unreadable(position.index);
+        }
     }
 
-    /// Returns whether the leader still has the entries that this replica needs.
-    fn reply_to_heartbeat(&mut self, leader: ReplicaId, commit: Position, trimmed: Position, repairing: bool) -> bool {
+    fn reply_to_heartbeat(
+        &mut self,
+        leader: ReplicaId,
+        commit: Position,
+        trimmed: Position,
+        repairing: bool,
+    ) -> Received {
         // A heartbeat comes behind every entry sent before it, so what the log lacks now is not on its way.
         let can_follow = self.learn_commit(trimmed) && self.whole;
         let lacks = (!self.learn_commit(commit)).then_some(commit.index);
@@ -248,7 +268,7 @@ impl Group {
         let applied = if can_follow { self.committed().min(self.raft.persisted()) } else { 0 };
         let commit = self.known_commit().max(self.snapshot);
         self.raft.say(leader, Body::HeartbeatReply { state, applied, lacks, commit });
-        can_follow
+        if can_follow { Received::Done } else { Received::MustCopy }
     }
 
     // Elections.

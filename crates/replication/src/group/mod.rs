@@ -1,6 +1,7 @@
 //! What a node may ask of a group, and tell it. [`events`] has what it does on a message or a tick.
 
 mod events;
+mod invariants;
 
 use crate::{
     Ballot, Durable, Surroundings, consensus::Consensus, election::Election, fence::Fence, followers::Followers,
@@ -9,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use oncekv_storage::log::Lsn;
 use oncekv_types::{Descriptor, Epoch, Member, NodeId, Position, ReplicaId, Route};
-use oncekv_wire::{FollowerState, GroupMessage, ReadState};
+use oncekv_wire::{Body, FollowerState, GroupMessage, RELAY_TERM, ReadState};
 use std::fmt;
 
 pub struct Group {
@@ -26,26 +27,52 @@ pub struct Group {
     snapshot: Position,
 }
 
+/// What a replica starts from.
+pub struct Start {
+    pub range: Descriptor,
+    pub ballot: Ballot,
+    /// Whether the disk has that very ballot.
+    pub is_ballot_stored: bool,
+    pub applied: Position,
+    /// They follow `applied`, and are durable.
+    pub entries: Vec<(Position, Bytes)>,
+    /// The commit index that was stored with the entries.
+    pub commit: u64,
+    /// The node knows that it has lost records which it had synced, and some may have been this replica's.
+    pub has_gap: bool,
+}
+
+/// What a message leaves for the node to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Received {
+    Done,
+    /// The sender leads, and this replica can follow it only by copying the difference.
+    MustCopy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ticked {
+    Quietly,
+    StoodForElection,
+}
+
 impl Group {
-    /// `entries` follow `applied`, and are durable. `ballot` need be only if `stored`.
-    pub fn new(
-        range: Descriptor,
-        node: NodeId,
-        (ballot, stored): (Ballot, bool),
-        (applied, commit): (Position, u64),
-        entries: impl IntoIterator<Item = (Position, Bytes)>,
-        epoch: Epoch,
-    ) -> Self {
-        let mut raft = Consensus::new(range, (node, ballot.replica), (ballot.term, ballot.vote), applied, entries);
+    pub fn new(start: Start, node: NodeId, epoch: Epoch) -> Self {
+        let Start { range, ballot, is_ballot_stored, applied, entries, commit, has_gap } = start;
+        let mut raft = Consensus::new(range, node, &ballot, applied, entries);
         raft.restore_commit(commit);
-        let trust = Trust::new(&ballot, &raft, epoch);
+        let mut trust = Trust::new(&ballot, &raft, epoch);
+        if has_gap {
+            trust.open_gap();
+        }
         let mut fence = Fence::new(ballot.replica, ballot.incarnations.clone(), epoch);
         if trust.is_in_doubt() {
             fence.renew(epoch);
         }
         Self {
             raft,
-            outbox: Outbox::new(if stored { ballot } else { Ballot::default() }),
+            outbox: Outbox::new(if is_ballot_stored { ballot } else { Ballot::default() }),
             election: Election::default(),
             followers: Followers::default(),
             trust,
@@ -102,7 +129,9 @@ impl Group {
 
     /// Takes note of a descriptor of its range, so that an inquiry asks the right members.
     pub fn learn_members(&mut self, range: &Descriptor) {
-        self.trust.inquiry_mut().into_iter().for_each(|inquiry| inquiry.learn_members(range));
+        if let Some(inquiry) = self.trust.inquiry_mut() {
+            inquiry.learn_members(range);
+        }
     }
 
     /// For a change of bounds, or while it is not whole. Members change through [`Group::reconfigure`].
@@ -135,6 +164,17 @@ impl Group {
 
     pub fn is_whole(&self) -> bool {
         self.whole
+    }
+
+    /// Whether it started with a gap, and has yet to get back all that it may have lost.
+    pub fn has_gap(&self) -> bool {
+        self.trust.has_gap()
+    }
+
+    /// Whether it and other members with gaps make a majority. Unless one of those gaps closes, only a forced recovery
+    /// makes the range serve again.
+    pub fn may_have_lost_commits(&self) -> bool {
+        self.trust.may_have_lost_commits()
     }
 
     pub fn set_whole(&mut self, whole: bool) {
@@ -260,8 +300,13 @@ impl Group {
 
     /// The ballot as it is now.
     pub fn ballot(&self) -> Ballot {
-        let (replica, term, vote) = (self.replica(), self.term(), self.raft.vote());
-        Ballot { replica, term, vote, incarnations: self.fence.known().clone(), ..self.trust.ballot() }
+        Ballot {
+            replica: self.replica(),
+            term: self.term(),
+            vote: self.raft.vote(),
+            incarnations: self.fence.known().clone(),
+            ..self.trust.ballot()
+        }
     }
 
     fn has_new_ballot(&self) -> bool {
@@ -277,6 +322,7 @@ impl Group {
 
     /// Hands new records to `write`. Messages made so far wait for them, and no longer.
     pub fn persist(&mut self, write: impl FnMut(Durable) -> Lsn) {
+        self.assert_invariants();
         let ballot = self.has_new_ballot().then(|| self.ballot());
         self.outbox.persist(&mut self.raft, ballot, self.trust.doubted_range(), write);
     }
@@ -297,6 +343,19 @@ impl Group {
     /// The messages that may leave now.
     pub fn take_messages(&mut self) -> Vec<(NodeId, GroupMessage)> {
         self.outbox.take_messages()
+    }
+
+    /// Whether an append or a heartbeat that has waited, as for its values, may still leave. An append that may can
+    /// carry the commit index of now.
+    pub fn may_send(&self, message: &GroupMessage) -> bool {
+        match &message.body {
+            // No term vouches for a relay, and a leader may have overwritten its entries meanwhile.
+            Body::Append { after, entries, .. } if message.term == RELAY_TERM => entries.last().is_none_or(|last| {
+                let index = after.index + entries.len() as u64;
+                self.position(index) == Some(Position { term: last.term, index })
+            }),
+            _ => self.is_leader() && self.term() == message.term,
+        }
     }
 
     // Leading.

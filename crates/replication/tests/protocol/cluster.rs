@@ -4,7 +4,7 @@ use crate::{
     node::{Disk, Node},
     show,
 };
-use oncekv_replication::{Command, Group, Proposal, Step, Surroundings, confirmed_commit};
+use oncekv_replication::{Command, Group, Proposal, Received, Step, Surroundings, confirmed_commit};
 use oncekv_types::{BootId, Descriptor, Epoch, Format, Member, NodeId, Position, RangeId, ReplicaId, Role, Span};
 use oncekv_wire::GroupMessage;
 use rand::{SeedableRng, rngs::StdRng};
@@ -81,7 +81,12 @@ impl Cluster {
         self.shows_messages = words[0] != "quietly";
         match &words[usize::from(!self.shows_messages)..] {
             ["tick", count] => (0..count.parse().unwrap()).for_each(|_: u64| self.tick()),
-            ["heal"] => self.nodes.values_mut().for_each(|node| node.is_cut = false),
+            ["heal"] => {
+                for node in self.nodes.values_mut() {
+                    node.is_cut = false;
+                    node.jammed_to = None;
+                }
+            }
             ["status"] => self.output.extend(self.nodes.iter().filter_map(|(&id, node)| show::status(id, node))),
             [verb, node, rest @ ..] => self.act(verb, id(node), &Vec::from_iter(rest.iter().copied().map(id))),
             other => panic!("no such command: {other:?}"),
@@ -106,19 +111,23 @@ impl Cluster {
                 self.take_step(id, step);
             }
             ("damage", []) => self.group(id).set_whole(false),
+            ("spoil", []) => node.spoiled = node.group.as_ref().map(Group::last),
+            ("slow" | "fast", []) => node.is_slow = verb == "slow",
+            ("jam", &[to]) => node.jammed_to = Some(to),
             ("cut", []) => node.is_cut = true,
             ("stall" | "sync", []) => node.is_stalled = verb == "stall",
             ("save", []) => node.image = Some((node.disk.clone(), node.epoch)),
             ("kill", []) => node.kill(),
-            ("start" | "reboot" | "wipe" | "roll-back" | "put-back", []) => {
+            ("start" | "reboot" | "wipe" | "roll-back" | "lose" | "put-back", []) => {
                 self.epochs += 1;
                 (node.disk, node.epoch) = match verb {
                     "start" => (node.disk.clone(), node.epoch),
                     "reboot" => (node.disk.clone(), Epoch(self.epochs)),
                     "wipe" => (Disk::default(), Epoch(self.epochs)),
-                    "roll-back" => (node.image.clone().unwrap().0, Epoch(self.epochs)),
+                    "roll-back" | "lose" => (node.image.clone().unwrap().0, Epoch(self.epochs)),
                     _ => node.image.clone().unwrap(),
                 };
+                node.disk.has_lost_records |= verb == "lose";
                 node.start(id);
                 self.nodes.values_mut().flat_map(|node| &mut node.group).for_each(|group| group.on_restart(id));
             }
@@ -186,8 +195,7 @@ impl Cluster {
                     let leads = node.group.as_ref().is_some_and(Group::is_leader);
                     self.output.extend(leads.then(|| show::commit(id, position, &command)));
                 }
-                let messages = node.group.iter_mut().flat_map(Group::take_messages);
-                network.extend(messages.map(|(to, message)| (id, to, message)));
+                network.extend(node.take_messages().into_iter().map(|(to, message)| (id, to, message)));
             }
             match network.pop_front() {
                 Some((from, to, message)) => self.deliver(from, to, message),
@@ -206,7 +214,7 @@ impl Cluster {
         if let Some(range) = message.descriptor.as_ref().filter(|_| node.group.is_none()) {
             node.open(to, (**range).clone());
         }
-        if node.holds(message.to) && self.group(to).receive(from, message, &view, false) {
+        if node.holds(message.to) && self.group(to).receive(from, message, &view, false) == Received::MustCopy {
             let (range, applied) = (self.group(from).range().clone(), self.group(from).applied());
             self.output.push(format!("n{to} copies n{from}'s snapshot at {}", show::position(applied)));
             self.nodes.get_mut(&to).unwrap().install(range, applied);

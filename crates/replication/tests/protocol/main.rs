@@ -12,6 +12,10 @@
 //! | `stall N`, `sync N` | Its disk stops syncing; goes on |
 //! | `kill N`, `start N`, `reboot N` | `reboot` starts it without its witness |
 //! | `damage N` | Its replica is no longer whole |
+//! | `spoil N` | It can't relay the value of its last entry |
+//! | `slow N`, `fast N` | Its relays wait for their values; go on |
+//! | `jam N M` | Entries and heartbeats from N don't reach M, until `heal` |
+//! | `lose N` | As `roll-back`, and it knows that it has lost records |
 //! | `save N` | Keeps an image of its disk |
 //! | `wipe N`, `roll-back N`, `put-back N` | Starts it empty; on that image; on that image with the witness of that time |
 //! | `status` | Shows each replica |
@@ -58,5 +62,9 @@ transcripts![
     fence,
     suspension,
     parking,
-    relay
+    relay,
+    relay_overwritten,
+    give_way,
+    gaps,
+    gap_closes
 ];

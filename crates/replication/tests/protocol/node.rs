@@ -1,9 +1,10 @@
 //! The least that a node does for its group: it keeps the records, applies entries, and copies snapshots.
 
 use bytes::Bytes;
-use oncekv_replication::{Ballot, Command, Durable, Group, Proposal};
+use oncekv_replication::{Ballot, Command, Durable, Group, Proposal, Start};
 use oncekv_storage::log::Lsn;
 use oncekv_types::{Descriptor, Epoch, NodeId, Position, ReplicaId};
+use oncekv_wire::{Body, GroupMessage, RELAY_TERM};
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -12,6 +13,7 @@ pub struct Disk {
     snapshot: Option<(Descriptor, Position)>,
     entries: Vec<(Position, Bytes)>,
     commit: u64,
+    pub has_lost_records: bool,
 }
 
 #[derive(Default)]
@@ -19,6 +21,12 @@ pub struct Node {
     pub is_running: bool,
     pub is_cut: bool,
     pub is_stalled: bool,
+    /// Its relays wait for their values.
+    pub is_slow: bool,
+    /// The node that its entries and heartbeats don't reach.
+    pub jammed_to: Option<NodeId>,
+    /// The entry whose value is damaged.
+    pub spoiled: Option<Position>,
     pub boot: u64,
     pub epoch: Epoch,
     pub disk: Disk,
@@ -26,6 +34,7 @@ pub struct Node {
     pub image: Option<(Disk, Epoch)>,
     pub group: Option<Group>,
     pub silent_ticks: u64,
+    relays: Vec<(NodeId, GroupMessage)>,
     unsynced: Vec<Durable>,
     written: Lsn,
     synced: Lsn,
@@ -35,6 +44,7 @@ impl Node {
     pub fn kill(&mut self) {
         (self.is_running, self.group) = (false, None);
         self.unsynced.clear();
+        self.relays.clear();
     }
 
     pub fn start(&mut self, id: NodeId) {
@@ -49,8 +59,16 @@ impl Node {
         let (me, disk) = (*range.member(id).unwrap(), &self.disk);
         let applied = disk.snapshot.as_ref().map_or(Position::default(), |(_, applied)| *applied);
         let new = Ballot { replica: me.replica, term: applied.term, cleared: me.born, ..Ballot::default() };
-        let ballot = (disk.ballot.clone().unwrap_or(new), disk.ballot.is_some());
-        let mut group = Group::new(range, id, ballot, (applied, disk.commit), disk.entries.clone(), self.epoch);
+        let start = Start {
+            range,
+            ballot: disk.ballot.clone().unwrap_or(new),
+            is_ballot_stored: disk.ballot.is_some(),
+            applied,
+            entries: disk.entries.clone(),
+            commit: disk.commit,
+            has_gap: disk.has_lost_records,
+        };
+        let mut group = Group::new(start, id, self.epoch);
         group.set_whole(disk.snapshot.is_some());
         self.group = Some(group);
     }
@@ -81,6 +99,7 @@ impl Node {
             self.synced = self.written;
         }
         group.on_synced(self.synced);
+        self.disk.has_lost_records &= group.has_gap();
         while let Some((position, bytes)) = group.take_committed() {
             let Some(Proposal { command, .. }) = Proposal::decode(&bytes) else { continue };
             if let Command::Reconfigure { members, .. } = &command {
@@ -90,6 +109,28 @@ impl Node {
             applied.push((position, command));
         }
         applied
+    }
+
+    /// A relay leaves once its values are read, with the commit index of that time.
+    pub fn take_messages(&mut self) -> Vec<(NodeId, GroupMessage)> {
+        let Some(group) = &mut self.group else { return Vec::new() };
+        let mut messages = group.take_messages();
+        let is_relay = |message: &GroupMessage| message.term == RELAY_TERM && message.body.is_ordered();
+        self.relays.extend(messages.extract_if(.., |(_, message)| is_relay(message)));
+        for (to, mut relay) in self.relays.extract_if(.., |_| !self.is_slow) {
+            if !group.may_send(&relay) {
+                continue;
+            }
+            let Body::Append { after, commit, entries } = &mut relay.body else { unreachable!("it is a relay") };
+            *commit = group.committed();
+            if let Some(spoiled) = self.spoiled.filter(|spoiled| spoiled > after) {
+                entries.truncate((spoiled.index - after.index - 1) as usize);
+                group.note_unrelayed(spoiled.index);
+            }
+            messages.push((to, relay));
+        }
+        messages.retain(|(to, message)| self.jammed_to != Some(*to) || !message.body.is_ordered());
+        messages
     }
 }
 

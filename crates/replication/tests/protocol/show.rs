@@ -29,6 +29,7 @@ pub fn status(id: NodeId, node: &Node) -> Option<String> {
     let group = node.group.as_ref()?;
     let awaited = Some(group.awaited()).filter(|awaited| !awaited.is_empty());
     let role = match group.leader() {
+        _ if group.may_have_lost_commits() => "waits for an operator".into(),
         _ if group.is_in_doubt() => {
             awaited.map_or("in doubt".into(), |it| format!("in doubt, awaits {}", members(&it)))
         }
@@ -38,7 +39,8 @@ pub fn status(id: NodeId, node: &Node) -> Option<String> {
     };
     let floor = Some(group.ballot().floor).filter(|&floor| floor > group.last());
     let floor = floor.map_or(String::new(), |floor| format!(", floor {}", position(floor)));
-    Some(format!("n{id}: {role}; term {}, log to {}{floor}", group.term(), position(group.last())))
+    let gap = if group.has_gap() { ", with a gap" } else { "" };
+    Some(format!("n{id}: {role}; term {}, log to {}{floor}{gap}", group.term(), position(group.last())))
 }
 
 pub fn message(from: NodeId, to: NodeId, message: &GroupMessage) -> String {

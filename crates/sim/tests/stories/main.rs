@@ -9,6 +9,7 @@ mod deltas;
 mod discoveries;
 mod failover;
 mod forced;
+mod gaps;
 mod index_loss;
 mod later_formats;
 mod lost_disks;

@@ -48,7 +48,8 @@ fn groups() {
     use FollowerState::*;
     let (mut golden, commit, last) = (Golden::default(), POSITION, OTHER_POSITION);
     let entries = vec![Entry { term: 1, command: "c".into(), value: Some(value()), kept: true }];
-    let log = LogState { last, commit, changing: vec![ReplicaId(3)], asker_was: Incarnation::first(Epoch(4)) };
+    let asker_was = Incarnation::first(Epoch(4));
+    let log = LogState { last, commit, changing: vec![ReplicaId(3)], asker_was, has_gap: false };
     golden.variants([InDoubt, CatchingUp, Repairing, Sound]).variants([
         Body::Append { after: last, commit: 3, entries },
         Body::Appended { index: 3, rejected: Some(last) },
@@ -173,4 +174,11 @@ fn expiries_and_guards() {
         expiry: time,
     });
     insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_log_with_a_gap() {
+    let (last, commit) = (OTHER_POSITION, POSITION);
+    let log = LogState { last, commit, changing: Vec::new(), asker_was: Incarnation::default(), has_gap: true };
+    insta::assert_snapshot!(Golden::default().record(log).to_string());
 }
