@@ -74,7 +74,7 @@ About one seed in 10,000 left a range leaderless for good. A follower had an ent
 and then became incomplete, through a merge that it couldn't apply or damage to its index. Its log was the others' floor,
 and it could not stand. Lowering the floor would be unsafe, as the leader may have committed the entry and been rolled
 back. Letting an incomplete replica lead would need a configuration that it hasn't applied. So it now relays its entries,
-with their values, to a replica that is below its floor. The model doesn't cover this.
+with their values, to a replica that is below its floor.
 
 Two seeds in 100,000 then had such an entry's value damaged as well. Only a leader noted that an entry was unreadable, so
 the relay stopped short of it for ever, and it stayed the others' floor. A replica that relays now notes it too, and gives
