@@ -15,6 +15,7 @@ mod metrics;
 mod page;
 mod pieces;
 mod query;
+mod readiness;
 mod receive;
 mod registries;
 mod routes;
@@ -40,6 +41,7 @@ pub struct Api {
     access: Access,
     buckets: Arc<dyn Exported>,
     traffic: Traffic,
+    watchers: readiness::Watchers,
     scan_holds: Arc<ScanHolds>,
     collections: pieces::Collections,
 }
@@ -74,6 +76,7 @@ impl Api {
             access,
             buckets,
             traffic: Traffic::new(),
+            watchers: Default::default(),
             scan_holds,
             collections: pieces::Collections::new(sweep_parts),
         })
@@ -108,6 +111,11 @@ impl Api {
     /// Hands `publish` the recent requests of both APIs several times a second, and logs refusals.
     pub async fn watch_traffic(&self, publish: impl FnMut(RecentRequests)) -> Infallible {
         self.traffic.watch(publish).await
+    }
+
+    /// The first step of a stop: `/readyz` fails from now on. If a balancer is checking it, this waits until it has heard.
+    pub async fn give_notice(&self) {
+        self.watchers.give_notice().await;
     }
 
     async fn route(&self, request: http::Request<Upload>) -> Result<Reply, Failure> {
@@ -170,7 +178,7 @@ impl Api {
     }
 
     async fn readiness(&self) -> Result<Reply, Failure> {
-        if self.gate.is_draining() || !self.node_metrics().await?.ready {
+        if !self.watchers.check(!self.gate.is_draining() && self.node_metrics().await?.ready) {
             let message = "the node is starting, stopping, or cut off from its peers";
             return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message));
         }

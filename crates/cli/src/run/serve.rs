@@ -1,7 +1,7 @@
 //! Runs one node with its front ends.
 //!
-//! A clean stop first finishes the clients' requests, while the node can still serve them, and then hands over
-//! leadership. So a rolling restart fails no request.
+//! A clean stop first tells any balancer, then finishes the clients' requests while the node can still serve them, and
+//! then hands over leadership. So a rolling restart fails no request.
 
 use super::{bind, logging, told_to_stop};
 use anyhow::{Context, Result};
@@ -68,11 +68,16 @@ impl Options {
                 host.certificates().inspect(|certificates| certificates.reload_soon());
             }
         };
+        let leave = async {
+            stop.await;
+            tracing::info!("stopping");
+            api.give_notice().await;
+        };
         tokio::select! {
             () = reload => unreachable!("signals never end"),
             never = api.watch_traffic(|requests| host.report_requests(requests)) => match never {},
             error = host.failed() => return Err(error),
-            () = stop => tracing::info!("stopping"),
+            () = leave => {}
         }
         gate.drain(DRAIN_TIME).await;
         host.stop().await;
