@@ -32,6 +32,13 @@ use tokio::{
 /// With no more than this many open, connections keep their buffers.
 const FEW_CONNECTIONS: usize = 256;
 
+#[derive(PartialEq)]
+pub(crate) enum Ending {
+    Closed,
+    /// A request has begun to arrive, and must be refused.
+    NoSeat,
+}
+
 /// Who a request came from. It is among every request's extensions.
 #[derive(Clone, Default)]
 pub struct Caller {
@@ -54,19 +61,25 @@ impl Gate {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         link: &Arc<Link>,
         handler: H,
-    ) where
+    ) -> Ending
+    where
         H: Fn(Request<Upload>) -> F,
         F: Future<Output = Response<B>>,
         B: Body<Error: Into<Box<dyn Error + Send + Sync>>> + 'static,
     {
         let service = service_fn(|request| self.answer(request, link, &handler));
         let (mut socket, mut last_call) = (Socket::new(stream, link), pin!(self.last_call()));
+        let may_wait = || !self.seats.has_busy_seat();
         loop {
             tokio::select! {
                 biased;
-                more = timeout(self.limits.idle, socket.has_more()) => if more != Ok(true) { return },
-                () = &mut last_call => return,
+                more = timeout(self.limits.idle, socket.has_more(may_wait)) => if more != Ok(true) { return Ending::Closed },
+                () = &mut last_call => return Ending::Closed,
             }
+            link.end_idle();
+            let Some(_seat) = self.seats.busy(link).await else { return Ending::NoSeat };
+            link.begin_idle();
+            link.set_has_buffers(true);
             link.begin_request();
             let mut connection = Box::new(
                 http1::Builder::new()
@@ -79,8 +92,9 @@ impl Gate {
                     .serve_connection(TokioIo::new(socket), service),
             );
             let until_end_or_rest = poll_fn(|cx| match Pin::new(&mut connection).poll(cx) {
-                Poll::Pending if link.is_between_requests() && self.open_connections() > FEW_CONNECTIONS => {
-                    Poll::Ready(None)
+                Poll::Pending if link.is_between_requests() => {
+                    link.begin_idle();
+                    if self.open_connections() > FEW_CONNECTIONS { Poll::Ready(None) } else { Poll::Pending }
                 }
                 polled => polled.map(Some),
             });
@@ -93,8 +107,10 @@ impl Gate {
                 }
             };
             if let Some(ended) = ended {
-                return ended.unwrap_or_else(|error| tracing::debug!(%error, "a connection ended badly"));
+                ended.unwrap_or_else(|error| tracing::debug!(%error, "a connection ended badly"));
+                return Ending::Closed;
             }
+            link.set_has_buffers(false);
             let parts = connection.into_parts();
             socket = parts.io.into_inner();
             socket.put_back(&parts.read_buf);
@@ -108,7 +124,8 @@ impl Gate {
         handler: &impl Fn(Request<Upload>) -> F,
     ) -> impl Future<Output = Result<Response<B>, Infallible>> {
         link.begin_request();
-        let ((mut head, body), clock) = (request.into_parts(), Clock::default());
+        link.end_idle();
+        let ((mut head, body), clock) = (request.into_parts(), Clock::after(link.take_wait()));
         let (upload, read_whole) = Upload::new(body, self.limits.idle, clock.clone());
         let (is_old, reads) = (head.version == Version::HTTP_10, head.method.is_safe());
         head.extensions.insert(Caller { link: link.clone(), clock });

@@ -31,11 +31,16 @@ pub(crate) struct Clock(Arc<Mutex<Due>>);
 
 impl Default for Clock {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(Due::At(Instant::now() + ANSWER_WITHIN))))
+        Self::after(Duration::ZERO)
     }
 }
 
 impl Clock {
+    /// For a request that has already waited.
+    pub fn after(wait: Duration) -> Self {
+        Self(Arc::new(Mutex::new(Due::At(Instant::now() + ANSWER_WITHIN.saturating_sub(wait)))))
+    }
+
     pub fn left(&self) -> Duration {
         match *self.due() {
             Due::At(at) => at.saturating_duration_since(Instant::now()),

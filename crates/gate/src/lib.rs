@@ -12,6 +12,7 @@ mod head;
 mod ledger;
 mod listen;
 mod pages;
+mod seats;
 mod socket;
 mod spool;
 mod transfers;
@@ -28,6 +29,8 @@ pub use upload::Upload;
 
 use budget::Budget;
 use ledger::Line;
+use rustix::process::{Resource, getrlimit};
+use seats::Seats;
 use spool::Spool;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
@@ -35,6 +38,12 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 /// The most that a request's first line and headers may take. More gets 431.
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
+
+const DEFAULT_CONNECTIONS: usize = 16_384;
+/// Of the files that the process may open, these are left for the disk, the peers and the lobby.
+const OWN_FILES: usize = 6144;
+/// How many connections may wait for a seat. Further ones wait in the kernel.
+const LOBBY: usize = 1024;
 
 /// In a response's extensions: its status is a success, but a part of the request failed with this one.
 #[derive(Clone, Copy)]
@@ -44,7 +53,7 @@ pub struct PartlyFailed(pub http::StatusCode);
 pub struct Limits {
     /// For all request and response bodies together.
     pub memory_bytes: usize,
-    /// One more gets 429.
+    /// Beyond this, idle ones are closed. If none is idle, a new one waits, and then gets 429.
     pub connections: usize,
     /// How long a client may keep us waiting: for a request's headers, for more of its body, or to take more of ours.
     pub idle: Duration,
@@ -52,7 +61,9 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { memory_bytes: 128 << 20, connections: 4096, idle: Duration::from_secs(60) }
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let connections = DEFAULT_CONNECTIONS.min(files - OWN_FILES.min(files / 2));
+        Self { memory_bytes: 128 << 20, connections, idle: Duration::from_secs(60) }
     }
 }
 
@@ -60,7 +71,8 @@ pub struct Gate {
     limits: Limits,
     budget: Arc<Budget>,
     spool: Arc<Spool>,
-    connections: Arc<Semaphore>,
+    seats: Seats,
+    lobby: Arc<Semaphore>,
     draining: CancellationToken,
     tasks: TaskTracker,
     /// When the node's last absence ended.
@@ -75,7 +87,8 @@ impl Gate {
             limits,
             budget: Budget::new(limits.memory_bytes, draining.clone()),
             spool: Spool::new(spool_folder),
-            connections: Arc::new(Semaphore::new(limits.connections)),
+            seats: Seats::new(limits.connections),
+            lobby: Arc::new(Semaphore::new(LOBBY)),
             draining,
             tasks: TaskTracker::new(),
             back_at: watch::Sender::default(),
@@ -96,7 +109,7 @@ impl Gate {
     }
 
     pub fn open_connections(&self) -> usize {
-        self.limits.connections - self.connections.available_permits()
+        self.seats.open_count()
     }
 
     pub fn body_bytes(&self) -> usize {

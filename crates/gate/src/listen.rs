@@ -5,6 +5,7 @@
 
 use crate::{
     Gate, Upload,
+    connection::Ending,
     dating::{DatingListener, OPENED_AFTER},
     socket::Link,
 };
@@ -14,6 +15,7 @@ use std::{error::Error, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
+    sync::OwnedSemaphorePermit,
     time::{sleep, timeout},
 };
 use tokio_io_timeout::TimeoutWriter;
@@ -39,6 +41,7 @@ impl Gate {
         let mut listener = DatingListener::new(listener, self);
         self.tasks.spawn(async move {
             loop {
+                let in_lobby = gate.lobby.clone().acquire_owned().await.expect("it is never closed");
                 // Connections that the kernel has already accepted are served, also when stopping.
                 let accepted = tokio::select! {
                     biased;
@@ -47,7 +50,7 @@ impl Gate {
                 };
                 match accepted {
                     Ok((socket, opened_after)) => {
-                        let connection = gate.clone().admit(socket, tls.clone(), handler.clone());
+                        let connection = gate.clone().admit(socket, in_lobby, tls.clone(), handler.clone());
                         gate.tasks.spawn(OPENED_AFTER.scope(opened_after, connection));
                     }
                     Err(error) => {
@@ -59,14 +62,37 @@ impl Gate {
         });
     }
 
-    async fn admit<H, F, B>(self: Arc<Self>, socket: TcpStream, tls: Option<Arc<ServerConfig>>, handler: H)
-    where
+    async fn admit<H, F, B>(
+        self: Arc<Self>,
+        socket: TcpStream,
+        in_lobby: OwnedSemaphorePermit,
+        tls: Option<Arc<ServerConfig>>,
+        handler: H,
+    ) where
         H: Fn(Request<Upload>) -> F,
         F: Future<Output = Response<B>>,
         B: Body<Error: Into<Box<dyn Error + Send + Sync>>> + 'static,
     {
-        let place = self.connections.clone().try_acquire_owned();
-        let patience = |full: Duration| if place.is_ok() { full } else { Duration::from_secs(1) };
+        let link = Arc::new(Link::default());
+        let seat = self.seats.open(&link).await;
+        let _until_refused = seat.is_none().then_some(in_lobby);
+        let attend = pin!(self.attend(socket, tls, handler, &link, seat.is_some()));
+        link.hang_up.run_until_cancelled(attend).await;
+    }
+
+    async fn attend<H, F, B>(
+        &self,
+        socket: TcpStream,
+        tls: Option<Arc<ServerConfig>>,
+        handler: H,
+        link: &Arc<Link>,
+        is_seated: bool,
+    ) where
+        H: Fn(Request<Upload>) -> F,
+        F: Future<Output = Response<B>>,
+        B: Body<Error: Into<Box<dyn Error + Send + Sync>>> + 'static,
+    {
+        let patience = |full: Duration| if is_seated { full } else { Duration::from_secs(1) };
         let _already_closed = socket.set_nodelay(true);
         let mut socket = TimeoutWriter::new(socket);
         socket.set_timeout(Some(self.limits.idle));
@@ -80,16 +106,15 @@ impl Gate {
                 Err(_) => return,
             },
         };
-        let link = Arc::new(Link::default());
-        if place.is_err() {
+        if !is_seated || self.converse(&mut stream, link, handler).await == Ending::NoSeat {
             let head = "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\nretry-after: 1";
             let length = TOO_MANY.len();
             let answer =
                 format!("{head}\r\ncontent-type: application/json\r\ncontent-length: {length}\r\n\r\n{TOO_MANY}");
             let _client_left = stream.write_all(answer.as_bytes()).await;
-        } else if link.hang_up.run_until_cancelled(self.converse(&mut stream, &link, handler)).await.is_none() {
-            return;
         }
+        link.set_has_buffers(false);
+        link.begin_idle();
         let linger = async {
             let _already_shut = stream.shutdown().await;
             tokio::io::copy(&mut stream, &mut tokio::io::sink()).await

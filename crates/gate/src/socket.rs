@@ -13,15 +13,21 @@ use std::{
     pin::Pin,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
+    time::Duration,
 };
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 /// As much as hyper reads at first.
 const FIRST_READ_BYTES: usize = 8 << 10;
+/// For a connection that may have to wait with what it has read.
+const SPARING_READ_BYTES: usize = 64;
 
 /// What a connection's socket, its requests and the memory budget share.
 #[derive(Default)]
@@ -31,6 +37,10 @@ pub(crate) struct Link {
     answered: AtomicBool,
     reads_again: AtomicBool,
     unflushed: AtomicBool,
+    has_buffers: AtomicBool,
+    /// How long the next request has waited for a seat.
+    waited_ms: AtomicU64,
+    idle_since: Mutex<Option<Instant>>,
     /// The grant of the request that is being answered, if it can be revoked.
     grant: Mutex<Option<Arc<Grant>>>,
     shows_data: AtomicBool,
@@ -54,6 +64,39 @@ impl Link {
     /// Call it only if the request's body has been read to its end.
     pub fn begin_answer(&self) {
         self.answered.store(true, Relaxed);
+    }
+
+    /// It has no request, or only a part of one's head.
+    pub fn begin_idle(&self) {
+        self.idle().get_or_insert_with(Instant::now);
+    }
+
+    pub fn end_idle(&self) {
+        *self.idle() = None;
+    }
+
+    pub fn idle_since(&self) -> Option<Instant> {
+        *self.idle()
+    }
+
+    fn idle(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.idle_since.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn add_wait(&self, wait: Duration) {
+        self.waited_ms.fetch_add(wait.as_millis() as u64, Relaxed);
+    }
+
+    pub fn take_wait(&self) -> Duration {
+        Duration::from_millis(self.waited_ms.swap(0, Relaxed))
+    }
+
+    pub fn set_has_buffers(&self, has_buffers: bool) {
+        self.has_buffers.store(has_buffers, Relaxed);
+    }
+
+    pub fn has_buffers(&self) -> bool {
+        self.has_buffers.load(Relaxed)
     }
 
     pub fn set_grant(&self, grant: Option<Arc<Grant>>) {
@@ -94,11 +137,12 @@ impl<'a, S: AsyncRead + Unpin> Socket<'a, S> {
     }
 
     /// Waits, with no buffer, until there is something to read. False if the stream has ended instead.
-    pub async fn has_more(&mut self) -> bool {
+    pub async fn has_more(&mut self, may_wait: impl Fn() -> bool) -> bool {
         poll_fn(|cx| {
             if self.unread.is_empty() {
                 let mut memory = [MaybeUninit::uninit(); FIRST_READ_BYTES];
-                let mut buffer = ReadBuf::uninit(&mut memory);
+                let room_bytes = if may_wait() { SPARING_READ_BYTES } else { FIRST_READ_BYTES };
+                let mut buffer = ReadBuf::uninit(&mut memory[..room_bytes]);
                 let _leaves_it_empty = ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer));
                 self.unread = Bytes::copy_from_slice(buffer.filled());
             }

@@ -255,10 +255,22 @@ async fn a_head_just_over_its_limit_is_refused() {
 }
 
 #[tokio::test]
-async fn one_connection_too_many_is_told_so() {
+async fn an_idle_connection_gives_way() {
     let server = Server::start(Limits { connections: 1, ..Limits::default() }).await;
-    let first = TcpStream::connect(server.address).await.unwrap();
-    until(|| server.gate.open_connections() == 1).await;
+    for sent in ["", "GET /hea", "GET /healthz HTTP/1.1\r\n\r\n"] {
+        until(|| server.gate.open_connections() == 0).await;
+        let mut idle = TcpStream::connect(server.address).await.unwrap();
+        idle.write_all(sent.as_bytes()).await.unwrap();
+        until(|| server.gate.open_connections() == 1).await;
+        assert_eq!(status(&server.ask("GET /healthz", b"").await), "200");
+    }
+}
+
+#[tokio::test]
+async fn one_connection_too_many_is_told_so_if_the_others_are_busy() {
+    let server = Server::start(Limits { connections: 1, ..Limits::default() }).await;
+    let first = server.begin("PUT /v1/kv/a", 2).await;
+    until(|| server.gate.body_bytes() == 2).await;
     assert_eq!(status(&server.ask("GET /healthz", b"").await), "429");
     drop(first);
     until(|| server.gate.open_connections() == 0).await;
