@@ -28,7 +28,7 @@ pub(crate) async fn members(service: &dyn Service) -> Result<Nodes, Error> {
     let id = |entry: &ScanEntry| match entry {
         ScanEntry::Item { key, .. } | ScanEntry::Folder(key) => NodeId::of(&key.name()[prefix.name().len()..]),
     };
-    match service.call(Request::List { scan, entries: u16::MAX.into() }).await? {
+    match service.call(Request::List { scan, entries: u16::MAX.into(), room_bytes: None }).await? {
         Response::Page(page) => Ok(page.entries.iter().map(id).collect()),
         other => panic!("a listing was answered with {other:?}"),
     }

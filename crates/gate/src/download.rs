@@ -1,13 +1,14 @@
 //! Response bodies: counted against the memory budget until their last byte has left.
 
-use crate::{Caller, Gate, Lease};
+use crate::{Caller, Gate, Lease, budget::patience, ledger::Line};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, header};
 use oncekv_types::{Error, Item, Key, Limit, MAX_VALUE_BYTES, Request, Response, Service, Value};
 use std::sync::Arc;
+use tokio::time::Instant;
 
 /// The least that a read is charged before its size is known.
-const LEAST_GUESS_BYTES: usize = 32 << 10;
+pub(crate) const LEAST_GUESS_BYTES: usize = 32 << 10;
 /// A get's guess is this share of the spare memory: 512 KiB on an idle node.
 const GET_SHARE: usize = 128;
 /// A read is made again only for a value that is larger than any it has met.
@@ -84,8 +85,10 @@ impl Gate {
         read: impl Fn(u32) -> F,
         need: impl Fn(&T) -> Need,
     ) -> Result<(T, Arc<Lease>), Error> {
+        // One lease keeps its place in line, and all its waits together last no longer than one may.
+        let (mut lease, began) = (self.budget.lease(Line::Reads), Instant::now());
         for _ in 0..ATTEMPTS {
-            let mut lease = self.reserve(room_bytes).await?;
+            lease = lease.filled(room_bytes, patience(room_bytes).saturating_sub(began.elapsed())).await?;
             let found = read(room_bytes as u32).await?;
             let need = need(&found);
             if need.whole && lease.try_resize(need.bytes) {
@@ -93,6 +96,8 @@ impl Gate {
                 return Ok((found, Arc::new(lease)));
             }
             room_bytes = need.bytes;
+            drop(found);
+            lease.try_resize(0);
         }
         Err(Error::Overloaded(Limit::Memory))
     }

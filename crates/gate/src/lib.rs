@@ -24,7 +24,7 @@ pub use deadline::in_time;
 pub use download::{Download, sandbox};
 pub use gather::UploadError;
 pub use head::{BadHead, check_head};
-pub use pages::{Batch, Pages, Start};
+pub use pages::{Batch, Pages, Share, Start};
 pub use upload::Upload;
 
 use budget::Budget;

@@ -2,7 +2,7 @@
 
 use crate::{
     Caller, Gate, Lease,
-    download::{Need, leased},
+    download::{LEAST_GUESS_BYTES, Need, leased},
 };
 use bytes::Bytes;
 use oncekv_types::{Cursor, Error, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
@@ -14,9 +14,10 @@ use tokio_util::task::AbortOnDropHandle;
 const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
 /// Well within the minute for which the store keeps an unused scan.
 const TOUCH_EVERY: Duration = Duration::from_secs(15);
-/// A page's guess is this share of the spare memory: on an idle node, 4 MiB with values and 256 KiB without.
+/// The guess for a page with values is this share of the spare memory: 4 MiB on an idle node.
 const VALUES_SHARE: usize = 16;
-const KEYS_SHARE: usize = 256;
+/// The guess for an entry without its value. It is enough for one with a few short attributes.
+const ENTRY_BYTES: usize = 1 << 10;
 
 /// Some of a scan's entries, in order.
 pub struct Batch {
@@ -24,10 +25,25 @@ pub struct Batch {
     lease: Arc<Lease>,
 }
 
+/// A batch's share of the memory budget, for an answer that is written after the entries are gone.
+#[derive(Clone)]
+pub struct Share(Arc<Lease>);
+
+impl Share {
+    /// Makes `bytes` keep it until they have been sent.
+    pub fn hold(self, bytes: Bytes) -> Bytes {
+        leased(bytes, self.0)
+    }
+}
+
 impl Batch {
     /// Makes `bytes` keep this batch's share of the memory budget until they have been sent.
     pub fn hold(&self, bytes: Bytes) -> Bytes {
-        leased(bytes, self.lease.clone())
+        self.share().hold(bytes)
+    }
+
+    pub fn share(&self) -> Share {
+        Share(self.lease.clone())
     }
 }
 
@@ -73,9 +89,9 @@ impl Source {
                 other => panic!("a scan was answered with {other:?}"),
             }
         };
-        let share = if self.values { VALUES_SHARE } else { KEYS_SHARE };
+        let guess = if self.values { self.gate.guess(VALUES_SHARE) } else { listing_guess(entries) };
         let ((page, open), lease) =
-            self.gate.fetch(&self.caller, self.gate.guess(share), read, |(page, _)| need(page, self.values)).await?;
+            self.gate.fetch(&self.caller, guess, read, |(page, _)| need(page, self.values)).await?;
         Ok((Fetched { batch: Batch { entries: page.entries, lease }, cursor: page.cursor }, open))
     }
 
@@ -92,18 +108,28 @@ impl Source {
     }
 }
 
+fn listing_guess(entries: u32) -> usize {
+    (entries as usize * ENTRY_BYTES).max(LEAST_GUESS_BYTES)
+}
+
 fn need(page: &Page, values: bool) -> Need {
-    let entry_bytes = |entry: &ScanEntry| match entry {
-        ScanEntry::Folder(key) => key.raw().len(),
-        ScanEntry::Item { key, item, .. } => {
-            let attribute_bytes: usize = item.attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
-            key.raw().len() + attribute_bytes + if values { item.size_bytes() as usize } else { 0 }
+    let bytes = page.entries.iter().map(ScanEntry::memory_bytes).sum::<u64>() as usize;
+    match &page.entries[..] {
+        [ScanEntry::Item { item, value: None, .. }] if values => {
+            Need { bytes: bytes + item.size_bytes() as usize, whole: false }
         }
-    };
-    Need {
-        bytes: page.entries.iter().map(|entry| size_of::<ScanEntry>() + entry_bytes(entry)).sum(),
-        whole: !values || !matches!(page.entries[..], [ScanEntry::Item { value: None, .. }]),
+        _ => Need { bytes, whole: true },
     }
+}
+
+/// If the listing ran out of room, the entries that it lacks are taken to be a little larger than those that it has.
+fn listing_need(page: &Page, wanted: u32) -> Need {
+    let so_far = need(page, false);
+    if page.cursor.is_none() {
+        return so_far;
+    }
+    let entry_bytes = so_far.bytes.div_ceil(page.entries.len().max(1));
+    Need { bytes: entry_bytes * wanted as usize / 4 * 5, whole: false }
 }
 
 /// Where a scan's pages begin.
@@ -132,15 +158,21 @@ pub struct Pages {
 
 impl Gate {
     /// The scan's first entries, without values. It costs less than [`Gate::scan`], since it can't be continued.
-    pub async fn list(&self, service: &dyn Service, scan: Scan, entries: u32) -> Result<Batch, Error> {
-        let read = |_| async {
-            match service.call(Request::List { scan: scan.clone(), entries }).await? {
+    pub async fn list(
+        &self,
+        service: &dyn Service,
+        caller: &Caller,
+        scan: &Scan,
+        entries: u32,
+    ) -> Result<Batch, Error> {
+        let read = |room_bytes| async move {
+            match service.call(Request::List { scan: scan.clone(), entries, room_bytes: Some(room_bytes) }).await? {
                 Response::Page(page) => Ok(page),
                 other => panic!("a listing was answered with {other:?}"),
             }
         };
         let (page, lease) =
-            self.fetch(&Caller::default(), self.guess(KEYS_SHARE), read, |page| need(page, false)).await?;
+            self.fetch(caller, listing_guess(entries), read, |page| listing_need(page, entries)).await?;
         Ok(Batch { entries: page.entries, lease })
     }
 

@@ -192,7 +192,7 @@ impl State {
                 let entries = self.nodes.iter().map(|info| ScanEntry::Folder(node_key(&info.name))).collect();
                 Ok(Response::Page(Page { entries, cursor: None }))
             }
-            Request::List { scan, entries } => {
+            Request::List { scan, entries, .. } => {
                 let first = self.snapshot(&scan).into_iter().take(entries as usize);
                 Ok(Response::Page(Page {
                     entries: first.map(|(_, entry)| without_value(entry)).collect(),

@@ -16,7 +16,7 @@ use oncekv_storage::{
     disk::{Disk, Done, JobId},
 };
 use oncekv_types::{NodeId, NodeMetrics};
-use oncekv_wire::Message;
+use oncekv_wire::{Lane, Message};
 use rand::RngExt;
 use std::sync::{Arc, mpsc::Sender};
 
@@ -77,7 +77,10 @@ impl Core {
         match event {
             Event::Request { id, sent_after, request } => self.requests.on_request(id, sent_after, request),
             Event::Message { from, message } => self.on_message(from, message)?,
-            Event::Drained { peer, bytes } => self.services.feeds.with(|feeds| feeds.on_drained(peer, bytes)),
+            Event::Drained { peer, lane: Lane::Log, bytes } => {
+                self.services.feeds.with(|feeds| feeds.on_drained(peer, bytes))
+            }
+            Event::Drained { peer, bytes, .. } => self.services.memory.on_drained(now.moment, peer, bytes),
             Event::LinkDown(node) => self.cx.with(|replicas, env| {
                 env.peers.on_link_down(node);
                 self.spread_peer_news(replicas, env);
@@ -165,6 +168,7 @@ impl Core {
         services.inbox.with(|inbox| inbox.on_tick(now));
         services.scans.on_tick(env);
         services.parts.on_tick(env);
+        services.memory.on_tick(env);
         services.router.on_tick();
         services.leader.on_tick(now);
         services.forwarder.on_tick(now);
@@ -185,6 +189,7 @@ impl Core {
             self.move_entries(replicas, env)?;
             Result::Ok((env.id, env.take_calls_to_self()))
         })?;
+        self.services.memory.serve();
         calls.into_iter().for_each(|(id, op)| self.requests.on_call(own_id, id, op));
         Ok(())
     }

@@ -3,7 +3,7 @@
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{Done, Job, JobId, Work};
 use oncekv_types::{Answer, BootId, Formats, Moment, NodeId, NodeInfo, Request};
-use oncekv_wire::Message;
+use oncekv_wire::{Lane, Message};
 use std::time::Duration;
 
 /// How often a node expects [`Event::Tick`].
@@ -52,9 +52,10 @@ pub enum Event {
         from: NodeId,
         message: Message,
     },
-    /// A message on the log lane has left for the network, or was dropped. `bytes` is its weight.
+    /// A message that has [`Message::counted_bytes`] has left for the network, or was dropped.
     Drained {
         peer: NodeId,
+        lane: Lane,
         bytes: u64,
     },
     /// A connection to or from the peer broke, or was refused.

@@ -18,6 +18,7 @@
 //! | `writes`, `reads` | Writes that wait or are under way |
 //! | `recovery`, `upkeep` | Catch-up, repair and forced recovery; background walks over keys |
 //! | `routing`, `shipping` | The search for a leader; entries on their way to and from peers |
+//! | `memory` | What reads and forwarded puts hold, and who waits for it |
 //! | `cx` | Nothing: it is a task's handle on what follows |
 //! | `replicas` | Each replica's life, its Raft group and its applied state |
 //! | `env` | The store, the cluster's time, the peers, the routes, and what tasks wait for |
@@ -28,6 +29,7 @@ mod core;
 mod cx;
 mod env;
 mod io;
+mod memory;
 mod node;
 mod purge;
 mod reads;

@@ -6,6 +6,7 @@
 
 use crate::{
     cx::Cx,
+    memory::{Lease, Line, Memory, Need},
     recovery::Repair,
     replicas::{Replicas, settle},
     task::{FIND_WITHIN, Served, survive},
@@ -13,7 +14,7 @@ use crate::{
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use oncekv_replication::{Surroundings, confirmed_commit};
 use oncekv_storage::Located;
-use oncekv_types::{Error, Item, Key, RangeId, Response, Span, Value};
+use oncekv_types::{Error, Item, Key, NodeId, RangeId, Response, Span, Value};
 use oncekv_wire::{Op, ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
@@ -55,13 +56,31 @@ pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
 }
 
 /// With the value, if there is room for it.
-pub async fn get(cx: &Cx, repair: &Repair, key: Key, room_bytes: Option<u32>) -> Served<Response> {
-    cx.warm([&key]).await?;
-    confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
-    let Some(record) = cx.env(|env| env.store.view().item(&key))? else { return Ok(Response::Absent) };
-    if room_bytes < Some(record.item.fingerprint.size_bytes) {
-        return Ok(Response::Found { item: record.item, value: None });
-    }
+pub async fn get(
+    cx: &Cx,
+    repair: &Repair,
+    memory: &Memory,
+    caller: NodeId,
+    key: Key,
+    room_bytes: Option<u32>,
+) -> Served<Response> {
+    let mut awaited: Option<Lease> = None;
+    let (record, _lease) = loop {
+        cx.warm([&key]).await?;
+        confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
+        let Some(record) = cx.env(|env| env.store.view().item(&key))? else { return Ok(Response::Absent) };
+        if room_bytes < Some(record.item.fingerprint.size_bytes) {
+            return Ok(Response::Found { item: record.item, value: None });
+        }
+        let bytes = reading_bytes(&record.item);
+        let need = Need { line: Line::of_get(record.item.size_bytes()), caller, bytes };
+        if let Some(mut lease) = awaited.take().or_else(|| memory.try_take(need)) {
+            lease.resize(bytes);
+            break (record, lease);
+        }
+        // After a wait the value may have moved or changed, so the read begins again.
+        awaited = Some(memory.take(need, false).await?);
+    };
     if let Some(value) = values(cx, repair, &[&record.item], record.locate_all(&key).collect()).await?.remove(0) {
         return Ok(Response::Found { item: record.item, value: Some(value) });
     }
@@ -71,6 +90,12 @@ pub async fn get(cx: &Cx, repair: &Repair, key: Key, room_bytes: Option<u32>) ->
         let leads = replicas.owner(&key).is_some_and(|replica| replica.group().is_leader());
         Err(if unchanged && leads { Error::Unreadable.into() } else { env.elsewhere(&key) })
     })
+}
+
+/// The memory that it takes to read a value: its blobs, and what they decode to.
+fn reading_bytes(item: &Item) -> u64 {
+    let stored_bytes: u64 = item.blobs().map(|blob| u64::from(blob.fingerprint.size_bytes)).sum();
+    stored_bytes + if item.form.is_plain() { 0 } else { item.size_bytes() }
 }
 
 /// The items' values, with `None` for each that no replica can give. `blobs` are all of theirs, located just now.

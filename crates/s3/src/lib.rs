@@ -135,6 +135,9 @@ impl S3 {
                 tracing::debug!(id, %method, status, ?answer, "an S3 request was refused");
                 xml = format!("{answer}<RequestId>{id}</RequestId></Error>").into();
             }
+            if let Some(share) = response.extensions_mut().remove::<oncekv_gate::Share>() {
+                xml = share.hold(xml);
+            }
             *response.body_mut() = xml.into();
         }
         response.headers_mut().insert("x-amz-request-id", id.try_into().expect("an id is plain text"));

@@ -9,7 +9,7 @@ use crate::{
 use base64::prelude::*;
 use oncekv_access::Role;
 use oncekv_types::{Folders, Key, Space, Span};
-use s3s::{S3Response, S3Result, dto::*, s3_error};
+use s3s::{S3Result, dto::*, s3_error};
 
 pub const MAX_ENTRIES: usize = 1000;
 
@@ -80,7 +80,7 @@ impl Call<'_> {
         let input = ListObjectsV2Input::from(input);
         let marker = input.start_after.clone().unwrap_or_default();
         let (listing, naming) = self.page(&input, &marker).await?;
-        Ok(S3Response::new(ListObjectsOutput {
+        Ok(listing.answer(ListObjectsOutput {
             name: Some(input.bucket),
             prefix: Some(naming.encode(input.prefix.unwrap_or_default())),
             delimiter: input.delimiter.filter(|text| !text.is_empty()).map(|text| naming.encode(text)),
@@ -102,7 +102,7 @@ impl Call<'_> {
             None => input.start_after.clone().unwrap_or_default(),
         };
         let (listing, naming) = self.page(&input, &marker).await?;
-        Ok(S3Response::new(ListObjectsV2Output {
+        Ok(listing.answer(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: Some(naming.encode(input.prefix.unwrap_or_default())),
             delimiter: input.delimiter.filter(|text| !text.is_empty()).map(|text| naming.encode(text)),
@@ -129,7 +129,7 @@ impl Call<'_> {
         let marker = key_marker;
         let input =
             ListObjectsInput { bucket, delimiter, encoding_type, marker, max_keys, prefix, ..Default::default() };
-        let page = self.list_objects(input).await?.output;
+        let listed = self.list_objects(input).await?;
         let version = |Object { key, e_tag, size, last_modified, owner, .. }| ObjectVersion {
             key,
             e_tag,
@@ -141,7 +141,7 @@ impl Call<'_> {
             storage_class: Some(ObjectVersionStorageClass::from_static(ObjectVersionStorageClass::STANDARD)),
             ..Default::default()
         };
-        Ok(S3Response::new(ListObjectVersionsOutput {
+        Ok(listed.map_output(|page| ListObjectVersionsOutput {
             name: page.name,
             prefix: page.prefix,
             delimiter: page.delimiter,
@@ -163,6 +163,6 @@ impl Call<'_> {
         let naming = Naming::new(&start, &input.encoding_type)?;
         let folders = folders(&format!("{start}{prefix}"), &input.delimiter);
         let span = after(&span, folders.as_ref(), &Key::new(Space::User, &format!("{start}{marker}")));
-        Ok((self.store.list(span, folders, limit(input.max_keys, MAX_ENTRIES)?).await?, naming))
+        Ok((self.store.list_for(&self.caller, span, folders, limit(input.max_keys, MAX_ENTRIES)?).await?, naming))
     }
 }

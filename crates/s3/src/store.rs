@@ -2,12 +2,12 @@
 
 use crate::{catalog::Catalog, error::failed, write::put};
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use oncekv_gate::Gate;
+use oncekv_gate::{Caller, Gate, Share};
 use oncekv_types::{
     Change, Condition, Folders, Item, Key, Outcome, PageSize, Request, Response, Scan, ScanEntry, Service, Span, Value,
     Write,
 };
-use s3s::S3Result;
+use s3s::{S3Response, S3Result};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -21,9 +21,19 @@ pub struct Store {
 pub struct Listing {
     pub entries: Vec<ScanEntry>,
     pub more: bool,
+    share: Option<Share>,
 }
 
 impl Listing {
+    /// An answer that keeps the listing's memory counted until it has been sent.
+    pub fn answer<T>(&self, output: T) -> S3Response<T> {
+        let mut response = S3Response::new(output);
+        if let Some(share) = self.share.clone() {
+            response.extensions.insert(share);
+        }
+        response
+    }
+
     pub fn items(&self) -> impl Iterator<Item = (&Key, &Item)> {
         self.entries.iter().filter_map(|entry| match entry {
             ScanEntry::Item { key, item, .. } => Some((key, item)),
@@ -87,13 +97,24 @@ impl Store {
     }
 
     pub async fn list(&self, span: Span, folders: Option<Folders>, limit: usize) -> S3Result<Listing> {
-        let mut entries = Vec::new();
-        if !span.is_empty() && limit > 0 {
-            let listed = self.gate.list(&*self.service, Scan { span, folders }, limit as u32 + 1).await;
-            entries = listed.map_err(failed)?.entries;
+        self.list_for(&Caller::default(), span, folders, limit).await
+    }
+
+    /// A listing that is to be sent to `caller`.
+    pub async fn list_for(
+        &self,
+        caller: &Caller,
+        span: Span,
+        folders: Option<Folders>,
+        limit: usize,
+    ) -> S3Result<Listing> {
+        if span.is_empty() || limit == 0 {
+            return Ok(Listing { entries: Vec::new(), more: false, share: None });
         }
-        let more = entries.len() > limit;
-        entries.truncate(limit);
-        Ok(Listing { entries, more })
+        let scan = Scan { span, folders };
+        let mut batch = self.gate.list(&*self.service, caller, &scan, limit as u32 + 1).await.map_err(failed)?;
+        let more = batch.entries.len() > limit;
+        batch.entries.truncate(limit);
+        Ok(Listing { share: Some(batch.share()), entries: batch.entries, more })
     }
 }

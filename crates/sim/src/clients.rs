@@ -119,7 +119,7 @@ impl Cluster {
         } else if self.dice.chance(load.scan_percent) {
             let (scan, page) = (self.draw_scan(number), self.draw_page());
             if self.dice.chance(25) {
-                Request::List { scan, entries: page.entries }
+                Request::List { scan, entries: page.entries, room_bytes: None }
             } else {
                 Request::Scan { scan, page }
             }

@@ -165,7 +165,7 @@ impl Cluster {
         }
         let censored = self.script.censor.as_mut().is_some_and(|censor| censor(from.node, to, &message));
         let lane = message.lane();
-        let weight_bytes = (lane == Lane::Log).then(|| message.weight_bytes());
+        let weight_bytes = message.counted_bytes();
         let (head, values) = message.encode();
         assert!(head.len() <= MAX_HEAD_BYTES, "contract: a message's head has {} bytes", head.len());
         self.digest_bytes(&head);
@@ -213,7 +213,7 @@ impl Cluster {
     /// The packet has been read or lost. Until then it counts against its sender, as if sockets had no buffers.
     pub(crate) fn drain(&mut self, packet: &Packet) {
         if let Some(bytes) = packet.weight_bytes {
-            self.tell(packet.from, Event::Drained { peer: self.id(packet.to), bytes });
+            self.tell(packet.from, Event::Drained { peer: self.id(packet.to), lane: packet.lane, bytes });
         }
     }
 }

@@ -124,7 +124,7 @@ impl Record {
                 let at = push(Action::Scan(empty_scan(scan)));
                 self.extend(at, page, size.values);
             }
-            (Request::List { scan, entries }, Ok(Response::Page(page))) => {
+            (Request::List { scan, entries, .. }, Ok(Response::Page(page))) => {
                 let at = push(Action::Scan(empty_scan(scan)));
                 self.extend(at, page, false).complete = page.entries.len() < *entries as usize;
             }

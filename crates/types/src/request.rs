@@ -168,6 +168,9 @@ pub enum Request {
         scan: Scan,
         #[n(1)]
         entries: u32,
+        /// If the entries would take more memory, fewer may be given, and then a cursor that is no longer open.
+        #[n(2)]
+        room_bytes: Option<u32>,
     },
     /// `Status`, from a fresh round of reports. Without placement, it is what this node knows.
     #[n(5)]

@@ -48,6 +48,11 @@ impl PageSize {
     /// A page ends with the value that brings it to this many bytes.
     pub const VALUE_BYTES: u64 = 2 << 20;
     pub const MAX_ENTRIES: u32 = 1000;
+
+    /// A page also ends with the entry that brings its keys and attributes to this much memory.
+    pub fn listed_bytes(self) -> u64 {
+        u64::from(self.room_bytes).clamp(32 << 10, 1 << 20)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -64,6 +69,23 @@ pub enum ScanEntry {
     },
     #[n(1)]
     Folder(#[n(0)] Key),
+}
+
+impl ScanEntry {
+    /// Roughly what it takes in memory.
+    pub fn memory_bytes(&self) -> u64 {
+        // A map allocates room for eleven pairs at a time.
+        const MAP_BYTES: usize = 12 * size_of::<(String, String)>();
+        let own_bytes = match self {
+            Self::Folder(key) => key.raw().len(),
+            Self::Item { key, item, value } => {
+                let text_bytes: usize = item.attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
+                let map_bytes = item.attributes.len().div_ceil(8) * MAP_BYTES;
+                key.raw().len() + text_bytes + map_bytes + value.as_ref().map_or(0, |value| value.bytes().len())
+            }
+        };
+        (size_of::<Self>() + own_bytes) as u64
+    }
 }
 
 /// Where a scan goes on. Any node takes it, any number of times, until its point in time is gone.

@@ -130,8 +130,31 @@ impl Message {
         values!(self, iter).into_iter().map(Value::size_bytes).sum::<u64>() + head_bytes as u64
     }
 
+    /// What its sender counts against itself until it has left: entries, and bulky answers to clients' reads.
+    pub fn counted_bytes(&self) -> Option<u64> {
+        match self {
+            Self::Return { result: Ok(reply), .. } => reply.bulk_bytes(),
+            _ => (self.lane() == Lane::Log).then(|| self.weight_bytes()),
+        }
+    }
+
     fn values_mut(&mut self) -> Vec<&mut Value> {
         values!(self, iter_mut)
+    }
+}
+
+impl Reply {
+    /// The memory that the answer to a client's read takes, unless that is too little to keep track of.
+    pub fn bulk_bytes(&self) -> Option<u64> {
+        const LEAST_BYTES: u64 = 32 << 10;
+        let bytes = match self {
+            Self::Client(Response::Found { value: Some(value), .. }) => value.size_bytes(),
+            Self::Client(Response::Page(oncekv_types::Page { entries, .. })) | Self::PartPage { entries, .. } => {
+                entries.iter().map(ScanEntry::memory_bytes).sum()
+            }
+            _ => 0,
+        };
+        (bytes >= LEAST_BYTES).then_some(bytes)
     }
 }
 

@@ -17,6 +17,7 @@ mod harness;
 mod headers;
 mod http;
 mod on_call;
+mod overload;
 mod pauses;
 mod purge;
 mod revocation;

@@ -26,8 +26,11 @@ pub async fn write_messages(stream: &mut (impl AsyncWrite + Unpin), messages: Ve
     stream.flush().await
 }
 
-pub async fn read_message(stream: &mut (impl AsyncRead + Unpin)) -> Result<Message> {
-    let partial = Partial::decode(&read_sealed(stream, MAX_HEAD_BYTES).await?)?;
+pub async fn read_head(stream: &mut (impl AsyncRead + Unpin)) -> Result<Partial> {
+    Ok(Partial::decode(&read_sealed(stream, MAX_HEAD_BYTES).await?)?)
+}
+
+pub async fn read_values(stream: &mut (impl AsyncRead + Unpin), partial: Partial) -> Result<Message> {
     let mut values = Vec::with_capacity(partial.value_sizes().len());
     for &size in partial.value_sizes() {
         values.push(read_bytes(stream, size).await?);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use oncekv_node::Event;
 use oncekv_types::NodeInfo;
 use oncekv_wire::Lane;
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     io::BufReader,
     net::{TcpListener, TcpStream},
@@ -23,6 +23,11 @@ use tokio_util::sync::CancellationToken;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// Three for each of a thousand peers, and as many again.
 const MAX_CONNECTIONS: usize = 6000;
+/// Large messages from all peers share this much in each lane, or a hundred peers could each be sending 16 MiB at once.
+pub const ARRIVING_BYTES: usize = 32 << 20;
+const LARGE_BYTES: usize = 2 << 20;
+/// A large message gives up its room once its sender has taken this long, so that a paused peer stops no other.
+const ARRIVAL_TIME: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(5);
 
@@ -74,7 +79,7 @@ impl Peers {
 
         let Ok(Some((lane, (inbox, session)))) = verdict else { return Ok(()) };
         let peer = hello.from.info;
-        let Some(Err(error)) = session.run_until_cancelled(receive(stream, &peer, lane, &inbox)).await else {
+        let Some(Err(error)) = session.run_until_cancelled(self.receive(stream, &peer, lane, &inbox)).await else {
             return Ok(());
         };
         // When another lane breaks, its sender closes the control lane too.
@@ -82,6 +87,28 @@ impl Peers {
             inbox.post(Event::LinkDown(peer.id()));
         }
         Err(error.context(peer.name))
+    }
+
+    async fn receive(&self, stream: Stream, peer: &NodeInfo, lane: Lane, inbox: &Inbox) -> Result<Infallible> {
+        let (mut stream, from) = (BufReader::with_capacity(READ_BUFFER_BYTES, stream), peer.id());
+        loop {
+            let head = frame::read_head(&mut stream).await?;
+            let value_bytes: usize = head.value_sizes().iter().sum();
+            if value_bytes <= LARGE_BYTES {
+                inbox.deliver(from, lane, frame::read_values(&mut stream, head).await?).await;
+                continue;
+            }
+            let room = self.arriving[lane as usize].acquire_many(value_bytes.min(ARRIVING_BYTES) as u32).await?;
+            let mut values = pin!(frame::read_values(&mut stream, head));
+            let message = match timeout(ARRIVAL_TIME, &mut values).await {
+                Ok(message) => message,
+                Err(_slow) => {
+                    drop(room);
+                    values.await
+                }
+            };
+            inbox.deliver(from, lane, message?).await;
+        }
     }
 
     async fn judge(&self, hello: &Hello) -> Result<(), Refusal> {
@@ -129,11 +156,4 @@ fn is_hang_up(error: &anyhow::Error) -> bool {
     use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
     let kind = error.downcast_ref().map(io::Error::kind);
     matches!(kind, Some(BrokenPipe | ConnectionReset | TimedOut | UnexpectedEof))
-}
-
-async fn receive(stream: Stream, peer: &NodeInfo, lane: Lane, inbox: &Inbox) -> Result<Infallible> {
-    let (mut stream, from) = (BufReader::with_capacity(READ_BUFFER_BYTES, stream), peer.id());
-    loop {
-        inbox.deliver(from, lane, frame::read_message(&mut stream).await?).await;
-    }
 }

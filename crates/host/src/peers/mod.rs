@@ -31,7 +31,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    sync::{Notify, SetOnce, watch},
+    sync::{Notify, Semaphore, SetOnce, watch},
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
@@ -52,6 +52,8 @@ pub struct Peers {
     /// Set once a peer says that another process has this node's name, or that its release can't be in the cluster.
     ousted: SetOnce<Refusal>,
     link_failed: Notify,
+    /// Room for large messages that have begun to arrive, by lane.
+    arriving: [Semaphore; 3],
 }
 
 #[derive(Default)]
@@ -93,6 +95,7 @@ impl Peers {
             formats: watch::Sender::default(),
             ousted: SetOnce::new(),
             link_failed: Notify::new(),
+            arriving: Lane::ALL.map(|_| Semaphore::new(inbound::ARRIVING_BYTES)),
         })
     }
 

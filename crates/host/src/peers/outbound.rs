@@ -2,7 +2,7 @@
 
 use super::{Peers, frame, hello::Purpose};
 use crate::driver::Inbox;
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use futures_util::future::try_join_all;
 use oncekv_node::Event;
 use oncekv_types::{NodeId, NodeInfo};
@@ -17,7 +17,7 @@ use std::{
 use tokio::{
     io::AsyncReadExt,
     sync::{
-        SetOnce,
+        Notify, SetOnce,
         mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     },
     time::sleep,
@@ -25,8 +25,9 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// The node limits what it has under way. Should a lane hold this much all the same, further messages are dropped.
-const MAX_QUEUED_BYTES: u64 = 128 << 20;
+/// The node keeps well below this. Should a lane hold so much all the same, the link is broken, so that both ends
+/// know that messages were lost.
+const MAX_QUEUED_BYTES: u64 = 256 << 20;
 const BATCH_MESSAGES: usize = 128;
 const BATCH_BYTES: u64 = 1 << 20;
 
@@ -35,6 +36,7 @@ type Queued = (Message, PlaceInQueue);
 /// Dropping it closes the connections at once.
 pub struct Link {
     queues: [(UnboundedSender<Queued>, Arc<Backlog>); 3],
+    overflowed: Arc<Notify>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -48,14 +50,16 @@ struct Backlog {
 /// Dropped when its message has been written or given up, which is how the node hears of either exactly once.
 struct PlaceInQueue {
     bytes: u64,
+    /// What the node counts for it.
+    counted_bytes: Option<u64>,
     backlog: Arc<Backlog>,
 }
 
 impl Drop for PlaceInQueue {
     fn drop(&mut self) {
         self.backlog.bytes.fetch_sub(self.bytes, Relaxed);
-        if self.backlog.lane == Lane::Log {
-            self.backlog.inbox.post(Event::Drained { peer: self.backlog.peer, bytes: self.bytes });
+        if let Some(bytes) = self.counted_bytes {
+            self.backlog.inbox.post(Event::Drained { peer: self.backlog.peer, lane: self.backlog.lane, bytes });
         }
     }
 }
@@ -73,16 +77,20 @@ impl Link {
             receivers.push(Queue { lane, messages });
             (sender, Arc::new(Backlog { lane, peer: to.id(), bytes: AtomicU64::new(0), inbox: inbox.clone() }))
         });
-        Self { queues, task: AbortOnDropHandle::new(tokio::spawn(run(peers, to, inbox, receivers))) }
+        let overflowed = Arc::new(Notify::new());
+        let task = AbortOnDropHandle::new(tokio::spawn(run(peers, to, inbox, receivers, overflowed.clone())));
+        Self { queues, overflowed, task }
     }
 
     pub fn send(&self, message: Message) {
         let lane = message.lane();
         let (queue, backlog) = self.queues.iter().find(|(_, backlog)| backlog.lane == lane).expect("each lane has one");
-        let place = PlaceInQueue { bytes: message.weight_bytes(), backlog: backlog.clone() };
-        if backlog.bytes.fetch_add(place.bytes, Relaxed) < MAX_QUEUED_BYTES {
-            let _ = queue.send((message, place));
+        let counted_bytes = message.counted_bytes();
+        let bytes = counted_bytes.unwrap_or_else(|| message.weight_bytes());
+        if backlog.bytes.fetch_add(bytes, Relaxed) >= MAX_QUEUED_BYTES {
+            self.overflowed.notify_one();
         }
+        let _ = queue.send((message, PlaceInQueue { bytes, counted_bytes, backlog: backlog.clone() }));
     }
 
     /// Sends what waits, and closes.
@@ -92,11 +100,16 @@ impl Link {
     }
 }
 
-async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queue>) {
+async fn run(peers: Arc<Peers>, to: NodeInfo, inbox: Inbox, mut queues: Vec<Queue>, overflowed: Arc<Notify>) {
     let mut last_error = String::new();
     loop {
         let session = Session { peers: &peers, to: &to, wanted: SetOnce::new(), control_up: SetOnce::new() };
-        let Err(error) = try_join_all(queues.iter_mut().map(|queue| session.pump(queue))).await else { return };
+        let pumped = tokio::select! {
+            biased;
+            () = overflowed.notified() => Err(anyhow!("too many messages are waiting for it")),
+            pumped = try_join_all(queues.iter_mut().map(|queue| session.pump(queue))) => pumped,
+        };
+        let Err(error) = pumped else { return };
         peers.link_failed.notify_one();
         let error = format!("{error:#}");
         if session.control_up.initialized() || error != last_error {

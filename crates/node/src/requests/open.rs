@@ -7,7 +7,7 @@ use crate::{
     writes::Repeats,
 };
 use oncekv_types::{Error, Moment, NodeId, Request, Unique};
-use oncekv_wire::{Op, Refusal};
+use oncekv_wire::{Op, Refusal, Reply};
 use std::{collections::BTreeMap, sync::Arc};
 
 pub struct Requests {
@@ -84,7 +84,12 @@ impl Requests {
             Err(fatal @ Fail::Disk(_)) => return Err(fatal),
         };
         self.state.with(|state| state.calls -= 1);
-        self.services.cx.env(|env| env.answer(from, id, result));
+        self.services.cx.env(|env| {
+            if let Some(bytes) = result.as_ref().ok().and_then(Reply::bulk_bytes) {
+                self.services.memory.on_answer(env, from, bytes);
+            }
+            env.answer(from, id, result);
+        });
         Ok(())
     }
 

@@ -4,18 +4,19 @@ use crate::{
     checks::Checks,
     cluster::{Coordination, Metrics, Reports},
     cx::Cx,
+    memory::Memory,
     purge::{self, Purges},
     reads,
     recovery::{self, CatchUp, Repair, Snapshots},
     replicas::steer,
     routing::{Router, Who, response},
-    scans::{self, Parts, Scans},
+    scans::{self, PartRead, Parts, Scans},
     shipping::{Feeds, Inbox},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
     writes::{Attempt, Forwarder, Leader, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
-use oncekv_types::{ClusterTime, Error, Formats, Key, NodeId, Request, Response, Span};
+use oncekv_types::{Change, ClusterTime, Error, Formats, Key, NodeId, Request, Response, Span};
 use oncekv_wire::{Op, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -24,6 +25,7 @@ const DONE: Reply = Reply::Client(Response::Done);
 pub struct Services {
     pub cx: Cx,
     pub router: Arc<Router>,
+    pub memory: Arc<Memory>,
     pub inbox: Arc<Shared<Inbox>>,
     pub feeds: Shared<Feeds>,
     pub repair: Arc<Repair>,
@@ -48,19 +50,21 @@ impl Services {
         let catch_up = Arc::new(CatchUp::new(cx.clone(), repair.clone()));
         let leader = Arc::new(Leader::new(cx.clone(), router.clone()));
         let forwarder = Arc::new(Forwarder::new(cx.clone(), router.clone(), leader.clone(), inbox.clone()));
-        let parts = Arc::new(Parts::new(cx.clone(), repair.clone()));
+        let memory = Arc::new(Memory::new(cx.clone()));
+        let parts = Arc::new(Parts::new(cx.clone(), repair.clone(), memory.clone()));
         let metrics = Arc::new(Metrics::new(cx.clone(), catch_up.clone(), repair.clone(), parts.clone()));
         let checks = Arc::new(Checks::new(cx.clone()));
         Self {
             feeds: Shared::default(),
             snapshots: Snapshots::new(cx.clone()),
-            scans: Scans::new(cx.clone(), router.clone(), parts.clone()),
+            scans: Scans::new(cx.clone(), router.clone(), parts.clone(), memory.clone()),
             purges: Arc::new(Purges::new(cx.clone(), router.clone(), checks.clone())),
             checks,
             reports: Arc::new(Reports::new(cx.clone(), router.clone(), metrics.clone())),
             coordination: Arc::new(Coordination::new(cx.clone(), router.clone(), forwarder.clone())),
             cx,
             router,
+            memory,
             inbox,
             repair,
             catch_up,
@@ -104,7 +108,7 @@ impl Services {
                 return self.at_node(node, request).await;
             }
             Request::Routes(_) | Request::ShareTable(_) | Request::Metrics | Request::RequireFormat(_) => {
-                return Box::pin(self.serve_client(request)).await;
+                return Box::pin(self.serve_client(self.cx.env(|env| env.id), request)).await;
             }
         };
         response(self.router.call(&key, who, self.cx.now() + FIND_WITHIN, Op::Client(request)).await?.1)
@@ -120,11 +124,15 @@ impl Services {
     /// Serves a call on this node, or refuses it.
     pub(super) async fn serve(&self, from: NodeId, op: Op) -> Served<Reply> {
         match op {
-            Op::Client(request) => self.serve_client(request).await.map(Reply::Client),
+            Op::Client(request) => self.serve_client(from, request).await.map(Reply::Client),
             Op::Write { range, term, version, write, kept, waited_ms, expiry, .. } => {
                 if kept {
                     self.feeds.with(|feeds| feeds.note_kept(from, version));
                 }
+                let _lease = match &write.change {
+                    Change::Put { value, .. } => self.memory.take_for_put(from, value.size_bytes())?,
+                    _ => None,
+                };
                 let outcome = self.leader.lead(Attempt { range, term, version, write, waited_ms, expiry }).await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
@@ -144,7 +152,7 @@ impl Services {
             Op::OpenPart { span, hold_us } => self.parts.open_held(&span, Duration::from_micros(hold_us)),
             Op::ConfirmPart(part) => self.parts.confirm(part).await,
             Op::ReadPart { part, span, folders, size, is_first } => {
-                self.parts.read(part, span, folders, size, is_first).await
+                self.parts.read(PartRead { caller: from, part, span, folders, size, is_first }).await
             }
             Op::KeepPart(part) => self.parts.keep(part).map(|_| DONE),
             Op::ClosePart(part) => Ok(self.parts.close(part).map(|()| DONE)?),
@@ -165,14 +173,20 @@ impl Services {
         }
     }
 
-    async fn serve_client(&self, request: Request) -> Served<Response> {
+    async fn serve_client(&self, caller: NodeId, request: Request) -> Served<Response> {
         match request {
             Request::Write(_) | Request::Flush(_) => Err(self.cx.elsewhere(&Key::END)),
-            Request::Get { key, value } => reads::get(&self.cx, &self.repair, key, value.then_some(u32::MAX)).await,
-            Request::GetWithin { key, room_bytes } => reads::get(&self.cx, &self.repair, key, Some(room_bytes)).await,
-            Request::Scan { scan, page } => self.scans.start(scan, page).await.map(Response::Page),
-            Request::List { scan, entries } => self.scans.list(scan, entries).await.map(Response::Page),
-            Request::NextPage { cursor, page } => self.scans.next_page(cursor, page).await.map(Response::Page),
+            Request::Get { key, value } => {
+                reads::get(&self.cx, &self.repair, &self.memory, caller, key, value.then_some(u32::MAX)).await
+            }
+            Request::GetWithin { key, room_bytes } => {
+                reads::get(&self.cx, &self.repair, &self.memory, caller, key, Some(room_bytes)).await
+            }
+            Request::Scan { scan, page } => self.scans.start(caller, scan, page).await.map(Response::Page),
+            Request::List { scan, entries, room_bytes } => {
+                self.scans.list(caller, scan, entries, room_bytes).await.map(Response::Page)
+            }
+            Request::NextPage { cursor, page } => self.scans.next_page(caller, cursor, page).await.map(Response::Page),
             Request::CloseScan(cursor) => {
                 self.scans.close(cursor.scan);
                 Ok(Response::Done)

@@ -8,11 +8,14 @@ use super::{
 use crate::{
     cx::Cx,
     env::Env,
+    memory::{Line, Memory, Need},
     routing::{Router, Who},
     task::{FIND_WITHIN, Fail, Served, Shared},
 };
 use lru::LruCache;
-use oncekv_types::{Cursor, Error, Key, Moment, Page, PageSize, Scan, ScanEntry, Span, Unique};
+use oncekv_types::{
+    Cursor, Error, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Scan, ScanEntry, Span, Unique,
+};
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -22,6 +25,8 @@ const STRETCHES_PER_PAGE: usize = 64;
 const MAX_WEIGHT: usize = 1 << 19;
 /// How many ranges a listing tries, in turn, until it has found enough.
 const LISTED_RANGES: [usize; 6] = [1, 2, 8, 64, 1024, usize::MAX];
+/// What a listing is charged if its caller is of a release that states no room.
+const UNSTATED_ROOM_BYTES: u32 = 1 << 20;
 
 struct OpenScan {
     scan: Scan,
@@ -70,18 +75,36 @@ pub fn coordinator(env: &Env, span: &Span) -> (Key, Who) {
     }
 }
 
+fn page_need(caller: NodeId, size: PageSize) -> Need {
+    let most_bytes = PageSize::VALUE_BYTES + MAX_VALUE_BYTES as u64;
+    let value_bytes = if size.values { most_bytes.min(size.room_bytes.into()) } else { 0 };
+    Need { line: Line::Pages, caller, bytes: value_bytes.max(size.listed_bytes()) }
+}
+
+fn memory_bytes(entries: &[ScanEntry]) -> u64 {
+    entries.iter().map(ScanEntry::memory_bytes).sum()
+}
+
 pub struct Scans {
     cx: Cx,
     router: Arc<Router>,
     parts: Arc<Parts>,
+    memory: Arc<Memory>,
     cutter: Arc<Cutter>,
     open: Shared<OpenScans>,
 }
 
 impl Scans {
-    pub fn new(cx: Cx, router: Arc<Router>, parts: Arc<Parts>) -> Self {
+    pub fn new(cx: Cx, router: Arc<Router>, parts: Arc<Parts>, memory: Arc<Memory>) -> Self {
         let cutter = Arc::new(Cutter::new(cx.clone(), router.clone()));
-        Self { cx, router, parts, cutter, open: Shared::new(OpenScans { by_id: LruCache::unbounded(), weight: 0 }) }
+        Self {
+            cx,
+            router,
+            parts,
+            memory,
+            cutter,
+            open: Shared::new(OpenScans { by_id: LruCache::unbounded(), weight: 0 }),
+        }
     }
 
     pub fn on_tick(&self, env: &mut Env) {
@@ -93,9 +116,13 @@ impl Scans {
         self.cx.env(|env| self.open.with(|open| open.close(env, id)));
     }
 
-    pub async fn start(&self, scan: Scan, size: PageSize) -> Served<Page> {
+    pub async fn start(&self, caller: NodeId, scan: Scan, size: PageSize) -> Served<Page> {
         let cursor = self.open(scan).await?;
-        let (id, page) = (cursor.scan, self.first_pages(cursor, size).await);
+        let id = cursor.scan;
+        let page = match self.memory.take(page_need(caller, size), false).await {
+            Ok(_lease) => self.first_pages(cursor, size).await,
+            Err(overloaded) => Err(overloaded),
+        };
         if !page.as_ref().is_ok_and(|page| page.cursor.is_some()) {
             self.close(id);
         }
@@ -103,8 +130,8 @@ impl Scans {
     }
 
     /// The span's first entries. They need no cursor, so only the ranges that hold them need be of one moment.
-    pub async fn list(&self, scan: Scan, wanted: u32) -> Served<Page> {
-        let mut entries = Vec::new();
+    pub async fn list(&self, caller: NodeId, scan: Scan, wanted: u32, room_bytes: Option<u32>) -> Served<Page> {
+        let mut page = Page::default();
         for ranges in LISTED_RANGES {
             let end = self.cx.env(|env| {
                 let beyond = env.routes.overlapping(&scan.span).nth(ranges);
@@ -112,25 +139,33 @@ impl Scans {
             });
             let is_whole = end == scan.span.end;
             let cursor = self.open(Scan { span: Span { end, ..scan.span.clone() }, ..scan.clone() }).await?;
-            let (id, found) = (cursor.scan, self.gather(cursor, wanted).await);
+            let (id, found) = (cursor.scan, self.gather(caller, cursor, wanted, room_bytes).await);
             self.close(id);
-            entries = found?;
-            if is_whole || entries.len() >= wanted as usize {
+            page = found?;
+            if is_whole || page.cursor.is_some() || page.entries.len() >= wanted as usize {
                 break;
             }
         }
-        Ok(Page { entries, cursor: None })
+        Ok(page)
     }
 
-    async fn gather(&self, cursor: Cursor, wanted: u32) -> Served<Vec<ScanEntry>> {
+    /// It has a cursor only if it ran out of room.
+    async fn gather(&self, caller: NodeId, cursor: Cursor, wanted: u32, room_bytes: Option<u32>) -> Served<Page> {
+        let mut left_bytes = room_bytes.unwrap_or(u32::MAX);
+        let need = Need { line: Line::Pages, caller, bytes: room_bytes.unwrap_or(UNSTATED_ROOM_BYTES).into() };
+        let _lease = self.memory.take(need, false).await?;
         let (mut entries, mut next) = (Vec::new(), Some(cursor));
         while let Some(cursor) = next.filter(|_| entries.len() < wanted as usize) {
-            let size = PageSize { entries: wanted - entries.len() as u32, values: false, room_bytes: 0 };
+            if left_bytes == 0 {
+                return Ok(Page { entries, cursor: Some(cursor) });
+            }
+            let size = PageSize { entries: wanted - entries.len() as u32, values: false, room_bytes: left_bytes };
             let page = self.first_pages(cursor, size).await?;
+            left_bytes = left_bytes.saturating_sub(memory_bytes(&page.entries) as u32);
             entries.extend(page.entries);
             next = page.cursor;
         }
-        Ok(entries)
+        Ok(Page { entries, cursor: None })
     }
 
     async fn open(&self, scan: Scan) -> Served<Cursor> {
@@ -155,7 +190,8 @@ impl Scans {
         }
     }
 
-    pub async fn next_page(&self, cursor: Cursor, size: PageSize) -> Served<Page> {
+    pub async fn next_page(&self, caller: NodeId, cursor: Cursor, size: PageSize) -> Served<Page> {
+        let _lease = self.memory.take(page_need(caller, size), true).await?;
         self.page(cursor, size, false).await
     }
 
@@ -163,12 +199,14 @@ impl Scans {
         let (mut entries, patience) = (Vec::new(), if is_first { Duration::ZERO } else { FIND_WITHIN });
         let Scan { span, folders } = self.use_scan(cursor.scan, |open| open.scan.clone())?;
         let mut from = cursor.next.clone().max(span.start);
+        let mut listed_bytes = 0;
         for visited in 0.. {
             let Some((node, part, end)) = self.use_scan(cursor.scan, |open| open.cut.locate(&from))? else {
                 return Ok(Page { entries, cursor: None });
             };
             let room = size.entries.min(PageSize::MAX_ENTRIES).saturating_sub(entries.len() as u32);
-            if visited == STRETCHES_PER_PAGE || (visited > 0 && (room == 0 || (size.values && !entries.is_empty()))) {
+            let is_full = room == 0 || listed_bytes >= size.listed_bytes() || (size.values && !entries.is_empty());
+            if visited == STRETCHES_PER_PAGE || (visited > 0 && is_full) {
                 break;
             }
             let (span, size) = (Span { start: from, end: end.clone() }, PageSize { entries: room, ..size });
@@ -181,6 +219,7 @@ impl Scans {
                 Some(ScanEntry::Folder(folder)) => folder.prefix_end(),
                 _ => Key::default(),
             };
+            listed_bytes += memory_bytes(&more);
             entries.extend(more);
             if let Some(next) = next {
                 from = next;

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `coordinate` | Keeps a scan open on one node, and puts its pages together |
 //! | `cutter`, `cut` | Makes and describes a *cut*: snapshots on several leaders' nodes, all current at one moment |
-//! | `parts`, `turns` | Keeps and reads this node's snapshots; decides which page the disk reads next |
+//! | `parts` | Keeps and reads this node's snapshots |
 //! | `claims` | Finds the ranges that this node leads, and proves that they have committed nothing since |
 
 mod claims;
@@ -12,8 +12,7 @@ mod coordinate;
 mod cut;
 mod cutter;
 mod parts;
-mod turns;
 
 pub use claims::led_spans;
 pub use coordinate::{Scans, coordinator};
-pub use parts::Parts;
+pub use parts::{PartRead, Parts};

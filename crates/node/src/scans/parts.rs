@@ -1,12 +1,10 @@
 //! This node's parts of scans: snapshots of the index, whose values stay readable until they are closed.
 
-use super::{
-    claims::{self, Claim},
-    turns::Turns,
-};
+use super::claims::{self, Claim};
 use crate::{
     cx::Cx,
     env::Env,
+    memory::{Line, Memory, Need},
     reads,
     recovery::Repair,
     replicas::receive,
@@ -15,7 +13,7 @@ use crate::{
 use lru::LruCache;
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Located, PinId, Result, View};
-use oncekv_types::{Error, Folders, Item, Key, Limit, Moment, PageSize, ScanEntry, Span, Unique, Value};
+use oncekv_types::{Error, Folders, Item, Key, Moment, NodeId, PageSize, ScanEntry, Span, Unique, Value};
 use oncekv_wire::Reply;
 use std::{sync::Arc, time::Duration};
 
@@ -38,23 +36,27 @@ pub struct Parts {
     cx: Cx,
     repair: Arc<Repair>,
     open: Shared<LruCache<Unique, Part>>,
-    turns: Shared<Turns>,
+    memory: Arc<Memory>,
     /// Pins share their spans while no leader changes.
     last_spans: Shared<Arc<[Span]>>,
+}
+
+/// A call for a page of one part.
+pub struct PartRead {
+    pub caller: NodeId,
+    pub part: Unique,
+    pub span: Span,
+    pub folders: Option<Folders>,
+    pub size: PageSize,
+    pub is_first: bool,
 }
 
 /// A page's entries without their values, where those are, and where the next page begins.
 type Listing = (Vec<ScanEntry>, Vec<Located>, Option<Key>);
 
 impl Parts {
-    pub fn new(cx: Cx, repair: Arc<Repair>) -> Self {
-        Self {
-            cx,
-            repair,
-            open: Shared::new(LruCache::unbounded()),
-            turns: Shared::default(),
-            last_spans: Shared::default(),
-        }
+    pub fn new(cx: Cx, repair: Arc<Repair>, memory: Arc<Memory>) -> Self {
+        Self { cx, repair, open: Shared::new(LruCache::unbounded()), memory, last_spans: Shared::default() }
     }
 
     pub fn count(&self) -> u64 {
@@ -62,7 +64,6 @@ impl Parts {
     }
 
     pub fn on_tick(&self, env: &mut Env) {
-        self.turns.with(|turns| turns.on_tick(env.now.moment));
         let life = env.settings.scan_life + 2 * KEEP_EVERY;
         self.open.with(|open| {
             while let Some((_, part)) = open.peek_lru() {
@@ -139,23 +140,19 @@ impl Parts {
         })
     }
 
-    pub async fn read(
-        &self,
-        id: Unique,
-        span: Span,
-        folders: Option<Folders>,
-        size: PageSize,
-        is_first: bool,
-    ) -> Served<Reply> {
+    pub async fn read(&self, PartRead { caller, part: id, span, folders, size, is_first }: PartRead) -> Served<Reply> {
+        let need = Need { line: Line::Listings, caller, bytes: size.listed_bytes() };
+        let mut lease = self.memory.take(need, !is_first).await?;
         let view = self.keep(id)?;
         let listing = move |view: &View| list(view, span, folders, size);
         let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
         }
+        lease.resize(entries.iter().map(ScanEntry::memory_bytes).sum());
         let items =
             entries.iter().filter_map(|entry| if let ScanEntry::Item { item, .. } = entry { Some(item) } else { None });
-        let mut values = self.values(id, &items.collect::<Vec<_>>(), wanted, is_first).await?.into_iter();
+        let mut values = self.values(caller, id, &items.collect::<Vec<_>>(), wanted, is_first).await?.into_iter();
         for entry in &mut entries {
             if let ScanEntry::Item { key, item, value } = entry {
                 *value = values.next().flatten();
@@ -171,19 +168,16 @@ impl Parts {
 
     async fn values(
         &self,
+        caller: NodeId,
         id: Unique,
         items: &[&Item],
         blobs: Vec<Located>,
         is_first: bool,
     ) -> Served<Vec<Option<Value>>> {
-        let (bytes, now) = (items.iter().map(|item| item.size_bytes()).sum(), self.cx.now());
-        self.turns.with(|turns| turns.begin(bytes, is_first, now)).await.map_err(|_| Error::Overloaded(Limit::Disk))?;
-        let values = match self.keep(id) {
-            Ok(_) => reads::values(&self.cx, &self.repair, items, blobs).await,
-            Err(gone) => Err(gone),
-        };
-        self.turns.with(|turns| turns.end(bytes));
-        values
+        let bytes = items.iter().map(|item| item.size_bytes()).sum();
+        let _lease = self.memory.take(Need { line: Line::ScannedValues, caller, bytes }, !is_first).await?;
+        self.keep(id)?;
+        reads::values(&self.cx, &self.repair, items, blobs).await
     }
 
     /// Counts as a use. Fails once its values may no longer be readable.
@@ -199,12 +193,15 @@ impl Parts {
 }
 
 fn list(view: &View, mut span: Span, folders: Option<Folders>, size: PageSize) -> Result<Listing> {
-    let (mut entries, mut wanted, mut value_bytes) = (Vec::new(), Vec::new(), 0);
+    let (mut entries, mut wanted) = (Vec::<ScanEntry>::new(), Vec::new());
+    let (mut value_bytes, mut listed_bytes) = (0, 0);
     'seek: loop {
         for row in view.items(&span) {
             let (key, record) = row?;
             let fits = !size.values || value_bytes + record.item.size_bytes() <= size.room_bytes.into();
-            let is_full = entries.len() >= size.entries.clamp(1, PageSize::MAX_ENTRIES) as usize;
+            listed_bytes += entries.last().map_or(0, ScanEntry::memory_bytes);
+            let is_full = entries.len() >= size.entries.clamp(1, PageSize::MAX_ENTRIES) as usize
+                || listed_bytes >= size.listed_bytes();
             if is_full || value_bytes >= PageSize::VALUE_BYTES || !(fits || entries.is_empty()) {
                 return Ok((entries, wanted, Some(key)));
             }

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// Each tick.
 const FADE: f64 = 0.8;
+const DWARFED_BY: u64 = 64;
 
 #[derive(Default)]
 pub struct Flight {
@@ -19,6 +20,11 @@ pub struct Flight {
 impl Flight {
     pub fn is_full(&self, least_bytes: u64) -> bool {
         self.open_bytes > least_bytes.max(self.answered_bytes as u64)
+    }
+
+    /// Whether a write is so much smaller than those under way that holding it back would gain nothing.
+    pub fn dwarfs(&self, bytes: u64) -> bool {
+        bytes * self.open.len() as u64 * DWARFED_BY < self.open_bytes
     }
 
     pub fn begin(&mut self, version: Version, bytes: u64, now: Moment) {
@@ -51,6 +57,7 @@ mod tests {
         let version = |serial| Version { serial, ..Version::default() };
         flight.begin(version(1), 1000, now);
         assert!(flight.is_full(100));
+        assert!(flight.dwarfs(10) && !flight.dwarfs(100));
         flight.end(version(1));
         flight.begin(version(2), 900, now);
         assert!(!flight.is_full(100));

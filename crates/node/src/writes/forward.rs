@@ -63,7 +63,7 @@ impl Forwarder {
             if self.cx.env(|env| has_expired(env, Some(expiry))) {
                 return Err(Error::Unavailable.into());
             }
-            if matches!(write.change, Change::Put { .. }) && self.is_jammed(leader) {
+            if matches!(&write.change, Change::Put { value, .. } if self.must_wait(leader, value.size_bytes())) {
                 if self.cx.now() >= began + WAIT_AT_MOST {
                     return Err(Error::Overloaded(Limit::Leader).into());
                 }
@@ -86,6 +86,10 @@ impl Forwarder {
                 settled => return settled,
             }
         }
+    }
+
+    fn must_wait(&self, leader: NodeId, bytes: u64) -> bool {
+        self.is_jammed(leader) && !self.flights.with(|flights| flights[&leader].dwarfs(bytes))
     }
 
     fn is_jammed(&self, leader: NodeId) -> bool {

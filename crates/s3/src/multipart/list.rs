@@ -9,7 +9,7 @@ use crate::{
 };
 use oncekv_access::Role;
 use oncekv_types::{Key, Space, Span};
-use s3s::{S3Response, dto::*, s3_error};
+use s3s::{dto::*, s3_error};
 
 fn initiator() -> Option<Initiator> {
     owner().map(|Owner { id, display_name }| Initiator { id, display_name })
@@ -27,7 +27,8 @@ impl Call<'_> {
         let (upload, record) = self.upload(Role::ReadOnly, &input.bucket, &input.key, &input.upload_id).await?;
         let marker = input.part_number_marker.unwrap_or(0).clamp(0, MAX_PART_NUMBER);
         let limit = list::limit(input.max_parts, MAX_ENTRIES)?;
-        let listing = self.store.list(upload.parts().from(&upload.part(marker + 1)), None, limit).await?;
+        let listing =
+            self.store.list_for(&self.caller, upload.parts().from(&upload.part(marker + 1)), None, limit).await?;
         let parts = listing.items().map(|(key, item)| {
             let part = Part {
                 part_number: Some(Upload::of_part(key).1),
@@ -38,7 +39,7 @@ impl Call<'_> {
             };
             with_checksum!(part, item.attributes)
         });
-        Ok(S3Response::new(ListPartsOutput {
+        Ok(listing.answer(ListPartsOutput {
             bucket: Some(input.bucket),
             key: Some(input.key),
             upload_id: Some(input.upload_id),
@@ -73,7 +74,7 @@ impl Call<'_> {
         }
         let (naming, limit) =
             (Naming::new(&start, &input.encoding_type)?, list::limit(input.max_uploads, MAX_ENTRIES)?);
-        let listing = self.store.list(span, folders, limit).await?;
+        let listing = self.store.list_for(&self.caller, span, folders, limit).await?;
         let uploads = listing.items().map(|(key, record)| {
             let (name, id) = name_and_id(naming.plain(key));
             MultipartUpload {
@@ -90,7 +91,7 @@ impl Call<'_> {
         let last = listing.last().map(|key| naming.plain(key));
         let next = last.map(|text| if text.ends_with('/') { (text, String::new()) } else { name_and_id(text) });
         let (next_name, next_upload_id_marker) = next.unzip();
-        Ok(S3Response::new(ListMultipartUploadsOutput {
+        Ok(listing.answer(ListMultipartUploadsOutput {
             bucket: Some(input.bucket),
             prefix: Some(naming.encode(prefix)),
             delimiter: input.delimiter.map(|text| naming.encode(text)),

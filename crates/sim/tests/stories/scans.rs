@@ -129,7 +129,7 @@ fn scans_that_come_together_share_a_cut_and_none_is_refused() {
 #[test]
 fn a_listing_needs_only_the_ranges_that_it_reads() {
     tell_on_many_ranges(|cluster| {
-        let list = |entries| Request::List { scan: everything(), entries };
+        let list = |entries| Request::List { scan: everything(), entries, room_bytes: None };
         for entries in [1, 20, 70, 1001] {
             assert_eq!(page(cluster.call(0, list(entries))).entries.len(), KEYS.min(entries as usize));
         }

@@ -80,7 +80,7 @@ fn requests() {
         Request::Scan { scan: Scan { span: span(), folders: folders() }, page: PAGE_SIZE },
         Request::NextPage { cursor: cursor(), page: PAGE_SIZE },
         Request::CloseScan(cursor()),
-        Request::List { scan: Scan { span: span(), folders: folders() }, entries: 1001 },
+        Request::List { scan: Scan { span: span(), folders: folders() }, entries: 1001, room_bytes: None },
         Request::Status,
         Request::Routes(span()),
         Request::Metrics,
