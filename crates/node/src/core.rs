@@ -5,7 +5,7 @@ use crate::{
     cx::Cx,
     env::{Env, PeerNews},
     recovery,
-    replicas::{Notice, Replicas, open, receive, settle, tick::Ticker},
+    replicas::{Notice, Replicas, open, presence, receive, settle, tick::Ticker},
     requests::{Requests, Services},
     stop::Stop,
     task::{Shared, Task},
@@ -41,17 +41,15 @@ impl Core {
         let (mut env, custody) = Env::open(settings, disk, &start, now)?;
         start.known.into_iter().for_each(|info| env.peers.meet(info, false));
         let mut replicas = open::load(&mut env, custody)?;
-        let rejoins = replicas.iter().len() > 0;
-        replicas.set_rejoining(rejoins);
+        let was_away_briefly = presence::was_away_briefly(&env)?;
+        replicas.unconfirm_all();
         if let Some(genesis) = start.genesis {
             open::found(&mut replicas, &mut env, &genesis)?;
         }
         let cx = Cx::new(replicas, env, spawned);
         let (services, orphans) = (Arc::new(Services::new(cx.clone())), Arc::new(Orphans::new(cx.clone())));
         cx.spawn(recovery::ask_about_leaderless_forever(cx.clone()));
-        if rejoins {
-            cx.spawn(recovery::rejoin(cx.clone()));
-        }
+        cx.spawn(recovery::rejoin_forever(cx.clone(), was_away_briefly));
         cx.spawn(services.reports.clone().report_forever());
         cx.spawn(upkeep::survey_forever(cx.clone()));
         cx.spawn(orphans.clone().drop_forever());
@@ -73,6 +71,7 @@ impl Core {
     }
 
     pub fn handle(&mut self, now: Now, event: Event) -> Result<()> {
+        self.cx.with(|replicas, env| recovery::notice_pause(replicas, env, now));
         self.cx.env(|env| env.set_now(now));
         match event {
             Event::Request { id, sent_after, request } => self.requests.on_request(id, sent_after, request),
@@ -183,6 +182,7 @@ impl Core {
     /// Does all that needs no task.
     pub fn work(&self, now: Now) -> Result<()> {
         let (own_id, calls) = self.cx.with(|replicas, env| {
+            recovery::notice_pause(replicas, env, now);
             env.set_now(now);
             env.waiters.on_time(now.moment);
             receive::lapse_holds(replicas, env)?;

@@ -85,9 +85,12 @@ impl Node {
         self.core.cx().env(|env| env.routes.clone())
     }
 
-    /// The members that replicas here have to hear from, since a disk may be old.
+    /// The members that replicas here have to hear from, since a disk may be old or the node was away for long.
     pub fn awaited(&self) -> Vec<oncekv_types::Member> {
-        self.core.cx().with(|replicas, _| replicas.iter().flat_map(|replica| replica.group().awaited()).collect())
+        self.core.cx().with(|replicas, env| {
+            let for_doubt = replicas.iter().flat_map(|replica| replica.group().awaited());
+            for_doubt.chain(crate::recovery::awaited(replicas, env)).collect()
+        })
     }
 
     /// Those of the values that were last found damaged here.

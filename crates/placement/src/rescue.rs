@@ -4,7 +4,12 @@
 
 use crate::survivors::{self, Survivor};
 use oncekv_types::{Answer, ClusterStatus, Descriptor, Error, Health, NodeId, Request, Response, Span, Tally};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
+
+/// A node that has been away for this long may have been given up, and takes no silence to mean that it wasn't.
+pub const LONG_ABSENCE: Duration = Duration::from_secs(60);
+/// The lost nodes must stay stopped for this long before a plan is carried out. The margin is for clocks' rates.
+pub const WAIT: Duration = LONG_ABSENCE.saturating_add(Duration::from_secs(5));
 
 /// What would become of one range.
 #[derive(Clone, Debug)]
@@ -19,6 +24,11 @@ pub struct Rescue {
 }
 
 impl Rescue {
+    /// Whether the range goes on at one of its members. The others ask only their fellow members what became of it.
+    pub fn stays_with_a_member(&self) -> bool {
+        self.range.member(NodeId::of(&self.node)).is_some()
+    }
+
     /// Carries it out.
     pub fn request(&self) -> Request {
         Request::ForceRange { node: NodeId::of(&self.node), range: self.range.clone() }

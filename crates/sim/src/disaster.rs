@@ -2,7 +2,7 @@
 //!
 //! Keys that its previews don't name must keep every promise. Where a preview keeps a copy, a key may go back, but
 //! not to before all replicas last agreed. Afterwards, all keys keep every promise again, even though
-//! some of the disks that were given up start again.
+//! some of the disks that were given up start again, often while the survivors are silent.
 
 use crate::{Cluster, Cut, Load, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
@@ -10,6 +10,7 @@ use oncekv_placement::rescue::{self, Rescue};
 use oncekv_types::{NodeId, Request, Response};
 use std::time::Duration;
 
+const NO_MEMBER: &str = "operator: a range forced that has no member left";
 const REBOOT: &str = "operator: a reboot during recovery";
 
 impl Cluster {
@@ -36,6 +37,7 @@ impl Cluster {
         self.wait_for_all_calls();
         self.check_history();
 
+        self.sleep(rescue::WAIT);
         let mut losses = Vec::new();
         self.eventually("not recovered", |cluster| cluster.recover(agreed, &mut losses));
         let first = losses.len();
@@ -57,6 +59,14 @@ impl Cluster {
         self.coverage.add("operator: a range forced by a later recovery", (losses.len() - first) as u64);
         self.accept(&losses);
         self.work_for_a_while();
+        // Where all members were lost, the preview tells the operator to erase their folders.
+        if self.coverage.runs(NO_MEMBER) == 0 && self.dice.chance(70) {
+            self.coverage.hit("operator: the survivors are silent as lost disks start");
+            for node in self.nodes() {
+                let silence = self.dice.spread(secs(2)..secs(8));
+                self.pause(node, silence, false);
+            }
+        }
         for node in dead {
             if self.machines[node].destroyed && self.dice.chance(80) {
                 self.coverage.hit("operator: a disk that was given up starts again");
@@ -89,6 +99,7 @@ impl Cluster {
             let (node, kept) = (self.number(NodeId::of(&rescue.node)), rescue.kept.is_some());
             tracing::info!("force {rescue:?}");
             self.coverage.hit(if kept { "operator: a copy forced" } else { "operator: an empty range forced" });
+            self.coverage.add(NO_MEMBER, (!rescue.stays_with_a_member()).into());
             losses.push(Loss { span: rescue.range.span.clone(), back_to: kept.then_some(agreed) });
             let force = self.submit(node, rescue.request());
             if self.dice.chance(10) {
@@ -112,6 +123,10 @@ impl Cluster {
     /// What `oncekv recover` would show, asked at any node.
     pub fn preview_recovery(&mut self) -> Result<Vec<Rescue>, String> {
         let via = self.any_node();
+        self.preview_recovery_at(via)
+    }
+
+    pub fn preview_recovery_at(&mut self, via: usize) -> Result<Vec<Rescue>, String> {
         let Ok(Response::Status(status)) = self.call(via, Request::Status) else { return Err("no status".into()) };
         if !rescue::is_needed(&status) {
             return Ok(Vec::new());

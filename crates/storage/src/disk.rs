@@ -183,6 +183,9 @@ pub struct Witness {
     pub batch: u64,
     #[n(2)]
     pub checkpoint: u64,
+    /// See [`crate::Store::present_at_unix_ms`].
+    #[n(3)]
+    pub present_at_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,7 +1,7 @@
 //! `recover`: for losses beyond the promises.
 //!
 //! It touches only ranges that were just seen to refuse service, and only if it is given the code of a preview that
-//! still holds.
+//! still holds, before and after a wait that makes the lost nodes' absence a long one.
 
 use super::describe;
 use crate::{
@@ -35,6 +35,8 @@ struct Step {
     kept: Option<Tally>,
     /// Whether incomplete copies are merged instead.
     merged: bool,
+    /// Whether none of the range's members is left.
+    orphaned: bool,
 }
 
 #[derive(Serialize)]
@@ -62,6 +64,15 @@ impl Options {
             return cluster.report(json!({ "plan": plan, "code": plan.code() }), plan.preview());
         };
         ensure!(code == plan.code(), "that is not the code of what would happen now; preview `oncekv recover` again");
+        warn(format_args!(
+            "Waiting {} s. Keep the lost nodes stopped: after that long they can't serve their old ranges again.",
+            rescue::WAIT.as_secs()
+        ));
+        tokio::time::sleep(rescue::WAIT).await;
+        ensure!(
+            code == Plan::make(cluster).await?.code(),
+            "the cluster has changed meanwhile; preview `oncekv recover` again"
+        );
         for step in &plan.steps {
             let force = step.request.clone();
             cluster.maintain(force).await.with_context(|| format!("{}; preview again for what is left", step.keys))?;
@@ -87,7 +98,14 @@ impl Plan {
                 RangeId::SYSTEM => "the lists of nodes, access keys and buckets".into(),
                 _ => describe(&rescue.range.span),
             };
-            Step { request: rescue.request(), keys, node: rescue.node, kept: rescue.kept, merged: rescue.merged }
+            Step {
+                request: rescue.request(),
+                orphaned: !rescue.stays_with_a_member(),
+                keys,
+                node: rescue.node,
+                kept: rescue.kept,
+                merged: rescue.merged,
+            }
         };
         let steps = plan.rescues.into_iter().map(step).collect();
         Ok(Self { unreachable: plan.unreachable, steps, partial: plan.partial })
@@ -133,6 +151,10 @@ impl Plan {
             lines.push(
                 "Otherwise make sure that they are stopped: while they are cut off, they may still be serving.".into(),
             );
+        }
+        if self.steps.iter().any(|step| step.orphaned) {
+            lines
+                .push("Some ranges have no member left. Erase the lost nodes' folders before they start again.".into());
         }
         lines.push(format!("To go ahead: oncekv recover --accept-data-loss {}", self.code()));
         lines.join("\n")

@@ -7,7 +7,7 @@ use crate::{
     trial::Trial,
 };
 use anyhow::{Result, ensure};
-use std::thread;
+use std::{thread, time::Duration};
 
 /// B is the one that is replaced.
 const A: usize = 0;
@@ -62,9 +62,15 @@ pub fn given_up(bench: &Bench) -> Result<()> {
         trial.recover()?;
         trial.client.at(A).must_write_all(&documents())?;
 
-        // Their own link is the quicker.
+        // They hear each other at once. The survivor is silent at first, and then slow.
         [B, C].into_iter().for_each(|node| trial.cluster.network.slow(A, node, 100_000));
+        trial.cluster.freeze(A)?;
         [B, C].into_iter().try_for_each(|node| trial.cluster.start(node))?;
+        trial.wait(Duration::from_secs(3))?;
+        for node in [B, C] {
+            ensure!(trial.client.at(node).get("doc/0000").is_none(), "a node that was given up served a read");
+        }
+        trial.cluster.thaw(A)?;
         let client = &trial.client;
         thread::scope(|scope| {
             for (node, number) in [B, C].into_iter().flat_map(|node| (0..48).step_by(6).map(move |it| (node, it))) {

@@ -10,7 +10,7 @@ use crate::{
 use oncekv_replication::Surroundings;
 use oncekv_storage::View;
 use oncekv_types::{Descriptor, Error, NodeId, ReplicaState, Response, Span};
-use oncekv_wire::{Op, Reply};
+use oncekv_wire::{Message, Op, Reply};
 use std::time::Duration;
 
 /// Less than the preview's probe of a range has waited.
@@ -58,6 +58,14 @@ pub async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Respons
     while cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| !replica.standing().takes_entries())) {
         cx.tick().await;
     }
+    // A member that is up would otherwise tell a lost one that returns that the old range still exists.
+    cx.with(|replicas, env| {
+        if let Some(replica) = replicas.get(range) {
+            for member in Vec::from_iter(lost.nodes().filter(|&node| node != env.id)) {
+                env.peers.send(member, Message::Route(replica.group().route()));
+            }
+        }
+    });
     Ok(Response::Done)
 }
 

@@ -1,60 +1,169 @@
-//! Keeps a node that starts from reviving ranges that an operator has given up while it was away.
+//! Keeps a node that returns from reviving ranges that an operator has given up while it was away.
 //!
-//! Two such nodes are a majority of the old range, and no vote or fence would stop them. So before its replicas take
-//! part, a node asks its peers what has become of their ranges. It waits only briefly, as any of them may be dead.
-//! Later it asks the same about any range that has no leader.
+//! Two such nodes are a majority of the old range, and no vote or fence would stop them. So each replica is silent until
+//! the node has asked its peers what has become of the range, and one of these holds:
+//!
+//! - The node was away for less than [`LONG_ABSENCE`], which is less than `recover` waits.
+//! - Every other member has answered, so the one that an operator would have kept has too.
+//! - A member answers whose own replica is not silent.
+//!
+//! Later it asks the same about any range that has no leader. See `journal/given-up-nodes.md`.
 
 use crate::{
+    Now,
     cx::Cx,
     env::Env,
-    replicas::{Replicas, membership},
-    task::{Served, survive},
+    replicas::{Replica, Replicas, membership},
+    task::{FIND_WITHIN, Served, survive},
 };
 use futures_util::future::try_join_all;
-use oncekv_types::{Key, NodeId, RouteTable};
+use oncekv_placement::rescue::LONG_ABSENCE;
+use oncekv_replication::Surroundings;
+use oncekv_types::{Key, Member, NodeId, RangeId, RouteTable};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+const WARN_AFTER_ROUNDS: u32 = 15;
 /// How many peers are asked about every range, for those whose members were all given up.
 const SAMPLED_PEERS: usize = 4;
+
+/// Call before the node's clock is set to `now`. A process that hung is no different from one that was stopped.
+pub fn notice_pause(replicas: &mut Replicas, env: &Env, now: Now) {
+    if now.moment - env.now.moment >= LONG_ABSENCE {
+        replicas.unconfirm_all();
+    }
+}
+
+pub async fn rejoin_forever(cx: Cx, was_away_briefly: bool) -> Served<()> {
+    run_round(&cx, Round::First { was_away_briefly }).await?;
+    let mut unfinished_rounds = 0;
+    loop {
+        if run_round(&cx, Round::Later).await? {
+            unfinished_rounds = 0;
+            cx.tick().await;
+        } else {
+            unfinished_rounds += 1;
+            if unfinished_rounds == WARN_AFTER_ROUNDS {
+                cx.with(|replicas, env| warn_of_wait(replicas, env));
+            }
+            cx.sleep(BETWEEN_ROUNDS).await;
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Round {
+    /// Nobody is known to be up yet, so it asks all, and waits only briefly.
+    First { was_away_briefly: bool },
+    /// It asks those that are up.
+    Later,
+}
+
+/// Returns whether it has settled all the replicas that were unconfirmed when it began.
+async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
+    let began = cx.now();
+    let ranges: Vec<_> = cx.with(|replicas, _| replicas.unconfirmed().map(|it| it.range().id).collect());
+    if ranges.is_empty() {
+        return Ok(true);
+    }
+    let mut questions = cx.with(|replicas, env| questions(replicas, env));
+    let mut patience = PATIENCE;
+    if round == Round::Later {
+        questions.retain(|&node, _| cx.env(|env| env.peers.is_up(node)));
+        patience = FIND_WITHIN;
+    }
+    let ask = |(node, ranges)| async move { Served::Ok(ask(cx, node, ranges, patience).await?.then_some(node)) };
+    let answered: BTreeSet<_> = try_join_all(questions.into_iter().map(ask)).await?.into_iter().flatten().collect();
+    cx.with(membership::remove_obsolete);
+    let answered = &answered;
+    let settle = |range| async move {
+        let exists = round == Round::First { was_away_briefly: true } || still_exists(cx, range, answered).await?;
+        // Otherwise the answers may be from before another absence.
+        let confirmed = exists && cx.now() - began < LONG_ABSENCE;
+        if confirmed {
+            cx.with(|replicas, _| replicas.confirm(range));
+        }
+        Served::Ok(confirmed)
+    };
+    Ok(!try_join_all(ranges.into_iter().map(settle)).await?.contains(&false))
+}
+
+/// Those that have `answered` know of no range that has taken its place.
+async fn still_exists(cx: &Cx, range: RangeId, answered: &BTreeSet<NodeId>) -> Served<bool> {
+    let Some(mut others) = cx.with(|replicas, env| replicas.get(range).map(|own| other_members(own, env))) else {
+        return Ok(false);
+    };
+    if others.iter().all(|member| answered.contains(&member.node)) {
+        return Ok(true);
+    }
+    others.retain(|member| answered.contains(&member.node));
+    for member in others {
+        // A silent replica doesn't give its state.
+        if survive(cx.call(member.node, Op::ReadState(range), cx.now() + FIND_WITHIN).await)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// By the latest descriptor that this node knows.
+fn other_members(replica: &Replica, env: &Env) -> Vec<Member> {
+    let own = replica.range();
+    let known = env.routes.find(&own.span.start).map(|route| &route.range);
+    let latest = known.filter(|known| known.id == own.id && known.generation > own.generation).unwrap_or(own);
+    latest.members.iter().filter(|member| member.node != env.id).copied().collect()
+}
+
+/// The members that are down, and that silent replicas here wait for.
+pub fn awaited(replicas: &Replicas, env: &Env) -> Vec<Member> {
+    let members = replicas.unconfirmed().flat_map(|replica| other_members(replica, env));
+    members.filter(|member| !env.peers.is_up(member.node)).collect()
+}
+
+fn warn_of_wait(replicas: &Replicas, env: &Env) {
+    let awaited: BTreeSet<_> = awaited(replicas, env).iter().map(|member| member.node).collect();
+    let nodes: Vec<_> = env.peers.iter().filter(|(node, _)| awaited.contains(node)).map(|(_, it)| &it.name).collect();
+    tracing::warn!(
+        ?nodes,
+        "this node was away for long, and some of its ranges wait to hear from these nodes that `recover` has not given \
+         them up. Start them; if one is gone for good, start an empty node under its name"
+    );
+}
 
 /// For each peer, the first keys and generations of the ranges to ask it about.
 fn questions(replicas: &Replicas, env: &mut Env) -> BTreeMap<NodeId, Vec<(Key, u64)>> {
     let sampled = env.peers.iter().map(|(node, _)| node).sample(&mut env.rng, SAMPLED_PEERS);
     let mut questions = BTreeMap::<_, Vec<_>>::new();
-    for range in replicas.iter().map(|replica| replica.range()) {
-        let members = range.nodes().filter(|node| *node != env.id && !sampled.contains(node));
-        for node in members.chain(sampled.iter().copied()) {
+    for replica in replicas.unconfirmed() {
+        let range = replica.range();
+        let members = other_members(replica, env).into_iter().map(|member| member.node);
+        for node in BTreeSet::from_iter(members.chain(sampled.iter().copied())) {
+            env.peers.watch(node);
             questions.entry(node).or_default().push((range.span.start.clone(), range.generation));
         }
     }
     questions
 }
 
-async fn ask(cx: &Cx, node: NodeId, ranges: Vec<(Key, u64)>) -> Served<()> {
-    if let Some(Reply::Routes(routes)) = survive(cx.call(node, Op::LaterRoutes(ranges), cx.now() + PATIENCE).await)? {
-        cx.with(|replicas, env| {
-            let mut table = RouteTable::default();
-            for route in &routes {
-                table.learn(route);
-                env.learn(route);
-            }
-            membership::supersede(replicas, &table);
-        });
-    }
-    Ok(())
-}
-
-pub async fn rejoin(cx: Cx) -> Served<()> {
-    let questions = cx.with(|replicas, env| questions(replicas, env));
-    try_join_all(questions.into_iter().map(|(node, ranges)| ask(&cx, node, ranges))).await?;
+/// Returns whether the node answered.
+async fn ask(cx: &Cx, node: NodeId, ranges: Vec<(Key, u64)>, patience: Duration) -> Served<bool> {
+    let reply = survive(cx.call(node, Op::LaterRoutes(ranges), cx.now() + patience).await)?;
+    let Some(Reply::Routes(routes)) = reply else { return Ok(false) };
     cx.with(|replicas, env| {
-        membership::remove_obsolete(replicas, env);
-        replicas.set_rejoining(false);
+        let mut table = RouteTable::default();
+        for route in &routes {
+            table.learn(route);
+            env.learn(route);
+        }
+        membership::supersede(replicas, &table);
     });
-    Ok(())
+    Ok(true)
 }
 
 /// A replica learns that it has been removed from its range's members, or from placement. If all the members that it
@@ -69,7 +178,7 @@ pub async fn ask_about_leaderless_forever(cx: Cx) -> Served<()> {
             Some((peers.choose(&mut env.rng)?, ranges))
         });
         if let Some((node, ranges)) = question {
-            ask(&cx, node, ranges).await?;
+            ask(&cx, node, ranges, PATIENCE).await?;
         }
     }
 }

@@ -30,6 +30,10 @@ pub(super) fn join(replicas: &mut Replicas, env: &mut Env, range: &Descriptor) -
     if allowed && superseded(env, range, member.replica).is_none() {
         let state = RangeState { range: range.clone(), applied: Position::default(), merge: Merge::None };
         replicas.create(env, member.replica, state, Phase::Empty, Count::default());
+        // An inquiry from a node that was given up too proves nothing.
+        if replicas.unconfirmed().next().is_some() {
+            replicas.at(range.id).set_title(Title::Unconfirmed);
+        }
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ pub mod membership;
 mod merge;
 mod meter;
 pub mod open;
+pub mod presence;
 pub mod receipts;
 pub mod receive;
 mod replica;

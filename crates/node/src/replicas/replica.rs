@@ -204,10 +204,14 @@ impl Replica {
         if self.title != Title::Superseded {
             self.title = title;
         }
+        if self.title != Title::Confirmed {
+            self.group.resign();
+        }
     }
 
     pub(super) fn assert_invariants(&self) {
         assert_eq!(self.group.is_whole(), self.is_live(), "its group and its phase disagree: {self:?}");
+        assert!(self.title == Title::Confirmed || !self.group.is_leader(), "it leads in silence: {self:?}");
         assert!(self.is_live() || !self.group.is_leader(), "it leads without its keys: {self:?}");
         assert!(self.group.applied().index <= self.group.committed(), "it applied past its commit: {self:?}");
         assert!(self.copied_changes.is_none() || self.phase == Phase::Copying, "its copy never ended: {self:?}");

@@ -2,6 +2,7 @@
 
 use super::{
     replica::Phase,
+    standing::Title,
     table::{Notice, Replicas},
 };
 use crate::{env::Env, records};
@@ -32,6 +33,7 @@ pub(super) fn split(
     parent.reshape(env.unique(), parent.count() - count);
     let (meter, led, replica) =
         (parent.meter.split(&right.span.start), parent.group.is_leader(), parent.group.replica());
+    let is_confirmed = parent.title() == Title::Confirmed;
     env.learn(&parent.group.route());
     env.learn(&Route { range: right.clone(), term: 0, leader: None });
     match replicas.get(id) {
@@ -50,9 +52,12 @@ pub(super) fn split(
         }
     }
     let child = replicas.at(id);
+    if !is_confirmed {
+        child.set_title(Title::Unconfirmed);
+    }
     child.meter = meter;
     child.changes.note_origin(range, position);
-    if led {
+    if led && child.standing().takes_entries() {
         child.group.stand(&env.peers);
     }
     Ok(())

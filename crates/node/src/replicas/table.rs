@@ -71,8 +71,6 @@ pub struct Replicas {
     /// Ranges whose next replica starts in doubt, since entries that it may have acknowledged were dropped.
     distrusted: BTreeSet<RangeId>,
     notices: Vec<Notice>,
-    /// The node has yet to hear whether its ranges still exist.
-    rejoining: bool,
 }
 
 impl Replicas {
@@ -88,7 +86,6 @@ impl Replicas {
             syncing: BTreeSet::new(),
             distrusted: BTreeSet::new(),
             notices: Vec::new(),
-            rejoining: false,
         }
     }
 
@@ -132,11 +129,19 @@ impl Replicas {
         below.take_while(|range| range.span.overlaps(span))
     }
 
-    /// While a node rejoins, its replicas are silent.
-    pub fn set_rejoining(&mut self, rejoining: bool) {
-        self.rejoining = rejoining;
-        let title = if rejoining { Title::Unconfirmed } else { Title::Confirmed };
-        self.iter_mut().for_each(|replica| replica.set_title(title));
+    /// The node has been away. Each replica is silent until it is known that its range has not been given up.
+    pub fn unconfirm_all(&mut self) {
+        self.iter_mut().for_each(|replica| replica.set_title(Title::Unconfirmed));
+    }
+
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &Replica> {
+        self.iter().filter(|replica| replica.title() == Title::Unconfirmed)
+    }
+
+    pub fn confirm(&mut self, range: RangeId) {
+        if let Some(replica) = self.get_mut(range) {
+            replica.set_title(Title::Confirmed);
+        }
     }
 
     /// What a member at `basis` has missed of the range, if this node knows.
@@ -284,9 +289,6 @@ impl Replicas {
         };
         let group = Group::new(start, env.id, env.store.epoch());
         self.by_range.insert(id, Replica::new(group, phase, merge, count, env.unique(), env.now.moment));
-        if self.rejoining {
-            self.at(id).set_title(Title::Unconfirmed);
-        }
         self.dirty.insert(id);
     }
 

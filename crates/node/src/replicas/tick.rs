@@ -1,6 +1,6 @@
 //! What every replica does as time passes.
 
-use super::{gaps, membership, salvage, spares, standing::Title, steer, table::Replicas};
+use super::{gaps, membership, presence, salvage, spares, standing::Title, steer, table::Replicas};
 use crate::env::Env;
 use oncekv_replication::{Surroundings, Ticked};
 use oncekv_storage::Result;
@@ -73,6 +73,7 @@ impl Ticker {
             salvage::give_up_unlisted(replicas, env);
             spares::salvage(replicas, env)?;
         }
+        presence::note(replicas, env)?;
         Ok(elections)
     }
 }

@@ -1,8 +1,8 @@
 //! Losses beyond the promises, and the recovery that an operator forces.
 
-use crate::{fill, tell};
-use oncekv_placement::rescue::Rescue;
-use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use crate::{fill, members, tell, time_to_write, version};
+use oncekv_placement::rescue::{self, Rescue};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_types::{Error, Key, RangeId, Request, Response};
 
 /// Leaves node 0 with two empty companions, and returns the preview.
@@ -97,5 +97,107 @@ fn disks_that_were_given_up_serve_nothing_when_they_start_again() {
         [1, 2].into_iter().for_each(|node| cluster.resurrect(node));
         cluster.set_load(Some(Load { gap: ms(2)..ms(8), keys: 0..24, write_percent: 20, ..Load::default() }));
         cluster.sleep(secs(2));
+    });
+}
+
+/// Recovers on `survivor`, and writes there. The lost nodes then `come_back` while it is silent, and must serve nothing.
+fn return_beside_a_silent_survivor(cluster: &mut Cluster, survivor: usize, come_back: impl Fn(&mut Cluster, usize)) {
+    let lost = Vec::from_iter(cluster.nodes().filter(|&node| node != survivor));
+    cluster.sleep(rescue::WAIT);
+    cluster.eventually("not recovered", |cluster| {
+        for rescue in cluster.preview_recovery()? {
+            assert_eq!(cluster.call(survivor, rescue.request()), Ok(Response::Done));
+        }
+        cluster.scan_all(survivor)
+    });
+    let later = version(cluster.put(survivor, "k", 9000));
+    // A second start must not take the first for a sign of life.
+    cluster.pause(survivor, secs(40), false);
+    for _ in 0..2 {
+        lost.iter().for_each(|&node| come_back(cluster, node));
+        for &node in &lost {
+            assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
+            assert_eq!(cluster.put(node, "other", 9000), Err(Error::Unavailable));
+        }
+    }
+    cluster.sleep(secs(15));
+    time_to_write(cluster, lost[0], "other");
+    assert_eq!(version(cluster.get(lost[1], "k")), later);
+}
+
+fn restart(cluster: &mut Cluster, node: usize) {
+    cluster.kill(node);
+    cluster.resurrect(node);
+}
+
+#[test]
+fn disks_that_were_given_up_take_no_silence_for_permission() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        [1, 2].into_iter().for_each(|node| cluster.give_up(node));
+        return_beside_a_silent_survivor(cluster, 0, restart);
+    });
+}
+
+#[test]
+fn nor_do_two_that_had_suspended_the_survivor_and_then_lost_power() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        cluster.kill(0);
+        cluster.sleep(secs(70));
+        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+        cluster.start(0);
+        return_beside_a_silent_survivor(cluster, 0, restart);
+    });
+}
+
+#[test]
+fn nor_do_two_that_only_hung() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, survivor] = members(cluster, "k");
+        version(cluster.put(leader, "k", 9000));
+        cluster.sleep(secs(1));
+        let woken_at = cluster.now + secs(300);
+        [leader, follower].into_iter().for_each(|node| cluster.pause(node, secs(300), false));
+        cluster.sleep(rescue::WAIT);
+        // A preview that is asked of a node that hangs gets no answer.
+        let rescues = cluster.preview_recovery_at(survivor).unwrap();
+        rescues.iter().for_each(|rescue| assert_eq!(cluster.call(survivor, rescue.request()), Ok(Response::Done)));
+        time_to_write(cluster, survivor, "k");
+        cluster.isolate(survivor, Cut::Drop);
+        cluster.sleep(woken_at - cluster.now + secs(1));
+        for node in [leader, follower] {
+            assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
+        }
+    });
+}
+
+#[test]
+fn two_that_were_away_for_long_serve_once_an_empty_node_takes_the_third_ones_name() {
+    tell(Shape::default(), |cluster| {
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.sleep(rescue::LONG_ABSENCE);
+        [0, 1].into_iter().for_each(|node| cluster.start(node));
+        assert_eq!(cluster.get(0, "k"), Err(Error::Unavailable));
+        cluster.take_over(2);
+        assert!(time_to_write(cluster, 0, "other") < secs(10));
+        assert_eq!(version(cluster.get(1, "k")), written);
+    });
+}
+
+#[test]
+fn one_that_was_away_for_long_needs_only_a_member_that_stayed() {
+    tell(Shape::default(), |cluster| {
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        [1, 2].into_iter().for_each(|node| cluster.kill(node));
+        cluster.sleep(rescue::WAIT);
+        cluster.start(1);
+        assert!(time_to_write(cluster, 1, "other") < secs(4));
+        assert_eq!(version(cluster.get(1, "k")), written);
     });
 }

@@ -49,6 +49,7 @@ pub struct Store {
     now: Moment,
     /// As of the last tick. It only tells cleanup which values have gone cold.
     unix_ms: u64,
+    present_at_unix_ms: Option<u64>,
     jobs: Jobs,
     budget: Budget,
     index: Index,
@@ -263,10 +264,25 @@ impl Store {
         self.update_witness()
     }
 
+    /// The time last given to [`Store::note_present`]. It lasts as long as the epoch, and costs no write to the disk.
+    pub fn present_at_unix_ms(&self) -> Option<u64> {
+        self.present_at_unix_ms
+    }
+
+    pub fn note_present(&mut self, unix_ms: u64) -> Result<()> {
+        self.present_at_unix_ms = Some(unix_ms);
+        self.update_witness()
+    }
+
     /// Records how far the disk has got, before anyone is told so.
     fn update_witness(&self) -> Result<()> {
         let (batch, checkpoint) = (self.log.journal().synced().batch, self.checkpoints.last().number);
-        self.disk.set_witness(Some(Witness { epoch: self.epoch, batch, checkpoint }))
+        self.disk.set_witness(Some(Witness {
+            epoch: self.epoch,
+            batch,
+            checkpoint,
+            present_at_unix_ms: self.present_at_unix_ms,
+        }))
     }
 
     /// Pins give way before they can cost a put its space.

@@ -78,6 +78,7 @@ impl Store {
             epoch: if current { last.epoch } else { fresh_epoch },
             now,
             unix_ms: 0,
+            present_at_unix_ms: witness.filter(|_| current).and_then(|witness| witness.present_at_unix_ms),
             jobs: Default::default(),
             budget: Budget::new(settings.clone(), now),
             index,

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 27] = [
+pub const BUGS: [Bug; 28] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -63,9 +63,10 @@ pub const BUGS: [Bug; 27] = [
             "Epoch(1));\n        if ballot.parked.is_some() {",
         ),
     },
+    Bug { name: "revive-given-up-range", edit: ("crates/node/src/core.rs", "replicas.unconfirm_all();", "") },
     Bug {
-        name: "revive-given-up-range",
-        edit: ("crates/node/src/core.rs", "let rejoins = replicas.iter().len() > 0;", "let rejoins = false;"),
+        name: "take-silence-for-permission",
+        edit: ("crates/node/src/recovery/rejoin.rs", "round == Round::First { was_away_briefly: true }", "true"),
     },
     Bug {
         name: "read-past-the-fence",

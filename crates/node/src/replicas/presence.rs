@@ -1,0 +1,34 @@
+//! Notes that the node is running and sure of its ranges, so that its next start can tell how long it was away.
+//!
+//! A note that is missing or old makes the absence seem long, which only makes the node ask: see `recovery/rejoin.rs`.
+
+use super::{replica::Replica, table::Replicas};
+use crate::{env::Env, records};
+use oncekv_placement::rescue::LONG_ABSENCE;
+use oncekv_replication::Surroundings;
+use oncekv_storage::Result;
+use std::time::Duration;
+
+const SAVE_EVERY_TICKS: u64 = 50;
+
+/// Call each tick.
+pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
+    if replicas.unconfirmed().next().is_some() {
+        return Ok(());
+    }
+    let store = env.store.writable(replicas.custody);
+    // A reboot loses the note in memory. That costs nothing while replicas in doubt wait for all members anyway.
+    let has_suspended = |replica: &Replica| replica.range().suspended().next().is_some();
+    if env.peers.tick().is_multiple_of(SAVE_EVERY_TICKS) && replicas.iter().any(has_suspended) {
+        records::save_present_at(store, env.now.unix_ms);
+        store.request_checkpoint();
+    }
+    store.note_present(env.now.unix_ms)
+}
+
+/// Call at the start. A clock that has gone back counts as a long absence.
+pub fn was_away_briefly(env: &Env) -> Result<bool> {
+    let present_at = env.store.present_at_unix_ms().or(records::present_at_unix_ms(env.store.view())?);
+    let away_ms = present_at.and_then(|present_at| env.now.unix_ms.checked_sub(present_at));
+    Ok(away_ms.is_some_and(|away_ms| Duration::from_millis(away_ms) < LONG_ABSENCE))
+}
