@@ -75,3 +75,26 @@ and 97.6 to 98.0 overwriting, and S3 93.7 to 94.7 and 96.0 to 97.2. S3 took 8.6 
 overwriting, and HTTP 7.3 to 8.2, so it does fall behind where CPU is the limit.
 A profile of the first case showed MD5 at 11% of a node's time, and no other S3 function above 0.5%. Moving the
 threshold to 8 KiB changed nothing that showed above the noise (93 against 86 MB/s loading, 79 against 85 overwriting).
+
+## Release 0.2.0 against Ceph's suite, and against HTTP
+
+Ceph's [s3-tests](https://github.com/ceph/s3-tests) at `8f0ae7b`, `test_s3.py` and `test_headers.py`, unchanged, against
+three `dev` nodes, with one key for all its users:
+
+| Tests | Outcome |
+|---|---|
+| 240 | Pass |
+| 93 | Are skipped by the suite |
+| 504 | Use something that gets `NotImplemented` |
+| 25 | Put a version 2 signature in a header |
+| 7 | Are marked as failing on Ceph too |
+| 5 | Need a second account, anonymous access, or the cluster to themselves |
+| 9 | Expect another answer: to an odd `Expect` (4), a part named twice, a signed put with no length, a conditional delete of nothing, a `Prefix` left unencoded, or a missing `x-amz-delete-marker` |
+
+| Mean size | HTTP, MB/s | S3, MB/s | Measured on |
+|---|---|---|---|
+| 150 KB | 101 | 100 | 0.2.0 |
+| 40 KB | 98 | 96 | 0.1.0 |
+
+Three nodes, each on its own ext4 disk capped at 100 MiB/s and 3,000 operations a second. 32 clients, taking the nodes in
+turn, overwrite 1 GB or more among gets and listings, with no TLS. Figures are from alternating runs.

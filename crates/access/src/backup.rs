@@ -1,50 +1,23 @@
 //! Takes registries into a backup and back. A restore only adds records: it replaces and removes none.
 
-use crate::{Access, AccessError, Credentials, Grant, Records, Registry, Role, access::Record, sealed};
+use crate::{Access, AccessError, Credentials, Grant, MAX_ACCESS_KEYS, Records, Role, access::Record, sealed};
+use futures_util::future::BoxFuture;
 use oncekv_types::Service;
-use serde::{Serialize, de::DeserializeOwned};
-use serde_json::Value;
-use std::{pin::Pin, sync::Arc};
+use serde_json::value::RawValue;
+use std::sync::Arc;
 
-type Answer<'a, T> = Pin<Box<dyn Future<Output = Result<T, AccessError>> + Send + 'a>>;
-
-/// A registry with no secrets, for those who don't know its records' type.
+/// A registry with no secrets, for those who don't know its records' type. They travel as text, since parsed JSON can take a
+/// hundred times as much memory.
 pub trait Exported: Send + Sync {
-    fn export(&self) -> Answer<'_, Records<Value>>;
-    /// Adds none unless all are valid, and no more than `most` records result.
-    fn import(&self, through: Arc<dyn Service>, records: Records<Value>, most: usize) -> Answer<'_, ()>;
+    fn export(&self) -> BoxFuture<'_, Result<Box<RawValue>, AccessError>>;
+    /// Counts the records, if `import` would take them now.
+    fn check<'a>(&'a self, records: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>>;
+    /// Adds none unless all are valid, and the result is within the registry's limits.
+    fn import<'a>(&'a self, through: Arc<dyn Service>, records: &'a RawValue)
+    -> BoxFuture<'a, Result<(), AccessError>>;
 }
 
-impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Exported for Registry<T> {
-    fn export(&self) -> Answer<'_, Records<Value>> {
-        let to_json = |(name, record)| (name, serde_json::to_value(record).expect("records have text keys"));
-        Box::pin(async move { Ok(self.all().await?.into_iter().map(to_json).collect()) })
-    }
-
-    fn import(&self, through: Arc<dyn Service>, records: Records<Value>, most: usize) -> Answer<'_, ()> {
-        Box::pin(async move {
-            let records = serde_json::from_value(Value::from_iter(records)).map_err(|_| MALFORMED)?;
-            self.change(&*through, |present| add_missing(present, &records, most)).await
-        })
-    }
-}
-
-const MALFORMED: AccessError = AccessError::Invalid("a record in the backup is malformed");
-
-fn add_missing<T: Clone + Serialize>(
-    present: &mut Records<T>,
-    more: &Records<T>,
-    most: usize,
-) -> Result<(), AccessError> {
-    for (name, record) in more {
-        present.entry(name.clone()).or_insert_with(|| record.clone());
-    }
-    let size_bytes = serde_json::to_vec(present).expect("records have text keys").len();
-    match present.len() <= most && size_bytes <= oncekv_types::MAX_VALUE_BYTES / 2 {
-        true => Ok(()),
-        false => Err(AccessError::Invalid("the cluster would hold more buckets or access keys than it may")),
-    }
-}
+const MALFORMED: AccessError = AccessError::Invalid("an access key in the backup is malformed");
 
 impl Access {
     /// How many stored keys there are, and their sealed text. Anyone may see that.
@@ -78,7 +51,13 @@ impl Access {
         }
         let locked = "the access keys open only with the first admin key of the cluster that was backed up";
         let keys = keys.ok_or(AccessError::Invalid(locked))?;
-        let add = |present: &mut Records<Record>| add_missing(present, &keys, crate::MAX_ACCESS_KEYS);
+        let add = |present: &mut Records<Record>| {
+            for (id, record) in &keys {
+                present.entry(id.clone()).or_insert_with(|| record.clone());
+            }
+            let too_many = AccessError::Invalid("the cluster would hold more access keys than it may");
+            if present.len() <= MAX_ACCESS_KEYS { Ok(()) } else { Err(too_many) }
+        };
         self.keys.change(&*caller.guard(&self.service), add).await?;
         tracing::info!(count = keys.len(), "access keys restored");
         Ok(keys.len() as u64)

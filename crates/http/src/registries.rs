@@ -6,9 +6,30 @@ use crate::{
     failure::Failure,
 };
 use oncekv_access::{Credentials, Role};
-use oncekv_api::{MAX_BUCKETS, Registries, RegistriesRestored, RestoreRegistries, SealedKeys};
+use oncekv_api::{RegistriesRestored, SealedKeys};
 use oncekv_gate::Upload;
 use oncekv_types::{Key, Space, Span};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+/// [`oncekv_api::Registries`], with the buckets left as text for their owner to parse.
+#[derive(Serialize, Deserialize)]
+struct Registries<'a> {
+    #[serde(borrow)]
+    buckets: &'a RawValue,
+    access_keys: Option<SealedKeys>,
+}
+
+/// The same for [`oncekv_api::RestoreRegistries`].
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RestoreRegistries<'a> {
+    #[serde(borrow)]
+    registries: Registries<'a>,
+    old_admin_key: Option<String>,
+    #[serde(default)]
+    add_access_keys: bool,
+}
 
 fn require_all_keys(call: &Call, role: Role) -> Result<(), Failure> {
     Ok(call.grant.require_span(role, &Span::prefix(Key::new(Space::User, "")))?)
@@ -18,7 +39,7 @@ impl Api {
     pub(crate) async fn export_registries(&self, call: &Call) -> Result<Reply, Failure> {
         require_all_keys(call, Role::ReadOnly)?;
         let access_keys = self.access.export_keys().await?.map(|(count, sealed)| SealedKeys { count, sealed });
-        Ok(body::json(&Registries { buckets: self.buckets.export().await?, access_keys }))
+        Ok(body::json(&Registries { buckets: &self.buckets.export().await?, access_keys }))
     }
 
     /// Sending it again changes nothing more.
@@ -30,14 +51,16 @@ impl Api {
             serde_json::from_slice(&bytes).map_err(|_| Failure::bad("bad_body", "this is no request to restore"))?;
         let old_admin = old_admin_key.map(|token| token.parse::<Credentials>()).transpose();
         let old_admin = old_admin.map_err(|error| Failure::bad("bad_body", error))?;
-        let mut restored = RegistriesRestored { buckets: buckets.len() as u64, ..Default::default() };
+        // Before the access keys are added, so that a refusal changes nothing.
+        let count = self.buckets.check(buckets).await?;
+        let mut restored = RegistriesRestored { buckets: count as u64, ..Default::default() };
         if let Some(SealedKeys { count, sealed }) = access_keys {
             restored.access_keys =
                 self.access.import_keys(&call.grant, &sealed, old_admin.as_ref(), add_access_keys).await?;
             restored.access_keys_left_out = count.saturating_sub(restored.access_keys);
         }
-        if !buckets.is_empty() {
-            self.buckets.import(call.service.clone(), buckets, MAX_BUCKETS).await?;
+        if count > 0 {
+            self.buckets.import(call.service.clone(), buckets).await?;
         }
         Ok(body::json(&restored))
     }

@@ -1,13 +1,15 @@
 //! The API under pressure and with a failing store, over real sockets and a store in memory.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use oncekv_access::{Access, Credentials};
+use futures_util::future::BoxFuture;
+use oncekv_access::{Access, AccessError, Credentials, Exported};
 use oncekv_gate::{Gate, Limits, MAX_HEAD_BYTES};
 use oncekv_memstore::MemStore;
 use oncekv_types::{
     Change, Cursor, Error, Key, MAX_VALUE_BYTES, PageSize, Request, Response, Scan, ScanEntry, Service, Space, Span,
     Value, Write, checksum, format,
 };
+use serde_json::value::RawValue;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -22,13 +24,29 @@ struct Server {
     token: String,
 }
 
+struct NoBuckets;
+
+impl Exported for NoBuckets {
+    fn export(&self) -> BoxFuture<'_, Result<Box<RawValue>, AccessError>> {
+        unreachable!("no test here makes a backup")
+    }
+
+    fn check<'a>(&'a self, _: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>> {
+        unreachable!("no test here restores")
+    }
+
+    fn import<'a>(&'a self, _: Arc<dyn Service>, _: &'a RawValue) -> BoxFuture<'a, Result<(), AccessError>> {
+        unreachable!("no test here restores")
+    }
+}
+
 impl Server {
     async fn start(limits: Limits) -> Self {
         let (store, gate, admin) =
             (MemStore::new(), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()), Credentials::generate());
         let (listener, token) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), admin.expose_token());
         let address = listener.local_addr().unwrap();
-        let buckets = oncekv_access::Registry::<()>::start(store.clone(), "buckets");
+        let buckets = Arc::new(NoBuckets);
         let api = oncekv_http::Api::new(
             store.clone(),
             gate.clone(),

@@ -43,10 +43,7 @@ impl Names {
             }
             return Ok(Address { path: format!("/{bucket}{path}"), unknown_host: None });
         }
-        match self.own.as_deref().and_then(|own| before(&host, own)) {
-            Some(bucket) => Err(ambiguous(&host, bucket)),
-            None => Ok(Address { path, unknown_host: Some(host) }),
-        }
+        Ok(Address { path, unknown_host: Some(host) })
     }
 }
 
@@ -104,7 +101,7 @@ mod tests {
         }
         assert_eq!(path("photoss3.example.com", "/a").unwrap(), "/a");
         assert_eq!(path("a_b.localhost", "/a").unwrap_err(), "InvalidBucketName");
-        assert_eq!(path("photos.n1.example.com", "/a").unwrap_err(), "InvalidRequest");
+        assert_eq!(path("s3.n1.example.com", "/a").unwrap(), "/a");
         assert_eq!(path("localhost", "http://photos.localhost/a").unwrap_err(), "InvalidRequest");
     }
 }

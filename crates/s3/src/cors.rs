@@ -7,7 +7,7 @@ use crate::{
 };
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
-use s3s::{S3Response, S3Result, dto::*, s3_error};
+use s3s::{S3Response, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
 
 const MAX_RULES: usize = 100;
@@ -73,28 +73,35 @@ pub fn refuse_preflight(request: &HeaderMap) -> s3s::S3Error {
     custom(StatusCode::FORBIDDEN, "AccessForbidden", "no CORS rule of the bucket allows this request")
 }
 
-impl TryFrom<CORSRule> for Rule {
-    type Error = s3s::S3Error;
+/// Says what is wrong with a bucket's rules, if anything.
+pub fn check(rules: &[Rule]) -> Result<(), &'static str> {
+    if rules.len() > MAX_RULES {
+        return Err("a bucket has at most 100 CORS rules");
+    }
+    for rule in rules {
+        if !rule.methods.iter().all(|method| METHODS.contains(&method.as_str())) {
+            return Err("a CORS rule's methods are GET, HEAD, PUT, POST and DELETE");
+        }
+        if rule.origins.iter().chain(&rule.headers).any(|pattern| pattern.matches('*').count() > 1) {
+            return Err("an allowed origin or header may have at most one *");
+        }
+        if rule.exposed.iter().any(|name| header::HeaderName::try_from(name).is_err()) {
+            return Err("an exposed header is not a valid name");
+        }
+    }
+    Ok(())
+}
 
-    fn try_from(rule: CORSRule) -> S3Result<Self> {
-        let rule = Self {
+impl From<CORSRule> for Rule {
+    fn from(rule: CORSRule) -> Self {
+        Self {
             id: rule.id,
             origins: rule.allowed_origins,
             methods: rule.allowed_methods,
             headers: rule.allowed_headers.unwrap_or_default(),
             exposed: rule.expose_headers.unwrap_or_default(),
             max_age_seconds: rule.max_age_seconds,
-        };
-        let problem = if !rule.methods.iter().all(|method| METHODS.contains(&method.as_str())) {
-            "a CORS rule's methods are GET, HEAD, PUT, POST and DELETE"
-        } else if rule.origins.iter().chain(&rule.headers).any(|pattern| pattern.matches('*').count() > 1) {
-            "an allowed origin or header may have at most one *"
-        } else if rule.exposed.iter().any(|name| header::HeaderName::try_from(name).is_err()) {
-            "an exposed header is not a valid name"
-        } else {
-            return Ok(rule);
-        };
-        Err(s3_error!(InvalidRequest, "{problem}"))
+        }
     }
 }
 
@@ -118,7 +125,8 @@ impl Call<'_> {
         if !(1..=MAX_RULES).contains(&rules.len()) {
             return Err(s3_error!(MalformedXML, "a bucket has 1 to {MAX_RULES} CORS rules"));
         }
-        let rules = rules.into_iter().map(Rule::try_from).collect::<S3Result<_>>()?;
+        let rules = Vec::from_iter(rules.into_iter().map(Rule::from));
+        check(&rules).map_err(|problem| s3_error!(InvalidRequest, "{problem}"))?;
         self.store.buckets.set_cors(&input.bucket, rules).await?;
         Ok(S3Response::new(PutBucketCorsOutput {}))
     }

@@ -51,7 +51,9 @@ const MEANINGFUL: Allowed = &[
     "repr-digest",
 ];
 const CONDITIONS: Allowed = &["if-match", "if-none-match", "if-unmodified-since"];
-const METADATA: Allowed = &["x-amz-meta-*", "content-encoding"];
+/// Outside a copy the directive has no source to be about, and Amazon ignores it. s3fs sends it there.
+const METADATA: Allowed =
+    &["x-amz-meta-*", "content-encoding", "x-amz-metadata-directive=COPY", "x-amz-metadata-directive=REPLACE"];
 const SOURCE: Allowed = &[
     "x-amz-copy-source",
     "x-amz-copy-source-if-match",
@@ -89,7 +91,6 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
             SOURCE,
             CONDITIONS,
             METADATA,
-            &["x-amz-metadata-directive=COPY", "x-amz-metadata-directive=REPLACE"],
             &["x-amz-tagging-directive", "x-amz-object-annotation-directive", "x-amz-checksum-algorithm"],
         ],
         "DeleteObject" => &[CONDITIONS],
@@ -121,9 +122,12 @@ pub fn check(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result {
     // With no body, there is nothing that a coding or a digest could be wrong about.
     let has_body =
         headers.contains_key("transfer-encoding") || headers.get("content-length").is_some_and(|it| it != "0");
+    // A cache may add `If-None-Match` to any read, and the whole answer is always right.
+    let reads = ["Get", "Head", "List"].iter().any(|verb| operation.starts_with(verb));
     for (name, value) in headers {
         let name = name.as_str();
-        let is_idle = !has_body && matches!(name, "content-encoding" | "content-md5");
+        let is_idle =
+            (!has_body && matches!(name, "content-encoding" | "content-md5")) || (reads && name == "if-none-match");
         if !is_idle && (MEANINGFUL.contains(&name) || screen::is_amazon(name)) {
             check(name, value.to_str().unwrap_or_default())?;
         }

@@ -20,6 +20,7 @@ mod on_call;
 mod overload;
 mod pauses;
 mod purge;
+mod registries;
 mod revocation;
 mod scans;
 mod tar_archives;

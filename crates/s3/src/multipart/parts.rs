@@ -5,7 +5,7 @@ use crate::{
     attributes::timestamp,
     call::{Call, Reply},
     conditions::applied,
-    digests::{Claims, Digests, with_checksum},
+    digests::{Algorithm, Claims, Digests, with_checksum},
     error::{bad_copy, bad_upload, failed},
     write::{body_of, etag, put},
 };
@@ -17,6 +17,9 @@ use oncekv_large::{Body, BundleId, MAX_PUT_BYTES, PIECE_BYTES, ReceiveError, Wri
 use oncekv_types::{Attributes, Change, Item, Value};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
+
+/// For a part that names no checksum, since the completion may still give this one for the whole object.
+const UNASKED: Algorithm = Algorithm::Crc32;
 
 enum Part {
     /// It can only be the last. Often it is the only one, and then the object needs no pieces.
@@ -37,6 +40,7 @@ impl Call<'_> {
         {
             return Err(s3_error!(InvalidRequest, "this upload's parts take {} checksums", algorithm.name()));
         }
+        claims.algorithm.get_or_insert(UNASKED);
         let body = body_of(input.body)?;
         let (part, digests) = self.receive_part(&upload, record, body, claims.digests(), bad_upload).await?;
         let digests = claims.verify(self, digests)?;
@@ -51,7 +55,7 @@ impl Call<'_> {
         let wanted = cut(size_bytes(&source.found.item), self.header("x-amz-copy-source-range"))?;
         let chunks = source.read(wanted.clone()).await?.into_stream();
         let body = Body::new(chunks, Some(wanted.end - wanted.start), MAX_PUT_BYTES).map_err(bad_copy)?;
-        let digests = Digests::new(algorithm_of(&record)?);
+        let digests = Digests::new(algorithm_of(&record)?.or(Some(UNASKED)));
         let (part, digests) = self.receive_part(&upload, record, body, digests, bad_copy).await?;
         let digests = digests.finish();
         let last_modified =

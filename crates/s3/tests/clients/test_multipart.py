@@ -1,8 +1,10 @@
 """Multipart uploads."""
 
+import base64
 import hashlib
 import io
 import os
+import zlib
 
 import pytest
 
@@ -68,3 +70,18 @@ def test_uploads_and_parts_are_listed_until_aborted(cluster, s3, bucket):
     with refused("NoSuchUpload"):
         send(s3, uploads[0], b"late")
     assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)
+
+
+def test_a_crc32_may_be_given_only_at_the_completion(cluster, bucket):
+    s3 = cluster.s3(request_checksum_calculation="when_required")
+    bodies = [os.urandom(5 << 20), b"tail"]
+    upload = {"Bucket": bucket, "Key": "a", "UploadId": s3.create_multipart_upload(Bucket=bucket, Key="a")["UploadId"]}
+    parts = [
+        {"PartNumber": number, "ETag": s3.upload_part(**upload, PartNumber=number, Body=body)["ETag"]}
+        for number, body in enumerate(bodies, 1)
+    ]
+    crc32 = base64.b64encode(zlib.crc32(b"".join(bodies)).to_bytes(4, "big")).decode()
+    with refused("BadDigest"):
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts}, ChecksumCRC32="AAAAAA==")
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts}, ChecksumCRC32=crc32)
+    assert s3.head_object(Bucket=bucket, Key="a", ChecksumMode="ENABLED")["ChecksumCRC32"] == crc32

@@ -193,3 +193,10 @@ def test_the_rest_is_not_implemented(s3, bucket):
     with refused("NotImplemented"):
         s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+
+
+def test_if_match_on_an_absent_object(s3, bucket):
+    for call in (s3.get_object, s3.put_object, s3.delete_object):
+        for tag in ('"tag"', "*"):
+            with refused("NoSuchKey"):
+                call(Bucket=bucket, Key="absent", IfMatch=tag)

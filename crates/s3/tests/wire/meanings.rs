@@ -111,3 +111,16 @@ async fn a_put_that_stalls_in_the_store_until_its_bucket_is_gone_does_not_succee
     let outcomes = format!("{}, {}", put.outcome(), deletion.outcome());
     assert!(["504 InternalError, 204", "200, 409 BucketNotEmpty"].contains(&&*outcomes), "{outcomes}");
 }
+
+#[tokio::test]
+async fn a_header_that_asks_for_nothing_is_taken() {
+    let server = Server::open().await;
+    let put = server.request("PUT", "/docs/a").header("x-amz-metadata-directive", "REPLACE");
+    assert_eq!(put.header("x-amz-meta-mode", 33188).body("text").send().await.outcome(), "200");
+    assert_eq!(server.get("/docs/a").await.header("x-amz-meta-mode"), Some("33188"));
+    let begin = server.request("POST", "/docs/b?uploads=").header("x-amz-metadata-directive", "REPLACE");
+    assert_eq!(begin.send().await.outcome(), "200");
+    for target in ["/", "/docs", "/docs?list-type=2"] {
+        assert_eq!(server.request("GET", target).header("if-none-match", "\"tag\"").send().await.outcome(), "200");
+    }
+}

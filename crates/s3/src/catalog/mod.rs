@@ -5,7 +5,13 @@
 //! and still marked. A put clears any mark that it meets, before its write and again after it. So either the deletion
 //! sees the object, or the put sees the deletion. A mark that a crash left behind does no harm.
 
-use crate::{attributes::now_unix_ms, cors::Rule, error::failed};
+mod backup;
+
+use crate::{
+    attributes::now_unix_ms,
+    cors::{self, Rule},
+    error::failed,
+};
 use oncekv_access::{Records, Registry};
 use oncekv_types::{MAX_VALUE_BYTES, Service};
 use s3s::{S3Error, S3Result, s3_error};
@@ -16,6 +22,8 @@ pub use oncekv_api::MAX_BUCKETS;
 
 /// The list is one value, and this leaves room for the most buckets that have no rules.
 const MAX_BYTES_WITH_RULES: usize = MAX_VALUE_BYTES / 4;
+/// The end of the year 9999. S3's dates can't be later.
+const LATEST_UNIX_MS: u64 = 253_402_300_799_999;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BucketRecord {
@@ -25,6 +33,33 @@ pub struct BucketRecord {
     /// Names the deletion that is under way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     mark: Option<u32>,
+}
+
+impl BucketRecord {
+    fn is_valid(&self) -> bool {
+        self.created_unix_ms <= LATEST_UNIX_MS && cors::check(&self.cors).is_ok()
+    }
+
+    fn unmarked(self) -> Self {
+        Self { mark: None, ..self }
+    }
+}
+
+/// Whether a request can name such a bucket.
+fn is_name(name: &str) -> bool {
+    s3s::path::check_bucket_name(name)
+}
+
+/// Release 0.2.0 took any record from a restore.
+fn mend(buckets: &mut Records<BucketRecord>) {
+    buckets.retain(|name, _| is_name(name));
+    for record in buckets.values_mut() {
+        record.created_unix_ms = record.created_unix_ms.min(LATEST_UNIX_MS);
+    }
+}
+
+fn size_bytes(buckets: &Records<BucketRecord>) -> usize {
+    serde_json::to_vec(buckets).expect("records have text keys").len()
 }
 
 /// Lets an edit of the registry fail in S3's terms.
@@ -61,7 +96,7 @@ impl Catalog {
     }
 
     pub fn exported(&self) -> Arc<dyn oncekv_access::Exported> {
-        self.registry.clone()
+        Arc::new(self.clone())
     }
 
     pub async fn find(&self, name: &str) -> S3Result<Option<BucketRecord>> {
@@ -79,7 +114,13 @@ impl Catalog {
     }
 
     pub async fn all(&self) -> S3Result<Records<BucketRecord>> {
-        self.registry.all().await.map_err(failed)
+        self.valid_records().await.map_err(failed)
+    }
+
+    async fn valid_records(&self) -> Result<Records<BucketRecord>, oncekv_types::Error> {
+        let mut buckets = self.registry.all().await?;
+        mend(&mut buckets);
+        Ok(buckets)
     }
 
     /// Makes any deletion that is under way fail. False if the bucket is gone.
@@ -137,8 +178,7 @@ impl Catalog {
         let rules: Arc<[Rule]> = rules.into();
         self.change(|buckets| {
             buckets.get_mut(name).ok_or_else(no_such_bucket)?.cors = rules.clone();
-            let size_bytes = serde_json::to_vec(buckets).expect("records have text keys").len();
-            if !rules.is_empty() && size_bytes > MAX_BYTES_WITH_RULES {
+            if !rules.is_empty() && size_bytes(buckets) > MAX_BYTES_WITH_RULES {
                 return Err(s3_error!(InvalidRequest, "all buckets' rules may take {MAX_BYTES_WITH_RULES} bytes"));
             }
             Ok(())
@@ -148,9 +188,17 @@ impl Catalog {
     }
 
     async fn change(&self, edit: impl Fn(&mut Records<BucketRecord>) -> S3Result) -> S3Result {
-        self.registry
-            .change(&*self.writer, |buckets| edit(buckets).map_err(Refusal))
-            .await
-            .map_err(|Refusal(error)| error)
+        self.edit(|buckets| edit(buckets).map_err(Refusal)).await.map_err(|Refusal(error)| error)
+    }
+
+    async fn edit<E: From<oncekv_types::Error>>(
+        &self,
+        edit: impl Fn(&mut Records<BucketRecord>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mend_and_edit = |buckets: &mut _| {
+            mend(buckets);
+            edit(buckets)
+        };
+        self.registry.change(&*self.writer, mend_and_edit).await
     }
 }

@@ -1,0 +1,71 @@
+//! Takes the list of buckets into a backup and back. What comes back is held to the rules of `CreateBucket` and
+//! `PutBucketCors`.
+
+use crate::catalog::{self, BucketRecord, Catalog, MAX_BUCKETS, MAX_BYTES_WITH_RULES};
+use futures_util::future::BoxFuture;
+use oncekv_access::{AccessError, Exported, Records};
+use oncekv_types::Service;
+use serde::de::{self, Deserializer as _, MapAccess};
+use serde_json::value::{RawValue, to_raw_value};
+use std::{fmt, sync::Arc};
+
+/// Buckets without rules can be added to a list that is full of them, and take under 128 bytes each.
+const MAX_BYTES: usize = MAX_BYTES_WITH_RULES + MAX_BUCKETS * 128;
+
+const TOO_MUCH: AccessError = AccessError::Invalid("the cluster would hold more buckets or CORS rules than it may");
+const MALFORMED: AccessError =
+    AccessError::Invalid("there are over 10,000 buckets, or one has an invalid name, date or CORS rule");
+
+impl Exported for Catalog {
+    fn export(&self) -> BoxFuture<'_, Result<Box<RawValue>, AccessError>> {
+        Box::pin(async { Ok(to_raw_value(&self.valid_records().await?).expect("records have text keys")) })
+    }
+
+    fn check<'a>(&'a self, records: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>> {
+        Box::pin(async { add_missing(&mut self.valid_records().await?, records) })
+    }
+
+    fn import<'a>(
+        &'a self,
+        through: Arc<dyn Service>,
+        records: &'a RawValue,
+    ) -> BoxFuture<'a, Result<(), AccessError>> {
+        // Edits take turns, so only one request at a time holds its records parsed.
+        Box::pin(async { self.through(through).edit(|present| add_missing(present, records).map(drop)).await })
+    }
+}
+
+/// Returns how many records there are in `more`.
+fn add_missing(present: &mut Records<BucketRecord>, more: &RawValue) -> Result<usize, AccessError> {
+    if more.get().len() > MAX_BYTES {
+        return Err(TOO_MUCH);
+    }
+    let more = serde_json::Deserializer::from_str(more.get()).deserialize_map(ValidBuckets).map_err(|_| MALFORMED)?;
+    let count = more.len();
+    for (name, record) in more {
+        present.entry(name).or_insert(record.unmarked());
+    }
+    if present.len() <= MAX_BUCKETS && catalog::size_bytes(present) <= MAX_BYTES { Ok(count) } else { Err(TOO_MUCH) }
+}
+
+/// Stops at the first record that is invalid, or one too many.
+struct ValidBuckets;
+
+impl<'de> de::Visitor<'de> for ValidBuckets {
+    type Value = Records<BucketRecord>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("valid buckets by their names")
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+        let mut buckets = Records::new();
+        while let Some((name, record)) = map.next_entry::<String, BucketRecord>()? {
+            if buckets.len() == MAX_BUCKETS || !catalog::is_name(&name) || !record.is_valid() {
+                return Err(de::Error::invalid_value(de::Unexpected::Map, &self));
+            }
+            buckets.insert(name, record);
+        }
+        Ok(buckets)
+    }
+}
