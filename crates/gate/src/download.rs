@@ -103,8 +103,13 @@ impl Gate {
     }
 }
 
-/// For an answer with stored bytes: a browser shows them with no scripts, in an origin of their own.
+/// For an answer with stored bytes: a browser shows them with no scripts, in an origin of their own. Call it once the
+/// answer has its `Content-Type`.
 pub fn sandbox(headers: &mut HeaderMap) {
-    headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static("sandbox"));
+    // Chromium's player fetches the link again, which an origin of its own may not. Of a list, a browser takes the last type.
+    let plays = |kind: &str| (kind.starts_with("audio/") || kind.starts_with("video/")) && !kind.contains([',', '+']);
+    let kind = headers.get(header::CONTENT_TYPE).map(|kind| String::from_utf8_lossy(kind.as_bytes()).to_lowercase());
+    let policy = if kind.is_some_and(|kind| plays(&kind)) { "sandbox allow-same-origin" } else { "sandbox" };
+    headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(policy));
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
 }

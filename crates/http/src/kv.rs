@@ -139,12 +139,13 @@ fn describe(status: StatusCode, item: &Item, length: u64) -> Reply {
     headers.insert(header::LAST_MODIFIED, httpdate::fmt_http_date(modified(item)).try_into().expect("plain text"));
     // Or a cache would guess a lifetime from Last-Modified, and serve stale values.
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-cache"));
-    oncekv_gate::sandbox(headers);
-    if status == StatusCode::NOT_MODIFIED {
-        return reply;
-    }
     let content_type = item.attributes.get(CONTENT_TYPE).and_then(|text| HeaderValue::from_bytes(text.as_bytes()).ok());
     headers.insert(header::CONTENT_TYPE, content_type.unwrap_or(HeaderValue::from_static("application/octet-stream")));
+    oncekv_gate::sandbox(headers);
+    if status == StatusCode::NOT_MODIFIED {
+        headers.remove(header::CONTENT_TYPE);
+        return reply;
+    }
     headers.insert(header::CONTENT_LENGTH, length.into());
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     let others = item.attributes.iter().filter(|(name, _)| *name != CONTENT_TYPE && !is_reserved(name));

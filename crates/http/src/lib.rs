@@ -8,7 +8,6 @@ mod conditions;
 mod cursor;
 mod delete_many;
 mod delete_prefix;
-mod digests;
 mod failure;
 mod kv;
 mod metrics;

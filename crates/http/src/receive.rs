@@ -1,6 +1,6 @@
 //! Takes in a request. Each header that would change its meaning is honoured or refused, never ignored.
 
-use crate::{Api, Call, digests::Claims, failure::Failure};
+use crate::{Api, Call, failure::Failure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
 use http::{HeaderMap, HeaderValue, Method, request::Parts};
@@ -8,7 +8,7 @@ use http_body_util::BodyStream;
 use hyper::body::{Body as _, Frame};
 use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, RESTORE};
 use oncekv_gate::{Lease, Upload};
-use oncekv_large::{Body, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged};
+use oncekv_large::{Body, ClaimError, Claims, DIGEST_HEADERS, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged};
 use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES};
 use std::io;
 
@@ -52,21 +52,36 @@ pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
     }
 }
 
+fn claims(headers: &HeaderMap) -> Result<Claims, ClaimError> {
+    Claims::of(headers, DIGEST_HEADERS.into_iter().chain(["content-md5"]))
+}
+
+impl From<ClaimError> for Failure {
+    fn from(error: ClaimError) -> Self {
+        match error {
+            ClaimError::Malformed(_) => Self::bad("bad_header", error),
+            ClaimError::Mismatch => Self::bad("bad_digest", error),
+        }
+    }
+}
+
 impl Api {
     /// Reads and verifies a request's body. Keep the lease until the store has answered.
     pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Lease), Failure> {
-        let (claims, body) = (Claims::of(&call.head.headers)?, body(upload, MAX_VALUE_BYTES as u64)?);
+        let (claims, body) = (claims(&call.head.headers)?, body(upload, MAX_VALUE_BYTES as u64)?);
         let (bytes, lease, claims) = self.large(call).gather(body, claims).await?;
-        claims.verify().map(|()| (bytes, lease))
+        claims.verify()?;
+        Ok((bytes, lease))
     }
 
     /// The same for a value, which may be too large for memory.
     pub(crate) async fn receive_value(&self, call: &Call, key: &Key, upload: Upload) -> Result<Staged, Failure> {
         // A value that was put in parts must come back from a backup.
         let limit_bytes = if call.head.headers.contains_key(RESTORE) { MAX_LARGE_BYTES } else { MAX_PUT_BYTES };
-        let (claims, body) = (Claims::of(&call.head.headers)?, body(upload, limit_bytes)?);
+        let (claims, body) = (claims(&call.head.headers)?, body(upload, limit_bytes)?);
         let (staged, claims) = self.large(call).receive(key, body, claims).await?;
-        claims.verify().map(|()| staged)
+        claims.verify()?;
+        Ok(staged)
     }
 
     pub(crate) fn large(&self, call: &Call) -> Large {

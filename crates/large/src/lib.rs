@@ -14,6 +14,7 @@
 mod body;
 mod bundle;
 mod calls;
+mod claims;
 mod collect;
 mod hold;
 mod layout;
@@ -24,6 +25,7 @@ mod write;
 
 pub use body::{Body, Digest, ReceiveError};
 pub use bundle::{CommitError, Staged};
+pub use claims::{ClaimError, Claims, DIGEST_HEADERS};
 pub use collect::start_collecting;
 pub use hold::{Hold, PageHold, ScanHolds};
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};

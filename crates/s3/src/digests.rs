@@ -4,7 +4,7 @@ use crate::{attributes::ETAG, call::Call, screen};
 use base64::prelude::*;
 use crc_fast::CrcAlgorithm;
 use http::HeaderMap;
-use oncekv_large::Digest;
+use oncekv_large::{ClaimError, DIGEST_HEADERS, Digest};
 use oncekv_types::Attributes;
 use s3s::{
     S3Result,
@@ -115,8 +115,8 @@ pub fn md5_hex(bytes: &[u8]) -> String {
     hex::encode(crypto::Md5::checksum(bytes))
 }
 
-/// A body's MD5, and perhaps one checksum, as the body passes.
-pub struct Digests(Box<(crypto::Md5, ChecksumHasher)>);
+/// A body's MD5, perhaps one checksum, and any digests in HTTP's own terms, as the body passes.
+pub struct Digests(Box<(crypto::Md5, ChecksumHasher)>, oncekv_large::Claims);
 
 impl Digests {
     pub fn new(algorithm: Option<Algorithm>) -> Self {
@@ -129,7 +129,7 @@ impl Digests {
             Some(Algorithm::Sha256) => sum.sha256 = Some(Checksum::new()),
             None => {}
         }
-        Self(Box::new((Checksum::new(), sum)))
+        Self(Box::new((Checksum::new(), sum)), Default::default())
     }
 
     /// As the attributes that keep them.
@@ -144,6 +144,7 @@ impl Digest for Digests {
     fn update(&mut self, bytes: &[u8]) {
         self.0.0.update(bytes);
         self.0.1.update(bytes);
+        self.1.update(bytes);
     }
 }
 
@@ -151,6 +152,14 @@ impl Digest for Digests {
 pub struct Claims {
     pub algorithm: Option<Algorithm>,
     md5_hex: Option<String>,
+    http: oncekv_large::Claims,
+}
+
+fn bad_claim(error: ClaimError) -> s3s::S3Error {
+    match error {
+        ClaimError::Malformed(_) => s3_error!(InvalidDigest, "{error}"),
+        ClaimError::Mismatch => s3_error!(BadDigest, "{error}"),
+    }
 }
 
 impl Claims {
@@ -173,15 +182,17 @@ impl Claims {
         if named.len() > 1 {
             return Err(s3_error!(InvalidRequest, "a request may carry only one checksum"));
         }
-        Ok(Self { algorithm: named.pop(), md5_hex: md5.transpose()? })
+        let http = oncekv_large::Claims::of(headers, DIGEST_HEADERS).map_err(bad_claim)?;
+        Ok(Self { algorithm: named.pop(), md5_hex: md5.transpose()?, http })
     }
 
     pub fn digests(&self) -> Digests {
-        Digests::new(self.algorithm)
+        Digests(Digests::new(self.algorithm).0, self.http.clone())
     }
 
     /// Call it once the body has been read to its end, where the trailers are.
-    pub fn verify(&self, call: &Call<'_>, digests: Digests) -> S3Result<Attributes> {
+    pub fn verify(&self, call: &Call<'_>, mut digests: Digests) -> S3Result<Attributes> {
+        std::mem::take(&mut digests.1).verify().map_err(bad_claim)?;
         let digests = digests.finish();
         if self.md5_hex.as_ref().is_some_and(|md5| *md5 != digests[ETAG]) {
             return Err(s3_error!(BadDigest, "the body does not match Content-MD5"));

@@ -5,6 +5,7 @@
 
 use crate::{digests::Algorithm, screen};
 use http::{HeaderMap, Uri};
+use oncekv_large::DIGEST_HEADERS;
 use s3s::{S3Result, s3_error};
 
 /// Query parameters or headers. `name=value` allows that value alone, and `name*` any name that begins so.
@@ -86,7 +87,7 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "ListObjectVersions" => &[LIST, &["versions", "max-keys", "key-marker", "version-id-marker"]],
         "GetObject" | "HeadObject" => &[RESPONSE, CONDITIONS, &["partNumber"]],
         "GetObjectTagging" => &[&["tagging"]],
-        "PutObject" => &[BODY, CONDITIONS, METADATA, &[CHECKSUM]],
+        "PutObject" => &[BODY, CONDITIONS, METADATA, &[CHECKSUM], &DIGEST_HEADERS],
         "CopyObject" => &[
             SOURCE,
             CONDITIONS,
@@ -96,7 +97,7 @@ fn allowed(operation: &str) -> Option<&'static [Allowed]> {
         "DeleteObject" => &[CONDITIONS],
         "DeleteObjects" => &[BODY, PLAIN, &["delete"]],
         "CreateMultipartUpload" => &[METADATA, &["uploads", "x-amz-checksum-algorithm", "x-amz-checksum-type"]],
-        "UploadPart" => &[PART, BODY, PLAIN],
+        "UploadPart" => &[PART, BODY, PLAIN, &["content-digest"]],
         "UploadPartCopy" => &[PART, SOURCE, &["x-amz-copy-source-range"]],
         "CompleteMultipartUpload" => {
             &[CONDITIONS, PLAIN, &["uploadId", "content-md5", "x-amz-checksum-type", "x-amz-mp-object-size"]]

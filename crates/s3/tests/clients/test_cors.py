@@ -1,7 +1,9 @@
 """A page on another site uses presigned URLs, in a real Chromium found on PATH."""
 
+import io
 import shutil
 import threading
+import wave
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
@@ -71,3 +73,25 @@ def test_only_an_allowed_page_uploads_and_downloads(cluster, s3, bucket, site, p
     with refused("NoSuchCORSConfiguration"):
         s3.get_bucket_cors(Bucket=bucket)
     assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 1
+
+
+def test_a_link_plays_audio_and_runs_no_stored_script(cluster, s3, bucket, page):
+    def visit(body, kind):
+        s3.put_object(Bucket=bucket, Key=kind, Body=body, ContentType=kind)
+        page.goto(s3.generate_presigned_url("get_object", {"Bucket": bucket, "Key": kind}))
+
+    sound = io.BytesIO()
+    with wave.open(sound, "wb") as writer:
+        writer.setparams((1, 2, 8000, 0, "NONE", ""))
+        writer.writeframes(bytes(32_000))
+    visit(sound.getvalue(), "audio/mpeg")
+    for _ in range(100):
+        if page.evaluate("document.querySelector('video').duration") == 2:
+            break
+        page.wait_for_timeout(100)
+    else:
+        pytest.fail("the player never got the sound")
+
+    for kind in ("text/html", "audio/mpeg, text/html"):
+        visit(b"<title>still</title><script>document.title = 'ran'</script>", kind)
+        assert (page.title(), page.evaluate("origin")) == ("still", "null")

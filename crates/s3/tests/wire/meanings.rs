@@ -13,8 +13,8 @@ async fn a_header_that_would_change_a_write_is_never_ignored() {
     let batch = || server.request("POST", "/docs?delete=").body("<Delete><Object><Key>a</Key></Object></Delete>");
     let md5 = "1B2M2Y8AsgTpgAmY7PhCfg==";
     let cases = [
-        (put().header("content-digest", "sha-256=:AAAA:"), "501 NotImplemented"),
-        (put().header("repr-digest", "sha-256=:AAAA:"), "501 NotImplemented"),
+        (put().header("content-digest", "sha-256=:AAAA:"), "400 BadDigest"),
+        (put().header("repr-digest", "sha-256=:AAAA:"), "400 BadDigest"),
         (put().header("x-http-method-override", "DELETE"), "400 InvalidRequest"),
         (put().header("if-unmodified-since", "yesterday"), "400 InvalidArgument"),
         (put().unsigned_header("Content-MD5", md5).unsigned_header("content-md5", md5), "400 InvalidRequest"),
@@ -113,11 +113,14 @@ async fn a_put_that_stalls_in_the_store_until_its_bucket_is_gone_does_not_succee
 }
 
 #[tokio::test]
-async fn a_header_that_asks_for_nothing_is_taken() {
+async fn a_header_that_holds_or_asks_for_nothing_is_taken() {
     let server = Server::open().await;
     let put = server.request("PUT", "/docs/a").header("x-amz-metadata-directive", "REPLACE");
     assert_eq!(put.header("x-amz-meta-mode", 33188).body("text").send().await.outcome(), "200");
     assert_eq!(server.get("/docs/a").await.header("x-amz-meta-mode"), Some("33188"));
+    let digest = "sha-256=:mC2ePrmW9VnmM/TRlN7zdh2Qn1o7ZH0ahR/q1nwyydE=:";
+    let put = server.request("PUT", "/docs/c").header("content-digest", digest);
+    assert_eq!(put.body("text").send().await.outcome(), "200");
     let begin = server.request("POST", "/docs/b?uploads=").header("x-amz-metadata-directive", "REPLACE");
     assert_eq!(begin.send().await.outcome(), "200");
     for target in ["/", "/docs", "/docs?list-type=2"] {

@@ -1,11 +1,21 @@
 //! `Content-Digest` and its kin (RFC 9530, RFC 3230 and RFC 1864). A body is taken only if it matches each that came with it.
 
-use crate::failure::Failure;
+use crate::Digest;
 use base64::prelude::*;
 use http::HeaderMap;
 use md5::{Digest as _, Md5};
-use oncekv_large::Digest;
 use ring::digest;
+
+/// The headers that may give any of the algorithms. With no range, the content is the whole representation.
+pub const DIGEST_HEADERS: [&str; 3] = ["content-digest", "repr-digest", "digest"];
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClaimError {
+    #[error("{0} takes md5, sha-256 or sha-512 digests, in base64")]
+    Malformed(&'static str),
+    #[error("the body does not match its digest")]
+    Mismatch,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Algorithm {
@@ -29,12 +39,14 @@ impl Algorithm {
     }
 }
 
+#[derive(Clone)]
 enum Hasher {
     Md5(Md5),
     Sha(digest::Context),
 }
 
 /// What a request's headers say that its body's digests are, each beside that of the body so far.
+#[derive(Clone, Default)]
 pub struct Claims(Vec<(Hasher, Vec<u8>)>);
 
 impl Digest for Claims {
@@ -53,13 +65,12 @@ impl Digest for Claims {
 }
 
 impl Claims {
-    pub fn of(headers: &HeaderMap) -> Result<Self, Failure> {
+    /// From the headers with these names: [`DIGEST_HEADERS`], and perhaps `content-md5`.
+    pub fn of(headers: &HeaderMap, names: impl IntoIterator<Item = &'static str>) -> Result<Self, ClaimError> {
         let mut claims = Vec::new();
-        // With no content coding and no range, the content is the whole representation.
-        for name in ["content-md5", "content-digest", "repr-digest", "digest"] {
+        for name in names {
             for line in headers.get_all(name) {
-                let malformed =
-                    || Failure::bad("bad_header", format!("{name} takes md5, sha-256 or sha-512 digests, in base64"));
+                let malformed = || ClaimError::Malformed(name);
                 for entry in line.to_str().map_err(|_| malformed())?.split(',') {
                     claims.push(parse(name, entry.trim()).ok_or_else(malformed)?);
                 }
@@ -69,23 +80,19 @@ impl Claims {
         claims.dedup();
         // Two of one kind can't both be right, and a long list of them would be costly to check.
         if claims.windows(2).any(|pair| pair[0].0 == pair[1].0) {
-            return Err(mismatch());
+            return Err(ClaimError::Mismatch);
         }
         Ok(Self(claims.into_iter().map(|(algorithm, claimed)| (algorithm.hasher(), claimed)).collect()))
     }
 
     /// Call it once the whole body has passed.
-    pub fn verify(self) -> Result<(), Failure> {
+    pub fn verify(self) -> Result<(), ClaimError> {
         let matches = self.0.into_iter().all(|(hasher, claimed)| match hasher {
             Hasher::Md5(md5) => md5.finalize()[..] == claimed,
             Hasher::Sha(sha) => sha.finish().as_ref() == claimed,
         });
-        matches.then_some(()).ok_or_else(mismatch)
+        matches.then_some(()).ok_or(ClaimError::Mismatch)
     }
-}
-
-fn mismatch() -> Failure {
-    Failure::bad("bad_digest", "the body does not match its digest")
 }
 
 fn parse(header: &str, entry: &str) -> Option<(Algorithm, Vec<u8>)> {
