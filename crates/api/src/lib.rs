@@ -106,6 +106,9 @@ pub struct RouteHint {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteHints {
     pub routes: Vec<RouteHint>,
+    /// Drawn at random when the cluster was founded. Nodes of release 0.2 leave it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<String>,
 }
 
 pub const MAX_BUCKETS: usize = 10_000;

@@ -72,9 +72,8 @@ impl Options {
         run_blocking(move || {
             // Standard output's own buffer would look for line ends.
             let out = File::from(std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned()?);
-            let advice = "a stream can't be begun again, as a file is; run the command again";
-            let written = write_archive(&self.job_for_one_archive(&cluster)?, &out);
-            let summary = written.map_err(|error| if may_pass(&error) { error.context(advice) } else { error })?;
+            let is_empty_file = out.metadata().is_ok_and(|it| it.is_file() && it.len() == 0);
+            let summary = if is_empty_file { self.fill_file(&cluster, out) } else { self.fill_stream(&cluster, out) }?;
             warn(if cluster.json { serde_json::to_string(&summary)? } else { format!("Saved {summary}") });
             Ok(())
         })
@@ -109,6 +108,12 @@ impl Options {
         let mut job = self.job(cluster)?;
         job.header.registries = self.registries(&cluster.client)?;
         Ok(job)
+    }
+
+    fn fill_stream(&self, cluster: &Cluster, out: File) -> Result<Summary> {
+        let advice = "a purge or a node's failure ended the backup, and a pipe can't be begun again as a file is";
+        write_archive(&self.job_for_one_archive(cluster)?, &out)
+            .map_err(|error| if may_pass(&error) { error.context(advice) } else { error })
     }
 
     /// An archive is one scan, so it is begun again if a purge or a node's failure ends that.
@@ -158,6 +163,7 @@ impl Options {
         plan.header.check_format()?;
         let is_same = plan.header.prefix == job.header.prefix && plan.header.since == job.header.since;
         ensure!(is_same, "it holds a backup that was begun with another prefix or another --since");
+        plan.check_cluster(&job.client)?;
         // An id of their own, so that one part's archive can't stand for the backup in a chain.
         job.header = Header { id: format!("{}-part", plan.header.id), ..plan.header.clone() };
         let manifest =

@@ -109,6 +109,8 @@ impl Worker<'_> {
     fn save(&self, number: usize, node: &str) -> Result<()> {
         let (span, name) = (&self.plan.parts[number].span, format!("parts/{number:06}-{:08x}", rand::random::<u32>()));
         let (ending, listing) = self.repository.write(&format!("{name}.tar"), |out| self.job.save(span, node, out))?;
+        // Another cluster may have taken the address meanwhile.
+        self.plan.check_cluster(&self.job.client)?;
         let listing = std::fs::read(listing.path())?;
         let part = Part { span: span.clone(), name, ending, listing_checksum: listing_checksum(&listing) };
         self.repository.write(&part.listing(), |out| Ok(io::copy(&mut &listing[..], out)?))?;
@@ -121,6 +123,7 @@ impl Worker<'_> {
         // One is missing only if another machine has finished meanwhile.
         if let Some(parts) = BTreeMap::from_iter(parts).into_values().collect() {
             let header = Header { registries: registries()?, ..self.plan.header.clone() };
+            self.plan.check_cluster(&self.job.client)?;
             self.repository.create_json(MANIFEST, &Manifest { header, parts })?;
         }
         Ok(())

@@ -5,15 +5,17 @@ use crate::{
     span::Span,
     threads::{for_each, retrying, wait},
 };
-use anyhow::Result;
-use oncekv_api::{RouteHints, encode, unescape};
+use anyhow::{Result, ensure};
+use oncekv_api::{RouteHint, RouteHints, encode, unescape};
 use oncekv_client::{Client, Entry, Method};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
     pub header: Header,
+    /// The id of the cluster that is being saved, unless release 0.2 was involved.
+    pub cluster: Option<String>,
     /// In key order, with no gaps.
     pub parts: Vec<Planned>,
 }
@@ -29,8 +31,26 @@ pub struct Planned {
 impl Plan {
     pub fn new(client: &Client, header: Header, part_bytes: u64, jobs: usize) -> Result<Self> {
         let cut = |range: &Planned| retrying(|| cut(client, &header.prefix, range, part_bytes));
-        let starts = for_each(jobs, &ranges(client, &header.prefix)?, cut)?;
-        Ok(Self { parts: spans(starts.into_iter().flatten().collect()), header })
+        let hints = routes(client, &header.prefix)?;
+        let starts = for_each(jobs, &ranges(hints.routes, &header.prefix)?, cut)?;
+        Ok(Self { parts: spans(starts.into_iter().flatten().collect()), header, cluster: hints.cluster })
+    }
+
+    /// Parts from two clusters would each be sound, and together a backup of neither.
+    pub fn check_cluster(&self, client: &Client) -> Result<()> {
+        // The route of one key, since only the id is wanted.
+        let path = format!("/v1/routes?prefix={0}&end={0}%00", encode(&self.header.prefix));
+        let hints: RouteHints = wait(client.call_json(Method::GET, &path, None::<&()>))?;
+        let is_same = match (&self.cluster, &hints.cluster) {
+            (Some(planned), Some(found)) => planned == found,
+            // Release 0.2 tells no id, so only the nodes' addresses are left to go by.
+            _ => {
+                let known: HashSet<_> = self.parts.iter().flat_map(|part| &part.nodes).collect();
+                wait(client.status())?.nodes.iter().any(|node| known.contains(&node.http_url))
+            }
+        };
+        ensure!(is_same, "it holds a backup of another cluster; check --endpoint, or name another folder");
+        Ok(())
     }
 }
 
@@ -40,11 +60,14 @@ fn spans(starts: BTreeMap<String, Vec<String>>) -> Vec<Planned> {
     starts.into_iter().zip(ends).map(|((start, nodes), end)| Planned { span: Span { start, end }, nodes }).collect()
 }
 
-fn ranges(client: &Client, prefix: &str) -> Result<Vec<Planned>> {
+fn routes(client: &Client, prefix: &str) -> Result<RouteHints> {
     let path = format!("/v1/routes?prefix={}", encode(prefix));
-    let hints: RouteHints = wait(client.call_json(Method::GET, &path, None::<&()>))?;
+    Ok(wait(client.call_json(Method::GET, &path, None::<&()>))?)
+}
+
+fn ranges(routes: Vec<RouteHint>, prefix: &str) -> Result<Vec<Planned>> {
     let mut starts = BTreeMap::from([(String::new(), Vec::new())]);
-    for route in hints.routes {
+    for route in routes {
         // A range may begin in the middle of a character, and a scan can't.
         let start = unescape(&route.start)?.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_string();
         starts.insert(if *start > *prefix { start } else { String::new() }, route.replicas);

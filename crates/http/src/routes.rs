@@ -15,7 +15,7 @@ impl Api {
         let span = call.query.span()?.0.intersection(&allowed);
         call.query.finish()?;
         if span.is_empty() {
-            return Ok(body::json(&RouteHints { routes: Vec::new() }));
+            return Ok(body::json(&RouteHints { routes: Vec::new(), cluster: None }));
         }
         let (routes, nodes) = match call.service.call(Request::Routes(span)).await? {
             Response::Routes { routes, nodes } => (routes, nodes),
@@ -33,6 +33,6 @@ impl Api {
                 replicas: route.range.voters().filter_map(url).collect(),
             })
         };
-        Ok(body::json(&RouteHints { routes: routes.iter().filter_map(hint).collect() }))
+        Ok(body::json(&RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: None }))
     }
 }

@@ -87,6 +87,22 @@ fn an_archive_of_the_first_release_restores() {
 }
 
 #[test]
+fn a_chain_of_the_second_release_restores() {
+    let cluster = Cluster::start("--nodes 1");
+    let sample = flate2::read::GzDecoder::new(&include_bytes!("../formats/backup-2.tar.gz")[..]);
+    tar::Archive::new(sample).unpack(cluster.path("")).unwrap();
+    assert_eq!(cluster.run("restore full --json").json()["keys"], 5);
+    assert_eq!(cluster.run("restore full later.tar --overwrite --json").json()["deleted"], 1);
+    assert_eq!(cluster.run("ls").text(), "a\na/b\ndir/\nphotos/cat\né\n");
+    for key in ["a", "a/b", "dir/", "photos/cat", "é"] {
+        let answer = cluster.node(1).get(&kv(key));
+        assert_eq!((answer.text(), answer.header("oncekv-attributes")), (key, "owner=ada"));
+    }
+    cluster.run("backup '' next.tar --since later.tar").text();
+    assert_eq!(cluster.run("check-backup full later.tar next.tar --json").json()["keys"], 5);
+}
+
+#[test]
 fn a_chain_brings_back_changes_deletes_and_times() {
     let (cluster, target) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
     let (node, at) = (cluster.node(1), |name: &str| cluster.path(name).display().to_string());
@@ -171,6 +187,9 @@ fn a_backup_in_parts_outlives_its_process_and_a_node() {
     let early = archives();
     target.run(&format!("restore {folder}")).fails_with("unfinished");
     cluster.run("backup b/ all/").fails_with("another prefix");
+    for options in ["", "--join"] {
+        target.run(&format!("backup '' {folder} {options}")).fails_with("another cluster");
+    }
 
     let machines = [line.into(), format!("{line} --join")].map(|line: String| cluster.command(&line).spawn().unwrap());
     cluster.kill(3);
