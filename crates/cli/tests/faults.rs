@@ -29,6 +29,7 @@ scenarios! {
     damage_is_found_and_repaired: Damage,
     a_full_cluster_refuses_puts_and_recovers: FullDisk,
     a_rolling_restart_fails_no_request: RollingRestart,
+    backups_under_faults_hold_what_the_store_held: BackupsBriefly,
     overload_stays_within_memory: Overload,
     faults_with_tls_and_credentials_keep_the_record_right: Secure,
     large_values_stay_whole_and_their_unused_pieces_go: LargeValuesBriefly,

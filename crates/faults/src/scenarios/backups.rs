@@ -31,7 +31,7 @@ fn key(number: usize) -> String {
     format!("{PREFIX}{number:03}")
 }
 
-pub fn backups(bench: &Bench) -> Result<()> {
+pub fn backups(bench: &Bench, time: Duration) -> Result<()> {
     bench.trial(Shape::sized(4, "1GiB", "2MiB"), |trial| {
         trial.client.must_write(&large_put(&key(KEYS), &mut trial.rng))?;
         let mut crowd = Crowd::default();
@@ -52,7 +52,7 @@ pub fn backups(bench: &Bench) -> Result<()> {
         let (struck, kept) = thread::scope(|scope| {
             let turns = (0..).take_while(|_| !done.load(Ordering::Relaxed));
             let keeping = scope.spawn(|| turns.map(|turn| keeper.take_turn(turn).map(u64::from)).sum::<Result<u64>>());
-            let struck = trial.strike_for(Duration::from_secs(180));
+            let struck = trial.strike_for(time);
             done.store(true, Ordering::Relaxed);
             (struck, keeping.join().expect("the keeper does not panic"))
         });

@@ -72,6 +72,8 @@ pub enum Scenario {
     LargeValuesBriefly,
     /// Backups that are taken and restored under faults hold what the store held. Takes minutes
     Backups,
+    /// The same, with 25 s of faults
+    BackupsBriefly,
     /// Crashes while small values are being sorted lose and revive nothing. Takes minutes
     Sorting,
 }
@@ -110,7 +112,8 @@ impl Scenario {
             Self::LongAbsence => lasting::long_absence(bench),
             Self::LargeValues => large::large_values(bench, Duration::from_secs(150)),
             Self::LargeValuesBriefly => large::large_values(bench, Duration::from_secs(20)),
-            Self::Backups => backups::backups(bench),
+            Self::Backups => backups::backups(bench, Duration::from_secs(180)),
+            Self::BackupsBriefly => backups::backups(bench, Duration::from_secs(25)),
             Self::Sorting => sorting::sorting(bench),
         }
     }
