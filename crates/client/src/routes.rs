@@ -206,7 +206,7 @@ mod tests {
     fn learn(routes: &mut Routes, start: &str, end: Option<&str>, leader: &str) {
         let replicas = ["https://a", "https://b", "https://c"].map(String::from).into();
         let hint = RouteHint { start: start.into(), end: end.map(Into::into), leader: Some(leader.into()), replicas };
-        routes.learn(RouteHints { routes: vec![hint] });
+        routes.learn(RouteHints { routes: vec![hint], cluster: None });
     }
 
     fn writes_go(routes: &mut Routes, keys: [&str; 2]) -> [String; 2] {

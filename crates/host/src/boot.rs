@@ -98,6 +98,7 @@ impl Site {
         // An membership is good for this run only, so its failure is final.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
         let driver = Driver::start(node, disk.clone(), peers.clone(), &self.door, self.began, self.stop.clone())?;
+        self.door.cluster_id.send_replace(charter.as_ref().map(|charter| charter.id.0));
         let result = self.run(driver, &peers).await;
         self.door.lead_to(None);
         let closed = spawn_blocking(move || disk.close());

@@ -14,8 +14,9 @@ impl Api {
         let allowed = call.grant.span();
         let span = call.query.span()?.0.intersection(&allowed);
         call.query.finish()?;
+        let cluster = || self.service.cluster_id().map(|id| format!("{id:032x}"));
         if span.is_empty() {
-            return Ok(body::json(&RouteHints { routes: Vec::new(), cluster: None }));
+            return Ok(body::json(&RouteHints { routes: Vec::new(), cluster: cluster() }));
         }
         let (routes, nodes) = match call.service.call(Request::Routes(span)).await? {
             Response::Routes { routes, nodes } => (routes, nodes),
@@ -33,6 +34,6 @@ impl Api {
                 replicas: route.range.voters().filter_map(url).collect(),
             })
         };
-        Ok(body::json(&RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: None }))
+        Ok(body::json(&RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: cluster() }))
     }
 }

@@ -370,6 +370,11 @@ pub type Answer = Result<Response, Error>;
 pub trait Service: Send + Sync + 'static {
     fn call(&self, request: Request) -> std::pin::Pin<Box<dyn Future<Output = Answer> + Send>>;
 
+    /// Drawn at random when the cluster was founded. A real node knows it before it answers any call.
+    fn cluster_id(&self) -> Option<u128> {
+        None
+    }
+
     /// For a request of which it is known only that it was sent after this moment. If the node has been away since, it
     /// may be of any age, and so a change is refused.
     fn call_sent_after(

@@ -103,6 +103,23 @@ fn a_chain_of_the_second_release_restores() {
 }
 
 #[test]
+fn a_new_cluster_at_the_same_address_does_not_finish_the_old_ones_backup() {
+    let mut cluster = Cluster::start("--nodes 1");
+    cluster.node(1).put("a", "text");
+    cluster.run("backup '' all/").text();
+    fs::remove_file(cluster.path("all/backup.json")).unwrap();
+    assert!(cluster.stop());
+    fs::rename(cluster.path("data"), cluster.path("old")).unwrap();
+    cluster.try_start("--nodes 1 --set storage.capacity=1GiB").unwrap();
+    cluster.run("backup '' all/").fails_with("another cluster");
+    assert!(cluster.stop());
+    fs::remove_dir_all(cluster.path("data")).unwrap();
+    fs::rename(cluster.path("old"), cluster.path("data")).unwrap();
+    cluster.try_start("--nodes 1").unwrap();
+    assert_eq!(cluster.run("backup '' all/ --json").json()["keys"], 1);
+}
+
+#[test]
 fn a_chain_brings_back_changes_deletes_and_times() {
     let (cluster, target) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
     let (node, at) = (cluster.node(1), |name: &str| cluster.path(name).display().to_string());

@@ -19,6 +19,7 @@ pub struct Door {
     inbox: watch::Sender<Option<Inbox>>,
     /// When the node's last absence ended.
     pub back_at: watch::Sender<Moment>,
+    pub cluster_id: watch::Sender<Option<u128>>,
 }
 
 impl Door {
@@ -38,6 +39,10 @@ impl Service for Door {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         let back_at = *self.back_at.borrow();
         self.call_sent_after(back_at, request)
+    }
+
+    fn cluster_id(&self) -> Option<u128> {
+        *self.cluster_id.borrow()
     }
 
     fn call_sent_after(&self, sent_after: Moment, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
