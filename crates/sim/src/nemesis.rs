@@ -36,7 +36,7 @@ const FAULTS: [(&str, u32, Fault); 26] = [
     ("fault: a replaced disk returns", 2, Nemesis::put_back),
     ("fault: a second machine takes a name", 1, Nemesis::displace),
     ("fault: damage", 4, Nemesis::damage),
-    ("fault: damage to each node in turn", 1, Nemesis::damage_in_turn),
+    ("fault: damage to each node in turn", 2, Nemesis::damage_in_turn),
     ("fault: death", 1, Nemesis::destroy),
     ("fault: join", 1, |_, cluster, node| faults::join(cluster, node)),
     ("fault: drain", 2, Nemesis::drain),
@@ -140,19 +140,39 @@ impl Nemesis {
     /// Each node's turn comes as soon as the cluster looks whole. A restart of all then shows whether it was.
     fn damage_in_turn(&mut self, cluster: &mut Cluster, _: usize) {
         let damage = cluster.dice.pick(&Damage::ALL);
+        // Overwrites bring checkpoints and writes to the harmed files, which would mend most of it by chance.
+        let is_quiet = cluster.dice.chance(70);
+        if is_quiet {
+            cluster.set_load(None);
+            cluster.sleep(secs(6));
+            for size_bytes in [500, 5000] {
+                let (node, key) = (cluster.any_node(), format!("new/{}", cluster.now.as_micros()));
+                cluster.put(node, &key, size_bytes).ok();
+            }
+        }
+        if self.damage_each(cluster, damage) {
+            cluster.coverage.hit("fault: every node was damaged in turn");
+            let how = cluster.dice.pick(&[Cluster::kill, Cluster::cut_power]);
+            crash(cluster, &Vec::from_iter(cluster.nodes()), how);
+        }
+        if is_quiet {
+            cluster.set_load(Some(Load { keys: 0..cluster.shape.keys, ..Load::default() }));
+        }
+    }
+
+    /// Returns false if the cluster was not whole in time.
+    fn damage_each(&mut self, cluster: &mut Cluster, damage: Damage) -> bool {
         for node in cluster.nodes() {
             if !cluster.machines[node].is_in_service() {
                 continue;
             }
             if !self.await_whole(cluster) {
-                return;
+                return false;
             }
             self.victim = Some(node);
             cluster.damage(node, damage);
         }
-        cluster.coverage.hit("fault: every node was damaged in turn");
-        let how = cluster.dice.pick(&[Cluster::kill, Cluster::cut_power]);
-        crash(cluster, &Vec::from_iter(cluster.nodes()), how);
+        true
     }
 
     fn await_whole(&mut self, cluster: &mut Cluster) -> bool {
