@@ -3,8 +3,9 @@
 use crate::{
     Config,
     disk::{self, DiskId},
+    files::{self, Depth, sync_folder},
     migration,
-    twin::{Depth, Twin, sync_folder},
+    twin::Twin,
 };
 use anyhow::{Context, Result, bail, ensure};
 use minicbor::{CborLen, Decode, Encode};
@@ -192,7 +193,7 @@ impl Folder {
 }
 
 pub fn identity_file(path: &Path) -> Twin {
-    Twin::new(path, "identity")
+    Twin::new(files::real(), path, "identity")
 }
 
 pub fn lock(path: &Path) -> Result<File> {

@@ -8,19 +8,13 @@ pub mod config;
 mod discovery;
 pub mod disk;
 mod driver;
-mod errors;
 mod folder;
 mod founding;
-mod index;
 mod inspect;
 mod migration;
 mod peers;
-mod pool;
-mod seal;
 mod secrets;
-mod threads;
 mod tls;
-mod twin;
 
 pub use config::Config;
 pub use inspect::{FolderReport, inspect, save_remnants};
@@ -32,6 +26,7 @@ use boot::Site;
 use driver::Door;
 use folder::Folder;
 use oncekv_node::Event;
+use oncekv_system::{errors, files, pool, seal, threads, twin};
 use oncekv_types::{FrontEndMetrics, Moment, RecentRequests, Service};
 use std::{sync::Arc, time::Instant};
 use tokio::{

@@ -1,25 +1,21 @@
 //! A table's file. Every read is checked, and damage that its parity covers is mended on the way.
 
 use super::{
+    folder::unlink,
     parity::{Layout, PAGE_BYTES, PAGES_PER_BLOCK},
     records::Handle,
 };
-use crate::{
-    errors::{if_present, io_error, is_media_error, patiently},
-    twin::sync_folder,
-};
 use itertools::Itertools;
 use oncekv_storage::disk::DiskError;
-use rustix::{
-    fs::OFlags,
-    io::{ReadWriteFlags, preadv2},
+use oncekv_system::{
+    errors::{if_present, io_error, is_media_error},
+    files::{Depth, FileSystem, OpenFile},
 };
 use std::{
-    fs::File,
-    io::{self, ErrorKind, IoSliceMut},
+    io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::{FileExt, OpenOptionsExt},
     path::PathBuf,
+    sync::Arc,
 };
 
 const BLOCK_BYTES: usize = PAGES_PER_BLOCK * PAGE_BYTES;
@@ -28,7 +24,8 @@ const BLOCK_BYTES: usize = PAGES_PER_BLOCK * PAGE_BYTES;
 pub struct TableFile {
     pub path: PathBuf,
     pub layout: Layout,
-    file: File,
+    files: Arc<dyn FileSystem>,
+    file: Box<dyn OpenFile>,
     /// A stopped node's files are left as they are.
     writable: bool,
 }
@@ -44,13 +41,18 @@ pub struct Image {
 
 impl TableFile {
     /// `None` if it is missing.
-    pub fn open(path: PathBuf, layout: Layout, writable: bool) -> Result<Option<Self>, DiskError> {
-        let file = if_present(patiently(|| File::open(&path))).map_err(|error| io_error(path.display(), error))?;
-        Ok(file.map(|file| Self { path, layout, file, writable }))
+    pub fn open(
+        files: Arc<dyn FileSystem>,
+        path: PathBuf,
+        layout: Layout,
+        writable: bool,
+    ) -> Result<Option<Self>, DiskError> {
+        let file = if_present(files.open(&path, Depth::Cache)).map_err(|error| io_error(path.display(), error))?;
+        Ok(file.map(|file| Self { path, layout, files, file, writable }))
     }
 
     pub fn read(&self, handle: Handle) -> Result<Vec<u8>, DiskError> {
-        let read = |pages: &mut [u8], at| patiently(|| self.file.read_exact_at(pages, at)).is_ok();
+        let read = |pages: &mut [u8], at| self.file.read(pages, at).is_ok();
         if let Some(record) = self.read_with(handle, read) {
             return Ok(record);
         }
@@ -64,10 +66,7 @@ impl TableFile {
 
     /// `None` unless the page cache has it, intact.
     pub fn read_without_waiting(&self, handle: Handle) -> Option<Vec<u8>> {
-        self.read_with(handle, |pages, at| {
-            let len_bytes = pages.len();
-            preadv2(&self.file, &mut [IoSliceMut::new(pages)], at, ReadWriteFlags::NOWAIT) == Ok(len_bytes)
-        })
+        self.read_with(handle, |pages, at| self.file.read_without_waiting(pages, at))
     }
 
     fn read_with(&self, handle: Handle, read: impl FnOnce(&mut [u8], u64) -> bool) -> Option<Vec<u8>> {
@@ -84,7 +83,7 @@ impl TableFile {
 
     pub fn image(&self) -> Result<Image, DiskError> {
         let mut bytes = vec![0; self.layout.len_bytes()];
-        let refused = read_all(&self.file, &mut bytes, 0).map_err(|error| io_error(self.path.display(), error))?;
+        let refused = read_all(&*self.file, &mut bytes, 0).map_err(|error| io_error(self.path.display(), error))?;
         let damaged = self.layout.damaged(&bytes);
         self.layout.restore(&mut bytes, &damaged);
         Ok(Image { lost: self.layout.damaged(&bytes), bytes, damaged, refused })
@@ -95,8 +94,10 @@ impl TableFile {
         let mut memory = vec![0; pages.len() * PAGE_BYTES + BLOCK_BYTES];
         let start = memory.as_ptr().align_offset(BLOCK_BYTES);
         let bytes = &mut memory[start..][..pages.len() * PAGE_BYTES];
-        let open = || File::options().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(&self.path);
-        let read = patiently(open).and_then(|file| read_all(&file, bytes, pages.start * PAGE_BYTES));
+        let read = self
+            .files
+            .open(&self.path, Depth::Device)
+            .and_then(|file| read_all(&*file, bytes, pages.start * PAGE_BYTES));
         let damaged = match if_present(read).map_err(|error| io_error(self.path.display(), error))? {
             Some(_) => self.failing(pages, bytes).collect_vec(),
             None => (0..self.layout.pages()).collect(),
@@ -114,8 +115,13 @@ impl TableFile {
     /// Whether a file is under its name, and long enough.
     pub fn has_its_length(&self) -> Result<bool, DiskError> {
         let found =
-            if_present(patiently(|| self.path.metadata())).map_err(|error| io_error(self.path.display(), error))?;
-        Ok(found.is_some_and(|found| found.len() >= self.layout.len_bytes() as u64))
+            if_present(self.files.len_bytes(&self.path)).map_err(|error| io_error(self.path.display(), error))?;
+        Ok(found.is_some_and(|len_bytes| len_bytes >= self.layout.len_bytes() as u64))
+    }
+
+    /// It can still be read.
+    pub fn unlink(&self) {
+        unlink(&*self.files, &self.path);
     }
 
     /// For a reader. Failure leaves the file no worse, so it only costs a warning.
@@ -132,16 +138,11 @@ impl TableFile {
         }
         let block = |page: &usize| page / PAGES_PER_BLOCK;
         let blocks = pages.iter().map(block).dedup().filter(|&at| !image.lost.iter().any(|page| block(page) == at));
-        let write = || {
-            let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.path)?;
-            for at in blocks.clone().map(|block| block * BLOCK_BYTES) {
-                file.write_all_at(&image.bytes[at..][..BLOCK_BYTES], at as u64)?;
-            }
-            file.sync_data()?;
-            sync_folder(&self.path.with_file_name("."))
-        };
+        let piece = |block: usize| ((block * BLOCK_BYTES) as u64, &image.bytes[block * BLOCK_BYTES..][..BLOCK_BYTES]);
+        let written = self.files.write(&self.path, &blocks.map(piece).collect_vec(), image.bytes.len() as u64);
+        let synced = written.and_then(|()| self.files.sync_folder(&self.path.with_file_name(".")));
         let (file, pages) = (self.path.display(), pages.iter().dedup().count());
-        patiently(write).map_err(|error| io_error(&file, error))?;
+        synced.map_err(|error| io_error(&file, error))?;
         tracing::warn!(%file, pages, "the index was damaged, and has been mended; the disk is suspect");
         Ok(())
     }
@@ -156,8 +157,8 @@ impl TableFile {
 }
 
 /// Leaves zeros for what is past the file's end, or that the device refuses. Returns whether it refused any.
-fn read_all(file: &File, bytes: &mut [u8], offset_bytes: usize) -> io::Result<bool> {
-    match patiently(|| file.read_exact_at(bytes, offset_bytes as u64)) {
+fn read_all(file: &dyn OpenFile, bytes: &mut [u8], offset_bytes: usize) -> io::Result<bool> {
+    match file.read(bytes, offset_bytes as u64) {
         Ok(()) => Ok(false),
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
         Err(error) if is_media_error(&error) && bytes.len() <= BLOCK_BYTES => Ok(true),

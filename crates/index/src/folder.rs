@@ -9,16 +9,13 @@ use super::{
     table::{ByMemory, Cache, Table},
     writer::TableWriter,
 };
-use crate::{
-    errors::{if_present, io_error, patiently},
-    twin::sync_folder,
-};
 use oncekv_storage::disk::DiskError;
+use oncekv_system::{
+    errors::{if_present, io_error},
+    files::FileSystem,
+};
 use std::{
-    fs::{self, File},
-    io::{self, Write},
     iter::Peekable,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -29,6 +26,7 @@ use std::{
 };
 
 pub struct TableFolder {
+    pub files: Arc<dyn FileSystem>,
     pub path: PathBuf,
     writable: bool,
     cache: Arc<Cache>,
@@ -39,9 +37,16 @@ pub struct TableFolder {
 }
 
 impl TableFolder {
-    pub fn open(path: &Path, cache_bytes: u64, writable: bool, chores: Sender<Chore>) -> Result<Self, DiskError> {
-        let last = list(path)?.into_iter().map(|(_, number)| number).max();
+    pub fn open(
+        files: Arc<dyn FileSystem>,
+        path: &Path,
+        cache_bytes: u64,
+        writable: bool,
+        chores: Sender<Chore>,
+    ) -> Result<Self, DiskError> {
+        let last = list(&*files, path)?.into_iter().map(|(_, number)| number).max();
         Ok(Self {
+            files,
             path: path.into(),
             writable,
             cache: Arc::new(Cache::with_weighter((cache_bytes >> 12) as usize, cache_bytes, ByMemory)),
@@ -66,9 +71,9 @@ impl TableFolder {
 
     /// Makes the folder again if it has been deleted.
     pub fn ensure_present(&self) -> Result<(), DiskError> {
-        let made = match fs::DirBuilder::new().mode(0o700).create(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(()),
-            made => made.and_then(|()| sync_folder(&self.path.with_file_name("."))),
+        let made = match self.files.make_folder(&self.path) {
+            Ok(true) => self.files.sync_folder(&self.path.with_file_name(".")),
+            other => other.map(drop),
         };
         made.map_err(|error| io_error(self.path.display(), error))
     }
@@ -85,7 +90,7 @@ impl TableFolder {
     /// `None` if it is missing.
     pub fn open_file(&self, age: u64, layout: Layout) -> Result<Option<TableFile>, DiskError> {
         self.next_number.fetch_max(layout.table + 1, Relaxed);
-        TableFile::open(self.table_path(age, layout.table), layout, self.writable)
+        TableFile::open(self.files.clone(), self.table_path(age, layout.table), layout, self.writable)
     }
 
     pub fn open_table(&self, label: Label) -> Result<Arc<Table>, DiskError> {
@@ -117,39 +122,34 @@ impl TableFolder {
         let data_pages = written.layout.data_pages as u32;
         let label = Label { age, number, data_pages, root: written.root, checksum: written.checksum };
         self.ensure_present()?;
-        let stored = patiently(|| {
-            let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
-            file.write_all(&written.bytes)?;
-            file.sync_data()?;
-            sync_folder(&self.path)
-        });
+        let stored = self.files.write(&path, &[(0, &written.bytes)], written.bytes.len() as u64);
+        let stored = stored.and_then(|()| self.files.sync_folder(&self.path));
         let table = stored.map_err(|error| io_error(path.display(), error)).and_then(|()| {
             self.count_written(written.bytes.len());
             // Nothing depends on the new table yet, so no fault in it is damage to the index.
             self.open_table(label).map_err(|error| DiskError::Io(error.to_string()))
         });
-        let table = table.inspect_err(|_| unlink(&path))?;
+        let table = table.inspect_err(|_| unlink(&*self.files, &path))?;
         table.set_listed(false);
         Ok(Some((table, began.elapsed())))
     }
 
     pub fn remove(&self, file: &TableFile) {
-        unlink(&file.path);
+        file.unlink();
         self.size_bytes.fetch_sub(file.layout.len_bytes() as u64, Relaxed);
     }
 
     /// Removes the tables that a crash left behind.
     pub fn sweep(&self, is_listed: impl Fn(u64) -> bool) -> Result<(), DiskError> {
-        let unlisted = list(&self.path)?.into_iter().filter(|&(_, number)| !is_listed(number));
-        unlisted.for_each(|(age, number)| unlink(&self.table_path(age, number)));
+        let unlisted = list(&*self.files, &self.path)?.into_iter().filter(|&(_, number)| !is_listed(number));
+        unlisted.for_each(|(age, number)| unlink(&*self.files, &self.table_path(age, number)));
         Ok(())
     }
 }
 
 /// The age and number of each table's file.
-pub fn list(folder: &Path) -> Result<Vec<(u64, u64)>, DiskError> {
-    let names = || fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
-    let names = if_present(patiently(names)).map_err(|error| io_error(folder.display(), error))?;
+pub fn list(files: &dyn FileSystem, folder: &Path) -> Result<Vec<(u64, u64)>, DiskError> {
+    let names = if_present(files.list(folder)).map_err(|error| io_error(folder.display(), error))?;
     let parse = |name: &str| {
         let (age, number) = name.strip_suffix(".table")?.split_once('-')?;
         age.parse().ok().zip(number.parse().ok())
@@ -157,8 +157,8 @@ pub fn list(folder: &Path) -> Result<Vec<(u64, u64)>, DiskError> {
     Ok(names.iter().flatten().filter_map(|name| parse(name.to_str()?)).collect())
 }
 
-pub fn unlink(path: &Path) {
-    if let Err(error) = if_present(fs::remove_file(path)) {
+pub fn unlink(files: &dyn FileSystem, path: &Path) {
+    if let Err(error) = if_present(files.remove(path)) {
         tracing::warn!(%error, file = %path.display(), "cannot remove an unused table of the index");
     }
 }

@@ -37,10 +37,7 @@ pub(super) fn run(shared: &Arc<Shared>, chores: &Receiver<Chore>) {
             Err(_) => {
                 scrub.step(shared);
                 if Instant::now() >= next_look {
-                    let mut state = shared.state.lock();
-                    state.merge_failed = shared.check().is_err() || state.stack.settle(&shared.folder).is_err();
-                    let idle = state.last_commit.elapsed() >= PATIENCE;
-                    shared.start_merges(&mut state, idle);
+                    shared.look_around(|state| state.last_commit.elapsed() >= PATIENCE);
                     next_look = Instant::now() + PATIENCE;
                 }
                 next_step = Instant::now() + STEP;

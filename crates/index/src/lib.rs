@@ -3,7 +3,7 @@
 //! Invariant: the manifest lists only tables that are synced, and a table is removed only once the manifest no
 //! longer lists it and no snapshot reads it. A reader waits for no sync, unless it meets damage.
 //!
-//! A table carries [`parity`], from which damage is mended in place. Beyond that, there is [`salvage`].
+//! A table carries [`parity`], from which damage is mended in place. Beyond that, there is [`salvage()`].
 
 mod block;
 mod file;
@@ -18,27 +18,29 @@ mod records;
 mod salvage;
 mod snapshot;
 mod stack;
+mod stepped;
 mod table;
 mod writer;
 
 pub use salvage::salvage;
+pub use stepped::SteppedIndex;
 
-use crate::{
-    errors::{if_present, io_error},
-    pool::Pool,
-    threads,
-    twin::{Depth, sync_folder},
-};
 use folder::TableFolder;
 use janitor::Chore;
 use manifest::Manifest;
+use merge::Merge;
 use oncekv_storage::disk::{Changes, DiskError, Tables};
+use oncekv_system::{
+    errors::{if_present, io_error},
+    files::{Depth, FileSystem},
+    pool::Pool,
+    threads,
+};
 use parking_lot::{Condvar, Mutex};
 use snapshot::{Run, Snapshot};
 use stack::{Slot, Stack};
 use std::{
-    fs, mem,
-    os::unix::fs::DirBuilderExt,
+    mem,
     path::Path,
     sync::{Arc, OnceLock, mpsc},
     thread::JoinHandle,
@@ -60,7 +62,8 @@ struct Shared {
     folder: TableFolder,
     /// Held while the manifest is synced.
     state: Mutex<State>,
-    merges: Pool,
+    /// Without them, merges wait in [`State::waiting`].
+    merges: Option<Pool>,
     merge_ended: Condvar,
     /// Never held for longer than it takes to copy the pointer.
     latest: Mutex<Arc<Snapshot>>,
@@ -72,33 +75,39 @@ struct State {
     stack: Stack,
     last_commit: Instant,
     merges_begun: u64,
+    waiting: Vec<Merge>,
     merge_failed: bool,
     closed: bool,
 }
 
 impl Index {
     /// The folder appears only with its manifest in it, so a missing manifest always means damage.
-    pub fn create_if_absent(folder: &Path) -> Result<(), DiskError> {
+    pub fn create_if_absent(files: Arc<dyn FileSystem>, folder: &Path) -> Result<(), DiskError> {
         let (draft, failed) = (folder.with_extension("new"), |error| io_error(folder.display(), error));
-        if folder.try_exists().map_err(failed)? {
-            return Ok(());
+        if if_present(files.len_bytes(folder)).map_err(failed)?.is_none() {
+            files.make_folder(&draft).map_err(failed)?;
+            Manifest::new(files.clone(), &draft).write([])?;
+            files.rename_folder(&draft, folder).map_err(failed)?;
         }
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&draft).map_err(failed)?;
-        Manifest::new(&draft).write([])?;
-        fs::rename(draft, folder).and_then(|()| sync_folder(&folder.with_file_name("."))).map_err(failed)
+        // An earlier process may have been killed just before this.
+        files.sync_folder(&folder.with_file_name(".")).map_err(failed)
     }
 
     /// Reads a closed index without changing it.
-    pub fn read_only(folder: &Path, cache_bytes: u64) -> Result<Arc<dyn Tables>, DiskError> {
-        let tables = TableFolder::open(folder, cache_bytes, false, mpsc::channel().0)?;
-        Ok(Arc::new(Snapshot(Manifest::new(folder).load(&tables)?)))
+    pub fn read_only(
+        files: Arc<dyn FileSystem>,
+        folder: &Path,
+        cache_bytes: u64,
+    ) -> Result<Arc<dyn Tables>, DiskError> {
+        let tables = TableFolder::open(files.clone(), folder, cache_bytes, false, mpsc::channel().0)?;
+        Ok(Arc::new(Snapshot(Manifest::new(files, folder).load(&tables)?)))
     }
 
     /// Reads every page of a closed index without changing it, and describes the damage.
-    pub fn inspect(folder: &Path) -> Result<Vec<String>, DiskError> {
-        let tables = TableFolder::open(folder, 0, false, mpsc::channel().0)?;
+    pub fn inspect(files: Arc<dyn FileSystem>, folder: &Path) -> Result<Vec<String>, DiskError> {
+        let tables = TableFolder::open(files.clone(), folder, 0, false, mpsc::channel().0)?;
         let mut faults = Vec::new();
-        for table in Manifest::new(folder).load(&tables)?.iter().flat_map(|run| &run.tables) {
+        for table in Manifest::new(files, folder).load(&tables)?.iter().flat_map(|run| &run.tables) {
             let (image, path) = (table.file.image()?, table.file.path.display());
             let (damaged, lost) = (image.damaged.len(), image.lost.len());
             if damaged > 0 {
@@ -108,23 +117,42 @@ impl Index {
         Ok(faults)
     }
 
-    pub fn open(path: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
-        let (chores, inbox) = mpsc::channel();
-        let folder = TableFolder::open(path, cache_bytes, true, chores.clone())?;
-        let stack = Stack::open(&folder)?;
+    pub fn open(files: Arc<dyn FileSystem>, path: &Path, cache_bytes: u64) -> Result<Self, DiskError> {
         let no_thread = |error: std::io::Error| DiskError::Io(error.to_string());
+        let merges = Pool::new("index-merge", 8).map_err(no_thread)?;
+        let (index, inbox) = Self::load(files, path, cache_bytes, Some(merges))?;
+        let tended = index.shared.clone();
+        let janitor = threads::spawn("index-tidy", move || janitor::run(&tended, &inbox)).map_err(no_thread)?;
+        *index.janitor.lock() = Some(janitor);
+        Ok(index)
+    }
+
+    /// Also returns the janitor's inbox.
+    fn load(
+        files: Arc<dyn FileSystem>,
+        path: &Path,
+        cache_bytes: u64,
+        merges: Option<Pool>,
+    ) -> Result<(Self, mpsc::Receiver<Chore>), DiskError> {
+        let (chores, inbox) = mpsc::channel();
+        let folder = TableFolder::open(files, path, cache_bytes, true, chores.clone())?;
+        let stack = Stack::open(&folder)?;
         let shared = Arc::new(Shared {
             folder,
             latest: Mutex::new(stack.snapshot().into()),
-            state: State { stack, last_commit: Instant::now(), merges_begun: 0, merge_failed: false, closed: false }
-                .into(),
-            merges: Pool::new("index-merge", 8).map_err(no_thread)?,
+            state: Mutex::new(State {
+                stack,
+                last_commit: Instant::now(),
+                merges_begun: 0,
+                waiting: Vec::new(),
+                merge_failed: false,
+                closed: false,
+            }),
+            merges,
             merge_ended: Condvar::new(),
             broken: OnceLock::new(),
         });
-        let tended = shared.clone();
-        let janitor = threads::spawn("index-tidy", move || janitor::run(&tended, &inbox)).map_err(no_thread)?;
-        Ok(Self { shared, chores, janitor: Mutex::new(Some(janitor)) })
+        Ok((Self { shared, chores, janitor: Mutex::default() }, inbox))
     }
 
     pub fn tables(&self) -> Arc<dyn Tables> {
@@ -173,9 +201,9 @@ impl Index {
     pub fn compact(&self) -> Result<(), DiskError> {
         self.shared.merge_all()?;
         let replaced = self.shared.state.lock().stack.replaced_files();
-        let removed = replaced.iter().try_for_each(|file| if_present(fs::remove_file(&file.path)).map(drop));
-        let folder = &self.shared.folder.path;
-        removed.and_then(|()| sync_folder(folder)).map_err(|error| io_error(folder.display(), error))
+        let TableFolder { files, path: folder, .. } = &self.shared.folder;
+        let removed = replaced.iter().try_for_each(|file| if_present(files.remove(&file.path)).map(drop));
+        removed.and_then(|()| files.sync_folder(folder)).map_err(|error| io_error(folder.display(), error))
     }
 
     /// Writes each table again whose file has been deleted or cut short, from its open handle.
@@ -200,7 +228,7 @@ impl Index {
     }
 
     /// Writes the manifest again unless both its copies are right.
-    pub(crate) fn mend_manifest(&self, depth: Depth) -> Result<(), DiskError> {
+    pub fn mend_manifest(&self, depth: Depth) -> Result<(), DiskError> {
         self.check()?;
         let mut state = self.shared.state.lock();
         state.stack.scrub(depth);
@@ -215,7 +243,9 @@ impl Index {
     /// Waits for each merge to finish its step. Snapshots can still be read.
     pub fn close(&self) {
         self.stop_merging();
-        self.shared.merges.close();
+        if let Some(merges) = &self.shared.merges {
+            merges.close();
+        }
         if let Some(janitor) = self.janitor.lock().take() {
             self.chores.send(Chore::Stop).expect("the janitor runs until it is told to stop");
             janitor.join().expect("the janitor does not panic");
@@ -239,6 +269,14 @@ impl Shared {
         if matches!(error, DiskError::IndexDamaged(_) | DiskError::Unreadable(_)) {
             self.broken.get_or_init(|| error);
         }
+    }
+
+    /// Tries again what has failed, and starts the merges that are overdue.
+    fn look_around(self: &Arc<Self>, is_idle: impl FnOnce(&State) -> bool) {
+        let mut state = self.state.lock();
+        state.merge_failed = self.check().is_err() || state.stack.settle(&self.folder).is_err();
+        let idle = is_idle(&state);
+        self.start_merges(&mut state, idle);
     }
 
     fn install(&self, state: &mut State, slots: Vec<Slot>) -> Result<(), DiskError> {

@@ -1,16 +1,20 @@
 //! The list of runs that make up the index. Writing it is what commits a change.
 
 use super::{folder::TableFolder, parity::Layout, records::Handle, snapshot::Run};
-use crate::{
-    errors::{io_error, read_error},
-    twin::{Depth, Twin},
-};
 use bytes::Bytes;
 use itertools::Itertools;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::DiskError;
+use oncekv_system::{
+    errors::{io_error, read_error},
+    files::{Depth, FileSystem},
+    twin::Twin,
+};
 use oncekv_types::format;
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 /// Of the manifest and the tables.
 const FORMAT: u16 = 2;
@@ -62,8 +66,8 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), file: Twin::new(folder, "manifest") }
+    pub fn new(files: Arc<dyn FileSystem>, folder: &Path) -> Self {
+        Self { folder: folder.into(), file: Twin::new(files, folder, "manifest") }
     }
 
     pub fn read(&self) -> Result<Vec<ListedRun>, DiskError> {

@@ -4,7 +4,9 @@
 //! merge of any size needs little spare space, and may stop or crash after any step.
 
 use super::{
-    Shared, State, policy,
+    Shared, State,
+    block::Entry,
+    policy,
     snapshot::{Run, newest},
     stack::{MergeId, Slot},
     table::Table,
@@ -12,16 +14,21 @@ use super::{
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_storage::disk::DiskError;
-use std::{ops::Range, sync::Arc, thread};
+use std::{iter::Peekable, mem, ops::Range, sync::Arc, thread, time::Duration};
 
 /// Each table is laid out in memory and synced in one piece, and the log's writes wait behind that.
 const TABLE_BYTES: (u64, u64) = (2 << 20, 16 << 20);
 
-struct Merge {
-    id: MergeId,
+type Entries = Box<dyn Iterator<Item = Result<Entry, DiskError>> + Send>;
+
+pub struct Merge {
+    pub id: MergeId,
+    /// Until the first step, since reading them may wait for the disk.
     inputs: Vec<Run>,
+    entries: Option<Peekable<Entries>>,
+    age: u64,
     keep_tombstones: bool,
-    table_bytes: usize,
+    pub table_bytes: usize,
 }
 
 impl Merge {
@@ -29,14 +36,34 @@ impl Merge {
         state.merges_begun += 1;
         let (id, slots) = (MergeId(state.merges_begun), state.stack.slots());
         let input_bytes: u64 = slots[window.clone()].iter().map(|slot| slot.shape().bytes).sum();
+        let inputs = slots[window.clone()].iter().map(|slot| slot.run.clone()).collect_vec();
         let merge = Self {
             id,
-            inputs: slots[window.clone()].iter().map(|slot| slot.run.clone()).collect(),
+            age: inputs.iter().flat_map(|run| &run.tables).map(|table| table.label.age).max().unwrap_or(0),
+            inputs,
+            entries: None,
             keep_tombstones: window.end < slots.len(),
             table_bytes: (input_bytes / 64).clamp(TABLE_BYTES.0, TABLE_BYTES.1) as usize,
         };
         state.stack.begin_merge(id, window);
         merge
+    }
+
+    /// Writes and lists one table. Unless the merge has ended, it says how long the disk took.
+    pub(super) fn step(&mut self, shared: &Shared) -> Result<Option<Duration>, DiskError> {
+        let keep_tombstones = self.keep_tombstones;
+        let entries = self.entries.get_or_insert_with(|| {
+            let all = newest(mem::take(&mut self.inputs).into_iter().map(Run::into_entries));
+            let kept: Entries = Box::new(all.filter_ok(move |(_, value)| keep_tombstones || value.is_some()));
+            kept.peekable()
+        });
+        let (table, sync_time) = shared.folder.write(self.age, entries, self.table_bytes)?.unzip();
+        let next_key = entries.peek().cloned().transpose()?.map(|(key, _)| Bytes::copy_from_slice(&key));
+
+        let mut state = shared.state.lock();
+        let slots = after_step(state.stack.slots(), self.id, table, next_key.as_ref());
+        shared.install(&mut state, slots)?;
+        Ok(sync_time.filter(|_| next_key.is_some() && !state.closed))
     }
 }
 
@@ -47,7 +74,10 @@ impl Shared {
             let shapes = state.stack.slots().iter().map(Slot::shape).collect_vec();
             let Some(window) = policy::choose(&shapes, idle) else { return };
             let (merge, shared) = (Merge::begin(state, window), self.clone());
-            self.merges.spawn(move || shared.finish_merge(merge.id, shared.merge(merge)));
+            match &self.merges {
+                Some(threads) => threads.spawn(move || shared.finish_merge(merge.id, shared.merge(merge))),
+                None => state.waiting.push(merge),
+            }
         }
     }
 
@@ -63,30 +93,17 @@ impl Shared {
         if self.state.lock().closed { Err(DiskError::Io("the node is stopping".into())) } else { result }
     }
 
-    fn merge(&self, Merge { id, inputs, keep_tombstones, table_bytes }: Merge) -> Result<(), DiskError> {
-        let age = inputs.iter().flat_map(|run| &run.tables).map(|table| table.label.age).max().unwrap_or(0);
-        let mut entries = newest(inputs.into_iter().map(Run::into_entries))
-            .filter_ok(|(_, value)| keep_tombstones || value.is_some())
-            .peekable();
-        loop {
-            let (table, sync_time) = self.folder.write(age, &mut entries, table_bytes)?.unzip();
-            let next_key = entries.peek().cloned().transpose()?.map(|(key, _)| Bytes::copy_from_slice(&key));
-
-            let mut state = self.state.lock();
-            let slots = after_step(state.stack.slots(), id, table, next_key.as_ref());
-            self.install(&mut state, slots)?;
-            if next_key.is_none() || state.closed {
-                return Ok(());
-            }
+    fn merge(&self, mut merge: Merge) -> Result<(), DiskError> {
+        while let Some(sync_time) = merge.step(self)? {
             // Leave the disk to others for as long as we had it, unless merging is falling behind.
-            if let Some(pause) = sync_time.filter(|_| state.stack.slots().len() <= policy::CROWDED_RUNS) {
-                drop(state);
-                thread::sleep(pause);
+            if self.state.lock().stack.slots().len() <= policy::CROWDED_RUNS {
+                thread::sleep(sync_time);
             }
         }
+        Ok(())
     }
 
-    fn finish_merge(self: &Arc<Self>, id: MergeId, result: Result<(), DiskError>) {
+    pub(super) fn finish_merge(self: &Arc<Self>, id: MergeId, result: Result<(), DiskError>) {
         let mut state = self.state.lock();
         state.stack.end_merge(id);
         if let Err(error) = result {

@@ -13,21 +13,20 @@ use super::{
     snapshot::Run,
     table::{Table, decode_root, malformed},
 };
-use crate::errors::io_error;
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_storage::disk::{DiskError, LostSpan};
+use oncekv_system::{errors::io_error, files::FileSystem};
 use std::{
     cmp::Reverse,
-    fs,
-    os::unix::fs::DirBuilderExt,
     path::Path,
     sync::{Arc, mpsc},
 };
 
 /// `is_reachable` says whether the device works. One that drops out for a moment fails reads as bad sectors do.
-pub fn salvage(path: &Path, is_reachable: &dyn Fn() -> bool) -> Result<(), DiskError> {
-    let (folder, manifest) = (TableFolder::open(path, 0, true, mpsc::channel().0)?, Manifest::new(path));
+pub fn salvage(files: Arc<dyn FileSystem>, path: &Path, is_reachable: &dyn Fn() -> bool) -> Result<(), DiskError> {
+    let folder = TableFolder::open(files.clone(), path, 0, true, mpsc::channel().0)?;
+    let manifest = Manifest::new(files, path);
     let confirm = || match is_reachable() {
         true => Ok(()),
         false => Err(DiskError::Io(format!("{} can't be reached; check its device and mount", path.display()))),
@@ -45,8 +44,7 @@ pub fn salvage(path: &Path, is_reachable: &dyn Fn() -> bool) -> Result<(), DiskE
             (runs, gaps.lost)
         }
         Err(DiskError::IndexDamaged(_) | DiskError::Unreadable(_)) => {
-            let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
-            made.map_err(|error| io_error(path.display(), error))?;
+            folder.ensure_present()?;
             (salvage.guess_runs()?, vec![LostSpan::all()])
         }
         Err(error) => return Err(error),
@@ -143,9 +141,11 @@ impl Salvage<'_> {
     /// Stacks all the folder's tables by their ages. Some may never have been listed, and others may be gone.
     fn guess_runs(&self) -> Result<Vec<Run>, DiskError> {
         let mut runs = Vec::<Run>::new();
-        for (age, number) in folder::list(&self.folder.path)?.into_iter().sorted_by_key(|&name| Reverse(name)) {
+        for (age, number) in
+            folder::list(&*self.folder.files, &self.folder.path)?.into_iter().sorted_by_key(|&name| Reverse(name))
+        {
             let path = self.folder.table_path(age, number);
-            let len_bytes = path.metadata().map_err(|error| io_error(path.display(), error))?.len();
+            let len_bytes = self.folder.files.len_bytes(&path).map_err(|error| io_error(path.display(), error))?;
             let Some(table) = self.rescue(age, Layout::of_file(number, len_bytes), None, &mut Gaps::default())? else {
                 continue;
             };

@@ -10,8 +10,8 @@ use super::{
     snapshot::{Run, Snapshot},
     table::Table,
 };
-use crate::twin::Depth;
 use oncekv_storage::disk::DiskError;
+use oncekv_system::files::Depth;
 use std::{
     collections::HashSet,
     mem,
@@ -53,7 +53,7 @@ pub struct Stack {
 impl Stack {
     /// Also makes the manifest's copies agree, and removes the tables that a crash left behind.
     pub fn open(folder: &TableFolder) -> Result<Self, DiskError> {
-        let manifest = Manifest::new(&folder.path);
+        let manifest = Manifest::new(folder.files.clone(), &folder.path);
         let runs = manifest.load(folder)?;
         manifest.write(&runs)?;
         let slots: Vec<_> = runs.into_iter().map(|run| Slot { run, merge: None }).collect();

@@ -4,7 +4,6 @@ use super::{
     block::{Block, Entry, Kind},
     file::TableFile,
     filter::KeyHash,
-    folder::unlink,
     janitor::Chore,
     manifest::Label,
     records::Handle,
@@ -112,7 +111,7 @@ impl Table {
         let scrubbed = self.file.scrub(pages);
         // If it has been replaced meanwhile, a purge may have removed the file that this has just put back.
         if !self.listed.load(Relaxed) {
-            unlink(&self.file.path);
+            self.file.unlink();
         }
         scrubbed
     }

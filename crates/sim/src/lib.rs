@@ -28,6 +28,7 @@ mod seeds;
 mod shape;
 mod succession;
 mod takeover;
+mod torn;
 
 pub use clients::Load;
 pub use cluster::Cluster;
@@ -40,3 +41,4 @@ pub use network::{Conditions, Cut};
 pub use script::Script;
 pub use seeds::{Failure, Summary, logger, run, run_many};
 pub use shape::Shape;
+pub use torn::run as run_index;

@@ -1,6 +1,6 @@
 //! Fixed seeds of the random simulation.
 
-use oncekv_sim::{run, run_many, secs};
+use oncekv_sim::{Coverage, Dice, logger, run, run_index, run_many, secs};
 
 #[test]
 fn three_hundred_seeds_pass_and_reach_every_mechanism() {
@@ -36,4 +36,20 @@ fn a_seed_replays_exactly() {
         assert_eq!(run(seed), elsewhere.join().unwrap());
     }
     assert_ne!(run(1000), run(1001));
+}
+
+/// Set `INDEX_SEEDS` to run more. The last seed is logged.
+#[test]
+fn the_real_index_survives_torn_writes() {
+    let mut coverage = Coverage::default();
+    let seeds = std::env::var("INDEX_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let log = || tracing::subscriber::set_default(logger(tracing::Level::INFO).with_test_writer().finish());
+        let _log = (seed + 1 == seeds).then(log);
+        println!("seed {seed}");
+        coverage.merge(&run_index(Dice::new(seed)).1);
+    }
+    for event in ["killed in a change", "a failed commit was kept", "a merge half done", "a merge ended", "salvaged"] {
+        assert!(coverage.runs(&format!("index: {event}")) >= 15, "too few runs had {event:?}:\n{coverage}");
+    }
 }

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     errors::{io_error, patiently, read_error},
-    twin::sync_folder,
+    files::sync_folder,
 };
 use bytes::Bytes;
 use itertools::Itertools;

@@ -8,7 +8,7 @@
 use super::requirements::open_file_limit;
 use crate::{
     errors::{if_present, is_media_error, patiently},
-    twin::sync_folder,
+    files::sync_folder,
 };
 use lru::LruCache;
 use oncekv_storage::disk::{BLOCK_BYTES, FileId};

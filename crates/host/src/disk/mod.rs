@@ -18,14 +18,14 @@ pub(crate) use {ballast::Ballast, witness::WitnessFile};
 
 use crate::{
     errors::{if_present, io_error, retry_while},
+    files::{Depth, real, sync_folder},
     folder::Folder,
-    index::{self, Index},
     pool::Pool,
-    twin::{Depth, sync_folder},
 };
 use ballast::BALLAST_BYTES;
 use bytes::Bytes;
 use files::Files;
+use oncekv_index::Index;
 use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, Run, Tables, Usage, Witness};
 use std::{
     fs, io,
@@ -58,7 +58,7 @@ impl RealDisk {
         let failed = |error| io_error(folder.display(), error);
         // The index is made before the journal, so with a journal there it must exist.
         if !folder.join(FileId::Journal.to_string()).try_exists().map_err(failed)? {
-            Index::create_if_absent(&folder.join(INDEX))?;
+            Index::create_if_absent(real(), &folder.join(INDEX))?;
         }
         let pool = |name, threads| Pool::new(name, threads).map_err(|error| DiskError::Io(error.to_string()));
         let ballast = Ballast::open(folder).map_err(failed)?;
@@ -67,7 +67,7 @@ impl RealDisk {
             files: Files::new(folder, true)?,
             identity: OnceLock::new(),
             witness: WitnessFile::open(id),
-            index: ballast.make_room_for(|| Index::open(&folder.join(INDEX), cache_bytes))?,
+            index: ballast.make_room_for(|| Index::open(real(), &folder.join(INDEX), cache_bytes))?,
             ballast,
             writes: pool("disk-write", 8)?,
             reads: pool("disk-read", 16)?,
@@ -97,12 +97,12 @@ impl RealDisk {
             return Err(DiskError::Io(format!("{} can't be reached; check its device and mount", folder.display())));
         }
         let ballast = Ballast::open(folder).map_err(|error| io_error(folder.display(), error))?;
-        ballast.make_room_for(|| index::salvage(&folder.join(INDEX), &is_reachable))
+        ballast.make_room_for(|| oncekv_index::salvage(real(), &folder.join(INDEX), &is_reachable))
     }
 
     /// Describes each damaged table of a closed disk's index, and changes nothing.
     pub fn inspect_index(folder: &Path) -> Result<Vec<String>, DiskError> {
-        Index::inspect(&folder.join(INDEX))
+        Index::inspect(real(), &folder.join(INDEX))
     }
 
     /// Fails once work in the background has found the index damaged beyond mending.

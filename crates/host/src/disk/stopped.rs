@@ -1,7 +1,8 @@
 //! A stopped node's disk, which can only be read.
 
 use super::{INDEX, files::Files};
-use crate::index::Index;
+use crate::files::real;
+use oncekv_index::Index;
 use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, Tables, Usage, Witness};
 use std::{path::Path, sync::Arc};
 
@@ -14,7 +15,10 @@ pub(crate) struct StoppedDisk {
 
 impl StoppedDisk {
     pub fn open(folder: &Path) -> Result<Self, DiskError> {
-        Ok(Self { files: Files::new(folder, false)?, tables: Index::read_only(&folder.join(INDEX), CACHE_BYTES)? })
+        Ok(Self {
+            files: Files::new(folder, false)?,
+            tables: Index::read_only(real(), &folder.join(INDEX), CACHE_BYTES)?,
+        })
     }
 }
 

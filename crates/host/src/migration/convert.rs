@@ -3,10 +3,11 @@
 use crate::{
     disk::INDEX,
     errors::{if_present, read_error},
-    index::Index,
+    files::real,
     twin::Twin,
 };
 use oncekv_format1::{self as old, Row};
+use oncekv_index::Index;
 use oncekv_node::{Imported, SavedReplica};
 use oncekv_storage::{
     Place, Result,
@@ -50,8 +51,8 @@ pub fn index(folder: &Path, new_index: &Path, witness: Option<old::Witness>) -> 
     let replayed = checkpoint.replay(&bytes.unwrap_or_default(), witness, &mut logs, |value| secure(folder, value));
     let replayed = replayed.map_err(|error| failure(&journal, error))?;
 
-    Index::create_if_absent(new_index)?;
-    let index = Index::open(new_index, CACHE_BYTES)?;
+    Index::create_if_absent(real(), new_index)?;
+    let index = Index::open(real(), new_index, CACHE_BYTES)?;
     let mut import = Import::new(replayed.epoch.unwrap_or_default(), checkpoint.number, replayed.batch);
     for (range, old::Log { ballot, commit, entries }) in logs {
         import.group(range, &GroupLog { ballot, commit, entries: entries.into_iter().map(entry).collect() });
@@ -73,7 +74,7 @@ pub fn index(folder: &Path, new_index: &Path, witness: Option<old::Witness>) -> 
 }
 
 fn rows(index: &Path) -> Result<impl Iterator<Item = Result<Row>> + use<>> {
-    let manifest = Twin::new(index, "manifest").read().map_err(|error| read_error(index.display(), error))?;
+    let manifest = Twin::new(real(), index, "manifest").read().map_err(|error| read_error(index.display(), error))?;
     let runs: Vec<old::Run> = manifest
         .and_then(|bytes| old::decode(&bytes).ok())
         .ok_or_else(|| DiskError::IndexDamaged(format!("{} has no whole manifest", index.display())))?;

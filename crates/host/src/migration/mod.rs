@@ -14,10 +14,10 @@ use crate::{
     Config,
     disk::{Ballast, DiskId, INDEX, WitnessFile},
     errors::if_present,
+    files::sync_folder,
     folder::{self, Charter, ClusterId, Identity},
     peers::runs_format_1,
     tls::Certificates,
-    twin::sync_folder,
 };
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;

@@ -1,8 +1,9 @@
 //! Cuts a migration short at each step. The command's tests check that the result serves every key.
 
 use super::*;
-use crate::{folder::Folder, index::Index};
+use crate::{files::real, folder::Folder};
 use bytes::Bytes;
+use oncekv_index::Index;
 use std::collections::BTreeMap;
 use tempfile::TempDir;
 
@@ -51,7 +52,7 @@ impl Sample {
         run(&self.config, None).await.unwrap();
         assert_eq!(Folder::visit(&self.config.dir).unwrap().formats(), Formats::at(Format(2)));
         assert!(folder::identity_file(&self.config.dir).is_settled());
-        let tables = Index::read_only(&self.path(INDEX), 1 << 20).unwrap();
+        let tables = Index::read_only(real(), &self.path(INDEX), 1 << 20).unwrap();
         tables.range(&[], &[0xff]).map(Result::unwrap).collect()
     }
 }
