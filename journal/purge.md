@@ -45,3 +45,18 @@ next step while this one commits is the next thing to try.
 
 Catch-up by changed keys reads them from the log, and at first passed over this entry, which names none. A follower that
 had been away then kept the deleted keys. A story now shows that it doesn't.
+
+## Names in receipts
+
+Deleted keys' names were still in the index's tables 12 minutes after a purge. A search of the files by the way of deleting
+found only those that were deleted with an idempotency key: a receipt is filed under its key's name. It expired in time, but an
+idle index is never merged, so its bytes stayed. These were reasoned, not measured:
+
+| Option | Why not, or why |
+|---|---|
+| Drop those receipts | A late repeat of a put would bring the key back |
+| File them under a hash of the name | They must sort with their keys to follow splits, merges and catch-up |
+| Have the command wait, or fail | Every `rm` followed by `purge` would take 12 minutes |
+| **Each node erases again once they have expired** | Chosen. It costs a second rewrite of the index |
+
+The manifest was also overwritten in place and never cut, so the end of a longer one could keep a key at which a merge had paused.

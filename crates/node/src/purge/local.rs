@@ -3,6 +3,7 @@
 //! The store can erase only what it knows to be dead. So first each replica here applies an entry that was proposed since,
 //! and the keys and spares that no replica owns are dropped.
 
+use super::erasures::Erasures;
 use crate::{
     checks::Checks,
     cx::Cx,
@@ -10,7 +11,6 @@ use crate::{
     task::{FIND_WITHIN, Served, Shared, survive},
     upkeep::has_orphans,
 };
-use oncekv_storage::Erasing;
 use oncekv_types::{Key, PurgeProgress, Request, Response, Span};
 use oncekv_wire::Op;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -25,13 +25,14 @@ pub struct Purges {
     cx: Cx,
     router: Arc<Router>,
     checks: Arc<Checks>,
+    erasures: Arc<Erasures>,
     /// The latest first. Only that one may be under way.
     runs: Shared<VecDeque<(u64, PurgeProgress)>>,
 }
 
 impl Purges {
     pub fn new(cx: Cx, router: Arc<Router>, checks: Arc<Checks>) -> Self {
-        Self { cx, router, checks, runs: Shared::default() }
+        Self { erasures: Erasures::start(cx.clone()), cx, router, checks, runs: Shared::default() }
     }
 
     /// Begins the purge if it is new and no other is under way, and waits a little for it to end.
@@ -78,15 +79,8 @@ impl Purges {
             let reason = "its replicas are behind, or still being moved; try again once `oncekv status` is healthy";
             return Ok(PurgeProgress::Failed(reason.into()));
         }
-        self.cx.env(|env| env.store.start_erasing());
-        loop {
-            match self.cx.env(|env| env.store.erasing()) {
-                Erasing::UnderWay(doing) => self.show(PurgeProgress::UnderWay(doing.into())),
-                Erasing::Finished => return Ok(PurgeProgress::Finished),
-                Erasing::Failed(reason) => return Ok(PurgeProgress::Failed(reason)),
-            }
-            self.cx.tick().await;
-        }
+        let ending = self.erasures.erase(|doing| self.show(PurgeProgress::UnderWay(doing.into()))).await?;
+        Ok(ending.map_or_else(PurgeProgress::Failed, |()| PurgeProgress::Finished))
     }
 
     /// Goes through all keys. Returns whether it got to their end.

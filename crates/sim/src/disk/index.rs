@@ -44,9 +44,9 @@ impl Index {
         self.earlier.fill(self.rows.clone());
     }
 
-    /// With those that are only remembered.
+    /// Keys and values, with those that are only remembered.
     pub fn all_rows_ever(&self) -> impl Iterator<Item = &Bytes> {
-        self.earlier.iter().chain([&self.rows]).flat_map(Rows::values)
+        self.earlier.iter().chain([&self.rows]).flat_map(|rows| rows.keys().chain(rows.values()))
     }
 
     /// All of the index, or a stretch of its rows.

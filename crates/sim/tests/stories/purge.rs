@@ -101,6 +101,21 @@ fn no_dead_byte_is_left_wherever_it_was() {
     });
 }
 
+#[test]
+fn a_name_that_a_receipt_kept_goes_once_that_has_expired_even_after_a_reboot() {
+    const NAME: &str = "ada/a-name-that-tells-too-much";
+    tell(Shape::default(), |cluster| {
+        let put = cluster.write(NAME, Some(10));
+        insist(cluster, Request::Write(put));
+        let delete = Write { idempotency_key: Some("once".into()), ..cluster.write(NAME, None) };
+        insist(cluster, Request::Write(delete));
+        purge(cluster);
+        reboot_all(cluster);
+        cluster.sleep(secs(13 * 60));
+        assert_eq!(holders(cluster, NAME.as_bytes()), [0; 0]);
+    });
+}
+
 /// The node doesn't learn of the deletes until it has been purging for a while.
 fn purge_one_that_is_misled(drained: bool) {
     tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
