@@ -22,7 +22,11 @@ impl Exported for Catalog {
     }
 
     fn check<'a>(&'a self, records: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>> {
-        Box::pin(async { add_missing(&mut self.valid_records().await?, records) })
+        Box::pin(async {
+            let mut present = self.valid_records().await?;
+            let _turn = self.parsing.lock().await;
+            add_missing(&mut present, records)
+        })
     }
 
     fn import<'a>(

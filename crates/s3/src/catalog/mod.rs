@@ -83,16 +83,18 @@ fn not_empty() -> S3Error {
 pub struct Catalog {
     registry: Arc<Registry<BucketRecord>>,
     writer: Arc<dyn Service>,
+    /// Held while a backup's records are parsed, which can take ten times their text.
+    parsing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Catalog {
     pub fn start(service: Arc<dyn Service>) -> Self {
-        Self { registry: Registry::start(service.clone(), "s3-buckets"), writer: service }
+        Self { registry: Registry::start(service.clone(), "s3-buckets"), writer: service, parsing: Arc::default() }
     }
 
     /// The same list, which makes its changes through `writer`.
     pub fn through(&self, writer: Arc<dyn Service>) -> Self {
-        Self { registry: self.registry.clone(), writer }
+        Self { writer, ..self.clone() }
     }
 
     pub fn exported(&self) -> Arc<dyn oncekv_access::Exported> {
