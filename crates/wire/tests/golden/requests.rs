@@ -151,3 +151,11 @@ fn answers() {
     ]);
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn a_table_with_vouchers() {
+    let vouchers = Some(Vouchers { current: [NodeId(2)].into(), former: Some([NodeId(1)].into()) });
+    let mut golden = Golden::default();
+    golden.record(TableCopy { vouchers, ..*table() });
+    insta::assert_snapshot!(golden);
+}
