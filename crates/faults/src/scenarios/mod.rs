@@ -76,6 +76,8 @@ pub enum Scenario {
     BackupsBriefly,
     /// Crashes while small values are being sorted lose and revive nothing. Takes minutes
     Sorting,
+    /// The same, with one round for each node
+    SortingBriefly,
 }
 
 impl Scenario {
@@ -114,7 +116,8 @@ impl Scenario {
             Self::LargeValuesBriefly => large::large_values(bench, Duration::from_secs(20)),
             Self::Backups => backups::backups(bench, Duration::from_secs(180)),
             Self::BackupsBriefly => backups::backups(bench, Duration::from_secs(25)),
-            Self::Sorting => sorting::sorting(bench),
+            Self::Sorting => sorting::sorting(bench, 10),
+            Self::SortingBriefly => sorting::sorting(bench, 3),
         }
     }
 }

@@ -13,7 +13,6 @@ use std::{thread, time::Duration};
 
 const FOLDERS: usize = 100;
 const KEYS_IN_FOLDER: usize = 30;
-const ROUNDS: usize = 10;
 
 fn folder(rng: &mut SmallRng) -> String {
     format!("doc/{:03}/", rng.random_range(0..FOLDERS))
@@ -29,7 +28,7 @@ fn any_change(rng: &mut SmallRng) -> Change {
     }
 }
 
-pub fn sorting(bench: &Bench) -> Result<()> {
+pub fn sorting(bench: &Bench, rounds: usize) -> Result<()> {
     bench.trial(Shape::sized(3, "256MiB", "16MiB"), |trial| {
         let mut crowd = Crowd::default();
         for id in 0..3 {
@@ -44,7 +43,7 @@ pub fn sorting(bench: &Bench) -> Result<()> {
             });
         }
         let mut sorted_files = 0;
-        for round in 0..ROUNDS {
+        for round in 0..rounds {
             let changes: Vec<_> = (0..FOLDERS * KEYS_IN_FOLDER / 2).map(|_| any_change(&mut trial.rng)).collect();
             trial.client.must_write_all(&changes)?;
             let node = round % 3;
