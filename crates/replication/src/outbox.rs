@@ -4,8 +4,7 @@
 
 use crate::{Ballot, consensus::Consensus};
 use bytes::Bytes;
-use oncekv_storage::log::Lsn;
-use oncekv_types::{Descriptor, NodeId, Position};
+use oncekv_types::{Descriptor, Lsn, NodeId, Position};
 use oncekv_wire::{Body, GroupMessage};
 use std::collections::VecDeque;
 

@@ -25,6 +25,20 @@ macro_rules! id {
     };
 }
 
+/// Counts the records appended to a node's log since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lsn(pub u64);
+
+impl Lsn {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn since(self, earlier: Self) -> u64 {
+        self.0 - earlier.0
+    }
+}
+
 id! {
     /// A node. It follows from the node's name, so it outlives the node's disk.
     NodeId

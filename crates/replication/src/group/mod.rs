@@ -8,8 +8,7 @@ use crate::{
     outbox::Outbox, trust::Trust, unreadable::Unreadable,
 };
 use bytes::Bytes;
-use oncekv_storage::log::Lsn;
-use oncekv_types::{Descriptor, Epoch, Member, NodeId, Position, ReplicaId, Route};
+use oncekv_types::{Descriptor, Epoch, Lsn, Member, NodeId, Position, ReplicaId, Route};
 use oncekv_wire::{Body, FollowerState, GroupMessage, RELAY_TERM, ReadState};
 use std::fmt;
 

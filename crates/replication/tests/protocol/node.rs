@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 use oncekv_replication::{Ballot, Command, Durable, Group, Proposal, Start};
-use oncekv_storage::log::Lsn;
-use oncekv_types::{Descriptor, Epoch, NodeId, Position, ReplicaId};
+use oncekv_types::{Descriptor, Epoch, Lsn, NodeId, Position, ReplicaId};
 use oncekv_wire::{Body, GroupMessage, RELAY_TERM};
 
 #[derive(Clone, Default)]

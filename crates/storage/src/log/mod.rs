@@ -24,8 +24,9 @@ use crate::{
 use bytes::Bytes;
 pub(crate) use groups::Groups;
 pub(crate) use journal::Journal;
+pub use oncekv_types::Lsn;
 use oncekv_types::{Key, Moment, RangeId};
-pub use queue::{Lsn, NewEntry};
+pub use queue::NewEntry;
 use queue::{Queue, Queued};
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -7,22 +7,8 @@ use crate::{
     model::{Entry, Note, Place, Placed},
 };
 use bytes::Bytes;
-use oncekv_types::{Key, Position, RangeId, Value, Version};
+use oncekv_types::{Key, Lsn, Position, RangeId, Value, Version};
 use std::collections::VecDeque;
-
-/// Counts the records appended since this start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Lsn(u64);
-
-impl Lsn {
-    pub fn next(self) -> Self {
-        Self(self.0 + 1)
-    }
-
-    pub(super) fn since(self, earlier: Self) -> u64 {
-        self.0 - earlier.0
-    }
-}
 
 /// A Raft entry. It replaces the group's entries from its index on.
 pub struct NewEntry {
