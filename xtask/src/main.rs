@@ -61,7 +61,8 @@ fn install_release(name: &str, commit: &str) -> Result<(), String> {
     run("tar", &format!("--extract --file {root}/source.tar --directory {root}"))?;
     cargo(&format!(
         "install --path {root}/source/crates/cli --root {root} --target-dir target --debug --locked --quiet"
-    ))
+    ))?;
+    fs::remove_dir_all(format!("{root}/source")).map_err(|error| format!("tidying {root}: {error}"))
 }
 
 fn cargo(arguments: &str) -> Result<(), String> {
