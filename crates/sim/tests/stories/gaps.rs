@@ -17,10 +17,10 @@ fn a_put_that_only_two_lost_journals_had_is_never_said_to_be_absent() {
         version(cluster.put(leader, "k", 500));
         lose_journal(cluster, leader);
         lose_journal(cluster, one);
-        // The first time the witnesses show the loss. After that the nodes have to remember it.
-        for crash in [Cluster::kill, Cluster::cut_power] {
+        // The second time the nodes have to remember it.
+        for _ in 0..2 {
             for node in cluster.nodes() {
-                crash(cluster, node);
+                cluster.cut_power(node);
                 cluster.start(node);
             }
             cluster.sleep(secs(10));

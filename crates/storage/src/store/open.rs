@@ -47,7 +47,7 @@ impl Store {
         };
         // With no witness, nothing else shows what a journal that is cut short had held. One that a checkpoint has seen
         // in use had its full length.
-        let was_used = last.replay_from.offset_bytes > 0 || (journal_bytes == 0 && last.replay_from.batch > 0);
+        let was_used = last.replay_from.offset_bytes > 0 || (journal_bytes == 0 && last.number > 1);
         replayed.damaged |= witness.is_none() && was_used && journal_bytes < last.journal_bytes;
         if !loss.is_empty() {
             let rebuild = Rebuild { disk: &*disk, index: &mut index, loss: &loss, step_bytes: settings.memtable_bytes };
