@@ -130,7 +130,13 @@ impl Bench {
     /// From release 0.1.0, which is killed under load while it is moving, splitting and catching up. With an
     /// even seed, the conversion is cut short too, by `kill -9` or, on disks that can, by loss of power.
     pub fn migrate(&self, earlier: &Path) -> Result<()> {
-        Bench { binary: earlier.into(), ..self.clone() }.trial(Shape::small(4), |trial| {
+        let interrupts = self.seed.is_multiple_of(2);
+        let mut shape = Shape::small(4);
+        if !interrupts {
+            // This run goes on without n2. A range whose repair had taken the vote from n1 would then lack a majority.
+            shape.settings.retain(|line| !line.starts_with("repair.after"));
+        }
+        Bench { binary: earlier.into(), ..self.clone() }.trial(shape, |trial| {
             trial.binary.clone_from(&self.binary);
             trial.client.must_make_bucket()?;
             let pace = Pace { clients: 12, rest_ms: 2 };
@@ -147,7 +153,6 @@ impl Bench {
             let catching_up = Duration::from_millis(trial.rng.random_range(100..1500));
             trial.wait(catching_up)?;
 
-            let interrupts = self.seed.is_multiple_of(2);
             trial.say("killing every node");
             trial.cluster.kill(trial.cluster.all())?;
             for node in trial.cluster.all() {
