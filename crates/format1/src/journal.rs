@@ -83,6 +83,8 @@ pub struct Replayed {
     pub batch: u64,
     /// `None` unless the witness proves that the disk has forgotten nothing.
     pub epoch: Option<Epoch>,
+    /// Batches that had been synced are lost.
+    pub damaged: bool,
 }
 
 impl Checkpoint {
@@ -117,7 +119,7 @@ impl Checkpoint {
             batch.notes.into_iter().for_each(|note| fold(logs, note));
         }
         let is_current = replayed >= synced && witness.is_some_and(|witness| witness.batch <= replayed);
-        Ok(Replayed { batch: replayed, epoch: is_current.then_some(Epoch(self.epoch)) })
+        Ok(Replayed { batch: replayed, epoch: is_current.then_some(Epoch(self.epoch)), damaged: replayed < synced })
     }
 
     /// The intact batches after this checkpoint, by number.
@@ -154,5 +156,19 @@ fn fold(logs: &mut Logs, note: Note) {
             log.entries.push(entry);
             log.commit = log.commit.max(commit);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_journal_that_ends_before_its_witness_is_damaged() {
+        let is_damaged = |batch| {
+            let witness = Some(Witness { epoch: 0, batch, checkpoint: 0 });
+            Checkpoint::default().replay(&[], witness, &mut Logs::new(), |_| Ok(true)).unwrap().damaged
+        };
+        assert!(!is_damaged(0) && is_damaged(1));
     }
 }

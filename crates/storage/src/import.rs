@@ -28,6 +28,11 @@ impl Import {
         Self { index: Index::new(Arc::new(Empty)), checkpoint, segments: BTreeMap::new(), spares: Vec::new() }
     }
 
+    /// See [`crate::Store::has_lost_batches`].
+    pub fn note_lost_batches(&mut self) {
+        self.checkpoint.lost_batches = true;
+    }
+
     /// Once for each key, in any order. The item must not be a delta.
     pub fn item(&mut self, key: &Key, item: Item, place: Place, damaged: bool) {
         assert_eq!(item.blobs().count(), 1, "{key:?} has a base");

@@ -54,6 +54,9 @@ pub fn index(folder: &Path, new_index: &Path, witness: Option<old::Witness>) -> 
     Index::create_if_absent(real(), new_index)?;
     let index = Index::open(real(), new_index, CACHE_BYTES)?;
     let mut import = Import::new(replayed.epoch.unwrap_or_default(), checkpoint.number, replayed.batch);
+    if replayed.damaged {
+        import.note_lost_batches();
+    }
     for (range, old::Log { ballot, commit, entries }) in logs {
         import.group(range, &GroupLog { ballot, commit, entries: entries.into_iter().map(entry).collect() });
     }
