@@ -20,10 +20,15 @@ pub const OVERLOAD: &str = "oncekv-overload";
 
 /// `true` on a put that brings back a saved value with the attributes that it had, the derived ones included.
 pub const RESTORE: &str = "oncekv-restore";
+/// In place of `true`, this and a count say that the body begins with that many sizes of parts, in 8 big-endian bytes each.
+pub const RESTORE_PARTS: &str = "parts=";
+pub const MAX_PARTS: usize = 10_000;
+/// The attribute in which the S3 API lists the sizes of an object's parts.
+pub const PART_SIZES: &str = "s3-part-sizes";
 
 /// Whether the S3 API worked this attribute out from a value's bytes, so that it is wrong for any others.
 pub fn is_derived(attribute: &str) -> bool {
-    matches!(attribute, "s3-etag" | "s3-upload" | "s3-part-sizes") || attribute.starts_with("x-amz-checksum-")
+    matches!(attribute, "s3-etag" | "s3-upload" | PART_SIZES) || attribute.starts_with("x-amz-checksum-")
 }
 
 /// The body of every error.
@@ -73,6 +78,9 @@ pub struct Record {
     /// Only if they were asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attributes: Option<Attributes>,
+    /// The sizes of an S3 object's parts, if they are too many for its attributes. Only with values and attributes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parts: Option<Vec<u64>>,
 }
 
 /// One line of a scan.

@@ -224,6 +224,11 @@ async fn delete(client: Client, key: String, existing: Existing) -> Result<bool,
     }
 }
 
+/// A put that was restored by hand may have left any list. The S3 API ignores one that does not fit, and so do we.
+fn are_parts_of(size: u64, sizes: &[u64]) -> bool {
+    sizes.iter().try_fold(0u64, |total, part| total.checked_add(*part)) == Some(size)
+}
+
 /// Its methods say whether the key now has the saved value.
 struct Put {
     client: Client,
@@ -253,13 +258,11 @@ impl Put {
     }
 
     /// The value can be read only once, so we look first.
-    fn streamed(self, size: u64, source: &mut dyn Read) -> Result<bool> {
+    fn streamed(mut self, size: u64, source: &mut dyn Read) -> Result<bool> {
+        let parts = self.saved.take_parts().filter(|sizes| are_parts_of(size, sizes));
         let found = (self.existing != Existing::Overwrite).then(|| wait(self.client.download(&self.saved.key)));
         let Some(mut found) = found.transpose()?.flatten() else {
-            return match put_reader(&self.client, &self.saved.key, Some(size), source, |put| self.options(put))? {
-                Err(Error::ConditionFailed { .. }) => Ok(false),
-                answer => Ok(answer.map(|_| true)?),
-            };
+            return self.store(size, parts.as_deref(), source);
         };
         let (mut is_same, mut saved) = (self.existing == Existing::Compare && self.may_be(&found, size), Vec::new());
         while is_same && let Some(bytes) = wait(found.next_bytes())? {
@@ -268,6 +271,19 @@ impl Put {
             is_same = bytes == saved;
         }
         Ok(is_same)
+    }
+
+    fn store(&self, size: u64, parts: Option<&[u64]>, source: &mut dyn Read) -> Result<bool> {
+        let list: Vec<u8> = parts.into_iter().flatten().flat_map(|size| size.to_be_bytes()).collect();
+        let options = |put| match parts {
+            Some(sizes) => self.options(put).restoring_parts(sizes.len()),
+            None => self.options(put),
+        };
+        let body_bytes = list.len() as u64 + size;
+        match put_reader(&self.client, &self.saved.key, Some(body_bytes), &mut list.chain(source), options)? {
+            Err(Error::ConditionFailed { .. }) => Ok(false),
+            answer => Ok(answer.map(|_| true)?),
+        }
     }
 
     fn may_be(&self, found: &Download, size: u64) -> bool {

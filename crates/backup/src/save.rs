@@ -221,9 +221,16 @@ impl Saver<'_> {
 
     fn add(&mut self, record: Record, value: Value) -> Result<()> {
         let modified = humantime::parse_rfc3339(&record.modified)?.duration_since(SystemTime::UNIX_EPOCH)?;
-        let (Record { key, version, .. }, modified_unix_ms) = (&record, modified.as_millis() as u64);
-        let (key, version, attributes) = (key.clone(), version.clone(), record.attributes.unwrap_or_default());
-        self.archive.add(&Saved { key, version, attributes, modified_unix_ms }, value)?;
+        let mut saved = Saved {
+            key: record.key,
+            version: record.version,
+            attributes: record.attributes.unwrap_or_default(),
+            modified_unix_ms: modified.as_millis() as u64,
+        };
+        if let Some(sizes) = &record.parts {
+            saved.add_parts(sizes);
+        }
+        self.archive.add(&saved, value)?;
         self.meter.count(record.size);
         Ok(())
     }

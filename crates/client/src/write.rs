@@ -8,7 +8,7 @@ use crate::{
 use bytes::Bytes;
 use futures_util::Stream;
 use http::{HeaderName, HeaderValue, Method, Response, header};
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY, MODIFIED, RESTORE, Skipped};
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY, MODIFIED, RESTORE, RESTORE_PARTS, Skipped};
 use std::{fmt::Write as _, io, pin::Pin, time::SystemTime};
 
 /// A put or a delete. Set its options, then `await` it. A put gives the new version.
@@ -141,6 +141,12 @@ impl Write<String> {
     /// Says that these are the very bytes that the attributes were read with, so that S3's ETag and checksums are kept.
     pub fn restoring(self) -> Self {
         self.header(HeaderName::from_static(RESTORE), "true")
+    }
+
+    /// Like [`Write::restoring`], for a value with [`Record::parts`]. The bytes must begin with that many sizes, in 8
+    /// big-endian bytes each. Nodes of release 0.2 refuse it.
+    pub fn restoring_parts(self, count: usize) -> Self {
+        self.header(HeaderName::from_static(RESTORE), &format!("{RESTORE_PARTS}{count}"))
     }
 }
 

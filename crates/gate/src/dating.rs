@@ -21,6 +21,10 @@ tokio::task_local! {
 struct Dated(Arc<dyn Service>);
 
 impl Service for Dated {
+    fn cluster_id(&self) -> Option<u128> {
+        self.0.cluster_id()
+    }
+
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         match OPENED_AFTER.try_get() {
             Ok(opened_after) => self.0.call_sent_after(opened_after, request),

@@ -5,11 +5,11 @@ use crate::{
     body::{self, Reply},
     conditions::{self, ReadCondition},
     failure::Failure,
-    receive::{idempotency_key, text},
+    receive::{Restoring, idempotency_key, text},
 };
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
-use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, MODIFIED, RESTORE};
+use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, MODIFIED};
 use oncekv_gate::Upload;
 use oncekv_large::{is_reserved, size_bytes};
 use oncekv_types::{Attributes, Change, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Request, Response, Write};
@@ -120,10 +120,8 @@ fn attributes(headers: &HeaderMap) -> Result<Attributes, Failure> {
         attributes.insert(name, text);
     }
     attributes.extend(content_type);
-    match text(headers, RESTORE)? {
-        None => attributes.retain(|name, _| !oncekv_api::is_derived(name)),
-        Some("true") => {}
-        Some(_) => return Err(Failure::bad("bad_header", format!("{RESTORE} may only be `true`"))),
+    if Restoring::of(headers)? == Restoring::No {
+        attributes.retain(|name, _| !oncekv_api::is_derived(name));
     }
     if attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() > MAX_ATTRIBUTE_BYTES {
         let message = format!("the content type and attributes may have {MAX_ATTRIBUTE_BYTES} bytes in all");

@@ -6,7 +6,7 @@ use futures_util::{Stream, StreamExt};
 use http::{HeaderMap, HeaderValue, Method, request::Parts};
 use http_body_util::BodyStream;
 use hyper::body::{Body as _, Frame};
-use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, RESTORE};
+use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, RESTORE, RESTORE_PARTS};
 use oncekv_gate::{Lease, Upload};
 use oncekv_large::{Body, ClaimError, Claims, DIGEST_HEADERS, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged};
 use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES};
@@ -65,6 +65,28 @@ impl From<ClaimError> for Failure {
     }
 }
 
+/// What `Oncekv-Restore` says.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Restoring {
+    No,
+    Whole,
+    Parts(usize),
+}
+
+impl Restoring {
+    pub fn of(headers: &HeaderMap) -> Result<Self, Failure> {
+        let Some(text) = text(headers, RESTORE)? else { return Ok(Self::No) };
+        match text.strip_prefix(RESTORE_PARTS).map(str::parse) {
+            None if text == "true" => Ok(Self::Whole),
+            Some(Ok(count @ 1..=MAX_PARTS)) => Ok(Self::Parts(count)),
+            _ => Err(Failure::bad(
+                "bad_header",
+                format!("{RESTORE} is `true`, or `parts=` and a count up to {MAX_PARTS}"),
+            )),
+        }
+    }
+}
+
 impl Api {
     /// Reads and verifies a request's body. Keep the lease until the store has answered.
     pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Lease), Failure> {
@@ -77,9 +99,13 @@ impl Api {
     /// The same for a value, which may be too large for memory.
     pub(crate) async fn receive_value(&self, call: &Call, key: &Key, upload: Upload) -> Result<Staged, Failure> {
         // A value that was put in parts must come back from a backup.
-        let limit_bytes = if call.head.headers.contains_key(RESTORE) { MAX_LARGE_BYTES } else { MAX_PUT_BYTES };
+        let restoring = Restoring::of(&call.head.headers)?;
+        let limit_bytes = if restoring == Restoring::No { MAX_PUT_BYTES } else { MAX_LARGE_BYTES };
         let (claims, body) = (claims(&call.head.headers)?, body(upload, limit_bytes)?);
-        let (staged, claims) = self.large(call).receive(key, body, claims).await?;
+        let (staged, claims) = match restoring {
+            Restoring::Parts(count) => Box::pin(self.large(call).receive_runs(key, count, body, claims)).await?,
+            _ => self.large(call).receive(key, body, claims).await?,
+        };
         claims.verify()?;
         Ok(staged)
     }

@@ -15,10 +15,10 @@ use futures_util::{
 };
 use hyper::body::Frame;
 use oncekv_access::{Grant, Role};
-use oncekv_api::{Record, ScanLine};
+use oncekv_api::{PART_SIZES, Record, ScanLine};
 use oncekv_gate::{Batch, Download, Pages, Start};
-use oncekv_large::{Content, Hold, Large, PageHold, is_large, is_reserved, size_bytes};
-use oncekv_types::{Error, Folders, Key, Scan, ScanEntry, Space, Span};
+use oncekv_large::{Content, Hold, Large, Manifest, PageHold, is_large, is_reserved, size_bytes};
+use oncekv_types::{Error, Folders, Item, Key, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64};
 
 /// A smaller value is copied in among the lines, which costs less than a chunk of its own.
@@ -83,6 +83,15 @@ fn confine(allowed: &Span, key: &Key) -> Result<(), Error> {
     if allowed.contains(key) { Ok(()) } else { Err(Error::ScanGone) }
 }
 
+/// The sizes of a value's parts, if only its manifest has them.
+fn unlisted_parts(item: &Item, stored: &[u8]) -> Result<Option<Vec<u64>>, Error> {
+    if !is_large(item) || item.attributes.contains_key(PART_SIZES) {
+        return Ok(None);
+    }
+    let runs = Manifest::decode(stored)?.runs;
+    Ok((runs.len() > 1).then(|| runs.iter().map(|run| run.size_bytes).collect()))
+}
+
 fn end_line(count: u64, cursor: Option<String>) -> Bytes {
     let mut line = Vec::new();
     push_json_line(&mut line, &ScanLine::End { done: true, count, cursor });
@@ -143,12 +152,15 @@ impl Writer {
                 continue;
             };
             let shown = || item.attributes.clone().into_iter().filter(|(name, _)| !is_reserved(name)).collect();
+            let stored = value.as_ref().filter(|_| self.attributes);
+            let parts = stored.map(|stored| unlisted_parts(&item, stored.bytes())).transpose()?.flatten();
             let record = Record {
                 key: name,
                 version: item.version.to_string(),
                 size: size_bytes(&item),
                 modified: humantime::format_rfc3339_millis(modified(&item)).to_string(),
                 attributes: self.attributes.then(shown),
+                parts,
             };
             push_json_line(&mut lines, &record);
             let Some(value) = value else { continue };

@@ -72,6 +72,20 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
         Ok((bytes, lease))
     }
 
+    pub(crate) async fn take_exactly(
+        &mut self,
+        large: &Large,
+        bytes: usize,
+    ) -> Result<(Bytes, Lease), ReceiveError<E>> {
+        // This keeps a body of unknown length to its limit.
+        self.has_more().await?;
+        let (taken, lease) = self.take(large, bytes).await?;
+        if taken.len() < bytes {
+            return Err(UploadError::WrongLength.into());
+        }
+        Ok((taken, lease))
+    }
+
     async fn next_within((body, left_bytes): (&mut Self, usize)) -> Result<Option<(Bytes, (&mut Self, usize))>, E> {
         if left_bytes == 0 || !body.look_ahead().await? {
             return Ok(None);

@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::Stream;
-use oncekv_gate::Lease;
+use oncekv_gate::{Lease, UploadError};
 use oncekv_types::{Condition, Error, Key, MAX_VALUE_BYTES, Value};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
@@ -59,6 +59,26 @@ impl<'a> RunWriter<'a> {
     {
         while body.has_more().await? {
             let (bytes, lease) = body.take(self.large, PIECE_BYTES).await?;
+            self.push(bytes.clone(), lease).await?;
+            digest = digest.fed(bytes).await;
+        }
+        Ok(digest)
+    }
+
+    /// Takes just that many bytes of the body.
+    async fn push_next<E, S, D>(
+        &mut self,
+        body: &mut Body<S>,
+        size_bytes: u64,
+        mut digest: D,
+    ) -> Result<D, ReceiveError<E>>
+    where
+        S: Stream<Item = Result<Bytes, E>> + Unpin,
+        D: Digest,
+    {
+        while self.size_bytes < size_bytes {
+            let piece_bytes = (size_bytes - self.size_bytes).min(PIECE_BYTES as u64) as usize;
+            let (bytes, lease) = body.take_exactly(self.large, piece_bytes).await?;
             self.push(bytes.clone(), lease).await?;
             digest = digest.fed(bytes).await;
         }
@@ -159,6 +179,35 @@ impl Large {
         writer.push(first, lease).await?;
         let digest = writer.push_rest(&mut body, digest).await?;
         Ok((draft.staged(Manifest { runs: vec![writer.finish().await?] }), digest))
+    }
+
+    /// Takes in the value for `object` as `count` runs. The body begins with their sizes, in 8 big-endian bytes each.
+    pub async fn receive_runs<E, S, D>(
+        &self,
+        object: &Key,
+        count: usize,
+        mut body: Body<S>,
+        digest: D,
+    ) -> Result<(Staged, D), ReceiveError<E>>
+    where
+        S: Stream<Item = Result<Bytes, E>> + Unpin,
+        D: Digest,
+    {
+        let (list, lease) = body.take_exactly(self, count * size_of::<u64>()).await?;
+        let sizes: Vec<u64> = list.as_chunks().0.iter().copied().map(u64::from_be_bytes).collect();
+        let mut digest = digest.fed(list).await;
+        drop(lease);
+        let draft = self.draft(object).await?;
+        let mut runs = Vec::new();
+        for (id, size_bytes) in (0..).zip(sizes) {
+            let mut writer = RunWriter::new(self, draft.bundle(), id);
+            digest = writer.push_next(&mut body, size_bytes, digest).await?;
+            runs.push(writer.finish().await?);
+        }
+        if body.has_more().await? {
+            return Err(UploadError::WrongLength.into());
+        }
+        Ok((draft.staged(Manifest { runs }), digest))
     }
 
     /// Writes a body as a new run of an open bundle.

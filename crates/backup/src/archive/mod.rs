@@ -21,7 +21,8 @@ pub use write::Writer;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use oncekv_api::{Registries, encode, encode_pairs};
+use itertools::Itertools;
+use oncekv_api::{PART_SIZES, Registries, encode, encode_pairs};
 use oncekv_command::transfer::Totals;
 use oncekv_types::{Attributes, MAX_VALUE_BYTES, checksum};
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,18 @@ pub struct Saved {
 }
 
 impl Saved {
+    /// They go where the S3 API lists fewer sizes, and so under the checksum.
+    pub fn add_parts(&mut self, sizes: &[u64]) {
+        self.attributes.insert(PART_SIZES.into(), sizes.iter().join(","));
+    }
+
+    /// Undoes [`Saved::add_parts`]. A list that the S3 API wrote has counts in it, as in `SIZE*COUNT`, and stays.
+    pub fn take_parts(&mut self) -> Option<Vec<u64>> {
+        let sizes = self.attributes.get(PART_SIZES)?.split(',').map(|size| size.parse().ok()).collect::<Option<_>>()?;
+        self.attributes.remove(PART_SIZES);
+        Some(sizes)
+    }
+
     fn checksum(&self, value_checksum: u64) -> String {
         let mut about = format!("{}?{}#{value_checksum:x}", encode(&self.key), encode_pairs(&self.attributes));
         if !self.version.is_empty() {

@@ -5,6 +5,7 @@ use crate::{
     http::{Node, kv},
 };
 use rustix::process::{Pid, Signal, kill_process};
+use rusty_s3::S3Action;
 use serde_json::{Value, json};
 use std::{
     fs,
@@ -117,6 +118,41 @@ fn a_new_cluster_at_the_same_address_does_not_finish_the_old_ones_backup() {
     fs::rename(cluster.path("old"), cluster.path("data")).unwrap();
     cluster.try_start("--nodes 1").unwrap();
     assert_eq!(cluster.run("backup '' all/ --json").json()["keys"], 1);
+}
+
+#[test]
+fn thousands_of_unequal_parts_keep_their_boundaries() {
+    let (cluster, target) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
+    // Too long a list for an attribute. S3 would want 5 MiB a part, so this is put as a restore puts it.
+    let sizes: Vec<u64> = (0..2000).map(|number| if number == 1 { 17 << 20 } else { 1000 + number }).collect();
+    let mut value = vec![0; sizes.iter().sum::<u64>() as usize];
+    rand::fill(&mut value[..]);
+    let body: Vec<u8> = sizes.iter().flat_map(|size| size.to_be_bytes()).chain(value.clone()).collect();
+    let put =
+        |parts, body: &[u8]| cluster.node(1).send("PUT", &kv("films/a"), &[("Oncekv-Restore", parts)], body).status;
+    assert_eq!([put("parts=0", b""), put("parts=10001", b""), put("parts=2", b"short")], [400; 3]);
+    assert_eq!([put("parts=1", b"\0\0\0\0\0\0\0\x02a"), put("parts=1", b"\0\0\0\0\0\0\0\x02abc")], [400; 2]);
+    assert_eq!(put("parts=2000", &body), 200);
+    assert_eq!(cluster.node(1).s3(Node::OPEN, "PUT", "/films", &[], b"").status, 200);
+
+    cluster.run("backup '' all.tar").text();
+    // The second run finds it as it should be.
+    for _ in 0..2 {
+        target.run(&format!("restore {}", cluster.path("all.tar").display())).text();
+    }
+    assert!(target.run("get films/a").out == value);
+    let endpoint = format!("http://127.0.0.1:{}", target.node(1).s3_port());
+    let bucket = rusty_s3::Bucket::new(endpoint.parse().unwrap(), rusty_s3::UrlStyle::Path, "films", "any").unwrap();
+    let credentials = rusty_s3::Credentials::new(Node::OPEN.0, Node::OPEN.1);
+    for number in [1, 3, 2000] {
+        let mut get = bucket.get_object(Some(&credentials), "a");
+        get.query_mut().insert("partNumber", number.to_string());
+        let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+        let mut answer = agent.get(get.sign(Duration::from_secs(600)).as_str()).call().unwrap();
+        let start = sizes[..number - 1].iter().sum::<u64>() as usize;
+        assert_eq!(answer.headers()["x-amz-mp-parts-count"], "2000");
+        assert!(answer.body_mut().read_to_vec().unwrap() == value[start..][..sizes[number - 1] as usize]);
+    }
 }
 
 #[test]
