@@ -4,7 +4,7 @@ use crate::{Caller, Gate, Lease, budget::patience, ledger::Line};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, header};
 use oncekv_types::{Error, Item, Key, Limit, MAX_VALUE_BYTES, Request, Response, Service, Value};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// The least that a read is charged before its size is known.
@@ -67,7 +67,7 @@ impl Gate {
             Some((item, value)) => Need { bytes: item.size_bytes() as usize, whole: value.is_some() },
             None => Need { bytes: 0, whole: true },
         };
-        let (found, lease) = self.fetch(caller, expected_bytes, read, need).await?;
+        let (found, lease) = self.fetch(caller, expected_bytes, Duration::ZERO, read, need).await?;
         Ok(found.and_then(|(item, value)| Some(Download { item, bytes: leased(value?.bytes().clone(), lease) })))
     }
 
@@ -82,13 +82,16 @@ impl Gate {
         &self,
         caller: &Caller,
         mut room_bytes: usize,
+        least_patience: Duration,
         read: impl Fn(u32) -> F,
         need: impl Fn(&T) -> Need,
     ) -> Result<(T, Arc<Lease>), Error> {
         // One lease keeps its place in line, and all its waits together last no longer than one may.
         let (mut lease, began) = (self.budget.lease(Line::Reads), Instant::now());
         for _ in 0..ATTEMPTS {
-            lease = lease.filled(room_bytes, patience(room_bytes).saturating_sub(began.elapsed())).await?;
+            lease = lease
+                .filled(room_bytes, patience(room_bytes).max(least_patience).saturating_sub(began.elapsed()))
+                .await?;
             let found = read(room_bytes as u32).await?;
             let need = need(&found);
             if need.whole && lease.try_resize(need.bytes) {

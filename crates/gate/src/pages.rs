@@ -16,6 +16,11 @@ const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
 const TOUCH_EVERY: Duration = Duration::from_secs(15);
 /// The guess for a page with values is this share of the spare memory: 4 MiB on an idle node.
 const VALUES_SHARE: usize = 16;
+/// Most folders are small, so a scan's first page of keys gets little: 256 KiB on an idle node. A listing is read again
+/// if it does not fit, so it gets 1 MiB. Under load both get less, but still more than a small get.
+const FIRST_KEYS_SHARE: usize = 256;
+const LISTING_SHARE: usize = 64;
+const LEAST_KEYS_BYTES: usize = 128 << 10;
 /// The guess for an entry without its value. It is enough for one with a few short attributes.
 const ENTRY_BYTES: usize = 1 << 10;
 
@@ -76,7 +81,12 @@ struct Fetched {
 
 impl Source {
     /// Only a request that opens a scan gets an `Open` that closes it.
-    async fn fetch(&self, request: impl Fn(PageSize) -> Request, wanted: u64) -> Result<(Fetched, Open), Error> {
+    async fn fetch(
+        &self,
+        request: impl Fn(PageSize) -> Request,
+        wanted: u64,
+        is_midway: bool,
+    ) -> Result<(Fetched, Open), Error> {
         let (entries, request) = (wanted.clamp(1, PageSize::MAX_ENTRIES.into()) as u32, &request);
         let read = |room_bytes| async move {
             let request = request(PageSize { entries, values: self.values, room_bytes });
@@ -89,16 +99,22 @@ impl Source {
                 other => panic!("a scan was answered with {other:?}"),
             }
         };
-        let guess = if self.values { self.gate.guess(VALUES_SHARE) } else { listing_guess(entries) };
+        let guess = if self.values {
+            self.gate.guess(VALUES_SHARE)
+        } else {
+            self.gate.keys_guess(entries, if is_midway { LISTING_SHARE } else { FIRST_KEYS_SHARE })
+        };
+        // It keeps its place in line while newer requests give up.
+        let least_patience = if is_midway { MIDWAY_PATIENCE } else { Duration::ZERO };
         let ((page, open), lease) =
-            self.gate.fetch(&self.caller, guess, read, |(page, _)| need(page, self.values)).await?;
+            self.gate.fetch(&self.caller, guess, least_patience, read, |(page, _)| need(page, self.values)).await?;
         Ok((Fetched { batch: Batch { entries: page.entries, lease }, cursor: page.cursor }, open))
     }
 
     async fn fetch_midway(self, cursor: Cursor, wanted: u64) -> Result<Fetched, Error> {
         let deadline = Instant::now() + MIDWAY_PATIENCE;
         loop {
-            match self.fetch(|page| Request::NextPage { cursor: cursor.clone(), page }, wanted).await {
+            match self.fetch(|page| Request::NextPage { cursor: cursor.clone(), page }, wanted, true).await {
                 Err(Error::Overloaded(_) | Error::Unavailable) if Instant::now() < deadline => {
                     tokio::time::sleep(Duration::from_millis(50)).await;
                 }
@@ -106,10 +122,6 @@ impl Source {
             }
         }
     }
-}
-
-fn listing_guess(entries: u32) -> usize {
-    (entries as usize * ENTRY_BYTES).max(LEAST_GUESS_BYTES)
 }
 
 fn need(page: &Page, values: bool) -> Need {
@@ -157,6 +169,11 @@ pub struct Pages {
 }
 
 impl Gate {
+    fn keys_guess(&self, entries: u32, share: usize) -> usize {
+        let likely_bytes = (entries as usize * ENTRY_BYTES).max(LEAST_GUESS_BYTES);
+        self.guess(share).max(LEAST_KEYS_BYTES).min(likely_bytes)
+    }
+
     /// The scan's first entries, without values. It costs less than [`Gate::scan`], since it can't be continued.
     pub async fn list(
         &self,
@@ -171,8 +188,11 @@ impl Gate {
                 other => panic!("a listing was answered with {other:?}"),
             }
         };
-        let (page, lease) =
-            self.fetch(caller, listing_guess(entries), read, |page| listing_need(page, entries)).await?;
+        let (page, lease) = self
+            .fetch(caller, self.keys_guess(entries, LISTING_SHARE), Duration::ZERO, read, |page| {
+                listing_need(page, entries)
+            })
+            .await?;
         Ok(Batch { entries: page.entries, lease })
     }
 
@@ -191,7 +211,7 @@ impl Gate {
             Start::New(scan) => Request::Scan { scan: scan.clone(), page },
             Start::Resume(cursor) => Request::NextPage { cursor: cursor.clone(), page },
         };
-        let (first, open) = source.fetch(request, wanted).await?;
+        let (first, open) = source.fetch(request, wanted, false).await?;
         Ok(Pages { source, open, next: Next::Here(first), reached: None, keeping_open: None, wanted })
     }
 }

@@ -13,7 +13,7 @@ use crate::{
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Error, Limit, Moment, NodeId};
+use oncekv_types::{Change, Error, Limit, Moment, NodeId, Write};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -26,6 +26,8 @@ const UNSENT_BYTES: u64 = 32 * MIB;
 const UNSENT_TO_ONE_BYTES: u64 = 8 * MIB;
 /// A peer that is down, and has taken nothing for this long, no longer holds up the others.
 const SILENCE: Duration = Duration::from_secs(1);
+/// A forwarder sends its next put once it has an answer, so a prompt refusal would only bring another to be refused.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Line {
@@ -120,14 +122,19 @@ impl Memory {
         Ok(self.lease(need))
     }
 
-    /// A forwarded value is here already, so waiting would save nothing. Small ones are left to the leader's queue.
-    pub fn take_for_put(&self, caller: NodeId, bytes: u64) -> Served<Option<Lease<'_>>> {
+    /// A forwarded value is here already, so it can't wait. Small ones are left to the leader's queue.
+    pub async fn take_for_write(&self, caller: NodeId, write: Write) -> Served<(Write, Option<Lease<'_>>)> {
+        let bytes = if let Change::Put { value, .. } = &write.change { value.size_bytes() } else { 0 };
         if bytes <= SMALL_BYTES {
-            return Ok(None);
+            return Ok((write, None));
         }
         let need = Need { line: Line::Puts, caller, bytes };
-        let is_taken = self.ledger.with(|ledger| ledger.lines[need.line as usize].try_take(need));
-        if is_taken { Ok(Some(self.lease(need))) } else { Err(need.line.refusal().into()) }
+        if self.ledger.with(|ledger| ledger.lines[need.line as usize].try_take(need)) {
+            return Ok((write, Some(self.lease(need))));
+        }
+        drop(write);
+        self.cx.sleep(REFUSAL_PAUSE).await;
+        Err(need.line.refusal().into())
     }
 
     fn lease(&self, Need { line, bytes, .. }: Need) -> Lease<'_> {

@@ -1,10 +1,10 @@
 //! Many idle or slow clients are all served, within a node's memory.
 
 use crate::{
-    harness::Cluster,
+    harness::{Cluster, until},
     http::{Node, kv},
 };
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use std::{
     io::{BufRead, BufReader, Write},
     net::TcpStream,
@@ -37,7 +37,7 @@ fn idle_connections_take_little_memory_and_stay_usable() {
         socket
     };
     let sockets: Vec<_> = thread::scope(|scope| {
-        let clients: Vec<_> = (0..20).map(|_| scope.spawn(|| (0..200).map(put).collect::<Vec<_>>())).collect();
+        let clients: Vec<_> = (0..20).map(|_| scope.spawn(|| (0..250).map(put).collect::<Vec<_>>())).collect();
         clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
     });
     cluster.check_memory(1);
@@ -79,4 +79,19 @@ fn two_hundred_slow_uploads_are_all_stored_through_either_api() {
         cluster.run("rm -r photos/").text();
     }
     cluster.check_memory(1);
+}
+
+#[test]
+fn a_node_that_a_balancer_watches_says_that_it_stops_while_it_still_serves() {
+    let cluster = Cluster::start("--nodes 1");
+    let node = cluster.node(1);
+    assert_eq!([node.get("/readyz").status, node.get("/readyz").status], [200, 200]);
+    kill_process(cluster.pid(1), Signal::TERM).unwrap();
+    until("/readyz fails", || node.get("/readyz").status == 503);
+    for _ in 0..2 {
+        thread::sleep(Duration::from_secs(2));
+        assert_eq!(node.get("/readyz").status, 503);
+        node.put("late", "but served");
+    }
+    until("the port closes", || TcpStream::connect(("127.0.0.1", node.port)).is_err());
 }

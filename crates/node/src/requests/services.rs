@@ -16,7 +16,7 @@ use crate::{
     writes::{Attempt, Forwarder, Leader, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
-use oncekv_types::{Change, ClusterTime, Error, Formats, Key, NodeId, Request, Response, Span};
+use oncekv_types::{ClusterTime, Error, Formats, Key, NodeId, Request, Response, Span};
 use oncekv_wire::{Op, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -129,10 +129,7 @@ impl Services {
                 if kept {
                     self.feeds.with(|feeds| feeds.note_kept(from, version));
                 }
-                let _lease = match &write.change {
-                    Change::Put { value, .. } => self.memory.take_for_put(from, value.size_bytes())?,
-                    _ => None,
-                };
+                let (write, _lease) = self.memory.take_for_write(from, write).await?;
                 let outcome = self.leader.lead(Attempt { range, term, version, write, waited_ms, expiry }).await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
