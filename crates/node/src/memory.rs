@@ -26,8 +26,10 @@ const UNSENT_BYTES: u64 = 32 * MIB;
 const UNSENT_TO_ONE_BYTES: u64 = 8 * MIB;
 /// A peer that is down, and has taken nothing for this long, no longer holds up the others.
 const SILENCE: Duration = Duration::from_secs(1);
-/// A forwarder sends its next put once it has an answer, so a prompt refusal would only bring another to be refused.
-const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
+/// A forwarder sends a refused put again, so a prompt refusal would only bring it back too soon.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(500);
+/// Below this, the buffers of the few threads that compress don't matter.
+const HUGE_BYTES: u64 = 4 * MIB;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Line {
@@ -59,7 +61,9 @@ impl Line {
             Self::ScannedValues => 8 * MIB,
             Self::SmallGets => 16 * MIB,
             Self::LargeGets | Self::Listings => 32 * MIB,
-            Self::Pages | Self::Puts => 48 * MIB,
+            Self::Pages => 48 * MIB,
+            // All that two nodes' front ends let through by default.
+            Self::Puts => 96 * MIB,
         }
     }
 
@@ -124,7 +128,7 @@ impl Memory {
 
     /// A forwarded value is here already, so it can't wait. Small ones are left to the leader's queue.
     pub async fn take_for_write(&self, caller: NodeId, write: Write) -> Served<(Write, Option<Lease<'_>>)> {
-        let bytes = if let Change::Put { value, .. } = &write.change { value.size_bytes() } else { 0 };
+        let bytes = self.cx.env(|env| leading_bytes(env, &write));
         if bytes <= SMALL_BYTES {
             return Ok((write, None));
         }
@@ -166,6 +170,13 @@ impl Memory {
     pub fn serve(&self) {
         self.ledger.with(Ledger::serve);
     }
+}
+
+/// To compress a huge value takes as much again for its base, and for the result.
+fn leading_bytes(env: &Env, write: &Write) -> u64 {
+    let Change::Put { value, .. } = &write.change else { return 0 };
+    let takes_buffers = value.size_bytes() > HUGE_BYTES && env.settings.compression.suits(&write.key, value);
+    value.size_bytes() * if takes_buffers { 3 } else { 1 }
 }
 
 impl Lease<'_> {

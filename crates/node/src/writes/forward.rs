@@ -83,6 +83,9 @@ impl Forwarder {
                 Err(Fail::Refused(Refusal::Elsewhere(_))) => {
                     self.router.await_other_route(&write.key, lead, began + FIND_WITHIN).await?;
                 }
+                // The leader had no room to keep it waiting, so it waits here.
+                Err(Fail::Refused(Refusal::Failed(Error::Overloaded(Limit::Memory))))
+                    if self.cx.now() < began + WAIT_AT_MOST => {}
                 settled => return settled,
             }
         }
