@@ -24,7 +24,7 @@ The first plan gave each part a record of its own. Judging a part then takes a r
 | The put or delete that replaces a manifest | It would have to read first, which slows every small write, and a crash still leaks |
 | The core reports what a write replaced | Quicker on a large cluster, but a crash still leaks, so a walk is needed anyway. It could be added |
 | One elected node walks everything | An election needs puts, and a full disk refuses them just when space must come back |
-| **Each node walks the ranges that it leads** | Chosen. It needs only reads and deletes, and a dead node's share moves with its leaders |
+| **Each node walks the ranges that it leads** | Chosen. It adds no key, and a dead node's share moves with its leaders |
 
 The hard case is a writer that dies, or only seems to, just as it writes its manifest. The record and the key are in
 different ranges, so no write covers both. The writer seals the record, writes the manifest, and settles the record. An open
@@ -32,13 +32,10 @@ or settled record can be collected safely whatever the clocks do. A sealed one i
 
 - Fencing the write with its idempotency key would last only as long as a receipt, and the client's key needs that field.
 - Letting the collector finish the write fails on an absent key, which can become absent again, and needs puts.
-- So this one case rests on time, measured twice. The writer hands over no manifest more than 10 s after sealing, by its
-  monotonic clock, and the store drops it 9 s later. A collector waits 60 of its own rounds, then sends a write that
-  changes nothing through the key's log, and then looks. To break that, a machine must stand still for five minutes between
-  those two steps, with its monotonic clock stopped too.
+- Resting on time failed: a paused node wrote its manifest after 6.5 minutes. So the write is now [fenced](late-changes.md#a-manifest-is-fenced-without-time).
 
 Collectors count rounds and never compare times, so a clock that jumps by a year brings forward one round. Abandoned
-multipart uploads count sweeps in the same way. That count is also stored, or nodes that restart daily would never reach it.
+multipart uploads count sweeps in the same way. The counts are also stored, or nodes that restart often would never reach them.
 With one node a year ahead and a lifetime of 48 s, an upload went after 49 s.
 
 ## Readers
