@@ -61,3 +61,7 @@ Breaking a seal is a put, and a full disk refuses puts. So a conditional rewrite
 
 Collectors counted their rounds in memory, so under steady crashes no wait ever ended, and `large-values` filled its disks. They now store the
 count as the S3 sweep did, with the same code (`large/rounds.rs`). That is one more small write for a replaced value.
+
+That was not enough: with disks of 1 GiB the scenario still filled them after 80 s, and stayed full for 90 s more. A scan that a fault cuts
+short holds its span for 70 s, and so kept every value that was put and replaced meanwhile, although it could show none of those. A writer now
+notes in the record which scans began before its seal, at the cost of one short scan, and collectors don't wait for those.

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 /// No manifest is handed to the store later than this after its seal.
 pub(crate) const SEAL_LASTS: Duration = Duration::from_secs(10);
+const LIST_SCANS_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Debug, thiserror::Error)]
 pub enum CommitError {
@@ -140,7 +141,7 @@ impl Pieces {
 impl Large {
     /// A new bundle for `object`. It is collected once the key `keeper` is gone, unless it has been committed.
     pub async fn open_bundle(&self, object: &Key, keeper: &Key) -> Result<BundleId, Error> {
-        let record = Record { object: object.clone(), keeper: keeper.clone(), phase: Phase::Open, is_broken: false };
+        let record = Record::open(object.clone(), keeper.clone());
         // Each attempt has an id of its own, as one that failed may still land, and must not bring a record back.
         let put = || async {
             let bundle = BundleId(rand::random());
@@ -210,12 +211,18 @@ impl Store {
         self.put(&bundle.record(), record.in_phase(phase), Condition::version(version)).await
     }
 
-    /// Gives the record as it was before, and its version now.
+    /// Gives the record in the phase that it was in, and its version now.
     async fn seal(&self, bundle: BundleId) -> Result<(Record, Version), CommitError> {
         loop {
             let found = patiently(PATIENCE, || self.record(bundle)).await?;
             let is_unfinished = |found: &Found| found.record.phase != Phase::Settled && !found.record.is_broken;
-            let Found { record, item: Item { version, .. } } = found.filter(is_unfinished).ok_or(CommitError::Ended)?;
+            let Found { mut record, item: Item { version, .. } } =
+                found.filter(is_unfinished).ok_or(CommitError::Ended)?;
+            if record.phase == Phase::Open {
+                // Without them, its pieces only stay for longer.
+                let scans = tokio::time::timeout(LIST_SCANS_WITHIN, self.scans_over(&record.object)).await;
+                record.earlier_scans = scans.ok().and_then(Result::ok).unwrap_or_default();
+            }
             if let Some(sealed) = self.set_phase(bundle, &record, version, Phase::Sealed).await.map_err(not_applied)? {
                 return Ok((record, sealed));
             }

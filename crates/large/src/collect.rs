@@ -223,8 +223,10 @@ impl Round<'_> {
         mut suspect: Suspect,
     ) -> Result<Option<Suspect>, Error> {
         let holds = self.holds().await?;
-        let covering =
-            || holds.iter().filter(|(_, hold)| hold.span.contains(&record.object)).map(|(key, _)| key.clone());
+        let may_read = |key: &Key, hold: &StoredHold| {
+            hold.span.contains(&record.object) && !record.earlier_scans.contains(&layout::hold_id(key))
+        };
+        let covering = || holds.iter().filter(|(key, hold)| may_read(key, hold)).map(|(key, _)| key.clone());
         if suspect.holds.get_or_insert_with(|| covering().collect()).iter().any(|key| holds.contains_key(key)) {
             return Ok(Some(suspect));
         }

@@ -3,7 +3,7 @@
 //! A hold that can't be written only makes its reader or writer liable to fail.
 
 use crate::{Large, calls::Store, layout};
-use oncekv_types::{Condition, Key, Service, Span, Unique, Value, format};
+use oncekv_types::{Condition, Error, Key, ScanEntry, Service, Span, Unique, Value, format};
 use std::{
     collections::{HashMap, hash_map::Entry},
     sync::{
@@ -18,6 +18,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 /// it trusts that nobody has a hold.
 const FIRST_AFTER: Duration = Duration::from_secs(2);
 const AGAIN_AFTER: Duration = Duration::from_secs(4);
+
+/// So many ids leave a bundle's record small.
+const MOST_EARLIER_SCANS: usize = 32;
 
 /// One request's hold. It ends when it is dropped.
 pub struct Hold {
@@ -109,6 +112,22 @@ impl ScanHolds {
 }
 
 impl Store {
+    /// The ids of scans that hold `object` now. Those that were left come first, as their holds stay longest.
+    pub(crate) async fn scans_over(&self, object: &Key) -> Result<Vec<u64>, Error> {
+        let (page, _) = self.page(layout::scan_holds(), None, true).await?;
+        let mut scans = Vec::new();
+        for entry in page {
+            if let ScanEntry::Item { key, item, value: Some(value) } = entry
+                && layout::decode::<Span>(value.bytes())?.contains(object)
+            {
+                let is_renewed = !item.attributes.contains_key(layout::ROUNDS);
+                scans.push((is_renewed, layout::hold_id(&key)));
+            }
+        }
+        scans.sort_unstable();
+        Ok(scans.into_iter().map(|(_, id)| id).take(MOST_EARLIER_SCANS).collect())
+    }
+
     async fn renew(&self, hold: &Key, span: &Span) {
         if let Err(error) = self.put(hold, Value::new(format::encode(span)), Condition::default()).await {
             tracing::debug!(%error, "a hold was not renewed");

@@ -59,6 +59,15 @@ pub(crate) struct Record {
     /// A collector has given up on a sealed bundle's writer. It voids the guard of every manifest that is on its way.
     #[cbor(n(3), default, skip_if = "is_false")]
     pub is_broken: bool,
+    /// The [`hold_id`]s of some scans that began before it was sealed, and so can't show it.
+    #[cbor(n(4), default, skip_if = "Vec::is_empty")]
+    pub earlier_scans: Vec<u64>,
+}
+
+impl Record {
+    pub fn open(object: Key, keeper: Key) -> Self {
+        Self { object, keeper, phase: Phase::Open, is_broken: false, earlier_scans: Vec::new() }
+    }
 }
 
 fn is_false(flag: &bool) -> bool {
@@ -241,6 +250,14 @@ pub(crate) fn scan_hold(scan: Unique) -> Key {
     internal(&format!("{SCAN_HOLDS}{scan}"))
 }
 
+pub(crate) fn scan_holds() -> Span {
+    Span::prefix(internal(SCAN_HOLDS))
+}
+
+pub(crate) fn hold_id(hold: &Key) -> u64 {
+    oncekv_types::checksum(hold.raw())
+}
+
 pub(crate) fn is_hold(key: &Key) -> bool {
     all_holds().contains(key)
 }
@@ -261,9 +278,9 @@ mod tests {
         Summary::new(bundle, &manifest).add_to(&mut attributes);
         let mut golden = Golden::default();
         golden.record(manifest).variants([Phase::Open, Phase::Sealed, Phase::Settled]);
-        let record =
-            Record { object: Key::user("a").unwrap(), keeper: internal("b"), phase: Phase::Sealed, is_broken: false };
-        golden.record(record.clone()).record(Record { is_broken: true, ..record });
+        let record = Record { phase: Phase::Sealed, ..Record::open(Key::user("a").unwrap(), internal("b")) };
+        golden.record(record.clone()).record(Record { is_broken: true, ..record.clone() });
+        golden.record(Record { earlier_scans: vec![hold_id(&scan_hold(Unique::default()))], ..record });
         let keys = [bundle.record(), bundle.piece(run.id, 17), all_holds().start];
         insta::assert_snapshot!(format!("{golden}\n{attributes:?}\n{run}\n{keys:#?}"));
     }

@@ -188,7 +188,7 @@ async fn a_writer_that_was_frozen_after_sealing_never_writes_its_manifest() {
     node.put(&value).await.unwrap();
     let frozen = node.another();
     let staged = frozen.stage(&bytes(2, SIZE)).await;
-    frozen.link.calls_left.store(2, SeqCst);
+    frozen.link.calls_left.store(3, SeqCst);
     let thaw = async {
         pass(400).await;
         frozen.link.calls_left.store(i64::MAX, SeqCst);
@@ -228,7 +228,7 @@ async fn collecting_now_waits_for_no_reader_and_spares_a_writer_that_is_alive() 
 
 #[tokio::test(start_paused = true)]
 async fn collecting_now_leaves_no_piece_of_a_writer_that_died_at_any_call() {
-    for calls in 0..4 {
+    for calls in 0..5 {
         let node = Process::alone();
         let dying = node.another();
         let staged = dying.stage(&bytes(1, SIZE)).await;
@@ -291,4 +291,17 @@ async fn collectors_that_keep_dying_still_get_to_the_end_of_every_wait() {
         node.collect_for(11).await;
     }
     assert_eq!(node.internal_keys(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_keeps_no_value_that_was_put_after_it_began() {
+    let node = Process::start();
+    node.put(&bytes(0, SIZE)).await.unwrap();
+    let _page = ScanHolds::new(node.link.clone()).hold(Unique::default(), Span::all());
+    pass(1).await;
+    for seed in 1..4 {
+        node.put(&bytes(seed, SIZE)).await.unwrap();
+    }
+    pass(16).await;
+    assert_eq!(node.internal_keys(), 2 * KEYS + 1, "the first value, the last, and the hold");
 }
