@@ -18,6 +18,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Once,
+    time::UNIX_EPOCH,
 };
 
 /// Drawn at random when a folder is first used.
@@ -61,6 +62,11 @@ impl WitnessFile {
         let mut file = file.as_ref()?;
         io::Seek::rewind(&mut file).and_then(|()| file.read_to_end(&mut bytes)).ok()?;
         body(&bytes).map(<[u8]>::to_vec)
+    }
+
+    pub fn written_at_unix_ms(&self) -> Option<u64> {
+        let written = self.file.lock().as_ref()?.metadata().ok()?.modified().ok()?;
+        Some(written.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
     }
 
     /// Fails only if an older witness can be neither replaced nor emptied.

@@ -26,7 +26,7 @@ use futures_util::future::join_all;
 use itertools::Itertools;
 use oncekv_format1 as old;
 use oncekv_node::Genesis;
-use oncekv_storage::disk::DiskError;
+use oncekv_storage::disk::{DiskError, Witness};
 use oncekv_types::{Format, Formats};
 use std::{
     collections::BTreeSet,
@@ -142,7 +142,10 @@ impl Migration {
         let written = folder::identity_file(&self.path).write(&self.identity.to_bytes());
         written.with_context(|| format!("cannot write to {}", self.path.display()))?;
         // Format 1's witness counts as none, so a crash just here is like a reboot.
-        WitnessFile::open(self.identity.disk).set(converted.witness)?;
+        let witness_file = WitnessFile::open(self.identity.disk);
+        // Release 0.1.0 wrote it after each sync, so the node took part until then at least.
+        let present_at_unix_ms = witness_file.written_at_unix_ms();
+        witness_file.set(converted.witness.map(|witness| Witness { present_at_unix_ms, ..witness }))?;
         tracing::info!(keys = converted.keys, "the folder is in format 2");
         Ok(())
     }
