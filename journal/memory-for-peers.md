@@ -32,7 +32,10 @@ An S3 listing must be whole, so one that outgrows its guess is read again with e
 **Wrong guesses.** The scans' 503s were put down to dropped messages. But a read could wait 5 s for its guess, and 5 s again for
 its true size, which alone is over its deadline. It now keeps its place in line, and has 5 s in all. And refusing a forwarded put at once
 halved the puts that got through (264 against 496), as the forwarders sent more to be refused; so the refusal now comes after
-0.5 s, and the forwarder tries again while the put has time.
+0.5 s, and the forwarder tries again while the put has time. That gave 326, still a third fewer than with no bound, and a peak of
+407 MiB on nine nodes.
+
+Small puts and gets pay nothing that shows: in four pairs of runs of 8 KB values, 31 to 51 CPU-seconds for each GB, against 38 to 57 before.
 
 ## Connections
 
