@@ -86,6 +86,10 @@ impl Checkups {
 
     pub fn on_job(&mut self, done: Done, checkpoints: &mut Checkpoints) -> Result<()> {
         self.has_job = false;
+        if matches!(done, Done::JournalCutShort) && !matches!(self.stage, Some(Stage::Relink)) {
+            tracing::error!("the journal has been cut short; taking a checkpoint, so that it isn't needed");
+            self.request();
+        }
         let scrubbed = if let Done::Scrubbed { table } = done { Some(table) } else { None };
         let result = done.into_result();
         if result == Err(DiskError::Full) {

@@ -82,7 +82,7 @@ pub enum Job {
     /// a crash. Snapshots can still be read, and commits go on meanwhile.
     Compact,
     /// Puts back each file that has been deleted or replaced, but that the disk still has open. Until then, reads
-    /// see what a restart would not.
+    /// see what a restart would not. It may end as [`Done::JournalCutShort`].
     Relink,
     /// Reads the index's table with the highest number below this one from the device, mends it, and ends as
     /// [`Done::Scrubbed`]. If none is left, it does so with the disk's other records, and ends as [`Done::Ok`].
@@ -108,6 +108,8 @@ pub enum Done {
     Scrubbed {
         table: u64,
     },
+    /// It is shorter than its last [`Job::Create`] made it.
+    JournalCutShort,
     Failed(DiskError),
 }
 
@@ -246,7 +248,7 @@ impl Done {
         match self {
             Self::Read(regions) => Ok(regions),
             Self::Failed(error) => Err(error),
-            Self::Ok | Self::Written { .. } | Self::Scrubbed { .. } => panic!("a read ended with no bytes"),
+            _ => panic!("a read ended with no bytes"),
         }
     }
 
@@ -254,7 +256,7 @@ impl Done {
     pub fn into_result(self) -> Result<(), DiskError> {
         match self {
             Self::Failed(error) => Err(error),
-            Self::Ok | Self::Written { .. } | Self::Read(_) | Self::Scrubbed { .. } => Ok(()),
+            Self::Ok | Self::Written { .. } | Self::Read(_) | Self::Scrubbed { .. } | Self::JournalCutShort => Ok(()),
         }
     }
 }

@@ -136,3 +136,15 @@ fn a_put_is_not_acknowledged_into_a_deleted_file() {
     put_all(&cluster, 10..12);
     crash_all_and_read(cluster, 1, 10..12);
 }
+
+#[test]
+fn a_lone_node_gets_over_a_truncated_journal_unasked() {
+    let cluster = Cluster::start("--nodes 1");
+    put_all(&cluster, 0..60);
+    let checkpoints =
+        || cluster.node(1).get("/v1/status").json()["nodes"][0]["metrics"]["disk"]["checkpoints_total"].as_u64();
+    let (journal, before) = (cluster.path("data/n1/journal"), checkpoints());
+    truncate(&journal);
+    until("it has a journal and a checkpoint", || journal.metadata().unwrap().len() > 0 && checkpoints() > before);
+    crash_all_and_read(cluster, 1, 0..60);
+}

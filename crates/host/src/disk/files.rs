@@ -19,7 +19,10 @@ use std::{
     io::{self, IoSlice},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 const BLOCK: usize = BLOCK_BYTES as usize;
@@ -30,12 +33,14 @@ const MAX_SLICES: usize = 1000;
 pub struct Files {
     handles: Handles,
     buffers: Buffers,
+    /// As it was last reserved.
+    journal_bytes: AtomicU64,
 }
 
 impl Files {
     pub fn new(folder: &Path, writable: bool) -> Result<Self, DiskError> {
         let handles = Handles::new(folder, writable).map_err(|error| io_error(folder.display(), error))?;
-        Ok(Self { handles, buffers: Buffers::default() })
+        Ok(Self { handles, buffers: Buffers::default(), journal_bytes: 0.into() })
     }
 
     /// Writes the runs side by side, and then syncs their files side by side.
@@ -57,6 +62,10 @@ impl Files {
     pub fn relink(&self) -> Result<(), DiskError> {
         self.handles.check_folder().map_err(|error| io_error(self.handles.folder().display(), error))?;
         self.confirm(self.handles.all()).map(drop)
+    }
+
+    pub fn is_journal_cut_short(&self) -> bool {
+        self.path(FileId::Journal).metadata().is_ok_and(|found| found.len() < self.journal_bytes.load(Relaxed))
     }
 
     /// Whether all still had their names. Any other is put back.
@@ -133,6 +142,9 @@ impl Files {
             }
         };
         let result = reserve().map_err(|error| io_error(path.display(), error));
+        if result.is_ok() && id == FileId::Journal {
+            self.journal_bytes.store(len_bytes, Relaxed);
+        }
         if result.is_err() && is_new {
             self.remove(id)?;
         }

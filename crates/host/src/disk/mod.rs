@@ -144,8 +144,8 @@ impl RealDisk {
 
     fn relink(&self) -> Result<(), DiskError> {
         self.files.relink()?;
-        self.index.relink()?;
-        self.mend_records(Depth::Cache)
+        self.mend_records(Depth::Cache)?;
+        self.index.relink()
     }
 
     fn scrub(&self, below: u64) -> Result<Done, DiskError> {
@@ -156,9 +156,10 @@ impl RealDisk {
     }
 
     fn mend_records(&self, depth: Depth) -> Result<(), DiskError> {
-        self.index.mend_manifest(depth)?;
+        // Without the identity, a damaged index would not be salvaged.
         let mended = self.identity.get().map_or(Ok(()), |folder| folder.mend_identity(depth));
-        mended.map_err(|error| io_error(self.folder.display(), error))
+        mended.map_err(|error| io_error(self.folder.display(), error))?;
+        self.index.mend_manifest(depth)
     }
 
     fn commit(&self, changes: &Changes) -> Result<(), DiskError> {
@@ -202,7 +203,10 @@ impl Disk for RealDisk {
             Job::Remove(file) => self.files.remove(file),
             Job::Commit(changes) => self.commit(&changes),
             Job::Compact => self.index.compact(),
-            Job::Relink => self.relink(),
+            Job::Relink => match self.relink() {
+                Ok(()) if self.files.is_journal_cut_short() => return Done::JournalCutShort,
+                result => result,
+            },
             Job::Scrub { below } => return self.scrub(below).unwrap_or_else(Done::Failed),
             Job::Warm(keys) => self.warm(&keys),
             Job::Work(work) => {

@@ -46,6 +46,8 @@ pub struct Media {
     pub(super) impostors: BTreeMap<FileId, File>,
     /// The files that the process has open.
     pub(super) open: BTreeSet<FileId>,
+    /// How many blocks of the journal were last reserved.
+    reserved_journal: usize,
     pub(super) index: Arc<Index>,
     /// Damage to the index that the process's caches still hide.
     pub(super) hidden_ruins: Vec<LostSpan>,
@@ -164,6 +166,11 @@ impl Media {
                 self.reveal_ruins();
                 self.index.check()
             }
+            Job::Relink
+                if self.files.get(&FileId::Journal).is_some_and(|it| it.blocks.len() < self.reserved_journal) =>
+            {
+                return Done::JournalCutShort;
+            }
             Job::Warm(_) | Job::Relink => Ok(()),
             Job::Work(work) => {
                 work.run();
@@ -231,6 +238,9 @@ impl Media {
         file.blocks.resize(file.blocks.len().max(blocks), None);
         file.blocks[..blocks].iter_mut().for_each(|block| _ = block.get_or_insert_default());
         file.unsynced.clear();
+        if id == FileId::Journal {
+            self.reserved_journal = blocks;
+        }
         self.sync_metadata();
         Ok(())
     }

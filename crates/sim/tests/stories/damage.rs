@@ -109,12 +109,16 @@ fn no_write_depends_on_the_journal_for_long() {
 }
 
 #[test]
-fn a_journal_that_is_deleted_on_every_node_at_once_is_put_back() {
+fn a_journal_that_is_lost_on_every_running_node_at_once_is_soon_made_good() {
+    [Damage::RemoveJournal, Damage::ReplaceJournal, Damage::TruncateJournal].into_iter().for_each(lose_every_journal);
+}
+
+fn lose_every_journal(damage: Damage) {
     tell(Shape::default(), |cluster| {
         fill_both_kinds(cluster);
         cluster.sleep(secs(1));
         for node in cluster.nodes() {
-            cluster.machines[node].media().damage(&mut cluster.dice, Damage::RemoveJournal);
+            (0..12).for_each(|_| cluster.machines[node].media().damage(&mut cluster.dice, damage));
         }
         cluster.sleep(secs(2));
         restart_all_and_read(cluster);
