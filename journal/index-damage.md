@@ -81,8 +81,8 @@ contested blocks unsettled was not caught in 150 s of seeds, so storage has a di
 - **A range whose replicas are all damaged past their parity waits for `recover`,** which merges them. Doing so unaided
   would need the copies at one log index: each stopped at its own, and an item doesn't say which of two is later, nor
   that a key was deleted. It is three lost disks' worth of faults, and the scrub keeps them from gathering.
-- **A value whose row is gone is not found again,** as nothing else has its length and checksum. Its blocks count as
-  free. On a single node, 24 KB of zeros so cost 877 of 6,000 keys.
+- **A value whose row is gone is not found again,** as nothing else has its length and checksum. On a single node, 24 KB
+  of zeros so cost 877 of 6,000 keys. Their blocks are [kept for an operator](unseen-damage.md#values-whose-rows-are-lost).
 - **The rebuild reads every item twice and rewrites the list of extents,** however small the loss, while the node is
   down. It was not timed on a large index.
 

@@ -103,8 +103,8 @@ impl Media {
             false => dice.pick_any(self.files.keys().copied().filter(|&file| file != FileId::Journal)),
         };
         match (damage, target.and_then(|id| self.files.get_mut(&id))) {
-            (Damage::Index, _) if !self.open.is_empty() && dice.chance(50) => {
-                self.hidden_ruins.push(self.index.any_span(dice));
+            (Damage::Index, _) if !self.held.open.is_empty() && dice.chance(50) => {
+                self.held.hidden_ruins.push(self.index.any_span(dice));
             }
             (Damage::Index, _) => self.ruin_index(self.index.any_span(dice)),
             (_, None) => {}
@@ -131,32 +131,32 @@ impl Media {
     /// been closed to make way for others.
     fn replace(&mut self, dice: &mut Dice, target: Option<FileId>, other: Option<File>) {
         let Some(id) = target else { return };
-        self.nameless.insert(id);
-        self.impostors.remove(&id);
-        self.impostors.extend(other.map(|other| (id, other)));
-        if !self.open.contains(&id) || (id != FileId::Journal && dice.chance(20)) {
+        self.held.nameless.insert(id);
+        self.held.impostors.remove(&id);
+        self.held.impostors.extend(other.map(|other| (id, other)));
+        if !self.held.open.contains(&id) || (id != FileId::Journal && dice.chance(20)) {
             self.close(id);
         }
     }
 
     fn close(&mut self, id: FileId) {
-        self.open.remove(&id);
-        if self.nameless.remove(&id) {
+        self.held.open.remove(&id);
+        if self.held.nameless.remove(&id) {
             self.files.remove(&id);
-            self.files.extend(self.impostors.remove_entry(&id));
+            self.files.extend(self.held.impostors.remove_entry(&id));
         }
     }
 
     /// What only its handles and caches had is gone.
     pub fn end_process(&mut self) {
-        for id in std::mem::take(&mut self.open) {
+        for id in std::mem::take(&mut self.held.open) {
             self.close(id);
         }
         self.reveal_ruins();
     }
 
     pub(super) fn reveal_ruins(&mut self) {
-        for span in std::mem::take(&mut self.hidden_ruins) {
+        for span in std::mem::take(&mut self.held.hidden_ruins) {
             self.ruin_index(span);
         }
     }

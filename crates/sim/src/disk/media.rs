@@ -33,6 +33,20 @@ impl File {
     }
 }
 
+/// What the running process has, and a restart would not.
+#[derive(Clone, Default)]
+pub(super) struct Held {
+    pub open: BTreeSet<FileId>,
+    /// Open files that have lost their names.
+    pub nameless: BTreeSet<FileId>,
+    /// What has taken the names of some of those.
+    pub impostors: BTreeMap<FileId, File>,
+    /// Damage to the index that the caches still hide.
+    pub hidden_ruins: Vec<LostSpan>,
+    /// How many blocks of the journal were last reserved.
+    pub reserved_journal: usize,
+}
+
 #[derive(Clone, Default)]
 pub struct Media {
     /// Names its witness. An image has the same id, and an empty disk gets a new one.
@@ -40,17 +54,8 @@ pub struct Media {
     pub(super) files: BTreeMap<FileId, File>,
     /// Removed since the folder was last synced.
     pub(super) removed: BTreeMap<FileId, File>,
-    /// Files that the process has open. They have no name any more, and go when it ends.
-    pub(super) nameless: BTreeSet<FileId>,
-    /// What has taken the names of some of those.
-    pub(super) impostors: BTreeMap<FileId, File>,
-    /// The files that the process has open.
-    pub(super) open: BTreeSet<FileId>,
-    /// How many blocks of the journal were last reserved.
-    reserved_journal: usize,
     pub(super) index: Arc<Index>,
-    /// Damage to the index that the process's caches still hide.
-    pub(super) hidden_ruins: Vec<LostSpan>,
+    pub(super) held: Box<Held>,
     /// Every span of the index that has been ruined.
     pub(super) ruins: Vec<LostSpan>,
     /// Files of values have been harmed at some time.
@@ -167,7 +172,7 @@ impl Media {
                 self.index.check()
             }
             Job::Relink
-                if self.files.get(&FileId::Journal).is_some_and(|it| it.blocks.len() < self.reserved_journal) =>
+                if self.files.get(&FileId::Journal).is_some_and(|it| it.blocks.len() < self.held.reserved_journal) =>
             {
                 return Done::JournalCutShort;
             }
@@ -186,14 +191,14 @@ impl Media {
             Job::Read(regions) | Job::Punch(regions) => regions.iter().map(|region| region.file).collect(),
             Job::Write(runs) => runs.iter().map(|run| run.region.file).collect(),
             Job::Create { file, .. } | Job::Remove(file) => vec![*file],
-            Job::Relink => self.nameless.iter().copied().collect(),
+            Job::Relink => self.held.nameless.iter().copied().collect(),
             _ => Vec::new(),
         };
         for file in files {
-            self.open.insert(file);
+            self.held.open.insert(file);
             if !matches!(job, Job::Read(_)) {
-                self.nameless.remove(&file);
-                self.impostors.remove(&file);
+                self.held.nameless.remove(&file);
+                self.held.impostors.remove(&file);
             }
         }
     }
@@ -239,7 +244,7 @@ impl Media {
         file.blocks[..blocks].iter_mut().for_each(|block| _ = block.get_or_insert_default());
         file.unsynced.clear();
         if id == FileId::Journal {
-            self.reserved_journal = blocks;
+            self.held.reserved_journal = blocks;
         }
         self.sync_metadata();
         Ok(())
