@@ -140,7 +140,7 @@ fn main() -> Result<()> {
         let synced = store.synced();
         while let Some((_, index, key, item)) = unapplied.pop_front_if(|(lsn, ..)| *lsn <= synced) {
             let (place, old) = (store.take_entry(RANGE, index), store.view().item(&key)?);
-            store.put(&key, old.as_ref(), item, place);
+            store.put(&key, old.as_ref(), item, None, place);
         }
         while unapplied.len() < UNAPPLIED {
             let value = &values[rand::random_range(..values.len())];

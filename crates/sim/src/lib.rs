@@ -23,6 +23,7 @@ mod outage;
 mod process;
 mod record;
 mod releases;
+mod remains;
 mod script;
 mod seeds;
 mod shape;

@@ -53,7 +53,13 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
             // A full disk beside a lost node would be two faults.
             shape.settings.storage.capacity_bytes = 8 << 20;
         }
-        if kind == 7 {
+        let loses_indexes = kind == 2 && dice.chance(25);
+        if loses_indexes {
+            // With a single range, no copy is left whole.
+            (shape.settings.range_max_bytes, shape.settings.range_max_keys) = (1 << 30, 1 << 30);
+            shape.settings.placement.heavy_load_bytes_per_s = 1 << 40;
+        }
+        if kind == 7 || loses_indexes {
             // With one of the other two suspended, a range would wait for the node that crashes.
             shape.settings.storage.capacity_bytes = 8 << 20;
             (shape.settings.suspend_after, shape.settings.repair_after) = (secs(50), secs(600));
@@ -62,6 +68,7 @@ pub fn run(seed: u64) -> Result<(u64, Coverage), Failure> {
         let mut cluster = Cluster::new(seed, shape);
         match kind {
             0 | 1 => cluster.suffer_outages(),
+            2 if loses_indexes => cluster.suffer_index_losses(),
             2 => cluster.suffer_disaster(),
             3 | 4 => Nemesis::with_decay().rampage(&mut cluster),
             5 => cluster.suffer_successions(),

@@ -41,8 +41,12 @@ impl Import {
             let (size_bytes, live_bytes) = self.segments.entry(extent.segment).or_default();
             (*size_bytes, *live_bytes) = (extent.blocks().end_bytes().max(*size_bytes), *live_bytes + extent.len_bytes);
         }
-        let record =
-            Record { item, own: Slot { damaged: damaged && !place.is_nowhere(), place, since_batch: 0 }, base: None };
+        let record = Record {
+            item,
+            as_of: None,
+            own: Slot { damaged: damaged && !place.is_nowhere(), place, since_batch: 0 },
+            base: None,
+        };
         if record.needs_repair() {
             self.index.flip(Table::Damaged, key.raw(), true);
             self.checkpoint.missing_values += 1;

@@ -11,7 +11,7 @@ use crate::{
     model::{Extent, Located, Place, Record, Slot},
     space::Space,
 };
-use oncekv_types::{Item, Key, Version};
+use oncekv_types::{AsOf, Item, Key, Version};
 use std::collections::VecDeque;
 
 /// The parts that a change to a record touches, borrowed for one change.
@@ -60,11 +60,11 @@ impl Health {
 
 impl Items<'_> {
     /// `place` is for the item's own blob. A blob that `old` has already stays where it is, unless it needs repair.
-    pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, place: Place) {
+    pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) {
         let kept = |blob| Some(old?.blobs().find(|&(other, _)| other == blob)?.1.clone());
         let base = item.blobs().nth(1).map(|base| kept(base).unwrap_or_default());
         let own = self.better(kept(item.blob()), place);
-        self.replace(key, old, Some(&Record { item, own, base }));
+        self.replace(key, old, Some(&Record { item, as_of, own, base }));
     }
 
     /// Offers a place for one of the record's blobs.

@@ -200,9 +200,9 @@ impl Rebuild<'_> {
 
     /// The key's blob that lies in this extent will have to be fetched.
     fn disown(&mut self, key: &Key, extent: Extent) -> Result<()> {
-        let Record { item, own, base } = self.index.view().item(key)?.expect("its claim was just listed");
+        let Record { item, as_of, own, base } = self.index.view().item(key)?.expect("its claim was just listed");
         let keep = |slot: Slot| if slot.place.extents().contains(&extent) { Slot::default() } else { slot };
-        let record = Record { item, own: keep(own), base: base.map(keep) };
+        let record = Record { item, as_of, own: keep(own), base: base.map(keep) };
         self.index.insert(Table::Items, key.raw(), &RecordRow::from(&record));
         Ok(())
     }

@@ -126,3 +126,12 @@ pub struct Position {
     #[n(1)]
     pub index: u64,
 }
+
+/// A point in the logs that have held a key. Later points compare greater, across splits, merges and recoveries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+pub struct AsOf {
+    #[n(0)]
+    pub generation: u64,
+    #[n(1)]
+    pub index: u64,
+}

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use oncekv_types::{
-    BootId, Descriptor, Error, Fingerprint, Folders, Item, Key, Outcome, PageSize, Position, RangeId, ReplicaId,
+    AsOf, BootId, Descriptor, Error, Fingerprint, Folders, Item, Key, Outcome, PageSize, Position, RangeId, ReplicaId,
     Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
 };
 
@@ -203,6 +203,9 @@ pub enum Reply {
         items: Vec<(Key, Item)>,
         #[n(1)]
         next: Option<Key>,
+        /// For [`Op::ListRemains`]: one for each item.
+        #[n(2)]
+        as_of: Option<Vec<Option<AsOf>>>,
     },
     #[n(7)]
     Receipts {

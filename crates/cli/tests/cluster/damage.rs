@@ -88,11 +88,10 @@ fn a_ruined_table_and_a_missing_one_are_made_good_from_the_third_node() {
     assert!((1..=2).all(|node| cluster.read(&format!("data/n{node}.log")).contains("salvaging the index")));
 }
 
-#[test]
-fn recover_merges_three_copies_that_each_lost_other_keys() {
-    let cluster = loaded("--nodes 3");
-    (1..=3).for_each(|node| spoil(&cluster, node, node, 40_000));
-    let _nodes = [1, 2, 3].map(|node| Served::start(&cluster, node));
+/// Ruins another part of each node's index, and has `recover` merge them. Returns the nodes.
+fn spoil_all_and_recover(cluster: &Cluster) -> [Served; 3] {
+    (1..=3).for_each(|node| spoil(cluster, node, node, 40_000));
+    let nodes = [1, 2, 3].map(|node| Served::start(cluster, node));
     until("every node has met its damage", || {
         let is_recovering = |node: &serde_json::Value| node["metrics"]["replicas_recovering"].as_u64() > Some(0);
         let status = cluster.run("status --json");
@@ -102,6 +101,13 @@ fn recover_merges_three_copies_that_each_lost_other_keys() {
     let preview = cluster.run("recover --json").json();
     assert_eq!(preview["plan"]["steps"][0]["merged"], true, "{preview}");
     cluster.run(&format!("recover --accept-data-loss {}", preview["code"].as_str().unwrap())).text();
+    nodes
+}
+
+#[test]
+fn recover_merges_three_copies_that_each_lost_other_keys() {
+    let cluster = loaded("--nodes 3");
+    let _nodes = spoil_all_and_recover(&cluster);
     check_all(&cluster);
 }
 
@@ -139,4 +145,17 @@ fn a_lone_node_keeps_the_values_whose_rows_are_lost_for_its_operator() {
         let bytes = if served.status == 404 { &saved[&long_key(number)] } else { &served.body };
         assert!(bytes.starts_with(&large(number)), "value {number} is lost");
     }
+}
+
+#[test]
+fn recover_keeps_the_later_value_whatever_its_time_says() {
+    let mut cluster = loaded("--nodes 3");
+    cluster.try_start("--nodes 3").unwrap();
+    cluster.kill(3);
+    let long_ago = [("Oncekv-Modified", "2001-01-01T00:00:00.000Z")];
+    assert!(cluster.node(1).send("PUT", &kv(&key(1)), &long_ago, b"later").status < 300);
+    until("both have applied it", || cluster.node(2).get(&kv(&key(1))).body == b"later");
+    cluster.stop();
+    let _nodes = spoil_all_and_recover(&cluster);
+    assert_eq!(cluster.node(1).get(&kv(&key(1))).body, b"later");
 }

@@ -19,7 +19,7 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_storage::{Result, View};
-use oncekv_types::{Item, Key, NodeId, RangeId, Span, Unique};
+use oncekv_types::{AsOf, Item, Key, NodeId, RangeId, Span, Unique};
 use oncekv_wire::{Op, Outline, Reply};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -82,7 +82,8 @@ impl CatchUp {
         };
         let since = since.filter(|_| changes_only.is_some());
         let shape = self.cx.with(|replicas, env| replicas.begin_copy(env, shape, &state, since))?;
-        let copy = Copy { target: Target { range, shape }, leader, source, span: state.range.span.clone() };
+        let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
+        let copy = Copy { target: Target { range, shape, as_of }, leader, source, span: state.range.span.clone() };
         let count = match changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,
             None => self.copy_items(&copy, &copy.span).await?,
@@ -102,7 +103,9 @@ impl CatchUp {
         let limit = self.cx.env(|env| 4 * env.settings.step_keys);
         while let Some(start) = from {
             let op = Op::ListItems { source: copy.source, from: start.clone(), end: Some(part.end.clone()) };
-            let Reply::Items { mut items, next } = self.cx.ask(copy.leader, op).await? else { return Err(Fail::Lost) };
+            let Reply::Items { mut items, next, .. } = self.cx.ask(copy.leader, op).await? else {
+                return Err(Fail::Lost);
+            };
             for (key, item) in &items {
                 count.replace(key, None, Some(item));
                 self.note_listed(key);

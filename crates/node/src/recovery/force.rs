@@ -78,12 +78,14 @@ async fn gather(cx: &Cx, repair: &Repair, member: NodeId, span: &Span) -> Served
     let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
     let mut from = Some(span.start.clone());
     while let Some(start) = from {
-        let Reply::Items { items, next } = cx.ask(member, Op::ListRemains(span.from(&start))).await? else {
+        let Reply::Items { items, next, as_of } = cx.ask(member, Op::ListRemains(span.from(&start))).await? else {
             return Err(Fail::Lost);
         };
         cx.warm(items.iter().map(|(key, _)| key)).await?;
         still_wanted()?;
-        let needed = cx.with(|replicas, env| replicas::force::adopt_later(replicas, env, span, items))?;
+        let needed = cx.with(|replicas, env| {
+            replicas::force::adopt_later(replicas, env, span, items, as_of.unwrap_or_default())
+        })?;
         repair.copy(member, needed, still_wanted).await?;
         from = next;
     }
@@ -95,5 +97,6 @@ pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
     let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
     let (records, next) = cx.read_index(&view, move |view: &View| page(view.items(&span), limit)).await?;
     let intact = records.into_iter().filter(|(_, record)| !record.needs_repair());
-    Ok(Reply::Items { items: intact.map(|(key, record)| (key, record.item)).collect(), next })
+    let (items, as_of) = intact.map(|(key, record)| ((key, record.item), record.as_of)).unzip();
+    Ok(Reply::Items { items, next, as_of: Some(as_of) })
 }

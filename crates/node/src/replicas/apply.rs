@@ -126,7 +126,7 @@ fn apply_write(
                 form: put.form,
             };
             replica.count_mut().replace(&key, old_item, Some(&item));
-            store.put(&key, old.as_ref(), item, place);
+            store.put(&key, old.as_ref(), item, Some(replica.as_of()), place);
             Outcome::Stored { version, modified_unix_ms: put.unix_ms }
         }
         None => {

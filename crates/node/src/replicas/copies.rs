@@ -4,7 +4,7 @@ use super::{receipts, replica::Phase, table::Replicas};
 use crate::{env::Env, records, task::Served};
 use bytes::Bytes;
 use oncekv_storage::{Located, Place};
-use oncekv_types::{Item, Key, RangeId, Span, Unique};
+use oncekv_types::{AsOf, Item, Key, RangeId, Span, Unique};
 use oncekv_wire::Receipt;
 use std::collections::BTreeMap;
 
@@ -15,6 +15,8 @@ pub type Difference = (Key, Option<Item>);
 pub struct Target {
     pub range: RangeId,
     pub shape: Unique,
+    /// The snapshot's.
+    pub as_of: AsOf,
 }
 
 impl Target {
@@ -40,7 +42,7 @@ impl Target {
                 (None, None) => {}
                 (Some(old), None) => store.delete(&key, &old),
                 (Some(old), Some(item)) if old.item == item => {}
-                (old, Some(item)) => store.put(&key, old.as_ref(), item, Place::default()),
+                (old, Some(item)) => store.put(&key, old.as_ref(), item, Some(self.as_of), Place::default()),
             }
             needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
         }

@@ -7,8 +7,8 @@ use super::{
     table::{NEVER_AGAIN, Replicas},
 };
 use crate::{env::Env, task::Served};
-use oncekv_storage::{Located, Place, Result};
-use oncekv_types::{Descriptor, Error, Item, Key, Member, Position, RangeId, ReplicaId, Role, Span};
+use oncekv_storage::{Located, Place, Record, Result};
+use oncekv_types::{AsOf, Descriptor, Error, Item, Key, Member, Position, RangeId, ReplicaId, Role, Span};
 use oncekv_wire::{Merge, RangeState};
 use rand::RngExt;
 
@@ -69,18 +69,30 @@ pub fn adopt_later(
     env: &mut Env,
     span: &Span,
     items: Vec<(Key, Item)>,
+    as_of: Vec<Option<AsOf>>,
 ) -> Result<Vec<Located>> {
     replicas.disturb_copies(env, span);
     let store = env.store.writable(replicas.custody);
     let mut needed = Vec::new();
+    // An earlier release sends none.
+    let mut as_of = as_of.into_iter();
     for (key, item) in items {
+        let as_of = as_of.next().flatten();
         let old = store.view().item(&key)?;
-        if old.as_ref().is_none_or(|old| old.needs_repair() || old.item.modified_unix_ms < item.modified_unix_ms) {
-            store.put(&key, old.as_ref(), item, Place::default());
+        if old.as_ref().is_none_or(|old| old.needs_repair() || is_older(old, &item, as_of)) {
+            store.put(&key, old.as_ref(), item, as_of, Place::default());
             needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
         }
     }
     Ok(needed)
+}
+
+fn is_older(old: &Record, item: &Item, as_of: Option<AsOf>) -> bool {
+    match old.as_of.zip(as_of) {
+        Some((own, theirs)) => own < theirs,
+        // Rows that release 0.2.0 wrote have nothing better than the time of day.
+        None => old.item.modified_unix_ms < item.modified_unix_ms,
+    }
 }
 
 /// The surviving members have had time to lend what they have. Waiting on would keep the range degraded for good.

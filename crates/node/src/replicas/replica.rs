@@ -8,7 +8,7 @@ use super::{
     watchers::Watchers,
 };
 use oncekv_replication::{Command, Group, Proposal};
-use oncekv_types::{Descriptor, Key, Moment, NodeId, Role, Route, Unique, Version};
+use oncekv_types::{AsOf, Descriptor, Key, Moment, NodeId, Role, Route, Unique, Version};
 use oncekv_wire::{Basis, Merge, RangeState};
 use std::{fmt, time::Duration};
 
@@ -141,6 +141,11 @@ impl Replica {
 
     pub fn state(&self) -> RangeState {
         RangeState { range: self.range().clone(), applied: self.group.applied(), merge: self.merge.clone() }
+    }
+
+    /// The point of the entry that it has last applied, or is applying.
+    pub(super) fn as_of(&self) -> AsOf {
+        AsOf { generation: self.range().generation, index: self.group.applied().index }
     }
 
     /// How far its keys are known to be right, if they are.

@@ -85,6 +85,22 @@ fn a_range_with_every_replica_damaged_serves_nothing_until_its_remains_are_merge
 }
 
 #[test]
+fn a_merge_keeps_the_later_value_though_the_clocks_went_back() {
+    tell(Shape::default(), |cluster| {
+        load(cluster);
+        cluster.kill(2);
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = -3_600_000);
+        fill(cluster, 0, 0..KEYS, 9000);
+        cluster.sleep(secs(3));
+        (0..3).for_each(|node| ruin(cluster, node, items(node * 16..node * 16 + 16)));
+        cluster.sleep(secs(10));
+        recover(cluster);
+        // The check of the history shows that each has its latest value.
+        (0..KEYS).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+    });
+}
+
+#[test]
 fn a_lone_node_serves_the_ranges_that_were_spared_and_keeps_its_last_writes() {
     tell(Shape { nodes: 1, founders: 1, ..Shape::tiny() }, |cluster| {
         load(cluster);

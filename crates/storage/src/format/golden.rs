@@ -31,10 +31,11 @@ fn records() -> [Record; 3] {
     let base = Base { blob: blob(2), expanded_bytes: None };
     let delta = Form::Delta { stored: blob(3).fingerprint, base, spent_bytes: 4 };
     [
-        Record { item: item(Form::Plain), own: Slot::new(Place::blocks([(LOG, 2, 3)]), 5), base: None },
-        Record { item: item(Form::Plain), own: Slot::default(), base: None },
+        Record { item: item(Form::Plain), as_of: None, own: Slot::new(Place::blocks([(LOG, 2, 3)]), 5), base: None },
+        Record { item: item(Form::Plain), as_of: None, own: Slot::default(), base: None },
         Record {
             item: item(delta),
+            as_of: None,
             own: Slot::new(Place::inline(Bytes::from_static(b"tiny")), 6),
             base: Some(Slot { damaged: true, ..Slot::new(scattered(), 8) }),
         },
@@ -100,6 +101,13 @@ fn records_keep_their_bytes() {
         line("header", &header),
     ]);
     insta::assert_snapshot!(lines.join("\n"));
+}
+
+#[test]
+fn a_record_keeps_when_its_item_was_current() {
+    let [record, ..] = records();
+    let record = Record { as_of: Some(oncekv_types::AsOf { generation: 3, index: 70_000 }), ..record };
+    insta::assert_snapshot!(row("record", &record, encode(&RecordRow::from(&record)), rows::record));
 }
 
 #[test]

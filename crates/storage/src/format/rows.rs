@@ -8,7 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
-use oncekv_types::{Epoch, Fingerprint, Item, Key, Position, Version};
+use oncekv_types::{AsOf, Epoch, Fingerprint, Item, Key, Position, Version};
 use std::borrow::Cow;
 
 #[derive(Debug, PartialEq, Encode, Decode, CborLen)]
@@ -19,6 +19,8 @@ pub struct RecordRow<'a> {
     own: SlotRow<'a>,
     #[n(2)]
     base: Option<SlotRow<'a>>,
+    #[n(3)]
+    as_of: Option<AsOf>,
 }
 
 #[derive(Debug, PartialEq, Encode, Decode, CborLen)]
@@ -38,18 +40,23 @@ impl<'a> From<&'a Record> for RecordRow<'a> {
             since_batch: slot.since_batch,
             damaged: slot.damaged.then_some(true),
         };
-        Self { item: Cow::Borrowed(&record.item), own: row(&record.own), base: record.base.as_ref().map(row) }
+        Self {
+            item: Cow::Borrowed(&record.item),
+            own: row(&record.own),
+            base: record.base.as_ref().map(row),
+            as_of: record.as_of,
+        }
     }
 }
 
 pub fn record(bytes: &[u8]) -> Result<Record> {
-    let RecordRow { item, own, base } = decode(bytes)?;
+    let RecordRow { item, own, base, as_of } = decode(bytes)?;
     let slot = |SlotRow { place, since_batch, damaged }| Slot {
         place: Cow::into_owned(place),
         since_batch,
         damaged: damaged == Some(true),
     };
-    let record = Record { item: item.into_owned(), own: slot(own), base: base.map(slot) };
+    let record = Record { item: item.into_owned(), as_of, own: slot(own), base: base.map(slot) };
     match record.item.blobs().count() == record.slots().count() {
         true => Ok(record),
         false => Err(DiskError::Malformed(format!("the places of {} don't match its form", record.item.version))),

@@ -1,11 +1,13 @@
 //! What the index holds for a key: its item, and a place for each of the item's blobs.
 
 use super::Place;
-use oncekv_types::{Blob, Fingerprint, Item, Key, Version};
+use oncekv_types::{AsOf, Blob, Fingerprint, Item, Key, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     pub item: Item,
+    /// A point at which the item was the key's. Replicas may note different ones, and release 0.2.0 noted none.
+    pub as_of: Option<AsOf>,
     pub(crate) own: Slot,
     /// Only a delta has one.
     pub(crate) base: Option<Slot>,
@@ -100,8 +102,8 @@ impl Record {
     pub(crate) fn with_slot(&self, version: Version, slot: Slot) -> Self {
         assert!(self.slot(version).is_some(), "{:?} has no blob {version}", self.item);
         match version == self.item.blob().version {
-            true => Self { item: self.item.clone(), own: slot, base: self.base.clone() },
-            false => Self { item: self.item.clone(), own: self.own.clone(), base: Some(slot) },
+            true => Self { item: self.item.clone(), as_of: self.as_of, own: slot, base: self.base.clone() },
+            false => Self { item: self.item.clone(), as_of: self.as_of, own: self.own.clone(), base: Some(slot) },
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     space::Target,
 };
 use bytes::Bytes;
-use oncekv_types::{Epoch, Fingerprint, Item, Key, RangeId, Span, Value, Version};
+use oncekv_types::{AsOf, Epoch, Fingerprint, Item, Key, RangeId, Span, Value, Version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -113,8 +113,8 @@ impl Store {
 
     /// Points `key`, whose record is `old`, at `item`. `place` is that of the item's own blob, from
     /// [`Store::take_entry`]. A blob that `old` has already keeps its place, and one with none waits for repair.
-    pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, place: Place) {
-        self.items().put(key, old, item, place);
+    pub fn put(&mut self, key: &Key, old: Option<&Record>, item: Item, as_of: Option<AsOf>, place: Place) {
+        self.items().put(key, old, item, as_of, place);
     }
 
     /// Gives a place to the blob of `old` that has this version, if it waits for repair. Otherwise discards it.

@@ -68,7 +68,7 @@ fn a_record_that_arrives_without_its_blobs_waits_for_both() {
     let (mut source, base) = rig_with_base();
     let delta = put_delta(&mut source, 300);
     let (item, mut rig) = (source.record(&key(0)).item, Rig::new(Settings::new(64 * MIB)));
-    rig.store.put(&key(0), None, item.clone(), Place::default());
+    rig.store.put(&key(0), None, item.clone(), None, Place::default());
     assert!(rig.has_room(MIB));
     for (blob, value) in item.blobs().zip([&delta, &base]) {
         assert!(rig.store.is_missing_any());

@@ -225,7 +225,7 @@ impl Rig {
         for (key, item) in appended {
             let (place, old) =
                 (self.store.take_entry(RANGE, item.version.serial), self.store.view().item(&key).unwrap());
-            self.store.put(&key, old.as_ref(), item, place);
+            self.store.put(&key, old.as_ref(), item, None, place);
         }
         true
     }

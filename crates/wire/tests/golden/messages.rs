@@ -137,7 +137,7 @@ fn replies() {
             changes_only: Some(Outline { deleted: vec![span()], tally: crate::requests::TALLY, is_estimated: true }),
         },
         Reply::Changes { changes: vec![(key(), Some(item())), (key(), None)], next: Some(key()) },
-        Reply::Items { items: vec![(key(), item())], next: Some(key()) },
+        Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None },
         Reply::Receipts { receipts: vec![("r".into(), receipt)], next: Some("s".into()) },
         Reply::Update(update()),
         Reply::Routes(vec![route()]),
@@ -181,4 +181,11 @@ fn a_log_with_a_gap() {
     let (last, commit) = (OTHER_POSITION, POSITION);
     let log = LogState { last, commit, changing: Vec::new(), asker_was: Incarnation::default(), has_gap: true };
     insta::assert_snapshot!(Golden::default().record(log).to_string());
+}
+
+#[test]
+fn remains_with_when_they_were_current() {
+    let as_of = Some(vec![Some(oncekv_types::AsOf { generation: 3, index: 70_000 })]);
+    let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of };
+    insta::assert_snapshot!(Golden::default().record(reply).to_string());
 }

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 28] = [
+pub const BUGS: [Bug; 29] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -107,6 +107,10 @@ pub const BUGS: [Bug; 28] = [
     Bug {
         name: "delta-before-its-base-has-spread",
         edit: ("crates/node/src/writes/encoder.rs", "replica.has_spread(base)", "true || replica.has_spread(base)"),
+    },
+    Bug {
+        name: "merge-by-the-clock",
+        edit: ("crates/node/src/replicas/force.rs", "old.as_of.zip(as_of)", "old.as_of.zip(as_of).filter(|_| false)"),
     },
     Bug {
         name: "recover-drops-a-key",
