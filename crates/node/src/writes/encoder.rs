@@ -5,6 +5,7 @@
 //!
 //! Followers take a delta without reading its base, which may have been damaged since they wrote it. So the first delta
 //! on a base is made only once all members hold the base. One damaged copy and one node away then still leave a copy.
+//! See `journal/damaged-bases.md`.
 
 use super::bases::{BaseCache, Odds, Replacing};
 use crate::{

@@ -1,0 +1,55 @@
+# Nodes that return after `recover`
+
+## The problem
+
+Two nodes that `recover` has given up are still a majority of their old ranges. A node that started asked its peers what
+had become of its ranges, and took 1 s of silence for "nothing". With the survivor paused for 1.2 s, real processes served
+stale reads and lost five acknowledged puts. Once the simulator paused the survivors too, 4 of 700 seeds showed it.
+
+To the two nodes, that looks exactly like `kill -9` of all three with one staying down. No message can tell the cases
+apart, so either time or a wait has to.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Wait longer than 1 s | Silence still counts, only later |
+| Always wait for every member | Safe with no clock, but two of three never serve after a restart of all |
+| `recover` refuses until the lost nodes have been silent for a time | They may have been cut off and running until just now, and would then count their absence as short |
+| The time is `repair.after` | `recover` would take ten minutes, and nodes that disagree on the setting would be unsafe |
+| **`recover` itself waits 65 s, and a node that was away for 60 s waits for an answer** | Chosen |
+
+The answer must come from every other member, since any may be the survivor, or from one member whose own replica takes
+part. The second keeps a single reboot from waiting for a dead node, however long it takes.
+
+## How a node knows its absence
+
+It notes its time of day in the witness at each tick, but only while none of its replicas waits. Otherwise a second start
+would take the first for a sign of life. That costs no write to the disk.
+
+A reboot loses the witness, and the absence then counts as long. That costs nothing while replicas in doubt wait for all
+voters anyway. The first design stopped there, and broke the promise that all nodes may reboot once a dead one is
+suspended. So while a member is suspended, the time also goes into a checkpoint every 5 s.
+
+## What it costs, and what is not covered
+
+- If all three replicas were away for a minute and one never returns, the range waits until an empty node takes its name.
+- A clock that is set back during the absence, to within the minute after the last note, makes the absence seem short.
+- Nodes that go on running while cut off, or whose clocks stand still in a pause, were never stopped as `recover` requires.
+- If a range lost all three members, `recover` begins it on a stranger, and the three can confirm each other. Only waiting
+  for every node of the cluster would close that, and one dead node would then keep a whole cluster from starting after a
+  power cut. They still ask four other nodes, and the preview says to erase their folders.
+
+## Merging incomplete copies
+
+`recover` kept the value with the later time of day, which a wrong clock or a restore sets.
+
+| Option | Verdict |
+|---|---|
+| Prefer the copy that has applied more | All three have usually applied the same, and a damaged index may hold an outdated row |
+| Order the versions | They name writes, and have no order across nodes |
+| Put the log's position into the item | Every replica must then agree on it, which needs a new format |
+| **Each row notes a generation and an index at which its item was current** | Chosen |
+
+Two values of a key are never current at the same point, so any such point orders them. A replica that copies its range
+can therefore use its snapshot's. It adds about 6 to 10 bytes to a row, by the encoding, and older releases ignore it.
