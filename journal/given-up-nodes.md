@@ -53,3 +53,7 @@ suspended. So while a member is suspended, the time also goes into a checkpoint 
 
 Two values of a key are never current at the same point, so any such point orders them. A replica that copies its range
 can therefore use its snapshot's. It adds about 6 to 10 bytes to a row, by the encoding, and older releases ignore it.
+
+The random runs that were written for this still failed with those notes in place. A replica learns that its last entries
+are committed only in memory, so after a restart they are in no index, and the merge dropped them. Now the member with the
+most recent log is the one that merges, and it then applies that log's rest.

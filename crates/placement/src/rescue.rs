@@ -71,9 +71,10 @@ pub async fn plan<E: From<String>>(
     let first_up = up.first().filter(|_| lost.is_empty()).ok_or_else(|| format!("{lost:?} stopped answering"))?;
     let rescue = |range: Descriptor| {
         let best = survivors::best(&range, &found);
-        let fits = |node| best.map_or(range.member(node).is_some(), |best| best.node == node);
+        let holder = best.or(survivors::best_remains(&range, &found));
+        let fits = |node| holder.map_or(range.member(node).is_some(), |holder| holder.node == node);
         let node = up.iter().find(|name| fits(NodeId::of(name))).unwrap_or(first_up).clone();
-        let merged = best.is_none() && survivors::has_remains(&range, &found);
+        let merged = best.is_none() && holder.is_some();
         Rescue { node, kept: best.map(|it| it.state.tally), merged, range }
     };
     Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial })

@@ -47,9 +47,10 @@ pub fn best<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Sur
     copies.max_by_key(|it| (it.state.last, it.state.range.generation, it.node))
 }
 
-/// Whether some copy has keys, though none may be complete. Forcing the range then merges what its members have.
-pub fn has_remains(range: &Descriptor, survivors: &[Survivor]) -> bool {
-    survivors.iter().any(|it| it.state.range.id == range.id && it.state.last != Position::default())
+/// The copy with the most recent log, complete or not. Forcing the range there merges what its members have.
+pub fn best_remains<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Survivor> {
+    let copies = survivors.iter().filter(|it| it.state.range.id == range.id && it.state.last != Position::default());
+    copies.max_by_key(|it| (it.state.last, it.node))
 }
 
 #[cfg(test)]

@@ -33,7 +33,7 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
     }
 }
 
-fn apply(
+pub(super) fn apply(
     replicas: &mut Replicas,
     env: &mut Env,
     range: RangeId,

@@ -1,12 +1,14 @@
 //! Recovery beyond the promises: makes one surviving replica the whole of its range.
 
 use super::{
+    apply,
     count::Count,
     replica::Phase,
     settle, spares,
     table::{NEVER_AGAIN, Replicas},
 };
 use crate::{env::Env, task::Served};
+use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Located, Place, Record, Result};
 use oncekv_types::{AsOf, Descriptor, Error, Item, Key, Member, Position, RangeId, ReplicaId, Role, Span};
 use oncekv_wire::{Merge, RangeState};
@@ -34,6 +36,9 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
         replica.group.learn_commit(replica.group.last());
         (term, last_index) = (replica.group.term(), replica.group.last().index);
         settle::settle(replicas, env, lost.id)?;
+        if replicas.at(lost.id).phase() == Phase::Copying {
+            apply_last_writes(replicas, env, lost.id)?;
+        }
     }
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
@@ -61,6 +66,34 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
     let phase = Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: true };
     replicas.create(env, replica, state, phase, Count { estimated: true, ..Count::default() });
     Ok(id)
+}
+
+/// An incomplete replica applies no entries, and the last that were acknowledged may be in no member's index. This
+/// applies them to the merged keys. The replica must be removed straight after.
+fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
+    let group = &replicas.at(range).group;
+    let generation = group.range().generation;
+    let commands = (group.applied().index + 1..).zip(group.unapplied(group.last().index));
+    let entries = commands.map(|(index, command)| (group.position(index), Proposal::decode(command)));
+    for (position, proposal) in Vec::from_iter(entries) {
+        let position = position.expect("the log holds it");
+        let place = env.store.writable(replicas.custody).take_entry(range, position.index);
+        let is_wanted = match proposal.as_ref().map(|proposal| &proposal.command) {
+            Some(Command::Write(write)) => {
+                let as_of = env.store.view().item(&write.key)?.and_then(|record| record.as_of);
+                as_of < Some(AsOf { generation, index: position.index })
+            }
+            Some(Command::DeleteSpan(_)) => true,
+            // The writes after it did nothing.
+            Some(Command::Freeze { .. }) => break,
+            _ => false,
+        };
+        match proposal.filter(|_| is_wanted) {
+            Some(proposal) => drop(apply::apply(replicas, env, range, position, proposal, place)?),
+            None => env.store.writable(replicas.custody).discard(place),
+        }
+    }
+    Ok(())
 }
 
 /// Takes those of another incomplete copy's items that are missing or older here. Returns the values that are needed.
