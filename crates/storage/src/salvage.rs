@@ -59,7 +59,7 @@ impl Loss {
         self.touches(&[table as u8], &[table as u8 + 1])
     }
 
-    fn touches_item(&self, key: &Key) -> bool {
+    pub fn touches_item(&self, key: &Key) -> bool {
         let key = Table::Items.key(key.raw());
         self.0.iter().any(|span| span.start <= key && key < span.end)
     }

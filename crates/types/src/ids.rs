@@ -128,7 +128,7 @@ pub struct Position {
 }
 
 /// A point in the logs that have held a key. Later points compare greater, across splits, merges and recoveries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
 pub struct AsOf {
     #[n(0)]
     pub generation: u64,

@@ -10,7 +10,7 @@ use super::{
 use crate::{env::Env, records};
 use oncekv_replication::{Command, Proposal, Put, SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Result, Store};
-use oncekv_types::{Descriptor, Form, Item, Outcome, Position, RangeId, Step, Version};
+use oncekv_types::{AsOf, Condition, Descriptor, Form, Item, Outcome, Position, RangeId, Step, Version};
 use oncekv_wire::{Merge, Receipt};
 
 pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
@@ -126,7 +126,14 @@ fn apply_write(
                 form: put.form,
             };
             replica.count_mut().replace(&key, old_item, Some(&item));
-            store.put(&key, old.as_ref(), item, Some(replica.as_of()), place);
+            // A condition that held of a row that may be lost or outdated must not outrank another replica's verdict.
+            let is_guess = condition != Condition::default() && store.loss().touches_item(&key);
+            let as_of = match &old {
+                _ if !is_guess => Some(replica.as_of()),
+                Some(old) => old.as_of,
+                None => Some(AsOf::default()),
+            };
+            store.put(&key, old.as_ref(), item, as_of, place);
             Outcome::Stored { version, modified_unix_ms: put.unix_ms }
         }
         None => {
