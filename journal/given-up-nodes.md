@@ -56,7 +56,7 @@ can therefore use its snapshot's. It adds about 6 to 10 bytes to a row, by the e
 
 The random runs that were written for this still failed with those notes in place. A replica learns that its last entries
 are committed only in memory, so after a restart they are in no index, and the merge dropped them. Now the member with the
-most recent log is the one that merges, and it then applies that log's rest.
+most recent log, or the least applied of those, is the one that merges, and it then applies that log's rest.
 
 They then found a refused write in the result. A node replays its log over a salvaged index, where a lost row makes a
 condition such as "absent" hold. Such a row now keeps its predecessor's note, so that it loses to any later one.

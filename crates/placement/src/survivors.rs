@@ -1,7 +1,7 @@
 //! Chooses what to keep of ranges that have lost their majority: the whole copy with the most recent log.
 
 use oncekv_types::{Descriptor, Key, NodeId, Position, RangeId, ReplicaState, Route, RouteTable, Span, checksum};
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 /// A replica on a node that answers.
 pub struct Survivor {
@@ -48,9 +48,11 @@ pub fn best<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Sur
 }
 
 /// The copy with the most recent log, complete or not. Forcing the range there merges what its members have.
+///
+/// Of equal logs, the least applied still has the most entries, whose rows the others may have lost.
 pub fn best_remains<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Survivor> {
     let copies = survivors.iter().filter(|it| it.state.range.id == range.id && it.state.last != Position::default());
-    copies.max_by_key(|it| (it.state.last, it.node))
+    copies.max_by_key(|it| (it.state.last, Reverse(it.state.applied), it.node))
 }
 
 #[cfg(test)]
@@ -64,8 +66,13 @@ mod tests {
     }
 
     fn survivor(node: u64, range: &Descriptor, (term, index): (u64, u64), whole: bool) -> Survivor {
-        let state =
-            ReplicaState { range: range.clone(), last: Position { term, index }, whole, tally: Tally::default() };
+        let state = ReplicaState {
+            range: range.clone(),
+            last: Position { term, index },
+            whole,
+            tally: Tally::default(),
+            applied: None,
+        };
         Survivor { node: NodeId(node), state }
     }
 

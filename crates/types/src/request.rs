@@ -362,6 +362,10 @@ pub struct ReplicaState {
     pub whole: bool,
     #[n(3)]
     pub tally: Tally,
+    /// The index of the last entry that it has applied. Release 0.2.0 doesn't say.
+    #[n(4)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub applied: Option<u64>,
 }
 
 pub type Answer = Result<Response, Error>;

@@ -23,6 +23,7 @@ pub fn replica_states(replicas: &Replicas) -> Response {
     let states = replicas.iter().map(|replica| ReplicaState {
         range: replica.range().clone(),
         last: replica.group().last(),
+        applied: Some(replica.group().applied().index),
         whole: replica.is_complete(),
         tally: replica.count().tally(),
     });
