@@ -67,7 +67,7 @@ struct Collector {
 struct Suspect {
     rounds: Rounds,
     /// The holds that it waits for. Those that began later can't be for it.
-    holds: Option<Vec<Key>>,
+    readers: Option<Vec<u64>>,
 }
 
 /// What the walk met of one bundle.
@@ -195,12 +195,18 @@ impl Round<'_> {
         }
         let before = before.filter(|before| before.rounds.version == item.version);
         let (key, value) = (bundle.record(), record.in_phase(record.phase));
+        if record.last_readers.is_some() {
+            let suspect = Suspect { rounds: Rounds::over(item.version), readers: record.last_readers.clone() };
+            return self.delete_unless_held(bundle, &record, suspect).await;
+        }
         let counted = before.as_ref().map(|before| before.rounds);
         let rounds = patience(&record).count(self.store.service(), &key, &item, &value, counted).await;
-        let suspect = Suspect { rounds, holds: before.and_then(|before| before.holds) };
+        let suspect = Suspect { rounds, readers: before.and_then(|before| before.readers) };
         match record.phase {
             Phase::Sealed if rounds.is_over || record.is_broken => self.settle(bundle, &record, suspect).await,
-            _ if rounds.is_over => self.delete_unless_held(bundle, &record, suspect).await,
+            // It has never been a value, so nobody reads it.
+            Phase::Open if rounds.is_over => self.store.delete_bundle(bundle, rounds.version).await.map(|()| None),
+            Phase::Settled if rounds.is_over => self.delete_unless_held(bundle, &record, suspect).await,
             _ => Ok(Some(suspect)),
         }
     }
@@ -226,11 +232,18 @@ impl Round<'_> {
         let may_read = |key: &Key, hold: &StoredHold| {
             hold.span.contains(&record.object) && !record.earlier_scans.contains(&layout::hold_id(key))
         };
-        let covering = || holds.iter().filter(|(key, hold)| may_read(key, hold)).map(|(key, _)| key.clone());
-        if suspect.holds.get_or_insert_with(|| covering().collect()).iter().any(|key| holds.contains_key(key)) {
-            return Ok(Some(suspect));
+        let covering = || holds.iter().filter(|(key, hold)| may_read(key, hold)).map(|(key, _)| layout::hold_id(key));
+        let readers = suspect.readers.get_or_insert_with(|| covering().collect());
+        let version = suspect.rounds.version;
+        if !covering().any(|hold| readers.contains(&hold)) {
+            return self.store.delete_bundle(bundle, version).await.map(|()| None);
         }
-        self.store.delete_bundle(bundle, suspect.rounds.version).await.map(|()| None)
+        // Or each new collector would also wait for those who have begun since.
+        if record.last_readers.is_none() {
+            let noted = Record { earlier_scans: Vec::new(), last_readers: Some(readers.clone()), ..record.clone() };
+            let _or_it_is_kept_in_memory = self.store.set_phase(bundle, &noted, version, Phase::Settled).await;
+        }
+        Ok(Some(suspect))
     }
 
     async fn holds(&self) -> Result<&Holds, Error> {

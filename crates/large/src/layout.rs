@@ -62,11 +62,14 @@ pub(crate) struct Record {
     /// The [`hold_id`]s of some scans that began before it was sealed, and so can't show it.
     #[cbor(n(4), default, skip_if = "Vec::is_empty")]
     pub earlier_scans: Vec<u64>,
+    /// Once it has been replaced for long enough: the [`hold_id`]s of all who may still read it.
+    #[n(5)]
+    pub last_readers: Option<Vec<u64>>,
 }
 
 impl Record {
     pub fn open(object: Key, keeper: Key) -> Self {
-        Self { object, keeper, phase: Phase::Open, is_broken: false, earlier_scans: Vec::new() }
+        Self { object, keeper, phase: Phase::Open, is_broken: false, earlier_scans: Vec::new(), last_readers: None }
     }
 }
 
@@ -281,6 +284,7 @@ mod tests {
         let record = Record { phase: Phase::Sealed, ..Record::open(Key::user("a").unwrap(), internal("b")) };
         golden.record(record.clone()).record(Record { is_broken: true, ..record.clone() });
         golden.record(Record { earlier_scans: vec![hold_id(&scan_hold(Unique::default()))], ..record });
+        golden.record(Record { last_readers: Some(vec![7]), ..Record::open(Key::default(), Key::default()) });
         let keys = [bundle.record(), bundle.piece(run.id, 17), all_holds().start];
         insta::assert_snapshot!(format!("{golden}\n{attributes:?}\n{run}\n{keys:#?}"));
     }

@@ -9,7 +9,7 @@ use crate::{
     layout::{self, Phase, ROUNDS},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
-use oncekv_types::{Error, Item, Key, Service, Span, Version};
+use oncekv_types::{Condition, Error, Item, Key, Service, Span, Version};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A bundle that is not settled. Its writer may be at work, or dead.
@@ -60,13 +60,17 @@ impl Store {
     }
 
     async fn collect(&self, bundle: BundleId, runs: Vec<u64>) -> Result<Option<Doubt>, Error> {
-        let Some(Found { record, item }) = self.record(bundle).await? else {
+        let Some(Found { record, .. }) = self.record(bundle).await? else {
             return self.delete_runs(bundle, runs).await.map(|()| None);
         };
         if record.phase == Phase::Settled {
             match self.is_current(bundle, &record).await? {
                 true => self.prune(bundle, &record, runs).await?,
-                false => self.delete_bundle(bundle, item.version).await?,
+                false => {
+                    // On no condition, as it stays settled, and a collector may have just written its count.
+                    self.delete(&bundle.record(), Condition::default()).await?;
+                    self.delete_span(&bundle.pieces()).await?;
+                }
             }
             return Ok(None);
         }

@@ -15,6 +15,12 @@ pub struct Rounds {
     count: u32,
 }
 
+impl Rounds {
+    pub(crate) fn over(version: Version) -> Self {
+        Self { version, is_over: true, count: 0 }
+    }
+}
+
 /// A wait that records sit through.
 #[derive(Clone, Copy)]
 pub struct Wait {

@@ -305,3 +305,18 @@ async fn a_scan_keeps_no_value_that_was_put_after_it_began() {
     pass(16).await;
     assert_eq!(node.internal_keys(), 2 * KEYS + 1, "the first value, the last, and the hold");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_collector_waits_for_no_reader_that_came_after_the_last_one_looked() {
+    let node = Process::alone();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let reader = node.open(None).await;
+    node.delete(key()).await;
+    node.collect_for(21).await;
+    let _later = node.large.hold(Span::all());
+    node.collect_for(21).await;
+    assert_eq!(node.internal_keys(), KEYS + 2);
+    drop(reader);
+    node.collect_for(6).await;
+    assert_eq!(node.internal_keys(), 1);
+}
