@@ -65,3 +65,6 @@ count as the S3 sweep did, with the same code (`large/rounds.rs`). That is one m
 That was not enough: with disks of 1 GiB the scenario still filled them after 80 s, and stayed full for 90 s more. A scan that a fault cuts
 short holds its span for 70 s, and so kept every value that was put and replaced meanwhile, although it could show none of those. A writer now
 notes in the record which scans began before its seal, at the cost of one short scan, and collectors don't wait for those.
+
+It filled them again, as a log of each round showed: up to 30 ripe bundles on each node waited for holds. Which holds a bundle waits for was
+also kept in memory, so each new collector added all that had begun since. That list is now stored too.
