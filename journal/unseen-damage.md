@@ -9,7 +9,7 @@ journal, and read all else through open handles and caches. With release 0.2.0, 
 |---|---|
 | A bit flipped in each block of the journal | 120 puts lost |
 | `*.log` deleted | All 60 that were in those files lost |
-| Every file replaced by zeros, or all but the tables truncated | No node starts, for lack of an identity |
+| Every file replaced by zeros, or all but the tables truncated | The restart fails, for lack of an identity |
 
 The simulator could not see this. Its disk had no handles, and it crashed a node whenever it damaged its journal.
 `crates/cli/tests/cluster/files.rs` has these cases, and none loses a put now.
