@@ -18,7 +18,8 @@ refused the delta for lack of its base, so nothing behind it could commit. The w
 
 The leader already knows how far each member's log reaches, and searches the at most 1,024 entries after that for the
 base. Later deltas need no check, as the first has proved it. A save that follows its base at once waits up to 30 ms.
-The cost is that while a member is down, new bases get no deltas.
+The cost is that while a member is down, new bases get no deltas. On a healthy cluster of three, 300 MB of `bench --workload autosave`
+wrote 0.08 bytes for each acknowledged with 50 sessions and 0.07 with 500, both before and after.
 
 With two damaged copies the base can still be lost. Two more rules limit that to its key:
 
