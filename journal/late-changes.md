@@ -68,3 +68,6 @@ notes in the record which scans began before its seal, at the cost of one short 
 
 It filled them again, as a log of each round showed: up to 30 ripe bundles on each node waited for holds. Which holds a bundle waits for was
 also kept in memory, so each new collector added all that had begun since. That list is now stored too.
+
+And again: some 25 holds stayed for minutes with no fault. Only the leader of their range counted their rounds, a count needs two looks by one
+node, and that range changed its leader every few seconds. Now every collector that waits for holds counts them.

@@ -134,7 +134,8 @@ impl Collector {
 
     async fn expire_holds(&mut self, round: &Round<'_>, node: NodeId) -> Result<(), Error> {
         let routes = round.store.routes(&layout::all_holds()).await?;
-        if routes.first().is_none_or(|route| route.leader != Some(node)) {
+        // Whoever waits for holds counts too, as their range may change its leader in every round.
+        if !round.holds.initialized() && routes.first().is_none_or(|route| route.leader != Some(node)) {
             self.holds.clear();
             return Ok(());
         }
