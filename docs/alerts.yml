@@ -45,6 +45,11 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} is unreachable" }
+      - alert: OncekvNodeSlow
+        expr: max by (node) (oncekv_cluster_node_slow) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} is far slower than the others" }
       - alert: OncekvDiskFilling
         expr: oncekv_disk_available_bytes / oncekv_disk_capacity_bytes < 0.1
         for: 15m

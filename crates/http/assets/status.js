@@ -39,13 +39,14 @@ function writtenPerSaved(nodes) {
 }
 
 // The worst first.
-const STATES = ["down", "stalled", "full", "draining", "recovering", "up"];
+const STATES = ["down", "stalled", "full", "slow", "draining", "recovering", "up"];
 
-function stateOf({ up, draining, metrics }, health) {
+function stateOf({ up, draining, slow, metrics }, health) {
   if (!up) return "down";
   if (metrics.disk.stalled) return "stalled";
   if (metrics.disk.full) return "full";
   if (draining) return "draining";
+  if (slow) return "slow";
   // In a healthy cluster, the only copies are those of planned moves.
   return metrics.replicas_recovering && health !== "healthy" ? "recovering" : "up";
 }
@@ -80,9 +81,12 @@ function certificate({ metrics: { front_ends: { certificate_seconds_left: left }
   return left < 0 ? "has a certificate that has expired" : `has a certificate that expires in ${time(left)}`;
 }
 
+const SLOWNESS = { disk: "its disk takes far longer than the others'", late: "it answers late", behind: "it falls behind" };
+
 const TROUBLES = [
   (node) => !node.up && `has been unreachable for ${time(node.silent_seconds)}`,
   (node) => node.state === "stalled" && "has a stalled disk",
+  (node) => node.slow && `is slow: ${SLOWNESS[node.slow]}`,
   (node) => node.state === "full" && "is full",
   (node) => node.state === "draining" && `is draining, with ${count(node.replicas)} replicas left`,
   (node) => node.up && node.metrics.disk.damaged_values_total && "has found damaged values",

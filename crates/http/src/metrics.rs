@@ -115,6 +115,12 @@ pub fn cluster_page(status: &ClusterStatus) -> Reply {
         up.with_label_values(&[&node.name]).set(u8::from(node.up).into());
     }
     page.add(up);
+    let help = "1 while placement keeps work away from the node";
+    let slow = GaugeVec::new(Opts::new("oncekv_cluster_node_slow", help), &["node"]).expect(VALID);
+    for node in &status.nodes {
+        slow.with_label_values(&[&node.name]).set(u8::from(node.slow.is_some()).into());
+    }
+    page.add(slow);
     // Nobody can scrape a node whose certificate has ended.
     let left = |node: &NodeStatus| Some(node.metrics.front_ends.certificate_seconds_left? - node.silent_seconds as i64);
     let help = "Until the node's certificate ends, as last reported";

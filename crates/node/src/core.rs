@@ -11,6 +11,7 @@ use crate::{
     task::{Shared, Task},
     upkeep::{self, Orphans},
 };
+use oncekv_replication::Surroundings;
 use oncekv_storage::{
     Finished, Result,
     disk::{Disk, Done, JobId},
@@ -111,6 +112,7 @@ impl Core {
                 env.clock.hear_answer(leapt_to);
                 env.hear_time(time);
                 env.peers.on_pong(from, id, vitals);
+                self.services.metrics.time(|watch| watch.on_pong(env.now.moment, from, id.serial));
                 self.spread_peer_news(replicas, env);
             }),
             Message::Group(message) if message.body.is_ordered() => {
@@ -141,6 +143,7 @@ impl Core {
 
     fn on_disk(&self, replicas: &mut Replicas, env: &mut Env, job: JobId, done: Done) -> Result<()> {
         let (synced, checkpointed) = (env.store.synced(), env.store.checkpointed());
+        let batch_began = env.store.waiting_since().unwrap_or(env.now.moment);
         let awaited = match env.store.on_done(env.now.moment, job, done)? {
             Some(Finished::Read(values)) => self.services.feeds.with(|feeds| feeds.on_read(job, values)),
             Some(Finished::Repaired | Finished::Worked) => Some(Vec::new()),
@@ -149,6 +152,7 @@ impl Core {
         awaited.into_iter().for_each(|values| env.waiters.on_job(job, values));
         if env.store.synced() > synced {
             replicas.on_synced();
+            self.services.metrics.time(|watch| watch.on_batch(env.now.moment, batch_began));
         }
         if env.store.checkpointed() > checkpointed {
             replicas.on_checkpoint(env.store.checkpointed());
@@ -160,7 +164,10 @@ impl Core {
         let (services, now) = (&*self.services, env.now.moment);
         let in_use = services.reports.has_been_answered() || replicas.iter().any(|replica| replica.standing().serves());
         env.store.tick(now, env.now.unix_ms, in_use)?;
-        env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), !self.wants_log());
+        // On a busy loop, some entries have always just arrived.
+        let entries_wait = !self.wants_log() && env.store.is_backlogged(0);
+        env.peers.on_tick(env.store.is_stalled(), env.store.spare_bytes(), entries_wait);
+        services.metrics.time(|watch| watch.on_tick(now, env.peers.tick(), env.peers.own().backlogged));
         self.spread_peer_news(replicas, env);
         let needed_after = |range| services.snapshots.needed_after(range);
         services.metrics.count(self.ticker.with(|ticker| ticker.tick(replicas, env, needed_after))?);

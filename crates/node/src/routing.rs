@@ -150,10 +150,10 @@ fn informant(env: &mut Env, key: &Key) -> Option<NodeId> {
 }
 
 fn any_reader(replicas: &Replicas, env: &mut Env, key: &Key) -> Option<NodeId> {
-    if replicas.serving(key).is_some() && !env.peers.own().stalled {
+    if replicas.serving(key).is_some() && env.peers.is_prompt(env.id) {
         return Some(env.id);
     }
     let voters: Vec<_> = env.routes.find(key)?.range.voters().filter(|&node| node != env.id).collect();
     voters.iter().for_each(|&node| env.peers.watch(node));
-    voters.into_iter().filter(|&node| env.peers.is_able(node)).choose(&mut env.rng)
+    voters.into_iter().filter(|&node| env.peers.is_prompt(node)).choose(&mut env.rng)
 }

@@ -49,6 +49,9 @@ impl Nodes {
         footprint.sender.inspect(|&slot| self.all[slot].sending.replace(old, new));
         footprint.receiver.inspect(|&slot| self.all[slot].receiving.replace(old, new));
         footprint.shedder.inspect(|&slot| self.all[slot].shedding.replace(old, new));
+        for &slot in &footprint.laggards {
+            self.all[slot].behind.replace(old, new);
+        }
         self.total.replace(old, new);
         let recount = |sum: &mut u64| *sum = *sum + new.bytes * footprint.lacks - old.bytes * footprint.lacks;
         recount(&mut self.lacking_bytes);

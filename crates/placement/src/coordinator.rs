@@ -11,6 +11,7 @@ use crate::{
     events, formats,
     history::History,
     node::{Contact, Node, Slot},
+    pace::{Norm, Pace},
     plan::{self, Agenda, Planner},
     shares::{self, Outlook},
     status,
@@ -39,6 +40,11 @@ pub struct Coordinator {
     informed: bool,
     /// Nodes that are down and being drained.
     given_up: Vec<NodeId>,
+    /// What each node is compared with.
+    norm: Option<Norm>,
+    /// See [`Update`].
+    slow: Vec<NodeId>,
+    outpaced: Vec<NodeId>,
     repair_clock: RepairClock,
     history: History,
 }
@@ -58,11 +64,23 @@ impl Coordinator {
             formats: Formats::default(),
             informed: false,
             given_up: Vec::new(),
+            norm: None,
+            slow: Vec::new(),
+            outpaced: Vec::new(),
             repair_clock: RepairClock::default(),
             history: History::default(),
         };
         coordinator.take_seeds(now);
         coordinator
+    }
+
+    /// The nodes that the last coordinator had named. They look well while they rest, and would get everything back.
+    pub fn inherit_slow(&mut self, now: Moment, nodes: &[NodeId]) {
+        for &id in nodes {
+            let slot = self.atlas.nodes.slot(now, id);
+            self.atlas.nodes.all[slot].pace = Pace::inherited();
+        }
+        self.slow = nodes.to_vec();
     }
 
     /// The replicated records. Call it at first, and on each change.
@@ -121,6 +139,8 @@ impl Coordinator {
             formats: self.formats,
             more: self.atlas.bulletin.has_more(cursor) && bulletin::rewards_haste(self.atlas.nodes.all.len()),
             given_up: self.given_up.clone(),
+            slow: self.slow.clone(),
+            outpaced: self.outpaced.clone(),
         };
         for subject in subjects {
             match subject {
@@ -148,6 +168,11 @@ impl Coordinator {
         self.informed |= self.seeds.is_empty() && (now - self.started >= settings.patience || heard_all());
         let given_up = nodes.iter().filter(|node| node.draining && node.is_dead(now, settings));
         self.given_up = given_up.map(|node| node.id).collect();
+        self.norm = Norm::of(nodes, now, settings);
+        let slow = || nodes.iter().filter(|node| node.pace.is_slow() && node.is_up(now, settings));
+        self.slow = slow().map(|node| node.id).collect();
+        self.outpaced =
+            slow().filter(|node| node.shedding.count > 0 || !node.pace.is_resting()).map(|node| node.id).collect();
         let up = nodes.iter().filter(|node| node.is_up(now, settings));
         self.history.tick(now, up.map(|node| &node.metrics.front_ends.requests));
         let waiting = self.awaited(now, &[]).next().is_some();
@@ -194,7 +219,8 @@ impl Coordinator {
         self.atlas.describe(slot, report.info);
         let node = &mut self.atlas.nodes.all[slot];
         let same_boot = node.contact.is_some_and(|contact| contact.boot == report.boot);
-        node.recovered &= same_boot && node.is_up(now, &self.settings);
+        let is_continuous = same_boot && node.is_up(now, &self.settings);
+        node.recovered &= is_continuous;
         let copied_bytes = report.metrics.catch_up_bytes_total.saturating_sub(node.metrics.catch_up_bytes_total);
         if same_boot && copied_bytes > 0 {
             self.repair_clock.on_copy(now, copied_bytes);
@@ -204,6 +230,9 @@ impl Coordinator {
         if !node.recovered {
             (node.recovered, node.recovered_at) = (node.looks_whole(), now);
         }
+        let mut pace = std::mem::take(&mut node.pace);
+        pace.judge(node, now, self.norm, is_continuous);
+        node.pace = pace;
 
         let starts_over = report.base.is_none() || !synced;
         let dropped = if starts_over { node.claims.iter().copied().collect() } else { report.dropped };

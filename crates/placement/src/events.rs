@@ -1,4 +1,4 @@
-//! Leaves a line in the log when a node goes down or comes back, and when its repair or drain begins or ends.
+//! Leaves a line in the log when a node goes down, slows down or comes back, and when its repair or drain begins or ends.
 
 use crate::{Settings, node::Node};
 use oncekv_types::{Key, Moment, RouteTable};
@@ -17,6 +17,11 @@ pub enum Logged {
 
 pub fn note(node: &mut Node, routes: &RouteTable, now: Moment, settings: &Settings) {
     let Some(name) = node.info.as_ref().map(|info| &info.name) else { return };
+    match (std::mem::replace(&mut node.logged_slow, node.pace.is_slow()), node.pace.slowness()) {
+        (false, Some(cause)) => tracing::warn!(node = name, ?cause, "a node is slow, and gives up its leaderships"),
+        (true, None) => tracing::info!(node = name, "a slow node is well again"),
+        _ => {}
+    }
     let (replicas, bytes) = (node.holds.count + node.shedding.count, node.holds.bytes + node.shedding.bytes);
     let logged = match (node.draining, node.is_dead(now, settings), replicas) {
         (true, _, 0) => Logged::Drained,

@@ -14,6 +14,7 @@ mod events;
 mod formats;
 mod history;
 mod node;
+mod pace;
 mod plan;
 mod range;
 mod reporter;

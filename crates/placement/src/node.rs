@@ -1,6 +1,6 @@
 //! What placement knows of one node.
 
-use crate::{Settings, events::Logged};
+use crate::{Settings, events::Logged, pace::Pace};
 use oncekv_types::{BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -53,6 +53,7 @@ pub struct Node {
     pub recovered: bool,
     /// When it last was not `recovered`.
     pub recovered_at: Moment,
+    pub pace: Pace,
     /// The ranges whose latest figures came from this node, and that it still claims to lead.
     pub claims: BTreeSet<RangeId>,
 
@@ -63,6 +64,8 @@ pub struct Node {
     pub sending: Sum,
     pub receiving: Sum,
     pub shedding: Sum,
+    /// The ranges in which it has a vote, and lags.
+    pub behind: Sum,
     /// What it has to send for the ranges that it leads to have all their replicas.
     pub owed_bytes: u64,
     /// How many ranges it will share with each other node.
@@ -78,6 +81,7 @@ pub struct Node {
     /// Whether the last look at its ranges found nothing to do.
     pub calm: bool,
     pub logged: Logged,
+    pub logged_slow: bool,
 }
 
 impl Node {
@@ -102,7 +106,7 @@ impl Node {
 
     /// Whether it can be given more work.
     pub fn is_fit(&self, now: Moment, settings: &Settings) -> bool {
-        !self.draining && self.is_working(now, settings)
+        !self.draining && !self.pace.is_resting() && self.is_working(now, settings)
     }
 
     pub fn is_working(&self, now: Moment, settings: &Settings) -> bool {

@@ -56,6 +56,7 @@ pub struct Footprint {
     pub sender: Option<Slot>,
     pub receiver: Option<Slot>,
     pub shedder: Option<Slot>,
+    pub laggards: Vec<Slot>,
     pub measured: bool,
     /// How many caught-up voters it is short of.
     pub lacks: u64,
@@ -133,6 +134,11 @@ impl Range {
         self.change.filter(|change| now - change.last_step < SETTLING_TIME).map(|change| change.began)
     }
 
+    /// Whether its leader has had time to hear from the member, and finds it behind.
+    pub fn is_known_to_lag(&self, node: NodeId, now: Moment) -> bool {
+        self.lagging.contains(&node) && now - self.elected >= SETTLING_TIME
+    }
+
     fn next_change(&self, now: Moment) -> Option<PlannedChange> {
         let is_sound = self.measured && self.route.range.voters().all(|node| !self.lagging.contains(&node));
         let began = if is_sound { Some(now) } else { self.unconfirmed_since(now) };
@@ -201,6 +207,7 @@ impl Range {
             sender: receiver.and(self.route.leader).map(&mut slot),
             receiver: receiver.map(&mut slot),
             shedder: removed.map(&mut slot),
+            laggards: self.route.range.voters().filter(|node| self.lagging.contains(node)).map(&mut slot).collect(),
             measured: self.measured,
         }
     }

@@ -47,8 +47,9 @@ pub fn refresh(atlas: &mut Atlas, now: Moment, elapsed: Duration, settings: &Set
         heavy: total.load >= settings.heavy_load_bytes_per_s,
         ..Outlook::default()
     };
-    let by_capacity = copies(&nodes, labels, &outlook, |node| node.metrics.disk.capacity_bytes.max(1) as f64);
-    let evenly = copies(&nodes, labels, &outlook, |_| 1.0);
+    let capacity = |node: &Node| node.metrics.disk.capacity_bytes.max(1) as f64;
+    let by_capacity = copies(&nodes, labels, &outlook, weights(&nodes, capacity, |node| node.holds.bytes));
+    let evenly = copies(&nodes, labels, &outlook, weights(&nodes, |_| 1.0, |node| node.holds.load));
     let pull = elapsed.as_secs_f64() / (elapsed + settings.load_window).as_secs_f64().max(f64::MIN_POSITIVE);
     for ((node, bytes), load) in nodes.into_iter().zip(by_capacity).zip(evenly) {
         (node.fair_bytes, node.fair_load) = (bytes * total.bytes as f64, load * total.load as f64);
@@ -61,12 +62,23 @@ pub fn refresh(atlas: &mut Atlas, now: Moment, elapsed: Duration, settings: &Set
     outlook
 }
 
-/// How much of one copy of everything each node should hold: in proportion to `weight`, as far as the rules allow.
-fn copies(nodes: &[&mut Node], labels: usize, outlook: &Outlook, weight: fn(&Node) -> f64) -> Vec<f64> {
+/// Each node's `size`. But a slow node's share is no more than it `holds`, so that the others share out the rest.
+fn weights(nodes: &[&mut Node], size: fn(&Node) -> f64, holds: fn(&Node) -> u64) -> Vec<f64> {
+    let others = || nodes.iter().filter(|node| !node.pace.is_resting());
+    let held = others().map(|node| holds(node)).sum::<u64>().max(1) as f64;
+    let size_per_held = others().map(|node| size(node)).sum::<f64>().max(1.0) / held;
+    let weight = |node: &Node| match node.pace.is_resting() {
+        true => size(node).min(holds(node).max(1) as f64 * size_per_held),
+        false => size(node),
+    };
+    nodes.iter().map(|node| weight(node)).collect()
+}
+
+/// How much of one copy of everything each node should hold: in proportion to `parts`, as far as the rules allow.
+fn copies(nodes: &[&mut Node], labels: usize, outlook: &Outlook, mut parts: Vec<f64>) -> Vec<f64> {
     let wanted = outlook.hosts.min(REPLICAS);
     let zone_least = if outlook.zones <= wanted { 1.0 } else { 0.0 };
     let zone_most = (wanted + 1).saturating_sub(outlook.zones).max(1) as f64;
-    let mut parts: Vec<f64> = nodes.iter().map(|node| weight(node)).collect();
     let clamp = |parts: &mut [f64], label: fn(&Node) -> usize, least: f64, most: f64| {
         let mut sums = vec![0.0; labels];
         nodes.iter().zip(&*parts).for_each(|(node, part)| sums[label(node)] += part);

@@ -82,6 +82,7 @@ impl<'a> Row<'a> {
             up,
             silent_seconds: if up { 0 } else { (now - node.heard).as_secs() },
             draining: node.draining,
+            slow: node.pace.slowness().filter(|_| up),
             safe_to_stop: true,
             used_bytes: node.metrics.disk.used_bytes,
             metrics,

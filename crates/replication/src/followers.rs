@@ -81,7 +81,7 @@ impl Followers {
     pub fn hold_writes_up(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
         raft.range().voters().any(|node| {
             let holds = |follower: &Follower| follower.lag.holds_writes_up(raft.matched(node), around.tick());
-            self.get(raft, node).is_some_and(holds) && self.is_sound(raft, node, around)
+            self.get(raft, node).is_some_and(holds) && !around.is_outpaced(node) && self.is_sound(raft, node, around)
         })
     }
 

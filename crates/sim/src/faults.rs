@@ -118,6 +118,24 @@ pub fn slow_disk(cluster: &mut Cluster, node: usize) {
     later(cluster, move |cluster| cluster.machines[node].disk_time = cluster.shape.disk_time.clone());
 }
 
+/// For long enough that placement takes the node's work away, and sometimes gives it back.
+pub fn slow_node(cluster: &mut Cluster, node: usize) {
+    let has_slow_disk = cluster.dice.chance(60);
+    let bytes_per_s = cluster.dice.pick(&[30_000, 100_000, 300_000]);
+    let set = move |cluster: &mut Cluster, is_slow: bool| {
+        if has_slow_disk {
+            return cluster.machines[node].cap_disk(is_slow.then_some(bytes_per_s));
+        }
+        for to in cluster.nodes() {
+            let delay = if is_slow { ms(100)..ms(200) } else { cluster.shape.conditions.delay.clone() };
+            cluster.conditions(node, to).delay = delay;
+        }
+    };
+    set(cluster, true);
+    let time = cluster.dice.within(secs(4)..secs(20));
+    cluster.after(time, move |cluster| set(cluster, false));
+}
+
 /// Something else takes the file system's space.
 pub fn fill(cluster: &mut Cluster, node: usize) {
     let (machine, left_bytes) = (&mut cluster.machines[node], cluster.dice.pick(&[0, 2000, 40_000]));

@@ -20,6 +20,9 @@ pub struct Machine {
     pub settings: Settings,
     /// How long a job takes.
     pub disk_time: Range<Duration>,
+    /// The most that its disk writes a second, and until when earlier writes keep it busy.
+    disk_bytes_per_s: Option<u64>,
+    disk_busy_until: Duration,
     /// No job ends before then.
     pub stalled_until: Duration,
     /// The next write or commit fails, and part of it is lost for good.
@@ -63,6 +66,18 @@ impl Machine {
             .any(|job| !matches!(job, Job::Read(_) | Job::Relink))
     }
 
+    pub fn cap_disk(&mut self, bytes_per_s: Option<u64>) {
+        self.disk_bytes_per_s = bytes_per_s;
+    }
+
+    /// How long the cap holds the job up.
+    pub(crate) fn throttle(&mut self, now: Duration, job: &Job) -> Duration {
+        let (Job::Write(runs), Some(bytes_per_s)) = (job, self.disk_bytes_per_s) else { return Duration::ZERO };
+        let bytes: u64 = runs.iter().map(|run| run.region.len_bytes).sum();
+        self.disk_busy_until = self.disk_busy_until.max(now) + secs(bytes).div_f64(bytes_per_s as f64);
+        self.disk_busy_until - now
+    }
+
     pub fn restore_room(&self) {
         self.media().room_bytes = self.settings.storage.capacity_bytes;
     }
@@ -85,6 +100,8 @@ impl Cluster {
             id: settings.info.id(),
             disk: SimDisk::new(Media::new(settings.storage.capacity_bytes)),
             disk_time: self.shape.disk_time.clone(),
+            disk_bytes_per_s: None,
+            disk_busy_until: Duration::ZERO,
             stalled_until: Duration::ZERO,
             fail_next_sync: false,
             may_fail: false,

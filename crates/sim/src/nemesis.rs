@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 type Fault = fn(&mut Nemesis, &mut Cluster, usize);
 
 /// Each with its weight. A run uses a random part of them, so that rare pairs meet.
-const FAULTS: [(&str, u32, Fault); 26] = [
+const FAULTS: [(&str, u32, Fault); 27] = [
     ("fault: kill", 6, |_, cluster, node| crash(cluster, &[node], Cluster::kill)),
     ("fault: kill all", 1, |_, cluster, _| crash(cluster, &Vec::from_iter(cluster.nodes()), Cluster::kill)),
     ("fault: power cut", 4, |_, cluster, node| crash(cluster, &[node], Cluster::cut_power)),
@@ -28,6 +28,7 @@ const FAULTS: [(&str, u32, Fault); 26] = [
     ("fault: broken connections", 2, |_, cluster, node| faults::break_connections(cluster, node)),
     ("fault: stalled disk", 3, |_, cluster, node| faults::stall(cluster, node)),
     ("fault: slow disk", 2, |_, cluster, node| faults::slow_disk(cluster, node)),
+    ("fault: slow node", 2, |_, cluster, node| faults::slow_node(cluster, node)),
     ("fault: full file system", 2, |_, cluster, node| faults::fill(cluster, node)),
     ("fault: failed sync", 1, |_, cluster, node| faults::fail_sync(cluster, node)),
     ("fault: clock jump", 1, |_, cluster, node| faults::jump_clock(cluster, node)),
@@ -304,6 +305,7 @@ impl Cluster {
             (machine.stalled_until, machine.disk_time) = (Duration::ZERO, self.shape.disk_time.clone());
             (machine.fail_next_sync, machine.fuse) = (false, None);
             machine.restore_room();
+            machine.cap_disk(None);
             if machine.is_in_service() {
                 self.start(node);
             }

@@ -182,6 +182,7 @@ impl Cluster {
                 assert!(!(commits(&job) && process.jobs.values().any(commits)), "contract: two commits at once");
                 let slowness = if commits(&job) { 4 } else { 1 };
                 let drag = self.script.drag.as_ref().map_or(Duration::ZERO, |drag| drag(life.node, &job));
+                let drag = drag + self.machines[life.node].throttle(self.now, &job);
                 self.process(life).expect("it was just found").jobs.insert(id, job);
                 let time = self.dice.spread(self.machines[life.node].disk_time.clone()) * slowness + drag;
                 self.plan(self.now + time, Happening::Perform(life, id));

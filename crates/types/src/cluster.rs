@@ -1,6 +1,9 @@
 //! Nodes, and what operators are told about them.
 
-use crate::{Formats, FrontEndMetrics, Key, MAX_VALUE_BYTES, NodeId, Outage, Release, RequestSample, Space};
+use crate::{
+    Delays, Formats, FrontEndMetrics, Key, MAX_VALUE_BYTES, NodeId, Outage, Release, RequestSample, Slowness, Space,
+    format,
+};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +140,9 @@ pub struct NodeStatus {
     /// What the live bytes come to after compression.
     #[n(13)]
     pub stored_bytes: u64,
+    /// Why placement keeps work away from it, if it does.
+    #[cbor(n(14), decode_with = "format::strict")]
+    pub slow: Option<Slowness>,
 }
 
 /// One node's own figures. Totals count from the start of its process.
@@ -176,6 +182,9 @@ pub struct NodeMetrics {
     pub formats: Formats,
     #[n(12)]
     pub front_ends: FrontEndMetrics,
+    /// Absent from release 0.2.0.
+    #[n(13)]
+    pub delays: Option<Delays>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

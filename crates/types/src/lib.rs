@@ -20,6 +20,7 @@ mod request;
 mod routes;
 mod scan;
 mod short_bytes;
+mod slowness;
 mod tables;
 mod time;
 
@@ -39,5 +40,6 @@ pub use request::*;
 pub use routes::*;
 pub use scan::*;
 pub use short_bytes::*;
+pub use slowness::*;
 pub use tables::*;
 pub use time::*;

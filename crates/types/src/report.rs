@@ -163,4 +163,10 @@ pub struct Update {
     /// Nodes that are down and being drained. Leaders need not wait for them any longer.
     #[n(10)]
     pub given_up: Vec<NodeId>,
+    /// Nodes that should get no reads and no leaderships.
+    #[cbor(n(11), skip_if = "Vec::is_empty")]
+    pub slow: Vec<NodeId>,
+    /// Those of them whose replicas are leaving, or that are on trial. Writes need not wait for them.
+    #[cbor(n(12), skip_if = "Vec::is_empty")]
+    pub outpaced: Vec<NodeId>,
 }

@@ -2,7 +2,7 @@
 
 use crate::output::{bytes, counted, time};
 use oncekv_types::{
-    Affected, CERTIFICATE_WARNING, ClusterStatus, Formats, Health, NodeStatus, NotUpgraded, Outage, REPLICAS,
+    Affected, CERTIFICATE_WARNING, ClusterStatus, Formats, Health, NodeStatus, NotUpgraded, Outage, REPLICAS, Slowness,
 };
 use std::collections::BTreeSet;
 
@@ -53,7 +53,7 @@ impl Findings {
     fn nodes(&mut self, status: &ClusterStatus) {
         let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.up);
         self.each(&down, |node| unreachable(node, status.health));
-        for trouble in [stalled, damaged, short_of_space, certificate, draining] {
+        for trouble in [stalled, slow, damaged, short_of_space, certificate, draining] {
             self.each(&up, trouble);
         }
         // In a healthy cluster these are the copies of planned moves.
@@ -139,6 +139,16 @@ fn suspect_disk(name: &str) -> Option<String> {
 
 fn stalled(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
     metrics.disk.stalled.then(|| (format!("{name} has a stalled disk"), suspect_disk(name)))
+}
+
+fn slow(node: &NodeStatus) -> Finding {
+    let name = &node.name;
+    let (sign, step) = match node.slow? {
+        Slowness::Disk => ("its disk takes far longer than the others'", suspect_disk(name)),
+        Slowness::Late => ("it answers late", Some(format!("check the network and the processors of {name}"))),
+        Slowness::Behind => ("it falls behind", Some(format!("check the network, processors and disk of {name}"))),
+    };
+    Some((format!("{name} is slow: {sign}. It gets its work back once it is well"), step))
 }
 
 fn damaged(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {

@@ -84,6 +84,7 @@ fn row(node: &NodeStatus) -> [String; 10] {
     let state = match (node.up, node.draining) {
         (false, _) => "down",
         (true, true) => "draining",
+        (true, false) if node.slow.is_some() => "slow",
         (true, false) => "up",
     };
     let [live, stored, used, capacity] =
@@ -178,6 +179,13 @@ mod tests {
         status.nodes[1].metrics.front_ends.certificate_seconds_left = Some(1_000_000);
         status.nodes[1].metrics.disk.damaged_values_total = 1;
         (status.nodes[2].up, status.nodes[2].silent_seconds) = (false, 250);
+        insta::assert_snapshot!(render(&status));
+    }
+
+    #[test]
+    fn a_slow_node_is_named() {
+        let mut status = healthy();
+        status.nodes[1].slow = Some(oncekv_types::Slowness::Disk);
         insta::assert_snapshot!(render(&status));
     }
 

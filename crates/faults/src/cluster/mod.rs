@@ -269,6 +269,13 @@ impl Cluster {
         self.separate(node, &self.others(node));
     }
 
+    pub fn slow_links_of(&self, node: usize, bits_per_s: u64) {
+        for other in self.others(node) {
+            self.network.slow(node, other, bits_per_s);
+            self.network.slow(other, node, bits_per_s);
+        }
+    }
+
     pub fn slow_all_links(&self, bits_per_s: u64) {
         self.all()
             .for_each(|from| self.others(from).into_iter().for_each(|to| self.network.slow(from, to, bits_per_s)));

@@ -42,6 +42,8 @@ pub enum Fault {
     Partition,
     /// Every link carries 10 to 100 Mbit/s
     SlowLinks,
+    /// All that one node sends and receives goes at 1 to 5 Mbit/s a link, for long enough that it loses its work
+    SlowNode,
     /// A node comes back with an empty folder
     EmptyDisk,
     /// A node comes back with an earlier copy of its folder
@@ -275,6 +277,12 @@ impl Nemesis {
                 trial.say(format_args!("  {megabits} Mbit/s"));
                 trial.cluster.slow_all_links(megabits * 1_000_000);
                 trial.wait(Duration::from_secs(3))
+            }
+            Fault::SlowNode => {
+                let megabits = trial.rng.random_range(1..=5);
+                trial.say(format_args!("  {megabits} Mbit/s to and from {}", name(node)));
+                trial.cluster.slow_links_of(node, megabits * 1_000_000);
+                trial.wait(Duration::from_secs(12))
             }
             Fault::EmptyDisk | Fault::OldDisk | Fault::Damage => self.wound(trial, fault, node),
             Fault::ReplacedDisk | Fault::Namesake => {

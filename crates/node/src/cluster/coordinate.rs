@@ -46,7 +46,8 @@ fn settings(env: &Env) -> oncekv_placement::Settings {
 
 impl Running {
     fn new(env: &mut Env, term: u64) -> Self {
-        let coordinator = Coordinator::new(env.now.moment, env.unique(), settings(env), &env.routes);
+        let mut coordinator = Coordinator::new(env.now.moment, env.unique(), settings(env), &env.routes);
+        coordinator.inherit_slow(env.now.moment, env.peers.slow());
         Self { coordinator, term, roster: BTreeMap::new(), read_at: Position::default() }
     }
 }

@@ -1,5 +1,6 @@
 //! Gathers the node's own figures from their owners.
 
+use super::delays::Stopwatch;
 use crate::{
     cx::Cx,
     recovery::{CatchUp, Repair},
@@ -18,11 +19,20 @@ pub struct Metrics {
     parts: Arc<Parts>,
     elections: Shared<Elections>,
     front_ends: Shared<FrontEndMetrics>,
+    stopwatch: Shared<Stopwatch>,
 }
 
 impl Metrics {
     pub fn new(cx: Cx, catch_up: Arc<CatchUp>, repair: Arc<Repair>, parts: Arc<Parts>) -> Self {
-        Self { cx, catch_up, repair, parts, elections: Shared::default(), front_ends: Shared::default() }
+        Self {
+            cx,
+            catch_up,
+            repair,
+            parts,
+            elections: Shared::default(),
+            front_ends: Shared::default(),
+            stopwatch: Shared::default(),
+        }
     }
 
     pub fn count(&self, more: Elections) {
@@ -36,6 +46,10 @@ impl Metrics {
         self.front_ends.with(|last| *last = figures);
     }
 
+    pub fn time(&self, note: impl FnOnce(&mut Stopwatch)) {
+        self.stopwatch.with(note);
+    }
+
     pub fn gather(&self) -> NodeMetrics {
         let elections = self.elections.with(|total| *total);
         let front_ends = self.front_ends.with(|last| last.clone());
@@ -46,6 +60,7 @@ impl Metrics {
                 0 => placement_leader.is_some_and(|leader| env.peers.is_up(leader)),
                 _ => replicas.iter().any(|replica| replica.group().has_able_leader(&env.peers)),
             };
+            let open_batch = env.store.waiting_since().map(|since| env.now.moment - since).unwrap_or_default();
             NodeMetrics {
                 ready: reaches_a_leader && !env.peers.own().stopping,
                 backlogged: env.peers.own().backlogged,
@@ -59,6 +74,7 @@ impl Metrics {
                 release: env.settings.release.clone(),
                 formats: env.formats.stored(),
                 front_ends,
+                delays: Some(self.stopwatch.with(|watch| watch.read(open_batch))),
                 disk: env.store.metrics(),
             }
         })

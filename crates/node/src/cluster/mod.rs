@@ -1,6 +1,7 @@
 //! This node's part in placement: it reports, obeys, and coordinates while it leads the system range.
 
 mod coordinate;
+mod delays;
 mod metrics;
 mod report;
 

@@ -85,6 +85,7 @@ impl Reports {
             });
             env.learn_formats(update.formats);
             env.peers.set_given_up(update.given_up);
+            env.peers.set_slow(update.slow, update.outpaced);
             update.nodes.into_iter().for_each(|info| env.peers.meet(info, false));
             update.forgotten.into_iter().for_each(|node| env.peers.forget(node));
             update.routes.iter().for_each(|route| env.learn(route));

@@ -58,6 +58,9 @@ pub struct Peers {
     all: BTreeMap<NodeId, Peer>,
     /// Dead nodes that an operator is draining, as placement last said.
     given_up: Vec<NodeId>,
+    /// Likewise: see [`oncekv_types::Update`].
+    slow: Vec<NodeId>,
+    outpaced: Vec<NodeId>,
     unsaved: BTreeSet<NodeId>,
     news: Vec<(NodeId, PeerNews)>,
     effects: Vec<Effect>,
@@ -83,6 +86,10 @@ impl Surroundings for Peers {
     fn is_able(&self, node: NodeId) -> bool {
         self.vitals(node).is_some_and(|vitals| !vitals.stalled)
     }
+
+    fn is_outpaced(&self, node: NodeId) -> bool {
+        self.outpaced.contains(&node)
+    }
 }
 
 impl Peers {
@@ -101,6 +108,8 @@ impl Peers {
             pressure: 0,
             all,
             given_up: Vec::new(),
+            slow: Vec::new(),
+            outpaced: Vec::new(),
             unsaved: BTreeSet::new(),
             news: Vec::new(),
             effects,
@@ -153,6 +162,20 @@ impl Peers {
 
     pub fn set_given_up(&mut self, nodes: Vec<NodeId>) {
         self.given_up = nodes;
+    }
+
+    pub fn set_slow(&mut self, slow: Vec<NodeId>, outpaced: Vec<NodeId>) {
+        self.slow = slow;
+        self.outpaced = outpaced;
+    }
+
+    pub fn slow(&self) -> &[NodeId] {
+        &self.slow
+    }
+
+    /// Whether it is up, and is neither stalled nor slow. It may be this node.
+    pub fn is_prompt(&self, node: NodeId) -> bool {
+        self.is_able(node) && !self.slow.contains(&node)
     }
 
     pub fn is_silent_for(&self, node: NodeId, time: Duration) -> bool {

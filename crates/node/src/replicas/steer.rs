@@ -8,7 +8,7 @@ use super::{
 use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
 use oncekv_types::{Key, NodeId, Order, RangeId, Role};
-use oncekv_wire::Merge;
+use oncekv_wire::{Merge, Vitals};
 use rand::RngExt;
 use std::time::Duration;
 
@@ -127,7 +127,9 @@ pub fn park(replicas: &mut Replicas, env: &Env, is_time: bool) -> bool {
 
 /// The member that would best take over from this node.
 pub fn successor(replica: &Replica, env: &Env) -> Option<NodeId> {
-    replica.group.successor(&env.peers, |node| env.peers.vitals(node).is_some_and(|vitals| !vitals.stopping))
+    let stays = |node| env.peers.vitals(node).is_some_and(|vitals| !vitals.stopping);
+    let prompt = replica.group.successor(&env.peers, |node| stays(node) && env.peers.is_prompt(node));
+    prompt.or_else(|| replica.group.successor(&env.peers, stays))
 }
 
 fn take_step(replicas: &mut Replicas, env: &mut Env, range: RangeId, step: Step) {
@@ -168,9 +170,11 @@ pub fn obey(replicas: &mut Replicas, env: &mut Env, order: Order) {
     let Some(replica) = replicas.get_mut(range).filter(|replica| may_reshape(replica, env)) else { return };
     let descriptor = replica.range();
     tracing::debug!(?order, "placement has sent an order");
+    // A node that is still working off other ranges' entries would keep this one's writes waiting behind them.
+    // A slow leader is worse still.
+    let may_lead = |vitals: &Vitals| !vitals.stopping && (!vitals.backlogged || !env.peers.is_prompt(env.id));
     match order {
-        // A node that is still working off other ranges' entries would keep this one's writes waiting behind them.
-        Order::Lead { to, .. } if env.peers.vitals(to).is_some_and(|vitals| !vitals.stopping && !vitals.backlogged) => {
+        Order::Lead { to, .. } if env.peers.vitals(to).is_some_and(may_lead) => {
             replica.group.hand_over(to, &env.peers);
             replicas.touch(range);
         }

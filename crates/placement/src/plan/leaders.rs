@@ -27,15 +27,15 @@ impl Planner<'_> {
     }
 
     fn may_lead(&self, node: &Node) -> bool {
-        node.recovered && node.is_fit(self.now, self.settings)
+        node.recovered && !node.pace.is_slow() && node.is_fit(self.now, self.settings)
     }
 
     /// The member that should lead the range instead, if any.
     pub(super) fn successor(&self, range: &Range) -> Option<Slot> {
         let leader = self.node(self.leader);
-        let most = if self.now < range.keeps_leader_until {
+        let most = if self.now < range.keeps_leader_until && !leader.pace.is_slow() {
             return None;
-        } else if leader.draining {
+        } else if leader.draining || leader.pace.is_slow() {
             f64::INFINITY
         } else if self.now - range.elected < self.settings.leader_rest {
             // Only a gap that no noise explains cuts a leader's rest short.

@@ -1,10 +1,10 @@
-//! Replaces replicas that are dead, draining or badly placed, the least protected ranges first.
+//! Replaces replicas that are dead, draining, too slow or badly placed, the least protected ranges first.
 //!
 //! A member is removed only along with a replacement, unless the range has more than it needs.
 
 use super::{Planner, target::Haste};
 use crate::{
-    node::{Node, Slot},
+    node::{Node, Slot, Sum},
     range::Range,
 };
 use oncekv_types::{REPLICAS, RangeId};
@@ -18,6 +18,7 @@ const VAIN_SEARCHES: usize = 4;
 enum Kind {
     Short,
     Surplus,
+    Outpaced,
     SharedHost,
     Draining,
     SharedZone,
@@ -53,6 +54,8 @@ impl Planner<'_> {
             (Kind::Short, dead)
         } else if let Some(slot) = sharing(|node| node.host) {
             (Kind::SharedHost, Some(slot))
+        } else if let Some(slot) = find(&|node| self.is_outpaced(range, node)) {
+            (Kind::Outpaced, Some(slot))
         } else if draining.is_some() {
             (Kind::Draining, draining)
         } else if self.zones_of(homes) < self.outlook.zones.min(homes.len()) && range.pairing(self.now).is_none() {
@@ -65,6 +68,14 @@ impl Planner<'_> {
         let can_spare =
             kind == Kind::Short || homes.iter().all(|&slot| Some(slot) == remove || !self.is_ailing(range, slot));
         can_spare.then_some(Flaw { sound, kind, remove })
+    }
+
+    /// Whether a slow node can't keep up with the range. A slow leader hands over first, so that it sends no copy.
+    fn is_outpaced(&self, range: &Range, node: &Node) -> bool {
+        let trails = node.pace.is_stuck(self.now) && range.is_known_to_lag(node.id, self.now);
+        let burdens =
+            node.pace.is_overrun_by(node.holds.load, self.now) && range.load > 0 && range.id() != RangeId::SYSTEM;
+        (trails || burdens) && node.is_up(self.now, self.settings) && !self.node(self.leader).pace.is_slow()
     }
 
     /// A draining host counts too, whether it is the spare one or holds one of the copies.
@@ -81,7 +92,10 @@ impl Planner<'_> {
 
     pub(super) fn repair(&mut self, mut flawed: Vec<(Flaw, RangeId)>) {
         flawed.sort_by_key(|&(flaw, id)| {
-            (flaw.kind != Kind::Short, flaw.sound, flaw.kind, Reverse(id == RangeId::SYSTEM))
+            // A slow node is relieved soonest by losing the most load for the bytes copied.
+            let Sum { load, bytes, .. } = self.range(id).size();
+            let relief = if flaw.kind == Kind::Outpaced { (load << 20) / bytes.max(1) } else { 0 };
+            (flaw.kind != Kind::Short, Reverse(relief), flaw.sound, flaw.kind, Reverse(id == RangeId::SYSTEM))
         });
         let mut vain = 0;
         for (Flaw { kind, remove, .. }, id) in flawed {
@@ -90,13 +104,25 @@ impl Planner<'_> {
                 continue;
             }
             let range = self.range(id);
-            let haste = if kind == Kind::Short { Haste::Urgent } else { Haste::Patient };
-            if vain == VAIN_SEARCHES || (haste == Haste::Patient && self.agenda.precedence.is_repairing(self.now)) {
+            // The orders so far may have relieved it enough.
+            if kind == Kind::Outpaced && remove.is_some_and(|from| !self.is_outpaced(range, self.node(from))) {
+                continue;
+            }
+            let haste = match kind {
+                Kind::Short => Haste::Urgent,
+                Kind::Outpaced => Haste::Brisk,
+                _ => Haste::Patient,
+            };
+            if vain == VAIN_SEARCHES || (haste != Haste::Urgent && self.agenda.precedence.is_repairing(self.now)) {
                 return;
             }
             let stayers = self.stayers(range, remove);
-            let helps =
-                |_, node: &Node| kind != Kind::SharedZone || stayers.iter().all(|other| other.zone != node.zone);
+            let clashes = |node: &Node| stayers.iter().filter(|other| other.zone == node.zone).count();
+            let helps = |_, node: &Node| match kind {
+                Kind::SharedZone => clashes(node) == 0,
+                Kind::Outpaced => remove.is_some_and(|from| clashes(node) <= clashes(self.node(from))),
+                _ => true,
+            };
             let Some(to) = self.best_target(range, remove, haste, helps) else {
                 vain += 1;
                 continue;

@@ -31,6 +31,7 @@ struct Rank {
     /// Only a repair with nowhere else to go uses a node that is being emptied.
     draining: bool,
     zone_clashes: usize,
+    slow: bool,
     /// What a patient copy would rather wait than accept.
     overfills: bool,
     awaited_peers: usize,
@@ -60,11 +61,15 @@ impl Planner<'_> {
 
     pub(super) fn can_receive(&self, node: &Node, range: &Range, haste: Haste) -> bool {
         self.has_slot(node.receiving, range, haste)
+            && (haste == Haste::Urgent || node.pace.takes_a_copy(self.now, node.receiving.count))
     }
 
     pub(super) fn could_hold(&self, node: &Node, range: &Range, haste: Haste) -> bool {
-        let (spare_parts, able) =
-            if haste == Haste::Urgent { (32, true) } else { (10, node.recovered && !node.draining) };
+        let (spare_parts, able) = if haste == Haste::Urgent {
+            (32, true)
+        } else {
+            (10, node.recovered && node.is_fit(self.now, self.settings))
+        };
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.
         let padding_bytes =
             if haste == Haste::Urgent { 0 } else { (range.tally.keys * BLOCK_BYTES).min(range.tally.stored_bytes) };
@@ -113,6 +118,7 @@ impl Planner<'_> {
             let rank = Rank {
                 draining: node.draining,
                 zone_clashes: stayers.iter().filter(|stayer| stayer.zone == node.zone).count(),
+                slow: !patient && node.pace.is_slow(),
                 overfills: patient && node.excess_bytes() > 0.0,
                 awaited_peers: if patient { surplus_peers } else { 0 },
                 busy: !self.can_receive(node, range, haste),

@@ -20,6 +20,7 @@ mod replaced_disks;
 mod requests;
 mod reshaping;
 mod scans;
+mod slow_nodes;
 #[cfg(feature = "next-format")]
 mod upgrades;
 

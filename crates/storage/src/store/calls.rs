@@ -49,6 +49,11 @@ impl Store {
         self.log.is_backlogged(more_bytes, self.budget.window_bytes())
     }
 
+    /// When the oldest batch that is not durable yet began.
+    pub fn waiting_since(&self) -> Option<oncekv_types::Moment> {
+        self.log.waiting_since()
+    }
+
     pub fn is_stalled(&self) -> bool {
         let mut waits = self.log.waiting_since().into_iter().chain(self.cleanup.blocked_since());
         waits.any(|since| self.now - since > self.settings.stall_after)

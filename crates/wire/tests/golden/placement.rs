@@ -18,6 +18,7 @@ pub fn metrics() -> NodeMetrics {
         failovers_total: 5,
         catch_up_bytes_total: 6,
         open_scans: 7,
+        delays: None,
         disk: DiskMetrics {
             capacity_bytes: 1,
             used_bytes: 2,
@@ -48,6 +49,7 @@ pub fn status() -> ClusterStatus {
     let [name, host, zone, http_url] = ["n", "h", "z", "u"].map(String::from);
     let node = NodeStatus {
         stored_bytes: 77,
+        slow: None,
         name,
         host,
         zone,
@@ -132,6 +134,8 @@ pub fn update() -> Box<Update> {
         formats: FORMATS,
         more: true,
         given_up: vec![NodeId(4)],
+        slow: Vec::new(),
+        outpaced: Vec::new(),
     })
 }
 
