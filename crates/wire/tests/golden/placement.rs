@@ -153,3 +153,15 @@ fn orders_and_verdicts() {
     golden.variants([Affected::ClusterRecords, Affected::Pieces, Affected::Keys]);
     insta::assert_snapshot!(golden);
 }
+
+#[test]
+fn slow_nodes_and_ranges_with_no_leader() {
+    let mut golden = Golden::default();
+    golden.variants([Slowness::Disk, Slowness::Late, Slowness::Behind]);
+    let delays = Some(Delays { round_trip_us: 1, sync_us: 2, least_sync_us: 3 });
+    let metrics = NodeMetrics { delays, ..NodeMetrics::default() };
+    golden.record(NodeStatus { slow: Some(Slowness::Late), metrics, ..NodeStatus::default() });
+    golden.record(Report { unled: vec![descriptor()], ..*report() });
+    golden.record(Update { slow: vec![NodeId(1)], outpaced: vec![NodeId(2)], ..*update() });
+    insta::assert_snapshot!(golden);
+}
