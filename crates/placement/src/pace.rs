@@ -193,10 +193,11 @@ impl Pace {
         let does_little = self.output.bytes_per_s < LITTLE * norm.able_bytes_per_s;
         // Batches that are all long, with no queue before them, are not long for the load.
         let is_always_long = is_long(own.least_sync_us, usual.least_sync_us.max(usual.sync_us));
-        if is_always_long || (does_little && is_long(own.sync_us, usual.sync_us)) {
-            Some(Slowness::Disk)
-        } else if is_long(own.round_trip_us, usual.round_trip_us) {
+        // A late loop makes batches look long too.
+        if is_long(own.round_trip_us, usual.round_trip_us) {
             Some(Slowness::Late)
+        } else if is_always_long || (does_little && is_long(own.sync_us, usual.sync_us)) {
+            Some(Slowness::Disk)
         } else {
             (does_little && self.has_caught_up && is_behind(node) && !norm.is_behind).then_some(Slowness::Behind)
         }

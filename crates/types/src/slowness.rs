@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[serde(default)]
 pub struct Delays {
-    /// A ping to its median peer. That passes both nodes' loops, so it also rises when they are short of processor time.
+    /// A ping to its median peer, and how late its own loop runs. So it also rises when processor time is short.
     #[n(0)]
     pub round_trip_us: u64,
     /// The time that the log's current batch takes, averaged over time. An idle disk counts as zero.

@@ -14,8 +14,8 @@ const FRESH: Duration = Duration::from_secs(2);
 /// How much of an average is the latest tick, and the latest ping.
 const TICK_PULL: f64 = 0.2;
 const PING_PULL: f64 = 0.4;
-/// A longer batch counts as this long, so that one stall is soon forgotten.
-const LONGEST_BATCH: Duration = Duration::from_millis(500);
+/// A longer wait counts as this long, so that one stall is soon forgotten.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 struct Tick {
     number: u64,
@@ -35,11 +35,15 @@ pub struct Stopwatch {
     round_trips: BTreeMap<NodeId, RoundTrip>,
     synced_at: Moment,
     sync: Duration,
+    /// How much too late ticks come. A starved node pings only while it runs, so its pings alone would look quick.
+    lateness: Duration,
 }
 
 impl Stopwatch {
     /// `backlogged` says that entries queue for the disk, so that its batches are as long as they may be.
     pub fn on_tick(&mut self, now: Moment, number: u64, backlogged: bool) {
+        let late = self.ticks.back().map_or(Duration::ZERO, |last| (now - last.at).saturating_sub(TICK));
+        self.lateness = self.lateness.mul_f64(1.0 - TICK_PULL) + late.min(LONGEST_WAIT).mul_f64(TICK_PULL);
         if self.ticks.len() == TICKS {
             self.ticks.pop_front();
         }
@@ -49,7 +53,7 @@ impl Stopwatch {
     }
 
     pub fn on_batch(&mut self, now: Moment, began: Moment) {
-        let took = (now - began).min(LONGEST_BATCH);
+        let took = (now - began).min(LONGEST_WAIT);
         // Batches overlap, and each stands for the time in which it was the oldest.
         let oldest_for = took.min(now - std::mem::replace(&mut self.synced_at, now));
         self.sync += took.mul_f64(TICK_PULL * oldest_for.div_duration_f64(TICK));
@@ -74,7 +78,7 @@ impl Stopwatch {
         let round_trip = trips.get(trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let least_sync = self.ticks.iter().filter_map(|tick| tick.quickest_batch).min().unwrap_or_default();
         Delays {
-            round_trip_us: round_trip.as_micros() as u64,
+            round_trip_us: (round_trip + self.lateness).as_micros() as u64,
             sync_us: self.sync.max(open_batch).as_micros() as u64,
             least_sync_us: least_sync.as_micros() as u64,
         }
@@ -99,5 +103,14 @@ mod tests {
         assert_eq!([round_trip_us, sync_us, least_sync_us].map(|us| us.div_ceil(1000)), [2, 100, 100]);
         watch.on_tick(now, 50, true);
         assert_eq!(watch.read(Duration::ZERO).least_sync_us, 0);
+    }
+
+    #[test]
+    fn a_loop_that_seldom_runs_is_late() {
+        let mut watch = Stopwatch::default();
+        for number in 0..50 {
+            watch.on_tick(Moment(2 * TICK * number), number.into(), false);
+        }
+        assert_eq!(watch.read(Duration::ZERO).round_trip_us.div_ceil(1000), 100);
     }
 }
