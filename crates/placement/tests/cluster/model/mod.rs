@@ -67,7 +67,7 @@ pub struct Costs {
 
 enum Message {
     Report(NodeId, Box<Report>),
-    Update(NodeId, Update),
+    Update(NodeId, Box<Update>),
 }
 
 pub struct Cluster {
@@ -142,9 +142,9 @@ impl Cluster {
             match entry.remove() {
                 Message::Report(from, report) => {
                     let update = self.timed(|coordinator, now| coordinator.on_report(now, from, *report));
-                    self.send(|| Message::Update(from, update.clone()));
+                    self.send(|| Message::Update(from, Box::new(update.clone())));
                 }
-                Message::Update(to, update) => self.deliver(to, update),
+                Message::Update(to, update) => self.deliver(to, *update),
             }
         }
         self.timed(Coordinator::tick);
