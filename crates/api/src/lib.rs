@@ -4,6 +4,8 @@ mod escape;
 
 pub use escape::{BadEscape, decode_pairs, decode_text, encode, encode_pairs, unescape};
 
+pub use oncekv_types::{PART_SIZES, is_derived};
+
 use oncekv_types::Attributes;
 use serde::{Deserialize, Serialize};
 
@@ -23,13 +25,9 @@ pub const RESTORE: &str = "oncekv-restore";
 /// In place of `true`, this and a count say that the body begins with that many sizes of parts, in 8 big-endian bytes each.
 pub const RESTORE_PARTS: &str = "parts=";
 pub const MAX_PARTS: usize = 10_000;
-/// The attribute in which the S3 API lists the sizes of an object's parts.
-pub const PART_SIZES: &str = "s3-part-sizes";
 
-/// Whether the S3 API worked this attribute out from a value's bytes, so that it is wrong for any others.
-pub fn is_derived(attribute: &str) -> bool {
-    matches!(attribute, "s3-etag" | "s3-upload" | PART_SIZES) || attribute.starts_with("x-amz-checksum-")
-}
+/// The content type of a `PATCH`.
+pub const EDITS: &str = "application/vnd.oncekv.edits";
 
 /// The body of every error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -76,6 +76,12 @@ impl Checker {
         own.settled = if in_doubt { u64::MAX } else { self.clock };
     }
 
+    /// Whether a write other than this one may still land.
+    pub fn has_doubts(&self, document: u64, own: WriteId) -> bool {
+        let mut candidates = self.histories.get(&document).into_iter().flat_map(|history| &history.candidates);
+        candidates.any(|other| other.id != own && other.settled == u64::MAX)
+    }
+
     pub fn begin_read(&self, document: u64) -> Read {
         let candidates = self.histories.get(&document).cloned().unwrap_or_default().candidates;
         Read { document, began: self.clock, candidates }

@@ -1,16 +1,16 @@
 //! Sends a phase's operations as they arrive, has each answer judged, and reports as it goes.
 
 use super::{
-    check::{Checker, LOADED, Read, Seen},
+    check::{Checker, LOADED, Read, Seen, WriteId},
     probe::Probe,
     report::{Cost, Tally, round},
+    saves::{LastSave, Saves},
     trace::Trace,
-    value,
     workload::{Kind, Op, Workload},
 };
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use oncekv_client::{Entry, Error, Write};
+use oncekv_client::{Edits, Entry, Error, Write};
 use oncekv_command::{connect::Cluster, output::warn};
 use oncekv_types::REPLICAS;
 use std::{
@@ -38,6 +38,13 @@ pub enum Arrivals {
     Open { per_second: u32 },
 }
 
+/// How writes are sent.
+#[derive(Clone, Copy)]
+pub struct Manner {
+    pub exactly_once: bool,
+    pub edits: bool,
+}
+
 enum Fault {
     Error(Error),
     Wrong(String),
@@ -60,15 +67,24 @@ pub struct Driver {
     cluster: Cluster,
     pub workload: Workload,
     probe: Probe,
-    exactly_once: bool,
+    manner: Manner,
+    saves: Saves,
     slots: Arc<Semaphore>,
     state: Mutex<State>,
 }
 
 impl Driver {
-    pub fn new(cluster: Cluster, workload: Workload, probe: Probe, trace: Option<Trace>, exactly_once: bool) -> Self {
+    pub fn new(cluster: Cluster, workload: Workload, probe: Probe, trace: Option<Trace>, manner: Manner) -> Self {
         let state = Mutex::new(State { checker: Checker::default(), phase: Tally::new(), second: Tally::new(), trace });
-        Self { cluster, workload, probe, exactly_once, slots: Arc::new(Semaphore::new(MOST_AT_ONCE as usize)), state }
+        Self {
+            cluster,
+            workload,
+            probe,
+            manner,
+            saves: Saves::default(),
+            slots: Arc::new(Semaphore::new(MOST_AT_ONCE as usize)),
+            state,
+        }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -108,13 +124,17 @@ impl Driver {
         let written_bytes = self.probe.written_bytes().zip(written_before).map(|(after, before)| after - before);
 
         let tally = &self.state().phase;
-        let replicated_bytes = (tally.put_bytes * logged.map_or(REPLICAS, |(_, copies)| copies) as u64) as f64;
+        let copies = logged.map_or(REPLICAS, |(_, copies)| copies) as u64;
+        let replicated_bytes = (tally.put_bytes * copies) as f64;
         let per_byte = |amount: f64| (replicated_bytes > 0.0).then(|| round(amount / replicated_bytes));
         let logged_bytes = logged.zip(logged_before).and_then(|((after, _), (before, _))| after.checked_sub(before));
         figures.cost = Cost {
             written_bytes,
             written_per_acked_byte: written_bytes.and_then(|bytes| per_byte(bytes as f64)),
             logged_per_acked_byte: logged_bytes.and_then(|bytes| per_byte(bytes as f64)),
+            written_bytes_per_put: written_bytes
+                .or(logged_bytes)
+                .and_then(|bytes| bytes.checked_div(tally.puts() * copies)),
             cpu_s_per_acked_gb: cpu_seconds.and_then(|seconds| per_byte(seconds * 1e9)),
             peak_memory_bytes: self.probe.peak_memory_bytes(),
         };
@@ -214,13 +234,19 @@ impl Driver {
         let (client, key) = (&self.cluster.client, self.workload.key(op.document));
         match op.kind {
             Kind::Put | Kind::Delete => {
+                let mut last = if self.manner.edits { Some(self.saves.turn(op.document).await) } else { None };
                 let deletes = op.kind == Kind::Delete;
                 let id = if op.loads { LOADED } else { self.state().checker.begin_write(op.document, deletes) };
                 let in_doubt = if deletes {
-                    self.write(|| client.delete(&key)).await?
+                    self.write(|| client.delete(&key)).await?.1
                 } else {
-                    let value = Bytes::from(self.workload.value(op, id));
-                    self.write(|| client.put(&key, value.clone())).await?
+                    let (version, in_doubt) =
+                        self.put(&key, op, id, last.as_mut().and_then(|last| last.take())).await?;
+                    // An attempt in doubt may yet give the key another version.
+                    if let Some(last) = last.as_mut().filter(|_| !in_doubt) {
+                        **last = Some(LastSave { op, write: id, version });
+                    }
+                    in_doubt
                 };
                 self.state().checker.acknowledge(op.document, id, in_doubt);
                 Ok(op.content.size as u64)
@@ -233,16 +259,37 @@ impl Driver {
         }
     }
 
-    /// True if an attempt before the one that succeeded may also land.
-    async fn write<T: 'static>(&self, write: impl Fn() -> Write<T>) -> Result<bool, Error> {
-        if self.exactly_once {
-            return write().exactly_once().await.map(|_| false);
+    async fn put(&self, key: &str, op: Op, id: WriteId, last: Option<LastSave>) -> Result<(String, bool), Error> {
+        let (client, value) = (&self.cluster.client, Bytes::from(self.workload.value(op, id)));
+        if self.workload.appends(op) {
+            return self.write(|| client.append(key, &value).at_most_once()).await;
+        }
+        if let Some(last) = last {
+            let edits = Edits::between(&self.workload.value(last.op, last.write), &value);
+            if edits.size_bytes() <= value.len() / 2 {
+                let patch = client.patch(key, &last.version, edits);
+                match if self.manner.exactly_once { patch } else { patch.at_most_once() }.await {
+                    // It can't land after the put below.
+                    Err(Error::OutcomeUnknown(_)) => {}
+                    // An earlier put that was in doubt has landed.
+                    Err(Error::ConditionFailed { .. }) if self.state().checker.has_doubts(op.document, id) => {}
+                    answer => return Ok((answer?, false)),
+                }
+            }
+        }
+        self.write(|| client.put(key, value.clone())).await
+    }
+
+    /// Also gives whether an attempt before the one that succeeded may land too.
+    async fn write<T: 'static>(&self, write: impl Fn() -> Write<T>) -> Result<(T, bool), Error> {
+        if self.manner.exactly_once {
+            return Ok((write().exactly_once().await?, false));
         }
         let mut attempts = 1;
         loop {
             match write().await {
                 Err(Error::OutcomeUnknown(_)) if attempts < WRITE_ATTEMPTS => attempts += 1,
-                answer => return answer.map(|_| attempts > 1),
+                answer => return Ok((answer?, attempts > 1)),
             }
         }
     }
@@ -271,7 +318,7 @@ impl Driver {
         let seen = match &found {
             None => Seen::Absent,
             Some(None) => Seen::Present,
-            Some(Some(value)) => value::write_of(read.document, value).map_or(Seen::Damaged, Seen::Value),
+            Some(Some(value)) => self.workload.write_of(read.document, value).map_or(Seen::Damaged, Seen::Value),
         };
         match self.state().checker.allows(read, seen) {
             true => Ok(found.flatten().map_or(0, |value| value.len() as u64)),

@@ -4,14 +4,16 @@ mod check;
 mod driver;
 mod probe;
 mod report;
+mod saves;
 mod text;
 mod trace;
 mod value;
+mod versions;
 mod workload;
 
 use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
-use driver::{Arrivals, Driver};
+use driver::{Arrivals, Driver, Manner};
 use oncekv_command::{connect::Cluster, output::warn, told_to_stop, transfer::finish_deletion};
 use oncekv_types::Key;
 use std::{path::PathBuf, sync::Arc, time::Duration};
@@ -44,6 +46,9 @@ pub struct Options {
     /// Give every write an idempotency key
     #[arg(long)]
     exactly_once: bool,
+    /// For autosave and versions: send each save as its edits, unless those are over half of it
+    #[arg(long)]
+    edits: bool,
     /// Count the bytes that the kernel writes to the device under this folder; give it for each node's disk
     #[arg(long = "disk", value_name = "DIR")]
     disks: Vec<PathBuf>,
@@ -67,13 +72,20 @@ impl Options {
         let workload = Workload::new(&self.shape, self.load.0, &prefix)?;
         Key::user(&workload.key(0))?;
         ensure!(self.duration.is_some() || self.shape.mix.puts(), "with no puts in --mix, give a --duration");
+        ensure!(!self.edits || workload.has_saves(), "--edits needs the --workload autosave or versions");
         let probe = probe::Probe::new(&self.disks, &self.pids)?;
         let trace = self.trace.as_deref().map(Trace::create).transpose()?;
         let occupied = cluster.client.scan(&prefix).await?.next().await?.is_some();
         ensure!(!occupied, "some keys begin with {prefix:?} already; the benchmark needs a prefix of its own");
         cluster.client.load_routes(&prefix).await?;
 
-        let driver = Arc::new(Driver::new(cluster.clone(), workload, probe, trace, self.exactly_once));
+        let driver = Arc::new(Driver::new(
+            cluster.clone(),
+            workload,
+            probe,
+            trace,
+            Manner { exactly_once: self.exactly_once, edits: self.edits },
+        ));
         let outcome = tokio::select! {
             outcome = self.phases(&driver) => outcome,
             () = told_to_stop()? => Err(anyhow!("interrupted")),

@@ -40,6 +40,7 @@ pub struct Figures {
     put_mb_per_s: f64,
     read_mb_per_s: f64,
     ops_per_s: f64,
+    puts_per_s: f64,
     latency: BTreeMap<Kind, Latency>,
     longest_put_gap_ms: Option<f64>,
     errors: u64,
@@ -57,6 +58,8 @@ pub struct Cost {
     pub written_per_acked_byte: Option<f64>,
     /// The same by the nodes' own count, which leaves out the index and the file system.
     pub logged_per_acked_byte: Option<f64>,
+    /// For each replica: by the kernel's count if there is one, and else by the nodes'.
+    pub written_bytes_per_put: Option<u64>,
     /// For each replica.
     pub cpu_s_per_acked_gb: Option<f64>,
     pub peak_memory_bytes: Option<u64>,
@@ -92,6 +95,10 @@ impl Tally {
         }
     }
 
+    pub fn puts(&self) -> u64 {
+        self.micros.get(&Kind::Put).map_or(0, Histogram::len)
+    }
+
     pub fn figures(&self, phase: &'static str) -> Figures {
         let seconds = self.began.elapsed().as_secs_f64();
         let latency = |micros: &Histogram<u64>| {
@@ -107,6 +114,7 @@ impl Tally {
             put_mb_per_s: round(self.put_bytes as f64 / 1e6 / seconds),
             read_mb_per_s: round(self.read_bytes as f64 / 1e6 / seconds),
             ops_per_s: round(self.micros.values().map(Histogram::len).sum::<u64>() as f64 / seconds),
+            puts_per_s: round(self.puts() as f64 / seconds),
             latency: self.micros.iter().map(|(kind, micros)| (*kind, latency(micros))).collect(),
             longest_put_gap_ms: (self.put_bytes > 0).then(|| round(gap.as_secs_f64() * 1e3)),
             errors: self.errors,
@@ -137,6 +145,7 @@ impl fmt::Display for Figures {
             (self.longest_put_gap_ms, "ms was the longest time without an acknowledged put"),
             (cost.written_per_acked_byte, "bytes written a replica for each byte acknowledged, by the kernel's count"),
             (cost.logged_per_acked_byte, "bytes written a replica for each byte acknowledged, by the nodes' count"),
+            (cost.written_bytes_per_put.map(|bytes| bytes as f64), "bytes written a replica for each put"),
             (cost.cpu_s_per_acked_gb, "CPU-seconds a replica for each GB acknowledged"),
             (
                 cost.peak_memory_bytes.map(|bytes| bytes as f64 / f64::from(1 << 20)),

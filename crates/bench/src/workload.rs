@@ -3,6 +3,7 @@
 use super::{
     text::{Draft, Text},
     value::{self, MIN_BYTES},
+    versions::{Saved, Versions},
 };
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
@@ -14,6 +15,8 @@ use std::{collections::HashMap, fmt, ops::Range, path::PathBuf, str::FromStr};
 const DOCUMENTS_PER_FOLDER: u64 = 20;
 const FOLDERS_PER_USER: u64 = 5;
 const SAVES_PER_SESSION: u32 = 20;
+const APPENDS_PER_SESSION: u32 = 200;
+const APPEND_BYTES: usize = 400;
 /// One save in this many replaces a draft's text altogether.
 const SAVES_PER_REWRITE: u32 = 50;
 
@@ -28,7 +31,10 @@ pub struct Shape {
     /// The share of puts that hold text, from 0 to 1; the others hold random bytes
     #[arg(long, value_name = "SHARE")]
     text_share: Option<f64>,
-    /// For autosave: how many drafts are being edited at a time
+    /// For versions: a folder. The files in each folder below it are the versions of one file, in the order of their names
+    #[arg(long, value_name = "PATH", required_if_eq("workload", "versions"))]
+    versions: Vec<PathBuf>,
+    /// For autosave, appends and versions: how many drafts are being edited at a time
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     sessions: u32,
     /// The mean of the values' log-normal sizes, after clipping to --min and --max
@@ -72,6 +78,10 @@ enum Preset {
     TextDrafts,
     /// As text-drafts, and each save follows a few small edits. It takes no notice of --mix, --zipf and --sites
     Autosave,
+    /// As autosave, and each save adds 400 bytes of text to the end
+    Appends,
+    /// As autosave, and each save is the next version of a file from --versions
+    Versions,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -145,6 +155,8 @@ pub struct Content {
     pub size: usize,
     /// `None` for random bytes.
     draft: Option<Draft>,
+    /// A file of the user's, in place of either.
+    saved: Option<Saved>,
 }
 
 #[derive(Clone, Copy)]
@@ -180,8 +192,9 @@ pub struct Workload {
     sizes: Sizes,
     text: Text,
     text_share: f64,
-    /// Only for autosave.
-    sessions: Option<u32>,
+    preset: Preset,
+    versions: Versions,
+    sessions: u32,
     order: Order,
     ranks: Zipf<f64>,
     sites: u64,
@@ -193,9 +206,9 @@ impl Workload {
     pub fn new(shape: &Shape, load_bytes: u64, prefix: &str) -> Result<Self> {
         let (mean, sigma, text_share) = match shape.workload {
             Preset::Documents => (150_000, 1.2, 0.0),
-            Preset::Drafts => (40_000, 1.0, 0.0),
+            Preset::Drafts | Preset::Versions => (40_000, 1.0, 0.0),
             Preset::HalfText => (150_000, 1.2, 0.5),
-            Preset::TextDrafts | Preset::Autosave => (40_000, 1.0, 1.0),
+            Preset::TextDrafts | Preset::Autosave | Preset::Appends => (40_000, 1.0, 1.0),
         };
         let (mean, sigma) = (shape.mean.unwrap_or(ByteSize(mean)), shape.sigma.unwrap_or(sigma));
         let [min, mean, max] = [shape.min, mean, shape.max].map(|size| shape.size.unwrap_or(size).0);
@@ -212,7 +225,12 @@ impl Workload {
             has >= needs,
             "--text must name files with {needs} bytes or more, as the largest value has; it gave {has}"
         );
-        let documents = load_bytes.div_ceil(mean).max(1);
+        let versions = Versions::read(&shape.versions, (MAX_VALUE_BYTES - MIN_BYTES) as u64)?;
+        let replays = shape.workload == Preset::Versions;
+        ensure!(replays || shape.versions.is_empty(), "--versions needs the --workload versions");
+        ensure!(!replays || !versions.is_empty(), "--versions has no folder with two files or more");
+        let mean_bytes = if replays { versions.mean_bytes() + MIN_BYTES as u64 } else { mean };
+        let documents = load_bytes.div_ceil(mean_bytes).max(1);
         ensure!(shape.sites <= documents, "--sites is more than the {documents} keys that --load makes");
         Ok(Self {
             prefix: prefix.into(),
@@ -220,7 +238,9 @@ impl Workload {
             sizes: Sizes { mu: 0.0, sigma, min: min as f64, max: max as f64 }.with_mean(mean as f64),
             text,
             text_share,
-            sessions: (shape.workload == Preset::Autosave).then_some(shape.sessions),
+            preset: shape.workload,
+            versions,
+            sessions: shape.sessions,
             order: shape.order,
             ranks: Zipf::new((documents / shape.sites) as f64, shape.zipf)?,
             sites: shape.sites,
@@ -255,15 +275,49 @@ impl Workload {
 
     /// What a put sends.
     pub fn value(&self, op: Op, write: u64) -> Vec<u8> {
-        value::make(op.document, write, op.content.size, op.content.draft.map(|draft| (draft, &self.text)))
+        let Content { size, draft, saved } = op.content;
+        match saved {
+            Some(saved) => value::make_of_file(op.document, write, self.versions.bytes(saved)),
+            None => value::make(op.document, write, size, draft.map(|draft| (draft, &self.text))),
+        }
+    }
+
+    /// The last write that made this value, if all of it is intact and this document's.
+    pub fn write_of(&self, document: u64, value: &[u8]) -> Option<u64> {
+        match self.preset {
+            Preset::Versions => value::write_of_file(document, value),
+            Preset::Appends => {
+                let (loaded, appended) = value.split_at_checked(self.loaded_content(document).size)?;
+                let first = value::write_of(document, loaded)?;
+                appended.chunks(APPEND_BYTES).try_fold(first, |_, piece| value::write_of(document, piece))
+            }
+            _ => value::write_of(document, value),
+        }
+    }
+
+    /// Whether each put is a document's next save.
+    pub fn has_saves(&self) -> bool {
+        matches!(self.preset, Preset::Autosave | Preset::Versions)
+    }
+
+    /// Whether the put adds to the document.
+    pub fn appends(&self, op: Op) -> bool {
+        self.preset == Preset::Appends && !op.loads
+    }
+
+    fn file_content(&self, saved: Saved) -> Content {
+        Content { size: self.versions.bytes(saved).len() + MIN_BYTES, draft: None, saved: Some(saved) }
     }
 
     fn new_content(&self, rng: &mut SmallRng) -> Content {
         let draft = rng.random_bool(self.text_share).then(|| Draft { passage: rng.random(), edits: 0 });
-        Content { size: self.sizes.draw(rng), draft }
+        Content { size: self.sizes.draw(rng), draft, saved: None }
     }
 
     fn loaded_content(&self, document: u64) -> Content {
+        if self.preset == Preset::Versions {
+            return self.file_content(self.versions.first(document));
+        }
         self.new_content(&mut SmallRng::seed_from_u64(self.seed.rotate_left(32) ^ document))
     }
 
@@ -287,9 +341,9 @@ impl Workload {
 
     pub fn steady(&self, put_bytes: u64) -> impl Iterator<Item = Op> {
         let (rng, mut sent_bytes) = (SmallRng::seed_from_u64(!self.seed), 0u64);
-        let endless: Box<dyn Iterator<Item = Op> + Send> = match self.sessions {
-            Some(sessions) => Box::new(self.autosaves(sessions, rng)),
-            None => Box::new(self.mixed(rng)),
+        let endless: Box<dyn Iterator<Item = Op> + Send> = match self.preset {
+            Preset::Autosave | Preset::Appends | Preset::Versions => Box::new(self.autosaves(rng)),
+            _ => Box::new(self.mixed(rng)),
         };
         endless.take_while(move |op| {
             let before = sent_bytes;
@@ -308,27 +362,40 @@ impl Workload {
         })
     }
 
-    /// A session opens a draft with a list and a get, and then saves it whole after every one to four edits.
-    fn autosaves(&self, sessions: u32, mut rng: SmallRng) -> impl Iterator<Item = Op> {
+    /// A session opens a draft with a list and a get, and then saves it again and again.
+    fn autosaves(&self, mut rng: SmallRng) -> impl Iterator<Item = Op> {
+        let sessions = self.sessions;
+        let saves = if self.preset == Preset::Appends { APPENDS_PER_SESSION } else { SAVES_PER_SESSION };
         let mut open: Vec<u64> = (0..sessions).map(|_| rng.random_range(0..self.documents)).collect();
         let mut edited = HashMap::new();
         let steps = std::iter::repeat_with(move || {
             let document = &mut open[rng.random_range(0..sessions) as usize];
-            let opens = rng.random_ratio(1, SAVES_PER_SESSION);
+            let opens = rng.random_ratio(1, saves);
             if opens {
                 *document = rng.random_range(0..self.documents);
             }
             let content = edited.entry(*document).or_insert_with(|| self.loaded_content(*document));
-            if rng.random_ratio(1, SAVES_PER_REWRITE) {
-                *content = self.new_content(&mut rng);
-            }
-            if let Some(draft) = &mut content.draft {
-                draft.edits += rng.random_range(1..=4);
-            }
+            *content = self.next_save(*content, &mut rng);
             let read = |kind| opens.then(|| Op::new(kind, *document, Content::default()));
             [read(Kind::List), read(Kind::Get), Some(Op::new(Kind::Put, *document, *content))]
         });
         steps.flatten().flatten()
+    }
+
+    fn next_save(&self, mut content: Content, rng: &mut SmallRng) -> Content {
+        if let Some(saved) = content.saved {
+            return self.file_content(self.versions.next(saved));
+        }
+        if self.preset == Preset::Appends {
+            return Content { size: APPEND_BYTES, ..self.new_content(rng) };
+        }
+        if rng.random_ratio(1, SAVES_PER_REWRITE) {
+            content = self.new_content(rng);
+        }
+        if let Some(draft) = &mut content.draft {
+            draft.edits += rng.random_range(1..=4);
+        }
+        content
     }
 }
 

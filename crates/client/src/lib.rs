@@ -30,6 +30,8 @@
 
 mod builder;
 mod deletion;
+mod diff;
+mod edit;
 mod error;
 mod payload;
 mod read;
@@ -41,6 +43,7 @@ mod write;
 
 pub use builder::Builder;
 pub use deletion::Deletion;
+pub use edit::Edits;
 pub use error::Error;
 pub use http::Method;
 pub use oncekv_api::Record;

@@ -11,7 +11,7 @@ use http::{HeaderName, HeaderValue, Method, Response, header};
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY, MODIFIED, RESTORE, RESTORE_PARTS, Skipped};
 use std::{fmt::Write as _, io, pin::Pin, time::SystemTime};
 
-/// A put or a delete. Set its options, then `await` it. A put gives the new version.
+/// A put, an edit or a delete. Set its options, then `await` it. All but a delete give the new version.
 #[must_use = "a write is sent when it is awaited"]
 pub struct Write<T> {
     client: Client,
@@ -83,7 +83,11 @@ impl Client {
 }
 
 impl<T> Write<T> {
-    fn header(mut self, name: HeaderName, text: &str) -> Self {
+    pub(crate) fn new(client: Client, call: Result<Call, Error>, answer: fn(Response<Bytes>) -> Option<T>) -> Self {
+        Self { client, call, answer }
+    }
+
+    pub(crate) fn header(mut self, name: HeaderName, text: &str) -> Self {
         self.call = self.call.and_then(|mut call| {
             let value = HeaderValue::from_bytes(text.as_bytes());
             call.headers.insert(&name, value.map_err(|_| Error::invalid(format!("{text:?} can't be sent as {name}")))?);
@@ -104,6 +108,15 @@ impl<T> Write<T> {
     /// Gives the write a random idempotency key, so that it is tried again also when its outcome is unknown.
     pub fn exactly_once(self) -> Self {
         if self.has_idempotency_key() { self } else { self.idempotency_key(&format!("{:x}", rand::random::<u128>())) }
+    }
+
+    /// Takes the write's idempotency key away, which saves the store a record. If its outcome is unknown, it then fails
+    /// with [`Error::OutcomeUnknown`].
+    pub fn at_most_once(mut self) -> Self {
+        if let Ok(call) = &mut self.call {
+            call.headers.remove(IDEMPOTENCY_KEY);
+        }
+        self
     }
 
     /// Like [`Write::exactly_once`], with a text of yours: repeat the write within five minutes, even from another

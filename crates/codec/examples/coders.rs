@@ -30,8 +30,14 @@ fn main() -> std::io::Result<()> {
                 new[at..at + len].copy_from_slice(passage(rng, len));
             }
             let (Encoded { blob, form }, fingerprint) = (compress(&old), old.fingerprint());
-            let item =
-                Item { version: Default::default(), fingerprint, modified_unix_ms: 0, attributes: [].into(), form };
+            let item = Item {
+                version: Default::default(),
+                fingerprint,
+                modified_unix_ms: 0,
+                attributes: [].into(),
+                form,
+                tail: None,
+            };
             (old, Value::new(new.into()), item, blob)
         };
         let cases: Vec<_> = (0..TOTAL_BYTES / size_bytes).map(draw).collect();

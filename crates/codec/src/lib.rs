@@ -14,9 +14,13 @@
 
 mod compress;
 mod delta;
+mod digests;
+mod edits;
 mod sample;
 
 use bytes::Bytes;
+pub use digests::Digests;
+pub use edits::{Patched, patch, rebuild};
 use oncekv_types::{Base, Blob, Fingerprint, Form, Item, Value};
 pub use sample::looks_compressible;
 
@@ -52,7 +56,7 @@ impl Ancestry {
                 (Base { blob: item.blob(), expanded_bytes: None }, 0)
             }
             Form::Compressed { .. } | Form::Rewritten { compressed: true, .. } => {
-                (Base { blob: item.blob(), expanded_bytes: Some(item.fingerprint.size_bytes) }, 0)
+                (Base { blob: item.blob(), expanded_bytes: Some(item.formed_fingerprint().size_bytes) }, 0)
             }
             Form::Delta { base, spent_bytes, .. } => (base, spent_bytes),
         };
@@ -94,6 +98,8 @@ pub fn differ(value: &Value, ancestry: Ancestry, base_blob: &[u8]) -> Difference
     found.unwrap_or(Difference::Unrelated)
 }
 
+/// The value beneath an item's tail: see [`rebuild`] for the item's own.
+///
 /// `blobs` are those of [`Item::blobs`]. `None` unless they give the bytes that `fingerprint` was taken of.
 ///
 /// It takes no more memory than the sizes that the item states, whatever the blobs hold.

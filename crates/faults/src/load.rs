@@ -58,8 +58,8 @@ impl Crowd {
         Self::mixed_with(client, prefix, pace, seed, true)
     }
 
-    /// Release 0.1.0 can't delete a prefix.
-    pub fn mixed_with(client: &Client, prefix: &str, pace: Pace, seed: u64, deletes_prefixes: bool) -> Self {
+    /// Earlier releases can't edit a value, nor 0.1.0 delete a prefix.
+    pub fn mixed_with(client: &Client, prefix: &str, pace: Pace, seed: u64, is_current: bool) -> Self {
         let mut crowd = Self::default();
         for id in 0..pace.clients {
             // Among each node's clients, the second is impatient and the third speaks S3.
@@ -72,7 +72,7 @@ impl Crowd {
             let prefix = format!("{prefix}{}/", if s3 { "s3" } else { "http" });
             let rng = SmallRng::seed_from_u64(seed.wrapping_add(id as u64));
             let (versions, sent, abandoned) = Default::default();
-            let mut user = User { client, prefix, both, s3, deletes_prefixes, rng, versions, sent, abandoned };
+            let mut user = User { client, prefix, both, s3, is_current, rng, versions, sent, abandoned };
             crowd.add(move || {
                 let answered = user.step();
                 let rest_ms = if answered { user.rng.random_range(0..=pace.rest_ms * 2) } else { 50 };
@@ -109,7 +109,7 @@ struct User {
     prefix: String,
     both: String,
     s3: bool,
-    deletes_prefixes: bool,
+    is_current: bool,
     rng: SmallRng,
     /// The last version seen of each key.
     versions: BTreeMap<String, String>,
@@ -124,9 +124,10 @@ impl User {
     fn step(&mut self) -> bool {
         let key = self.key();
         match self.rng.random_range(0..100) {
+            0..12 if self.is_current && !self.s3 => self.edit(key),
             0..40 => self.write(key, true),
             40..48 => self.write(key, false),
-            48 if self.deletes_prefixes && !self.s3 && self.rng.random_bool(0.3) => self.delete_folder(),
+            48 if self.is_current && !self.s3 && self.rng.random_bool(0.3) => self.delete_folder(),
             48 => self.delete_many(),
             49..53 => self.replay(),
             53..81 => self.get(key),
@@ -211,6 +212,26 @@ impl User {
             1 if self.s3 && put => return self.upload(change),
             _ => {}
         }
+        self.send_perhaps_twice(change)
+    }
+
+    /// A few appends or edits in a row, as an editor makes them.
+    fn edit(&mut self, key: String) -> bool {
+        (0..self.rng.random_range(1..5)).all(|_| {
+            let added_bytes = *[20, 400, 400, 5000].choose(&mut self.rng).expect("there are four");
+            let unique = [text::passage(&mut self.rng, added_bytes), rand::random::<u64>().to_string().into()].concat();
+            if self.rng.random() {
+                return self.send_perhaps_twice(Change::append(&key, &unique));
+            }
+            let Some(found) = self.client.get(&key) else { return false };
+            let Some(found) = found else { return true };
+            let start = self.rng.random_range(0..=found.bytes.len());
+            let end = found.bytes.len().min(start + self.rng.random_range(0..added_bytes));
+            self.send_perhaps_twice(Change::edit(&key, &found, start..end, &unique))
+        })
+    }
+
+    fn send_perhaps_twice(&mut self, mut change: Change) -> bool {
         // S3 judges the retry of a conditional write anew.
         if (self.s3 && change.condition != Condition::Always) || self.rng.random_bool(0.6) {
             return self.send(&self.client.clone(), &change);
@@ -249,7 +270,11 @@ impl User {
         self.sent.retain(|(first_sent, _)| first_sent.elapsed() < REPLAY_WITHIN);
         let Some((_, mut change)) = self.sent.choose(&mut self.rng).cloned() else { return true };
         if !self.s3 && self.rng.random_bool(0.2) {
-            change.value = self.put(&change.key).value;
+            let other = match change.condition {
+                Condition::Present => Change::append(&change.key, &rand::random::<u128>().to_le_bytes()),
+                _ => self.put(&change.key),
+            };
+            change = Change { value: other.value, patch: other.patch, ..change };
         }
         self.send(&self.client.at_next(), &change)
     }

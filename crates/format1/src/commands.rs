@@ -68,6 +68,7 @@ impl From<Command> for today::Command {
             Command::Write { key, put, condition, idempotency_key } => Self::Write(today::WriteCommand {
                 key: Key::from_raw(&key),
                 put: put.map(Into::into),
+                edit: None,
                 condition: condition.into(),
                 idempotency_key,
             }),

@@ -4,8 +4,10 @@
 //! - the keys were absent at first, and every write to them is recorded;
 //! - all times come from one clock;
 //! - no two puts to a key have the same [`Body`], unless they share an idempotency key;
+//! - each append adds an [`appendix`] of its own;
 //! - all uses of an idempotency key fall within the time that the store remembers it.
 
+mod appends;
 mod facts;
 mod linearizable;
 mod record;
@@ -14,6 +16,7 @@ mod search;
 mod timeline;
 mod writes;
 
+pub use appends::{Link, appendix, split_appends};
 pub use record::*;
 
 use std::{collections::BTreeMap, fmt};

@@ -1,5 +1,6 @@
 //! The record: one [`Operation`] for each request. Gets and scans that failed say nothing, so leave them out.
 
+use crate::Link;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -25,7 +26,7 @@ pub enum Action {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Write {
     pub key: String,
-    /// `None` deletes.
+    /// `None` deletes. For edits to a version, the value that they make of it. For an append, what it adds.
     pub body: Option<Body>,
     pub condition: Condition,
     pub idempotency_key: Option<String>,
@@ -52,6 +53,8 @@ pub enum Condition {
     Absent,
     /// `If-Match`, with a version that was seen before this request was sent.
     Version(String),
+    /// Marks an append, which needs a value but no version.
+    Present,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +67,10 @@ pub enum Outcome {
     ConditionFailed {
         current: Option<String>,
     },
+    /// 404, for an append.
+    NotFound,
+    /// 400, for edits that reach beyond the version that they name.
+    OutOfRange,
     /// 422.
     IdempotencyMismatch,
     /// Certainly not applied: 429, 503, 507, or a connection that was never made.
@@ -79,12 +86,15 @@ pub struct Seen {
     pub size_bytes: u64,
     /// As in [`Body`]. `None` if the bytes were not read.
     pub checksum: Option<u64>,
+    /// Those that the bytes end with. `None` if the bytes were not read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub appends: Option<Vec<Link>>,
 }
 
 impl Seen {
     pub fn with_bytes(version: String, bytes: &[u8]) -> Self {
         let Body { size_bytes, checksum } = Body::of(bytes);
-        Self { version, size_bytes, checksum: Some(checksum) }
+        Self { version, size_bytes, checksum: Some(checksum), appends: Some(Link::all_in(bytes)) }
     }
 }
 

@@ -16,7 +16,11 @@ fn weight(outcome: &Outcome) -> u8 {
     match outcome {
         Outcome::Refused | Outcome::IdempotencyMismatch => 0,
         Outcome::Unknown => 1,
-        Outcome::Stored { .. } | Outcome::Deleted | Outcome::ConditionFailed { .. } => COMMITTED,
+        Outcome::Stored { .. }
+        | Outcome::Deleted
+        | Outcome::ConditionFailed { .. }
+        | Outcome::NotFound
+        | Outcome::OutOfRange => COMMITTED,
     }
 }
 

@@ -27,7 +27,7 @@ fn write(rng: &mut SmallRng, store: &mut BTreeMap<&str, Seen>, key: &'static str
 fn scan(store: &BTreeMap<&str, Seen>) -> Action {
     let entry = |(key, seen): (&&str, &Seen)| match key.starts_with("b/") {
         true => Entry::Folder("b/".into()),
-        false => Entry::Item { key: key.to_string(), seen: Seen { checksum: None, ..seen.clone() } },
+        false => Entry::Item { key: key.to_string(), seen: Seen { checksum: None, appends: None, ..seen.clone() } },
     };
     let mut entries: Vec<_> = store.iter().map(entry).collect();
     entries.dedup();

@@ -159,3 +159,36 @@ fn a_record_survives_json() {
     let text = serde_json::to_string(&history).unwrap();
     assert_eq!(serde_json::from_str::<Vec<Operation>>(&text).unwrap(), history);
 }
+
+fn added(text: &str) -> String {
+    String::from_utf8(oncekv_history::appendix(text.as_bytes())).unwrap()
+}
+
+fn append(time: Range<u64>, text: &str, outcome: Outcome) -> Operation {
+    put_if(time, &added(text), Condition::Present, outcome)
+}
+
+/// A get that finds the value `a` with these appends, under the name of the last.
+fn get_appended(time: Range<u64>, texts: &[&str]) -> Operation {
+    let bytes = texts.iter().fold("a".to_owned(), |bytes, text| bytes + &added(text));
+    let found = Some(Seen::with_bytes(texts.last().unwrap().to_string(), bytes.as_bytes()));
+    at(time, Action::Get { key: "k".into(), found })
+}
+
+#[test]
+fn appends_apply_once_each_in_their_order() {
+    let history = |second: Outcome, found: &[&str]| {
+        let appends = [append(2..3, "x", stored("x")), append(4..5, "y", second), append(6..7, "z", stored("z"))];
+        verdict(&[&[put(0..1, "k", "a"), get_appended(8..9, found)], &appends[..]].concat())
+    };
+    assert_eq!(history(stored("y"), &["x", "y", "z"]), None);
+    assert_eq!([&["x", "y", "z"][..], &["x", "z"]].map(|found| history(Outcome::Unknown, found)), [None, None]);
+    assert_eq!(history(Outcome::Refused, &["x", "y", "z"]), Some(Rule::RefusedWriteSeen));
+    assert_eq!(history(stored("y"), &["x", "y", "y", "z"]), Some(Rule::AppliedTwice));
+    for wrong in [&["x", "z"][..], &["y", "z"], &["y", "x", "z"], &["x", "y"]] {
+        assert!(history(stored("y"), wrong).is_some(), "{wrong:?} passed");
+    }
+    assert!(history(Outcome::NotFound, &["x", "z"]).is_some());
+    let unchanged = at(4..5, Action::Get { key: "k".into(), found: Some(Seen::with_bytes("x".into(), b"a")) });
+    assert_eq!(verdict(&[put(0..1, "k", "a"), append(2..3, "x", stored("x")), unchanged]), Some(Rule::Invented));
+}

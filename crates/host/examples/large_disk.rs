@@ -154,6 +154,7 @@ fn main() -> Result<()> {
                 Unique { boot: BootId(1), serial: index },
             );
             let item = Item {
+                tail: None,
                 version,
                 fingerprint: value.fingerprint(),
                 modified_unix_ms: 0,

@@ -40,6 +40,7 @@ impl Api {
             Response::Written(Outcome::Deleted) => Ok(body::empty(StatusCode::NO_CONTENT)),
             Response::Written(Outcome::ConditionFailed { current }) => Err(conditions::failed(current)),
             Response::Written(Outcome::IdempotencyMismatch) => Err(Failure::idempotency_mismatch()),
+            Response::Written(Outcome::Misfit(misfit)) => Err(misfit.into()),
             other => panic!("a write was answered with {other:?}"),
         }
     }
@@ -89,8 +90,8 @@ fn key(call: &Call, path: &str, role: Role) -> Result<Key, Failure> {
     Ok(key)
 }
 
-/// What a put and a delete have in common.
-fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
+/// What all writes have in common.
+pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     let (key, headers) = (key(call, path, Role::ReadWrite)?, &call.head.headers);
     let idempotency_key = idempotency_key(headers)?;
     Ok(Write { key, change: Change::Delete, condition: conditions::condition(headers)?, idempotency_key, permit: None })

@@ -12,6 +12,7 @@ mod failure;
 mod kv;
 mod metrics;
 mod page;
+mod patch;
 mod pieces;
 mod query;
 mod readiness;
@@ -141,8 +142,9 @@ impl Api {
         match (&segments[..], method.as_str()) {
             (["v1", "kv", key], "GET" | "HEAD") => self.get(&call, key).await,
             (["v1", "kv", key], "PUT") => self.put(&call, key, upload).await,
+            (["v1", "kv", key], "PATCH") => self.patch(&call, key, upload).await,
             (["v1", "kv", key], "DELETE") => self.delete(&call, key).await,
-            (["v1", "kv", _], _) => Err(Failure::method("GET, HEAD, PUT, DELETE")),
+            (["v1", "kv", _], _) => Err(Failure::method("GET, HEAD, PUT, PATCH, DELETE")),
             (["v1", "delete"], "POST") => self.delete_many(&call, upload).await,
             (["v1", "delete-prefix"], "POST") => self.delete_prefix(call).await,
             (["v1", "scan"], "GET") => self.scan(call).await,

@@ -22,13 +22,15 @@ pub fn check_headers(head: &Parts) -> Result<(), Failure> {
                 "a value is stored as it is sent, so note its coding in Oncekv-Attributes"
             }
             "trailer" => "send the field as a header",
-            "content-range" | "range" | "if-range" if !reads => "a write replaces the whole value",
+            "content-range" | "range" | "if-range" if !reads => {
+                "a put replaces the whole value, and the body of a PATCH has its offsets"
+            }
             "if-match" | "if-none-match" if path == "/v1/delete" => "give `versions` in the body",
             "if-match" | "if-unmodified-since" if !names_key => "only keys have versions",
             "if-none-match" if !names_key && !reads => "only keys have versions",
             "if-unmodified-since" if !reads => "a date can't tell two writes in one second apart, so use If-Match",
             IDEMPOTENCY_KEY if head.method == Method::POST && !matches!(path, "/v1/delete" | "/v1/delete-prefix") => {
-                "only puts and deletes keep one"
+                "only puts, patches and deletes keep one"
             }
             ATTRIBUTES if !reads && !names_key => "only values have attributes",
             _ => continue,
@@ -90,7 +92,16 @@ impl Restoring {
 impl Api {
     /// Reads and verifies a request's body. Keep the lease until the store has answered.
     pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Lease), Failure> {
-        let (claims, body) = (claims(&call.head.headers)?, body(upload, MAX_VALUE_BYTES as u64)?);
+        self.receive_claimed(call, upload, claims(&call.head.headers)?).await
+    }
+
+    pub(crate) async fn receive_claimed(
+        &self,
+        call: &Call,
+        upload: Upload,
+        claims: Claims,
+    ) -> Result<(Bytes, Lease), Failure> {
+        let body = body(upload, MAX_VALUE_BYTES as u64)?;
         let (bytes, lease, claims) = self.large(call).gather(body, claims).await?;
         claims.verify()?;
         Ok((bytes, lease))

@@ -23,6 +23,7 @@ pub fn operation(method: &Method, path: &str) -> &'static str {
     match (path.starts_with("/v1/kv/"), method.as_str()) {
         (true, "GET" | "HEAD") => "get",
         (true, "PUT") => "put",
+        (true, "PATCH") => "patch",
         (true, "DELETE") => "delete",
         _ if path == "/v1/scan" => "scan",
         _ if matches!(path, "/v1/delete" | "/v1/delete-prefix") => "delete_many",

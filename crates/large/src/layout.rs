@@ -18,7 +18,7 @@ use std::{fmt, num::ParseIntError, ops::Range, str::FromStr};
 pub const PIECE_BYTES: usize = 1 << 20;
 const PIECE: u64 = PIECE_BYTES as u64;
 
-const SUMMARY: &str = "oncekv-pieces";
+const SUMMARY: &str = oncekv_types::PIECES;
 /// The attribute in which collectors count the rounds that a record or a hold has stood unchanged.
 pub(crate) const ROUNDS: &str = "rounds";
 const BUNDLES: &str = "large/";

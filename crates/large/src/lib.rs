@@ -25,7 +25,7 @@ mod write;
 
 pub use body::{Body, Digest, ReceiveError};
 pub use bundle::{CommitError, Staged};
-pub use claims::{ClaimError, Claims, DIGEST_HEADERS};
+pub use claims::{ClaimError, Claims, DIGEST_HEADERS, claimed};
 pub use collect::start_collecting;
 pub use hold::{Hold, PageHold, ScanHolds};
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};

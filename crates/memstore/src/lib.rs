@@ -4,8 +4,9 @@
 //! callers interleave, and pages are short, so that callers must follow cursors.
 
 use oncekv_types::{
-    Answer, BootId, Change, Cursor, Error, Fingerprint, Item, Key, NameHash, NodeId, NodeInfo, Outcome, Page, PageSize,
-    Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport, Unique, Value, Write, node_key,
+    Answer, BootId, Change, Cursor, Error, Fingerprint, Item, Key, Misfit, NameHash, NodeId, NodeInfo, Outcome, Page,
+    PageSize, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport, Unique, Value, Write,
+    node_key,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -221,10 +222,7 @@ impl State {
 
     fn write_once(&mut self, write: Write) -> Outcome {
         let Some(text) = write.idempotency_key.clone() else { return self.write(write) };
-        let body = match &write.change {
-            Change::Put { value, .. } => Some(value.fingerprint()),
-            Change::Delete => None,
-        };
+        let body = write.change.body().map(Value::fingerprint);
         let name = (write.key.clone(), text);
         if let Some((first_body, outcome)) = self.first_outcomes.get(&name) {
             return if *first_body == body { *outcome } else { Outcome::IdempotencyMismatch };
@@ -239,14 +237,23 @@ impl State {
         if !write.condition.holds(current) {
             return Outcome::ConditionFailed { current };
         }
+        if let Change::Patch(_) = write.change {
+            return Outcome::Misfit(Misfit::OldFormat);
+        }
         let Change::Put { value, attributes, modified_unix_ms, .. } = write.change else {
             self.items.remove(&write.key);
             return Outcome::Deleted;
         };
         let (version, modified_unix_ms) =
             (self.unique(), modified_unix_ms.unwrap_or(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64));
-        let item =
-            Item { version, fingerprint: value.fingerprint(), modified_unix_ms, attributes, form: Default::default() };
+        let item = Item {
+            version,
+            fingerprint: value.fingerprint(),
+            modified_unix_ms,
+            attributes,
+            form: Default::default(),
+            tail: None,
+        };
         self.items.insert(write.key, (item, value));
         Outcome::Stored { version, modified_unix_ms }
     }

@@ -13,7 +13,7 @@ use crate::{
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Change, Error, Limit, Moment, NodeId, Write};
+use oncekv_types::{Change, Error, Limit, Moment, NodeId, Value, Write};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -44,11 +44,13 @@ pub enum Line {
     ScannedValues,
     /// Large puts that peers have forwarded.
     Puts,
+    /// Values that this node rebuilds in order to edit them, whoever asked.
+    Edits,
 }
 
 impl Line {
-    const ALL: [Self; 6] =
-        [Self::SmallGets, Self::LargeGets, Self::Pages, Self::Listings, Self::ScannedValues, Self::Puts];
+    const ALL: [Self; 7] =
+        [Self::SmallGets, Self::LargeGets, Self::Pages, Self::Listings, Self::ScannedValues, Self::Puts, Self::Edits];
 
     pub fn of_get(bytes: u64) -> Self {
         if bytes <= SMALL_BYTES { Self::SmallGets } else { Self::LargeGets }
@@ -60,7 +62,7 @@ impl Line {
             // Enough to keep a fast disk busy, and a second's work for a very slow one.
             Self::ScannedValues => 8 * MIB,
             Self::SmallGets => 16 * MIB,
-            Self::LargeGets | Self::Listings => 32 * MIB,
+            Self::LargeGets | Self::Listings | Self::Edits => 32 * MIB,
             Self::Pages => 48 * MIB,
             // All that two nodes' front ends let through by default.
             Self::Puts => 96 * MIB,
@@ -110,7 +112,7 @@ impl Memory {
 
     /// `None` if it would have to wait.
     pub fn try_take(&self, need: Need) -> Option<Lease<'_>> {
-        if need.caller == self.own_id && need.line != Line::ScannedValues {
+        if need.caller == self.own_id && !matches!(need.line, Line::ScannedValues | Line::Edits) {
             return Some(self.lease(Need { bytes: 0, ..need }));
         }
         self.ledger.with(|ledger| ledger.try_take(need)).then(|| self.lease(need))
@@ -174,7 +176,7 @@ impl Memory {
 
 /// To compress a huge value takes as much again for its base, and for the result.
 fn leading_bytes(env: &Env, write: &Write) -> u64 {
-    let Change::Put { value, .. } = &write.change else { return 0 };
+    let Change::Put { value, .. } = &write.change else { return write.change.body().map_or(0, Value::size_bytes) };
     let takes_buffers = value.size_bytes() > HUGE_BYTES && env.settings.compression.suits(&write.key, value);
     value.size_bytes() * if takes_buffers { 3 } else { 1 }
 }

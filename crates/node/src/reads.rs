@@ -94,23 +94,22 @@ pub async fn get(
 
 /// The memory that it takes to read a value: its blobs, and what they decode to.
 fn reading_bytes(item: &Item) -> u64 {
-    let stored_bytes: u64 = item.blobs().map(|blob| u64::from(blob.fingerprint.size_bytes)).sum();
-    stored_bytes + if item.form.is_plain() { 0 } else { item.size_bytes() }
+    let formed_bytes = if item.form.is_plain() { 0 } else { item.formed_fingerprint().size_bytes.into() };
+    item.stored_bytes() + formed_bytes + if item.tail.is_some() { item.size_bytes() } else { 0 }
 }
 
 /// The items' values, with `None` for each that no replica can give. `blobs` are all of theirs, located just now.
 pub async fn values(cx: &Cx, repair: &Repair, items: &[&Item], blobs: Vec<Located>) -> Served<Vec<Option<Value>>> {
     let blobs = repair.read_or_fetch(blobs).await?;
-    if items.iter().all(|item| item.form.is_plain()) {
+    if items.iter().all(|item| item.is_plain()) {
         return Ok(blobs);
     }
     let mut blobs = blobs.into_iter();
     let stored = items.iter().map(|item| {
         let own: Vec<_> = blobs.by_ref().take(item.blobs().count()).flatten().collect();
-        (item.fingerprint, item.form, own)
+        (Item::clone(item), own)
     });
     let stored: Vec<_> = stored.collect();
-    let decode =
-        move || stored.into_iter().map(|(fingerprint, form, blobs)| oncekv_codec::decode(fingerprint, form, &blobs));
+    let decode = move || stored.into_iter().map(|(item, blobs)| oncekv_codec::rebuild(&item, &blobs));
     Ok(cx.compute(move || decode().collect()).await)
 }

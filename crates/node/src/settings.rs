@@ -56,12 +56,19 @@ impl Default for Compression {
 impl Compression {
     /// Whether to try. The cluster's own records are always plain, so that the loop can read them.
     pub(crate) fn suits(&self, key: &Key, value: &Value) -> bool {
+        self.covers(key) && oncekv_codec::looks_compressible(value.bytes())
+    }
+
+    /// Whether the key's value may be stored with the help of an earlier one.
+    pub(crate) fn keeps_earlier(&self, key: &Key) -> bool {
+        self.deltas && self.covers(key)
+    }
+
+    fn covers(&self, key: &Key) -> bool {
         let Some((&space, name)) = key.raw().split_first() else { return false };
         // A front end's own keys may hold a piece of any user's value.
         let is_excepted = |prefix: &String| space == Space::Internal as u8 || name.starts_with(prefix.as_bytes());
-        space != Space::System as u8
-            && !self.except.iter().any(is_excepted)
-            && oncekv_codec::looks_compressible(value.bytes())
+        space != Space::System as u8 && !self.except.iter().any(is_excepted)
     }
 }
 

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::format;
 use oncekv_types::{
-    Attributes, Condition, Descriptor, Epoch, Fingerprint, Form, Format, Key, Member, NodeId, Position, RangeId, Span,
-    Unique,
+    Attributes, Condition, Descriptor, Epoch, Extension, Fingerprint, Form, Format, Key, Member, Misfit, NodeId,
+    Position, RangeId, Span, Unique, Version,
 };
 
 /// A command with a `generation` does nothing unless the range's descriptor still has that one.
@@ -97,13 +97,66 @@ pub struct SpanDeletion {
 pub struct WriteCommand {
     #[n(0)]
     pub key: Key,
-    /// `None` deletes.
+    /// `None` deletes, unless it is an edit.
     #[cbor(n(1), decode_with = "format::strict")]
     pub put: Option<Put>,
     #[n(2)]
     pub condition: Condition,
     #[n(3)]
     pub idempotency_key: Option<String>,
+    #[cbor(n(4), decode_with = "format::strict")]
+    pub edit: Option<Box<EditCommand>>,
+}
+
+impl WriteCommand {
+    /// The patch that it adds to its key's tail.
+    pub fn extension(&self) -> Option<&Extension> {
+        match &self.edit.as_ref()?.effect {
+            Effect::Extend(extension) => Some(extension),
+            _ => None,
+        }
+    }
+
+    /// What it brings to be stored, in a blob or in itself.
+    pub fn stored_bytes(&self) -> Option<u64> {
+        self.put.as_ref().map(Put::blob_bytes).or_else(|| Some(self.extension()?.patch.len() as u64))
+    }
+
+    /// What a repeat under its idempotency key must match. A patch is no repeat of a put that had the same bytes.
+    pub fn body(&self) -> Option<Fingerprint> {
+        match &self.edit {
+            Some(edit) => Some(Fingerprint { checksum: !edit.body.checksum, ..edit.body }),
+            None => self.put.as_ref().map(|put| put.fingerprint),
+        }
+    }
+}
+
+/// What the leader found that a client's patch does.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct EditCommand {
+    /// Of the patch.
+    #[n(0)]
+    pub body: Fingerprint,
+    /// The effect is void unless the key has this version, or is absent as it was.
+    #[n(1)]
+    pub from: Option<Version>,
+    #[n(2)]
+    pub effect: Effect,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(flat)]
+pub enum Effect {
+    /// It is void, unless its receipt or its condition gives it an outcome.
+    #[n(0)]
+    Nothing,
+    #[n(1)]
+    Refuse(#[n(0)] Misfit),
+    #[n(2)]
+    Extend(#[n(0)] Extension),
+    /// That of the command's put.
+    #[n(3)]
+    Put,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]

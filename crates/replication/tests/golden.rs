@@ -1,8 +1,8 @@
 //! Pins the bytes of what a log holds. `oncekv_golden` has the rules.
 
 use oncekv_golden::{Golden, samples::*};
-use oncekv_replication::{Ballot, Command, Parked, Proposal, Put, SpanDeletion, WriteCommand};
-use oncekv_types::{Condition, Epoch, Form, Format, NodeId, Position, RangeId, ReplicaId};
+use oncekv_replication::{Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, SpanDeletion, WriteCommand};
+use oncekv_types::{Condition, Epoch, Extension, Form, Format, Misfit, NodeId, Position, RangeId, ReplicaId};
 use oncekv_wire::{Incarnation, Incarnations};
 
 fn put(form: Form) -> Option<Put> {
@@ -12,8 +12,9 @@ fn put(form: Form) -> Option<Put> {
 #[test]
 fn commands() {
     let (mut golden, generation) = (Golden::default(), 1);
-    let write =
-        |put, condition, idempotency_key| Command::Write(WriteCommand { key: key(), put, condition, idempotency_key });
+    let write = |put, condition, idempotency_key| {
+        Command::Write(WriteCommand { key: key(), put, condition, idempotency_key, edit: None })
+    };
     golden.variants([
         Command::Reconfigure { generation, members: vec![MEMBER] },
         write(put(COMPRESSED), condition(), Some("i".into())),
@@ -60,4 +61,26 @@ fn an_entry_with_a_later_field_or_command_is_refused() {
     for (bytes, words) in [(later_field, "field from a later format"), (later_command, "unknown enum variant 99")] {
         assert!(Proposal::check(&bytes).unwrap_err().to_string().contains(words));
     }
+}
+
+#[test]
+fn edits() {
+    let extension = |dropped| Extension { patch: "end 0 0\n".into(), fingerprint: FINGERPRINT, unix_ms: 1, dropped };
+    let edit = EditCommand { body: FINGERPRINT, from: Some(UNIQUE), effect: Effect::Put };
+    let mut golden = Golden::default();
+    golden.record(WriteCommand {
+        key: key(),
+        put: put(COMPRESSED),
+        condition: condition(),
+        idempotency_key: None,
+        edit: Some(edit.into()),
+    });
+    golden.variants([
+        Effect::Nothing,
+        Effect::Refuse(Misfit::Absent),
+        Effect::Extend(extension(Vec::new())),
+        Effect::Extend(extension(vec!["d".into()])),
+        Effect::Put,
+    ]);
+    insta::assert_snapshot!(golden);
 }

@@ -208,7 +208,7 @@ pub fn applied(outcome: Outcome) -> S3Result<Option<u64>> {
         Outcome::Stored { modified_unix_ms, .. } => Ok(Some(modified_unix_ms)),
         Outcome::Deleted => Ok(Some(0)),
         Outcome::ConditionFailed { .. } => Ok(None),
-        Outcome::IdempotencyMismatch => Err(error::custom(
+        Outcome::IdempotencyMismatch | Outcome::Misfit(_) => Err(error::custom(
             StatusCode::UNPROCESSABLE_ENTITY,
             "IdempotentParameterMismatch",
             "this idempotency key was first used with another body",

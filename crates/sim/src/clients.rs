@@ -2,9 +2,10 @@
 
 use crate::{Cluster, Dice, ms, secs, us};
 use bytes::Bytes;
+use oncekv_history::{Body, appendix};
 use oncekv_types::{
-    Answer, Change, Condition, DeleteSpan, Error, Folders, Key, Outcome, Page, PageSize, Request, Response, Scan,
-    Space, Span, Version, Write,
+    Answer, Change, Condition, DeleteSpan, Edit, Error, Folders, Key, Outcome, Page, PageSize, Patch, Request,
+    Response, Scan, Space, Span, Version, Write,
 };
 use std::{collections::BTreeMap, ops::Range, sync::LazyLock, time::Duration};
 
@@ -23,6 +24,8 @@ pub struct Load {
     pub write_percent: u32,
     /// Of the writes.
     pub delete_percent: u32,
+    /// Of the writes: appends, and edits to the last value that was seen.
+    pub edit_percent: u32,
     /// Of the reads.
     pub scan_percent: u32,
     /// At least 8, so that values differ.
@@ -36,6 +39,7 @@ impl Default for Load {
             keys: 0..48,
             write_percent: 60,
             delete_percent: 15,
+            edit_percent: 0,
             scan_percent: 35,
             value_bytes: 8..20_000,
         }
@@ -57,6 +61,10 @@ pub(crate) struct Clients {
     arrived: u32,
     values_made: usize,
     last_seen: BTreeMap<Key, Version>,
+    /// The value last seen of each key, while the load has edits.
+    last_values: BTreeMap<Key, (Version, Bytes)>,
+    /// By a patch's checksum, the value that it makes, until that is stored.
+    edited: BTreeMap<u64, Bytes>,
     /// The text last sent for each key.
     drafts: BTreeMap<Key, Vec<u8>>,
 }
@@ -113,6 +121,8 @@ impl Cluster {
         let request = if self.dice.chance(load.write_percent) {
             if self.dice.chance(load.delete_percent) && self.dice.chance(5) {
                 Request::DeleteSpan(self.draw_span_deletion(number, &load))
+            } else if load.edit_percent > 0 && self.dice.chance(load.edit_percent) {
+                Request::Write(self.draw_edit(client, &key))
             } else {
                 Request::Write(self.draw_write(&key, &load))
             }
@@ -139,8 +149,7 @@ impl Cluster {
             _ => Condition::default(),
         };
         // A delete in doubt excuses an absence for ever, so most deletes are retried until their outcome is known.
-        let named = self.dice.chance(if size_bytes.is_some() { 35 } else { 85 });
-        let idempotency_key = named.then(|| format!("{:x}", self.dice.within(0..u64::MAX)));
+        let idempotency_key = self.draw_name(if size_bytes.is_some() { 35 } else { 85 });
         let write = match size_bytes.filter(|_| self.dice.chance(self.shape.text_percent)) {
             Some(size_bytes) => {
                 let new_bytes = self.dice.chance(15).then_some(size_bytes);
@@ -149,6 +158,71 @@ impl Cluster {
             None => self.write(&key.name(), size_bytes),
         };
         Write { condition, idempotency_key, ..write }
+    }
+
+    /// An append that is like no other.
+    pub fn append(&mut self, key: &str, size_bytes: usize) -> Write {
+        let mut patch = Vec::new();
+        Edit::append(&appendix(&self.clients.fresh_text(size_bytes))).write(&mut patch);
+        Self::patch_of(key, patch)
+    }
+
+    /// A few edits to this version, which holds `old`, and the value that they make.
+    pub fn edit(&mut self, key: &str, version: Version, old: &[u8], most_added_bytes: usize) -> (Write, Bytes) {
+        let (mut patch, mut new, mut done) = (Vec::new(), Vec::new(), 0);
+        for _ in 0..self.dice.within(1..4) {
+            let offset = self.dice.within(done..=old.len());
+            let removed_bytes = self.dice.within(0..=most_added_bytes.min(old.len() - offset));
+            let added = self.clients.fresh_text(self.dice.within(16..=most_added_bytes));
+            Edit { offset: Some(offset as u64), removed_bytes: removed_bytes as u64, added: &added }.write(&mut patch);
+            new.extend_from_slice(&old[done..offset]);
+            new.extend(added);
+            done = offset + removed_bytes;
+        }
+        new.extend_from_slice(&old[done..]);
+        self.record.patched.insert(oncekv_types::checksum(&patch), Body::of(&new));
+        (Write { condition: Condition::version(version), ..Self::patch_of(key, patch) }, new.into())
+    }
+
+    fn patch_of(key: &str, patch: Vec<u8>) -> Write {
+        let patch = Patch::new(patch.into(), Vec::new()).expect("it is well formed");
+        Write { change: Change::Patch(patch), ..Self::write_of(key, None) }
+    }
+
+    fn draw_edit(&mut self, client: u32, key: &Key) -> Write {
+        let (name, most_added_bytes) = (key.name(), self.dice.pick(&[60, 400, 3000]));
+        let write = match self.clients.last_values.get(key).cloned().filter(|_| self.dice.chance(55)) {
+            Some((version, old)) if self.dice.chance(5) => {
+                let (mut patch, added) = (Vec::new(), &self.clients.fresh_text(16));
+                Edit { offset: Some(old.len() as u64), removed_bytes: 1, added }.write(&mut patch);
+                Write { condition: Condition::version(version), ..Self::patch_of(&name, patch) }
+            }
+            Some((version, old)) => {
+                let (write, new) = self.edit(&name, version, &old, most_added_bytes);
+                self.clients.edited.extend(write.change.body().map(|patch| (patch.fingerprint().checksum, new)));
+                write
+            }
+            None => {
+                // Several at once, so that they share a round.
+                for _ in 0..self.dice.pick(&[0, 0, 0, 1, 4]) {
+                    let rival = Write { idempotency_key: self.draw_name(50), ..self.append(&name, most_added_bytes) };
+                    self.ask(client, Request::Write(rival));
+                }
+                self.append(&name, most_added_bytes)
+            }
+        };
+        Write { idempotency_key: self.draw_name(50), ..write }
+    }
+
+    fn draw_name(&mut self, percent: u32) -> Option<String> {
+        self.dice.chance(percent).then(|| format!("{:x}", self.dice.within(0..u64::MAX)))
+    }
+
+    fn note_value(&mut self, key: &Key, version: Version, value: Option<Bytes>) {
+        self.clients.last_seen.insert(key.clone(), version);
+        if let Some(value) = value.filter(|_| self.clients.load.as_ref().is_some_and(|load| load.edit_percent > 0)) {
+            self.clients.last_values.insert(key.clone(), (version, value));
+        }
     }
 
     fn draw_span_deletion(&mut self, first: usize, load: &Load) -> DeleteSpan {
@@ -190,8 +264,8 @@ impl Cluster {
                 let wait = self.dice.spread(ms(1)..secs(3));
                 self.after(wait, move |cluster| cluster.ask_if_loaded(client, again));
             }
-            (Request::Get { key, .. }, Ok(Response::Found { item, .. })) => {
-                _ = self.clients.last_seen.insert(key, item.version)
+            (Request::Get { key, .. }, Ok(Response::Found { item, value })) => {
+                self.note_value(&key, item.version, value.map(|value| value.bytes().clone()));
             }
             (_, Ok(Response::Page(Page { cursor: Some(cursor), .. }))) if self.clients.load.is_some() => {
                 let (think, request) = match self.dice.within(0..20) {
@@ -219,7 +293,11 @@ impl Cluster {
 
     fn after_write(&mut self, client: u32, mut write: Write, answer: &Answer, think: Duration) {
         if let Ok(Response::Written(Outcome::Stored { version, .. })) = answer {
-            self.clients.last_seen.insert(write.key.clone(), *version);
+            let value = match &write.change {
+                Change::Patch(patch) => self.clients.edited.remove(&patch.edits.fingerprint().checksum),
+                change => change.body().map(|value| value.bytes().clone()),
+            };
+            self.note_value(&write.key, *version, value);
         }
         let retry_percent = match answer {
             Err(Error::OutcomeUnknown) => 95,
@@ -230,6 +308,9 @@ impl Cluster {
         if remembered && self.dice.chance(retry_percent) {
             if matches!(write.change, Change::Put { .. }) && self.dice.chance(15) {
                 write.change = self.write("", Some(100)).change;
+            }
+            if matches!(&write.change, Change::Patch(patch) if patch.reach.is_append) && self.dice.chance(15) {
+                write.change = self.append("", 100).change;
             }
             let wait = self.dice.spread(ms(1)..secs(3));
             self.after(wait, move |cluster| cluster.ask_if_loaded(client, Request::Write(write)));

@@ -1,7 +1,7 @@
 //! Counts what runs actually did, so that a passing run is known to have tried something.
 
 use oncekv_storage::disk::{BLOCK_BYTES, FileId, Job, SegmentKind};
-use oncekv_types::{Answer, Error, Form, NodeMetrics, Outcome, Request, Response};
+use oncekv_types::{Answer, Change, Error, Form, NodeMetrics, Outcome, Request, Response, Write};
 use std::{collections::BTreeMap, fmt};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -68,6 +68,18 @@ impl Coverage {
 
     pub(crate) fn add_answer(&mut self, request: &Request, answer: &Answer) {
         self.hit(match (request, answer) {
+            (
+                Request::Write(Write { change: Change::Patch(patch), .. }),
+                Ok(Response::Written(Outcome::Stored { .. })),
+            ) => {
+                if patch.reach.is_append {
+                    "answer: appended"
+                } else {
+                    "answer: edited"
+                }
+            }
+            (_, Ok(Response::Written(Outcome::Misfit(_)))) => "answer: the edit doesn't fit",
+            (_, Ok(Response::Found { item, value: Some(_) })) if item.tail.is_some() => "answer: get of a tail",
             (_, Ok(Response::Written(Outcome::Stored { .. }))) => "answer: stored",
             (_, Ok(Response::Written(Outcome::Deleted))) => "answer: deleted",
             (_, Ok(Response::Written(Outcome::ConditionFailed { .. }))) => "answer: condition failed",

@@ -34,7 +34,9 @@ impl Record {
             Action::Scan(_) => false,
         });
         self.scans.clear();
-        for (key, Seen { version, size_bytes, checksum }) in left.into_iter().filter_map(|(key, it)| Some((key, it?))) {
+        for (key, Seen { version, size_bytes, checksum, .. }) in
+            left.into_iter().filter_map(|(key, it)| Some((key, it?)))
+        {
             let (body, outcome) = (checksum.map(|checksum| Body { size_bytes, checksum }), Outcome::Stored { version });
             let write = Write { key, body, condition: Condition::Always, idempotency_key: None, outcome };
             self.operations.push(Operation { client: 0, sent_us: 0, answered_us: 1, action: Action::Write(write) });
@@ -58,11 +60,14 @@ impl Record {
         let settled = writes.clone().filter(|(it, write)| took_effect(write) && it.answered_us < since_us);
         let replaced_before_us = settled.map(first_sent_us).max();
         let body = found.and_then(|seen| Some(Body { size_bytes: seen.size_bytes, checksum: seen.checksum? }));
+        let last_append = found.and_then(|seen| Some(seen.appends.as_ref()?.last()?.added));
+        let made_it =
+            |write: &Write| write.body == if write.condition == Condition::Present { last_append } else { body };
         // A copy may lack a value because a later write had replaced it. If it lacks that write too, the key goes.
         let rewritten =
             writes.clone().any(|(it, write)| it.answered_us >= since_us && write.outcome != Outcome::Refused);
         (found.is_none() && (replaced_before_us.is_none() || rewritten))
-            || writes.clone().filter(|(_, write)| write.body == body).any(|(operation, write)| {
+            || writes.clone().filter(|(_, write)| made_it(write)).any(|(operation, write)| {
                 write.outcome == Outcome::Unknown
                     || (took_effect(write) && Some(operation.answered_us) >= replaced_before_us)
             })

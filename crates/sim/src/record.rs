@@ -1,10 +1,10 @@
 //! Writes down every answer about a user's key, in the form that [`oncekv_history`] checks.
 
 use crate::calls::Call;
-use oncekv_history::{self as history, Action, Body, Entry, Operation, Seen};
+use oncekv_history::{self as history, Action, Body, Entry, Link, Operation, Seen};
 use oncekv_types::{
-    Answer, Change, Condition, DeleteSpan, Error, Item, Key, Outcome, Page, Request, Response, Scan, ScanEntry, Space,
-    Span, Unique, Value, Versions, Write,
+    Answer, Change, Condition, DeleteSpan, Edit, Error, Item, Key, Misfit, Outcome, Page, Request, Response, Scan,
+    ScanEntry, Space, Span, Unique, Value, Versions, Write,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,24 +17,50 @@ pub(crate) struct Record {
     /// Each open scan's place among the operations, and the key that its next page starts at.
     pub scans: BTreeMap<Unique, (usize, Key)>,
     written: BTreeSet<Key>,
+    /// By a patch's checksum, the value that it makes of the version that it names, if it fits that.
+    pub patched: BTreeMap<u64, Body>,
+    sums: Sums,
     /// Each step of deleting a span is recorded as a delete of every key in it that is ever written.
     span_deletions: Vec<(Span, Operation)>,
+}
+
+/// A put's attribute has its value's checksum, and edits keep the attribute. So no put's value may come with another.
+#[derive(Default)]
+struct Sums {
+    put: BTreeSet<u64>,
+    with_another: BTreeSet<u64>,
+}
+
+impl Sums {
+    fn on_put(&mut self, checksum: u64) {
+        assert!(!self.with_another.contains(&checksum), "wrong answer: the value {checksum} had other attributes");
+        self.put.insert(checksum);
+    }
+
+    fn on_seen(&mut self, item: &Item) {
+        let (checksum, sum) = (item.fingerprint.checksum, item.attributes.get("sum").and_then(|sum| sum.parse().ok()));
+        if sum != Some(checksum) {
+            assert!(sum.is_some() && !self.put.contains(&checksum), "wrong answer: {item:?} has other attributes");
+            self.with_another.insert(checksum);
+        }
+    }
 }
 
 fn name(key: &Key) -> String {
     key.name().into_owned()
 }
 
-fn seen(item: &Item, value: Option<&Value>, wanted: bool) -> Seen {
+fn seen(item: &Item, value: Option<&Value>, wanted: bool, sums: &mut Sums) -> Seen {
     assert_eq!(value.is_some(), wanted, "wrong answer: {item:?} came with the value {value:?}");
     let Body { size_bytes, checksum } = Body { size_bytes: item.size_bytes(), checksum: item.fingerprint.checksum };
     let matches = value.is_none_or(|value| Body::of(value.bytes()) == Body { size_bytes, checksum });
     assert!(matches, "wrong answer: {item:?} came with other bytes");
-    assert_eq!(item.attributes.get("sum"), Some(&checksum.to_string()), "wrong answer: {item:?} has other attributes");
-    Seen { version: item.version.to_string(), size_bytes, checksum: Some(checksum) }
+    sums.on_seen(item);
+    let appends = value.map(|value| Link::all_in(value.bytes()));
+    Seen { version: item.version.to_string(), size_bytes, checksum: Some(checksum), appends }
 }
 
-fn write(write: &Write, answer: &Answer) -> history::Write {
+fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> history::Write {
     let outcome = match answer {
         Ok(Response::Written(outcome)) => match outcome {
             Outcome::Stored { version, .. } => history::Outcome::Stored { version: version.to_string() },
@@ -43,12 +69,17 @@ fn write(write: &Write, answer: &Answer) -> history::Write {
                 history::Outcome::ConditionFailed { current: current.map(|version| version.to_string()) }
             }
             Outcome::IdempotencyMismatch => history::Outcome::IdempotencyMismatch,
+            Outcome::Misfit(Misfit::Absent) => history::Outcome::NotFound,
+            Outcome::Misfit(Misfit::OutOfRange) => history::Outcome::OutOfRange,
+            Outcome::Misfit(Misfit::TooLarge | Misfit::WrongDigest | Misfit::OldFormat) => history::Outcome::Refused,
         },
         Err(Error::Overloaded(_) | Error::Unavailable | Error::NoSpace | Error::Revoked) => history::Outcome::Refused,
+        Err(Error::Unreadable) if matches!(write.change, Change::Patch(_)) => history::Outcome::Refused,
         Err(Error::OutcomeUnknown) => history::Outcome::Unknown,
         other => panic!("wrong answer: a write got {other:?}"),
     };
     let condition = match (&write.condition.if_match, &write.condition.if_none_match) {
+        (None, None) if matches!(write.change, Change::Patch(_)) => history::Condition::Present,
         (None, None) => history::Condition::Always,
         (None, Some(Versions::Any)) => history::Condition::Absent,
         (Some(Versions::OneOf(one)), None) if one.len() == 1 => history::Condition::Version(one[0].to_string()),
@@ -57,6 +88,14 @@ fn write(write: &Write, answer: &Answer) -> history::Write {
     let body = match &write.change {
         Change::Put { value, .. } => {
             Some(Body { size_bytes: value.size_bytes(), checksum: value.fingerprint().checksum })
+        }
+        Change::Patch(patch) if condition == history::Condition::Present => {
+            Edit::take(&mut &patch.edits.bytes()[..]).map(|append| Body::of(append.added))
+        }
+        Change::Patch(patch) => {
+            let made = patched.get(&patch.edits.fingerprint().checksum);
+            assert!(made.is_none() || outcome != history::Outcome::OutOfRange, "wrong answer: {write:?} does fit");
+            Some(made.copied().unwrap_or_else(|| Body::of(patch.edits.bytes())))
         }
         Change::Delete => None,
     };
@@ -73,7 +112,7 @@ fn span_deletion(delete: &DeleteSpan, answer: &Answer) -> (Span, history::Write)
     let idempotency_key = Some(format!("{} from {}", delete.idempotency_key, name(&start)));
     let condition = Condition::default();
     let first = Write { key: start.clone(), change: Change::Delete, condition, idempotency_key, permit: None };
-    (Span { start, end }, write(&first, &answer))
+    (Span { start, end }, write(&first, &answer, &BTreeMap::new()))
 }
 
 fn for_key(deletion: &Operation, key: &Key) -> Operation {
@@ -102,7 +141,10 @@ impl Record {
         };
         match (&call.request, answer) {
             (Request::Write(sent), _) if sent.key.raw()[0] == Space::User as u8 => {
-                push(Action::Write(write(sent, answer)));
+                push(Action::Write(write(sent, answer, &self.patched)));
+                if let Change::Put { value, .. } = &sent.change {
+                    self.sums.on_put(value.fingerprint().checksum);
+                }
                 if self.written.insert(sent.key.clone()) {
                     let covering = self.span_deletions.iter().filter(|(span, _)| span.contains(&sent.key));
                     self.operations.extend(covering.map(|(_, deletion)| for_key(deletion, &sent.key)));
@@ -118,7 +160,7 @@ impl Record {
             }
             (Request::Get { key, .. }, Ok(Response::Absent)) => _ = push(Action::Get { key: name(key), found: None }),
             (Request::Get { key, value: wanted }, Ok(Response::Found { item, value })) => {
-                push(Action::Get { key: name(key), found: Some(seen(item, value.as_ref(), *wanted)) });
+                push(Action::Get { key: name(key), found: Some(seen(item, value.as_ref(), *wanted, &mut self.sums)) });
             }
             (Request::Scan { scan, page: size }, Ok(Response::Page(page))) => {
                 let at = push(Action::Scan(empty_scan(scan)));
@@ -149,7 +191,7 @@ impl Record {
         let Action::Scan(scan) = &mut self.operations[at].action else { unreachable!("only scans have pages") };
         scan.entries.extend(page.entries.iter().map(|entry| match entry {
             ScanEntry::Item { key, item, value } => {
-                Entry::Item { key: name(key), seen: seen(item, value.as_ref(), values) }
+                Entry::Item { key: name(key), seen: seen(item, value.as_ref(), values, &mut self.sums) }
             }
             ScanEntry::Folder(key) => Entry::Folder(name(key)),
         }));

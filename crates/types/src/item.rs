@@ -1,7 +1,6 @@
 //! Values, and what is known about them.
 
-use crate::Version;
-use crate::format;
+use crate::{Tail, Version, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -24,6 +23,16 @@ pub struct Fingerprint {
     pub size_bytes: u32,
     #[n(1)]
     pub checksum: u64,
+}
+
+impl Fingerprint {
+    /// That of the same bytes, and then these.
+    pub fn after_append(self, added: &[u8]) -> Self {
+        // This CRC ends by inverting its state.
+        let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc64Nvme, !self.checksum);
+        digest.update(added);
+        Self { size_bytes: self.size_bytes + added.len() as u32, checksum: digest.finalize() }
+    }
 }
 
 /// A value's bytes, and their fingerprint.
@@ -87,6 +96,10 @@ pub struct Item {
     #[serde(skip)]
     #[cbor(n(4), skip_if = "Form::is_plain", decode_with = "format::strict")]
     pub form: Form,
+    /// What is yet to be done to the value that the form gives.
+    #[serde(skip)]
+    #[n(5)]
+    pub tail: Option<Box<Tail>>,
 }
 
 /// How a value is kept on disks and sent between nodes. It is the same on every replica, and clients never see it.
@@ -157,12 +170,31 @@ pub struct Blob {
 }
 
 impl Item {
-    /// What the item's own write stored, or the rewrite that has replaced that.
+    /// That of the value which the form and the blobs give. With no tail, that is the item's own.
+    pub fn formed_version(&self) -> Version {
+        self.tail.as_ref().map_or(self.version, |tail| tail.version)
+    }
+
+    pub fn formed_fingerprint(&self) -> Fingerprint {
+        self.tail.as_ref().map_or(self.fingerprint, |tail| tail.fingerprint)
+    }
+
+    /// Whether its one blob is its value.
+    pub fn is_plain(&self) -> bool {
+        self.form.is_plain() && self.tail.is_none()
+    }
+
+    /// Whether it is stored with the help of an earlier value, of which its owner may have removed parts.
+    pub fn keeps_earlier(&self) -> bool {
+        matches!(self.form, Form::Delta { .. }) || self.tail.is_some()
+    }
+
+    /// What the write of its formed version stored, or the rewrite that has replaced that.
     pub fn blob(&self) -> Blob {
         if let Form::Rewritten { blob, .. } = self.form {
             return blob;
         }
-        Blob { version: self.version, fingerprint: self.form.stored().unwrap_or(self.fingerprint) }
+        Blob { version: self.formed_version(), fingerprint: self.form.stored().unwrap_or(self.formed_fingerprint()) }
     }
 
     /// All that it takes to rebuild the value: its own blob, and then a delta's base.
@@ -177,7 +209,7 @@ impl Item {
     }
 
     pub fn stored_bytes(&self) -> u64 {
-        self.blobs().map(|blob| u64::from(blob.fingerprint.size_bytes)).sum()
+        self.blobs().map(|blob| u64::from(blob.fingerprint.size_bytes)).sum::<u64>() + self.patches().len() as u64
     }
 
     pub fn size_bytes(&self) -> u64 {

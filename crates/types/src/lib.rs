@@ -6,6 +6,7 @@
 mod buffer;
 mod cluster;
 mod drain;
+mod edits;
 mod error;
 pub mod format;
 mod ids;
@@ -27,6 +28,7 @@ mod time;
 pub use buffer::*;
 pub use cluster::*;
 pub use drain::*;
+pub use edits::*;
 pub use error::*;
 pub use ids::*;
 pub use item::*;

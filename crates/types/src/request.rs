@@ -26,6 +26,19 @@ pub enum Change {
     },
     #[n(1)]
     Delete,
+    #[n(2)]
+    Patch(#[n(0)] crate::Patch),
+}
+
+impl Change {
+    /// The bytes that its client sent.
+    pub fn body(&self) -> Option<&Value> {
+        match self {
+            Self::Put { value, .. } => Some(value),
+            Self::Patch(patch) => Some(&patch.edits),
+            Self::Delete => None,
+        }
+    }
 }
 
 /// Has a put refused unless another key holds this value. Once that has changed, and the put's own key has then had a
@@ -125,6 +138,9 @@ pub enum Outcome {
     /// The idempotency key was first used with another body. Nothing changed.
     #[n(3)]
     IdempotencyMismatch,
+    /// Only for a patch. Nothing changed.
+    #[n(4)]
+    Misfit(#[n(0)] crate::Misfit),
 }
 
 /// Each variant names its [`Response`].

@@ -81,7 +81,8 @@ impl ScanEntry {
             Self::Item { key, item, value } => {
                 let text_bytes: usize = item.attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
                 let map_bytes = item.attributes.len().div_ceil(8) * MAP_BYTES;
-                key.raw().len() + text_bytes + map_bytes + value.as_ref().map_or(0, |value| value.bytes().len())
+                let value_bytes = item.patches().len() + value.as_ref().map_or(0, |value| value.bytes().len());
+                key.raw().len() + text_bytes + map_bytes + value_bytes
             }
         };
         (size_of::<Self>() + own_bytes) as u64

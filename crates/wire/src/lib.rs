@@ -167,6 +167,7 @@ macro_rules! values {
             }
             Message::Call { op: Op::Write { write, .. } | Op::Client(Request::Write(write)), .. } => match write {
                 oncekv_types::Write { change: Change::Put { value, .. }, .. } => vec![value],
+                oncekv_types::Write { change: Change::Patch(oncekv_types::Patch { edits, .. }), .. } => vec![edits],
                 _ => Vec::new(),
             },
             Message::Return { result: Ok(reply), .. } => match reply {

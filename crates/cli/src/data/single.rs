@@ -29,6 +29,9 @@ pub struct Put {
     /// Only if the key has no value
     #[arg(long)]
     if_absent: bool,
+    /// Add to the end of the key's value, which must exist, and may have up to 16 MiB afterwards
+    #[arg(long, conflicts_with_all = ["if_absent", "content_type"])]
+    append: bool,
 }
 
 #[derive(clap::Args)]
@@ -49,7 +52,11 @@ impl Put {
             Some(path) => Contents::of_file(path).context(path.display().to_string())?,
             None => Contents::read(io::stdin(), 0)?,
         };
-        self.content_type = self.content_type.or_else(|| content_type(file.as_ref()?).map(String::from));
+        if self.append {
+            ensure!(matches!(contents, Contents::Whole(_)), "an append may have at most 16 MiB");
+        } else {
+            self.content_type = self.content_type.or_else(|| content_type(file.as_ref()?).map(String::from));
+        }
         let (version, size) = match contents {
             Contents::Whole(value) => {
                 // As when the command before ours in a pipeline has failed.
@@ -58,7 +65,8 @@ impl Put {
                     "standard input is empty; for an empty value, name /dev/null"
                 );
                 let size = value.len() as u64;
-                (self.options(client.put(&key, value)).await?, size)
+                let write = if self.append { client.append(&key, &value) } else { client.put(&key, value) };
+                (self.options(write).await?, size)
             }
             Contents::Large { path, size } => (self.options(put_large(&client, &key, path, size)).await?, size),
             Contents::Piped(source) => {

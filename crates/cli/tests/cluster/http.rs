@@ -115,7 +115,7 @@ fn exchange(port: u16, method: &str, path: &str, headers: &[(&str, &str)], body:
     let request = headers.iter().fold(request, |request, (name, text)| request.header(*name, *text));
     let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();
     let response = match method {
-        "PUT" | "POST" => agent.run(request.body(body).unwrap()),
+        "PUT" | "POST" | "PATCH" => agent.run(request.body(body).unwrap()),
         _ => agent.run(request.body(()).unwrap()),
     };
     let (head, mut body) = response.unwrap().into_parts();

@@ -10,6 +10,7 @@ mod crowds;
 mod damage;
 mod deltas;
 mod dev;
+mod edits;
 mod files;
 mod format;
 mod gaps;

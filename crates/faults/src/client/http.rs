@@ -48,6 +48,7 @@ impl Client {
         let request = headers.fold(self.on_key(change.method(), &change.key), |it, (name, text)| it.header(name, text));
         self.add_write(change, &self.send(request, change.bytes()), |reply| match reply.status {
             412 => Some(Outcome::ConditionFailed { current: reply.etag() }),
+            404 if change.patch.is_some() => Some(Outcome::NotFound),
             422 => Some(Outcome::IdempotencyMismatch),
             _ => None,
         })
@@ -186,7 +187,7 @@ fn parse_page(mut rest: &[u8], values: bool, entries: &mut Vec<Entry>) -> Result
                 Entry::Item { key: record.key, seen: Seen::with_bytes(record.version, bytes) }
             }
             ScanLine::Record(record) => {
-                let seen = Seen { version: record.version, size_bytes: record.size, checksum: None };
+                let seen = Seen { version: record.version, size_bytes: record.size, checksum: None, appends: None };
                 Entry::Item { key: record.key, seen }
             }
             ScanLine::End { done, count, cursor } => {

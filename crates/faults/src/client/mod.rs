@@ -13,7 +13,8 @@ pub use s3::BUCKET;
 pub use s3_writes::Upload;
 
 use crate::record::Record;
-use oncekv_history::{Action, Body, Condition, Entry, Operation, Outcome, Seen, Write};
+use oncekv_history::{Action, Body, Condition, Entry, Operation, Outcome, Seen, Write, appendix, split_appends};
+use oncekv_types::Edit;
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
 use std::{
     borrow::Cow,
@@ -35,6 +36,11 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// A longer value is kept in pieces.
 pub const LARGE_BYTES: usize = 16 << 20;
 
+const TYPE_PREFIX: &str = "application/x-";
+/// Begins the note that an edit leaves at a value's end.
+const TYPE_NOTE: &str = "\ntype: ";
+const NOTE_BYTES: usize = TYPE_NOTE.len() + TYPE_PREFIX.len() + 16;
+
 /// Names the folder whose keys are used through both APIs. Those name versions differently, so in the record a value's
 /// checksum stands for its version.
 pub const BOTH: &str = "both";
@@ -46,18 +52,21 @@ pub struct Endpoint {
     pub s3: Option<String>,
 }
 
-/// A put or a delete. Sending it twice sends the same bytes.
+/// A put, an edit or a delete. Sending it twice sends the same bytes.
 #[derive(Clone)]
 pub struct Change {
     pub key: String,
+    /// As the record has it: see [`Write::body`].
     pub value: Option<Arc<Vec<u8>>>,
+    /// What an edit sends instead.
+    pub patch: Option<Arc<Vec<u8>>>,
     pub condition: Condition,
     pub idempotency_key: Option<String>,
 }
 
 impl Change {
     pub fn delete(key: &str) -> Self {
-        Self { key: key.into(), value: None, condition: Condition::Always, idempotency_key: None }
+        Self { key: key.into(), value: None, patch: None, condition: Condition::Always, idempotency_key: None }
     }
 
     /// The value is incompressible and, from 8 bytes on, unlike any other.
@@ -72,13 +81,34 @@ impl Change {
         Self { value: Some(value.into()), ..Self::delete(key) }
     }
 
+    /// `unique` must be like no other bytes.
+    pub fn append(key: &str, unique: &[u8]) -> Self {
+        let (added, mut patch) = (appendix(unique), Vec::new());
+        Edit::append(&added).write(&mut patch);
+        Self { patch: Some(patch.into()), condition: Condition::Present, ..Self::put_value(key, added) }
+    }
+
+    /// Puts `unique` in place of a part of what was found. It also adds a note of the type, which must stay.
+    pub fn edit(key: &str, found: &Found, removed: Range<usize>, unique: &[u8]) -> Self {
+        let (old, note, mut patch) = (&found.bytes, TYPE_NOTE.to_owned() + &content_type(&found.bytes), Vec::new());
+        Edit { offset: Some(removed.start as u64), removed_bytes: removed.len() as u64, added: unique }
+            .write(&mut patch);
+        Edit::append(note.as_bytes()).write(&mut patch);
+        let new = [&old[..removed.start], unique, &old[removed.end..], note.as_bytes()].concat();
+        Self {
+            patch: Some(patch.into()),
+            condition: Condition::Version(found.version.clone()),
+            ..Self::put_value(key, new)
+        }
+    }
+
     fn bytes(&self) -> &[u8] {
-        self.value.as_deref().map_or(&[], Vec::as_slice)
+        self.patch.as_deref().or(self.value.as_deref()).map_or(&[], Vec::as_slice)
     }
 
     fn condition_header(&self) -> Option<(&'static str, String)> {
         match &self.condition {
-            Condition::Always => None,
+            Condition::Always | Condition::Present => None,
             Condition::Absent => Some(("if-none-match", "*".into())),
             Condition::Version(version) => Some(("if-match", format!("\"{version}\""))),
         }
@@ -86,18 +116,25 @@ impl Change {
 
     /// The headers that both APIs take alike.
     fn headers(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let content_type = |value| if self.patch.is_some() { oncekv_api::EDITS.into() } else { content_type(value) };
         let content_type = self.value.as_ref().map(|value| ("content-type", content_type(value)));
         self.condition_header().into_iter().chain(content_type)
     }
 
     fn method(&self) -> &'static str {
-        if self.value.is_some() { "PUT" } else { "DELETE" }
+        match (&self.patch, &self.value) {
+            (Some(_), _) => "PATCH",
+            (None, Some(_)) => "PUT",
+            (None, None) => "DELETE",
+        }
     }
 }
 
-/// Each value has a content type of its own, which must stay with it.
+/// Each value that is put has a content type of its own, which must stay with it through appends and edits.
 fn content_type(value: &[u8]) -> String {
-    format!("application/x-{:016x}", Body::of(value).checksum)
+    let (root, _) = split_appends(value);
+    let noted = root.last_chunk::<NOTE_BYTES>().and_then(|note| str::from_utf8(note).ok()?.strip_prefix(TYPE_NOTE));
+    noted.map_or_else(|| format!("{TYPE_PREFIX}{:016x}", Body::of(root).checksum), String::from)
 }
 
 fn with_range(request: Builder, part: &Range<usize>) -> Builder {

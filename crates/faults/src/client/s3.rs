@@ -69,7 +69,7 @@ impl Client {
         let page = page.inspect_err(|_| self.unexpected(&sent)).ok()?;
         let items = page.contents.into_iter().map(|object| {
             let version = object.etag.unwrap_or_default().trim_matches('"').into();
-            let seen = Seen { version, size_bytes: object.size.unwrap_or_default(), checksum: None };
+            let seen = Seen { version, size_bytes: object.size.unwrap_or_default(), checksum: None, appends: None };
             Entry::Item { key: format!("{BUCKET}/{}", object.key), seen }
         });
         let subfolders = page.common_prefixes.iter().map(|folder| Entry::Folder(format!("{BUCKET}/{}", folder.prefix)));

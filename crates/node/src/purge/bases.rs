@@ -1,9 +1,10 @@
-//! A delta keeps an overwritten value as its base. So a leader stores each delta again, whole, under the same version.
+//! A delta keeps an overwritten value as its base, and a tail keeps the one that it edits. So a leader stores each such
+//! value again, whole, under the same version.
 
 use crate::{cx::Cx, reads, recovery::Repair, task::Served, writes::Leader};
 use futures_util::future::join_all;
 use oncekv_storage::{Record, Result, View};
-use oncekv_types::{Error, Form, Key, Outcome, Span, Step, Version};
+use oncekv_types::{Error, Key, Outcome, Span, Step, Version};
 
 /// How many rewrites one step has under way.
 const AT_ONCE: usize = 64;
@@ -27,7 +28,7 @@ fn list(view: &View, span: Span, (most_keys, most_bytes): (usize, u64)) -> Resul
         if number == most_keys || deltas.len() == AT_ONCE || bytes >= most_bytes {
             return Ok((deltas, key));
         }
-        if matches!(item.form, Form::Delta { .. }) {
+        if item.keeps_earlier() {
             bytes += item.size_bytes();
             deltas.push((key, item.base_version()));
         }
@@ -37,6 +38,8 @@ fn list(view: &View, span: Span, (most_keys, most_bytes): (usize, u64)) -> Resul
 
 /// Returns whether it took a rewrite. A put that overtakes one may keep the base, but the next put won't.
 async fn drop_base(cx: &Cx, repair: &Repair, leader: &Leader, key: &Key, base: Version) -> Served<bool> {
+    // Or a stream of edits would overtake every rewrite.
+    let _turn = leader.turns.share(key).await;
     let current = || {
         let record = cx.with(|replicas, env| {
             replicas.serving(key).ok_or_else(|| env.elsewhere(key))?;

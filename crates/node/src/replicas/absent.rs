@@ -5,16 +5,18 @@
 //!
 //! The follower refuses the delta while it fetches the base. If the leader turns out to lack the base too, it takes the
 //! delta after all. That key is unreadable either way, and a refusal would stop every other key of the range.
+//!
+//! An edit that joins a tail is treated alike, with all of its key's blobs as its bases.
 
 use oncekv_replication::Command;
 use oncekv_storage::{Result, Store};
-use oncekv_types::{Form, RangeId, Version};
+use oncekv_types::{Form, Key, RangeId, Version};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Absent {
-    /// The unapplied puts that came without their values, each with its range and index.
-    unapplied: BTreeMap<Version, (RangeId, u64)>,
+    /// The unapplied puts that came without their values, each with its range, index and key.
+    unapplied: BTreeMap<Version, (RangeId, u64, Key)>,
     /// The bases that wait for repair, and for which a delta has been refused.
     wanted: BTreeMap<Version, Prospect>,
 }
@@ -28,8 +30,11 @@ enum Prospect {
 impl Absent {
     /// Call for each entry that is offered or stored, in order.
     pub fn note(&mut self, range: RangeId, index: u64, version: Version, command: &Command, has_value: bool) {
-        if !has_value && matches!(command, Command::Write(write) if write.put.is_some()) {
-            self.unapplied.insert(version, (range, index));
+        if !has_value
+            && let Command::Write(write) = command
+            && write.put.is_some()
+        {
+            self.unapplied.insert(version, (range, index, write.key.clone()));
         }
     }
 
@@ -41,22 +46,31 @@ impl Absent {
 
     /// `applied` gives how far a range has been applied, if it still has a replica here.
     pub fn forget_applied(&mut self, applied: impl Fn(RangeId) -> Option<u64>) {
-        self.unapplied.retain(|_, &mut (range, index)| applied(range).is_some_and(|applied| applied < index));
+        self.unapplied.retain(|_, &mut (range, index, _)| applied(range).is_some_and(|applied| applied < index));
     }
 
     /// Whether the command is a delta that has to wait for its base. A base that is no longer the key's doesn't count:
     /// that delta will do nothing.
     pub fn awaits_base(&mut self, store: &Store, command: &Command) -> Result<bool> {
         let Command::Write(write) = command else { return Ok(false) };
-        let Some(Form::Delta { base, .. }) = write.put.as_ref().map(|put| put.form) else { return Ok(false) };
-        let base = base.blob.version;
+        let base = match write.put.as_ref().map(|put| put.form) {
+            Some(Form::Delta { base, .. }) => Some(base.blob.version),
+            _ if write.extension().is_some() => None,
+            _ => return Ok(false),
+        };
         if !store.is_missing_any() {
             self.wanted.clear();
-        } else if let Some(record) = store.view().item(&write.key)?
-            && record.locate_missing(&write.key).any(|blob| blob.version == base)
-        {
-            return Ok(*self.wanted.entry(base).or_insert(Prospect::Fetching) == Prospect::Fetching);
+        } else if let Some(record) = store.view().item(&write.key)? {
+            let needed = record.locate_missing(&write.key).filter(|blob| base.is_none_or(|base| blob.version == base));
+            let prospects =
+                Vec::from_iter(needed.map(|blob| *self.wanted.entry(blob.version).or_insert(Prospect::Fetching)));
+            if !prospects.is_empty() {
+                return Ok(prospects.contains(&Prospect::Fetching));
+            }
         }
-        Ok(self.unapplied.contains_key(&base))
+        Ok(match base {
+            Some(base) => self.unapplied.contains_key(&base),
+            None => self.unapplied.values().any(|(.., key)| *key == write.key),
+        })
     }
 }

@@ -8,7 +8,7 @@ use super::{
     watchers::Fate,
 };
 use crate::{env::Env, records};
-use oncekv_replication::{Command, Proposal, Put, SpanDeletion, WriteCommand};
+use oncekv_replication::{Command, EditCommand, Effect, Proposal, Put, SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Result, Store};
 use oncekv_types::{AsOf, Condition, Descriptor, Form, Item, Outcome, Position, RangeId, Step, Version};
 use oncekv_wire::{Merge, Receipt};
@@ -90,9 +90,9 @@ fn apply_write(
     write: WriteCommand,
     place: Place,
 ) -> Result<Fate> {
-    let WriteCommand { key, put, condition, idempotency_key } = write;
+    let (body, stored_bytes) = (write.body(), write.stored_bytes());
+    let WriteCommand { key, put, condition, idempotency_key, edit } = write;
     let store = env.store.writable(replicas.custody);
-    let body = put.as_ref().map(|put| put.fingerprint);
     let receipt_key = idempotency_key.map(|text| receipts::key(&key, &text));
     if let Some(receipt_key) = &receipt_key
         && let Some(first) = records::receipt(store.view(), receipt_key)?
@@ -101,42 +101,33 @@ fn apply_write(
         return Ok(Fate::Written(if first.body == body { first.outcome } else { Outcome::IdempotencyMismatch }));
     }
     let replica = replicas.at(range);
-    replica.meter.note_write(&key, put.as_ref().map_or(0, Put::blob_bytes));
+    replica.meter.note_write(&key, stored_bytes.unwrap_or(0));
     let old = store.replaced_by_entry(&key)?;
-    let (old_item, current) = (old.as_ref().map(|old| &old.item), old.as_ref().map(|old| old.item.version));
-    let outcome = match put {
-        _ if !condition.holds(current) => {
-            store.discard(place);
-            Outcome::ConditionFailed { current }
-        }
-        Some(Put { form: Form::Delta { base, .. }, .. })
-            if old_item.map(Item::base_version) != Some(base.blob.version) =>
-        {
+    let old_item = old.as_ref().map(|old| &old.item);
+    let is_conditional = condition != Condition::default() || edit.is_some();
+    let outcome = match decide(old_item, version, &condition, put, edit) {
+        Decision::Void => {
             store.discard(place);
             return Ok(Fate::Void);
         }
-        Some(put) => {
-            // A rewrite's condition names the version, which stays.
-            let version = current.filter(|_| matches!(put.form, Form::Rewritten { .. })).unwrap_or(version);
-            let item = Item {
-                version,
-                fingerprint: put.fingerprint,
-                modified_unix_ms: put.unix_ms,
-                attributes: put.attributes,
-                form: put.form,
-            };
+        Decision::Refuse(outcome) => {
+            store.discard(place);
+            outcome
+        }
+        Decision::Store(item) => {
+            let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
             replica.count_mut().replace(&key, old_item, Some(&item));
             // A condition that held of a row that may be lost or outdated must not outrank another replica's verdict.
-            let is_guess = condition != Condition::default() && store.loss().touches_item(&key);
+            let is_guess = is_conditional && store.loss().touches_item(&key);
             let as_of = match &old {
                 _ if !is_guess => Some(replica.as_of()),
                 Some(old) => old.as_of,
                 None => Some(AsOf::default()),
             };
             store.put(&key, old.as_ref(), item, as_of, place);
-            Outcome::Stored { version, modified_unix_ms: put.unix_ms }
+            stored
         }
-        None => {
+        Decision::Delete => {
             replica.count_mut().replace(&key, old_item, None);
             old.iter().for_each(|old| store.delete(&key, old));
             Outcome::Deleted
@@ -146,6 +137,44 @@ fn apply_write(
         records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false, step: None });
     }
     Ok(Fate::Written(outcome))
+}
+
+/// What a write that is no repeat does to its key.
+enum Decision {
+    Store(Item),
+    Delete,
+    Refuse(Outcome),
+    /// Its leader made it for another state of the key.
+    Void,
+}
+
+fn decide(
+    old_item: Option<&Item>,
+    version: Version,
+    condition: &Condition,
+    put: Option<Put>,
+    edit: Option<Box<EditCommand>>,
+) -> Decision {
+    let current = old_item.map(|item| item.version);
+    if !condition.holds(current) {
+        return Decision::Refuse(Outcome::ConditionFailed { current });
+    }
+    if let Some(edit) = edit {
+        match (edit.effect, old_item) {
+            _ if edit.from != current => return Decision::Void,
+            (Effect::Put, _) => {}
+            (Effect::Extend(extension), Some(item)) => return Decision::Store(item.extended(version, &extension)),
+            (Effect::Refuse(misfit), _) => return Decision::Refuse(Outcome::Misfit(misfit)),
+            (Effect::Nothing | Effect::Extend(_), _) => return Decision::Void,
+        }
+    }
+    let Some(Put { fingerprint, unix_ms, attributes, form }) = put else { return Decision::Delete };
+    if matches!(form, Form::Delta { base, .. } if old_item.map(Item::base_version) != Some(base.blob.version)) {
+        return Decision::Void;
+    }
+    // A rewrite's condition names the version, which stays.
+    let version = current.filter(|_| matches!(form, Form::Rewritten { .. })).unwrap_or(version);
+    Decision::Store(Item { version, fingerprint, modified_unix_ms: unix_ms, attributes, form, tail: None })
 }
 
 fn delete_span(replica: &mut Replica, store: &mut Store, deletion: SpanDeletion) -> Result<Step> {

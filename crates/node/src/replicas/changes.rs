@@ -221,6 +221,7 @@ mod tests {
         let command = |name: char| match name {
             '+' => Command::Absorb { generation: 1, frozen: at(1, 1) },
             _ => Command::Write(WriteCommand {
+                edit: None,
                 key: Key::from_raw(&[name as u8]),
                 put: None,
                 condition: Condition::default(),

@@ -48,9 +48,9 @@ impl Services {
         let (router, inbox) = (Arc::new(Router::new(cx.clone())), Arc::<Shared<Inbox>>::default());
         let repair = Arc::new(Repair::new(cx.clone()));
         let catch_up = Arc::new(CatchUp::new(cx.clone(), repair.clone()));
-        let leader = Arc::new(Leader::new(cx.clone(), router.clone()));
-        let forwarder = Arc::new(Forwarder::new(cx.clone(), router.clone(), leader.clone(), inbox.clone()));
         let memory = Arc::new(Memory::new(cx.clone()));
+        let leader = Arc::new(Leader::new(cx.clone(), router.clone(), repair.clone(), memory.clone()));
+        let forwarder = Arc::new(Forwarder::new(cx.clone(), router.clone(), leader.clone(), inbox.clone()));
         let parts = Arc::new(Parts::new(cx.clone(), repair.clone(), memory.clone()));
         let metrics = Arc::new(Metrics::new(cx.clone(), catch_up.clone(), repair.clone(), parts.clone()));
         let checks = Arc::new(Checks::new(cx.clone()));

@@ -25,7 +25,7 @@ use std::{
 
 pub const WAIT_AT_MOST: Duration = Duration::from_secs(3);
 /// What a waiting write takes in memory, beyond its value.
-const OVERHEAD_BYTES: u64 = 2048;
+pub const OVERHEAD_BYTES: u64 = 2048;
 
 /// A write in its stored form, which only the leader of this range in this term may propose.
 pub struct Ready {
@@ -50,7 +50,7 @@ struct Waiting {
 
 impl Waiting {
     fn weight(&self) -> u64 {
-        self.write.blob.as_ref().map_or(0, Value::size_bytes) + OVERHEAD_BYTES
+        self.write.command.stored_bytes().unwrap_or(0) + OVERHEAD_BYTES
     }
 
     fn admit(self) -> Admitted {
@@ -186,8 +186,8 @@ fn limit_on_puts(replica: &Replica, env: &Env) -> Option<Limit> {
 
 impl Round {
     fn judge(&mut self, replicas: &Replicas, env: &mut Env, waiting: &Waiting) -> Verdict {
-        let Ready { range, term, command: WriteCommand { key, condition, .. }, blob, expiry, guarded_at, .. } =
-            &waiting.write;
+        let Ready { range, term, command, blob, expiry, guarded_at, .. } = &waiting.write;
+        let WriteCommand { key, condition, .. } = command;
         if has_expired(env, *expiry) {
             return Verdict::End(Fate::Refused(Error::Unavailable));
         }
@@ -209,17 +209,17 @@ impl Round {
         if !replica.group().takes_proposals() || replica.is_losing(key, env.now.moment) {
             return Verdict::Wait(Limit::RangeChange);
         }
-        let Some(value) = blob else { return Verdict::Propose { disk_bytes: 0 } };
+        let Some(stored_bytes) = command.stored_bytes() else { return Verdict::Propose { disk_bytes: 0 } };
         let spare = |node| match node == env.id {
             true => Some(env.store.spare_bytes().saturating_sub(self.admitted_bytes)),
             false => env.peers.vitals(node).map(|vitals| vitals.spare_bytes),
         };
-        let disk_bytes = env.store.bytes_on_disk(value.fingerprint());
+        let disk_bytes = blob.as_ref().map_or(0, |blob| env.store.bytes_on_disk(blob.fingerprint()));
         // The cluster's own small records are what lets an operator add a node or drain one.
         // A front end's are rewritten on the way to freeing space.
         let is_rewritten_record = key.raw()[0] == Space::Internal as u8 && condition.if_match.is_some();
         let exempt = (*range == RangeId::SYSTEM || is_rewritten_record) && disk_bytes == 0;
-        if !exempt && replica.range().voters().filter_map(spare).any(|spare_bytes| spare_bytes <= value.size_bytes()) {
+        if !exempt && replica.range().voters().filter_map(spare).any(|spare_bytes| spare_bytes <= stored_bytes) {
             return Verdict::End(Fate::Refused(Error::NoSpace));
         }
         if let Some(limit) = *self.ranges.entry(*range).or_insert_with(|| limit_on_puts(replica, env)) {

@@ -154,7 +154,7 @@ impl Encoder {
     }
 
     /// The key's record, once all members hold its base. It waits a moment for those that are about to.
-    async fn once_spread(&self, range: RangeId, key: &Key, base: Version) -> Result<Option<Record>> {
+    pub async fn once_spread(&self, range: RangeId, key: &Key, base: Version) -> Result<Option<Record>> {
         let deadline = self.cx.now() + SPREAD_PATIENCE;
         while !self.cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| replica.has_spread(base))) {
             let all_are_near = self.cx.with(|replicas, env| {

@@ -14,7 +14,7 @@ use crate::{
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
 use oncekv_types::{
-    Change, ClusterTime, Condition, Error, Format, Key, Limit, Moment, NodeId, Outcome, Response, Write,
+    Change, ClusterTime, Condition, Error, Format, Key, Limit, Misfit, Moment, NodeId, Outcome, Response, Write,
 };
 use oncekv_wire::{Op, Refusal};
 use std::{collections::BTreeMap, sync::Arc};
@@ -63,7 +63,10 @@ impl Forwarder {
             if self.cx.env(|env| has_expired(env, Some(expiry))) {
                 return Err(Error::Unavailable.into());
             }
-            if matches!(&write.change, Change::Put { value, .. } if self.must_wait(leader, value.size_bytes())) {
+            if matches!(write.change, Change::Patch(_)) && self.cx.env(|env| env.formats.active() < Format::THIRD) {
+                return Ok(Outcome::Misfit(Misfit::OldFormat));
+            }
+            if write.change.body().is_some_and(|body| self.must_wait(leader, body.size_bytes())) {
                 if self.cx.now() >= began + WAIT_AT_MOST {
                     return Err(Error::Overloaded(Limit::Leader).into());
                 }
@@ -110,7 +113,9 @@ impl Forwarder {
                 // The leader sends back another form of a value that it compresses.
                 let stays_plain = !env.settings.compression.suits(&write.key, value);
                 kept = seen_here.is_some() && stays_plain && self.inbox.with(|inbox| inbox.keep(version, value, now));
-                self.flights.with(|flights| flights.entry(leader).or_default().begin(version, value.size_bytes(), now));
+            }
+            if let Some(body) = write.change.body() {
+                self.flights.with(|flights| flights.entry(leader).or_default().begin(version, body.size_bytes(), now));
             }
             (env.peers.vitals(leader).expect("it was just found up").boot, seen_here, kept)
         });

@@ -2,24 +2,33 @@
 
 use super::{
     admission::{Admission, Ready, WAIT_AT_MOST},
+    editor::{Asked, Editor},
     encoder::Encoder,
     permits::Permits,
     terms::{Unflushed, check_guard},
+    turns::Turns,
 };
 use crate::{
     cx::Cx,
     env::Env,
+    memory::Memory,
+    recovery::Repair,
     replicas::{Fate, Replicas},
     routing::Router,
-    task::{Served, Shared},
+    task::{Fail, Served, Shared},
 };
+use futures_channel::oneshot;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Put, WriteCommand};
 use oncekv_types::{
-    Blob, Change, ClusterTime, Condition, Error, Form, Guard, Item, Key, Moment, Outcome, RangeId, Value, Version,
-    Write,
+    Blob, Change, ClusterTime, Condition, Error, Form, Guard, Item, Key, Limit, Moment, Outcome, RangeId, Value,
+    Version, Write,
 };
+use oncekv_wire::Refusal;
 use std::{sync::Arc, time::Duration};
+
+/// The most edits of one key that are proposed together.
+const ROUND_EDITS: usize = 256;
 
 /// One try at a write, which only the leader of this range in this term may propose.
 pub struct Attempt {
@@ -35,18 +44,30 @@ pub struct Attempt {
 pub struct Leader {
     cx: Cx,
     router: Arc<Router>,
-    encoder: Encoder,
+    encoder: Arc<Encoder>,
+    editor: Editor,
+    pub turns: Turns,
     admission: Shared<Admission>,
     pub permits: Shared<Permits>,
 }
 
 impl Leader {
-    pub fn new(cx: Cx, router: Arc<Router>) -> Self {
-        Self { encoder: Encoder::new(cx.clone()), cx, router, admission: Shared::default(), permits: Shared::default() }
+    pub fn new(cx: Cx, router: Arc<Router>, repair: Arc<Repair>, memory: Arc<Memory>) -> Self {
+        let encoder = Arc::new(Encoder::new(cx.clone()));
+        let editor = Editor::new(cx.clone(), encoder.clone(), repair, memory);
+        Self {
+            cx,
+            router,
+            encoder,
+            editor,
+            turns: Turns::default(),
+            admission: Shared::default(),
+            permits: Shared::default(),
+        }
     }
 
     /// It refuses with `Elsewhere` only a write that will never apply.
-    pub async fn lead(&self, attempt: Attempt) -> Served<Outcome> {
+    pub async fn lead(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
         let version = attempt.version;
         if let Some(permit) = attempt.write.permit {
             self.permits.with(|permits| permits.begin(version, permit))?;
@@ -56,8 +77,89 @@ impl Leader {
         outcome
     }
 
-    async fn propose(&self, attempt: Attempt) -> Served<Outcome> {
-        self.submit(self.prepare(attempt).await?).await
+    async fn propose(self: &Arc<Self>, attempt: Attempt) -> Served<Outcome> {
+        let Attempt { range, term, version, write, waited_ms, expiry } = attempt;
+        let Write { key, change, condition, idempotency_key, .. } = write;
+        // A write keeps its place in line from one try to the next, but still gets some time here.
+        let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
+        let since = Moment(self.cx.now().0.saturating_sub(waited));
+        if let Change::Patch(patch) = change {
+            let (fate, told) = oneshot::channel();
+            self.ask(&key, Asked { range, term, version, patch, condition, idempotency_key, since, expiry, fate })?;
+            return self.outcome(&key, told.await.ok());
+        }
+        let guarded_at = match &change {
+            Change::Put { guard: Some(guard), .. } => Some(Box::pin(self.pass_guard(&key, guard)).await?),
+            _ => None,
+        };
+        let _turn = self.turns.share(&key).await;
+        let (put, blob) = match change {
+            Change::Put { value, attributes, modified_unix_ms, .. } => {
+                let fingerprint = value.fingerprint();
+                let Encoded { blob, form } = match self.cx.env(|env| env.settings.compression.suits(&key, &value)) {
+                    // Boxed, so that a put which is stored plain doesn't carry this state about.
+                    true => Box::pin(self.encoder.encode(range, &key, version, &value)).await?,
+                    false => Encoded { blob: value, form: Form::Plain },
+                };
+                let unix_ms = modified_unix_ms.unwrap_or_else(|| self.cx.env(|env| env.now.unix_ms));
+                (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
+            }
+            Change::Delete | Change::Patch(_) => (None, None),
+        };
+        let command = WriteCommand { key, put, condition, idempotency_key, edit: None };
+        self.submit(Ready { range, term, version, command, blob, since, expiry, guarded_at }).await
+    }
+
+    fn ask(self: &Arc<Self>, key: &Key, edit: Asked) -> Served<()> {
+        if self.turns.waiting_bytes() > self.cx.env(|env| env.settings.waiting_bytes) / 2 {
+            return Err(Error::Overloaded(Limit::Contention).into());
+        }
+        if self.turns.join(key, edit) {
+            let (this, key) = (self.clone(), key.clone());
+            self.cx.spawn(async move {
+                loop {
+                    this.turns.begin_round(&key).await;
+                    this.edit_round(&key).await?;
+                    if !this.turns.end_round(&key) {
+                        return Ok(());
+                    }
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Proposes the edits that wait for the key, each building on the last, and waits for their fates.
+    async fn edit_round(&self, key: &Key) -> oncekv_storage::Result<()> {
+        let (mut draft, mut writes) = (self.editor.open(key).await?, Vec::new());
+        while !draft.is_closed
+            && writes.len() < ROUND_EDITS
+            && let Some((asked, has_more)) = self.turns.next(key)
+        {
+            let fate = match self.cx.now() - asked.since > WAIT_AT_MOST {
+                true => Fate::Refused(Error::Overloaded(Limit::Contention)),
+                false => match self.editor.plan(&mut draft, &asked, has_more).await {
+                    Ok(plan) => {
+                        writes.push(plan.into_write(key, asked));
+                        continue;
+                    }
+                    Err(Fail::Disk(error)) => return Err(error),
+                    Err(Fail::Refused(Refusal::Failed(error))) => Fate::Refused(error),
+                    Err(Fail::Refused(Refusal::Elsewhere(_)) | Fail::Lost) => Fate::Void,
+                },
+            };
+            asked.fate.send(fate).ok();
+        }
+        // With one place in line, they keep their order.
+        let since = writes.iter().map(|(write, _)| write.since).max().unwrap_or_default();
+        let queue = |(write, tell): (Ready, _)| (write.version, self.queue(Ready { since, ..write }), tell);
+        for (version, fate, tell) in Vec::from_iter(writes.into_iter().map(queue)) {
+            if let Ok(fate) = fate.await {
+                oneshot::Sender::send(tell, fate).ok();
+            }
+            self.admission.with(|admission| admission.on_answered(version));
+        }
+        Ok(())
     }
 
     /// Gives the key's value a new blob that needs no base, unless its version has changed.
@@ -71,7 +173,7 @@ impl Leader {
         let put =
             Put { fingerprint: item.fingerprint, unix_ms: item.modified_unix_ms, attributes: item.attributes, form };
         let condition = Condition::version(item.version);
-        let command = WriteCommand { key: key.clone(), put: Some(put), condition, idempotency_key: None };
+        let command = WriteCommand { key: key.clone(), put: Some(put), condition, idempotency_key: None, edit: None };
         let since = self.cx.now();
         let expiry = Some(self.cx.env(|env| env.clock.expiry()));
         self.submit(Ready { range, term, version, command, blob: Some(blob), since, expiry, guarded_at: None }).await
@@ -83,44 +185,25 @@ impl Leader {
         if !is_delta {
             self.encoder.begin_replacing(&key);
         }
-        let fate = self.cx.env(|env| self.admission.with(|admission| admission.queue(env, write))).await;
+        let fate = self.queue(write).await;
         self.admission.with(|admission| admission.on_answered(version));
         if !is_delta {
             self.encoder.end_replacing(&key);
         }
-        match fate {
-            Ok(Fate::Written(outcome)) => Ok(outcome),
-            Ok(Fate::Void) => Err(self.cx.elsewhere(&key)),
-            Ok(Fate::Refused(error)) => Err(error.into()),
-            _ => Err(Error::OutcomeUnknown.into()),
-        }
+        self.outcome(&key, fate.ok())
     }
 
-    async fn prepare(&self, attempt: Attempt) -> Served<Ready> {
-        let Attempt { range, term, version, write, waited_ms, expiry } = attempt;
-        let Write { key, change, condition, idempotency_key, .. } = write;
-        // A write keeps its place in line from one try to the next, but still gets some time here.
-        let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
-        let since = Moment(self.cx.now().0.saturating_sub(waited));
-        let guarded_at = match &change {
-            Change::Put { guard: Some(guard), .. } => Some(Box::pin(self.pass_guard(&key, guard)).await?),
-            _ => None,
-        };
-        let (put, blob) = match change {
-            Change::Delete => (None, None),
-            Change::Put { value, attributes, modified_unix_ms, .. } => {
-                let fingerprint = value.fingerprint();
-                let Encoded { blob, form } = match self.cx.env(|env| env.settings.compression.suits(&key, &value)) {
-                    // Boxed, so that a put which is stored plain doesn't carry this state about.
-                    true => Box::pin(self.encoder.encode(range, &key, version, &value)).await?,
-                    false => Encoded { blob: value, form: Form::Plain },
-                };
-                let unix_ms = modified_unix_ms.unwrap_or_else(|| self.cx.env(|env| env.now.unix_ms));
-                (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
-            }
-        };
-        let command = WriteCommand { key, put, condition, idempotency_key };
-        Ok(Ready { range, term, version, command, blob, since, expiry, guarded_at })
+    fn queue(&self, write: Ready) -> oneshot::Receiver<Fate> {
+        self.cx.env(|env| self.admission.with(|admission| admission.queue(env, write)))
+    }
+
+    fn outcome(&self, key: &Key, fate: Option<Fate>) -> Served<Outcome> {
+        match fate {
+            Some(Fate::Written(outcome)) => Ok(outcome),
+            Some(Fate::Void) => Err(self.cx.elsewhere(key)),
+            Some(Fate::Refused(error)) => Err(error.into()),
+            _ => Err(Error::OutcomeUnknown.into()),
+        }
     }
 
     async fn pass_guard(&self, key: &Key, guard: &Guard) -> Served<Unflushed> {

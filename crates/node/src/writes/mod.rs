@@ -5,6 +5,7 @@
 
 mod admission;
 mod bases;
+mod editor;
 mod encoder;
 mod flight;
 mod forward;
@@ -13,6 +14,7 @@ mod permits;
 mod repeats;
 pub mod spans;
 mod terms;
+mod turns;
 
 pub use forward::Forwarder;
 pub use lead::{Attempt, Leader};

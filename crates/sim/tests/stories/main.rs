@@ -7,6 +7,7 @@ mod cleanup;
 mod damage;
 mod deltas;
 mod discoveries;
+mod edits;
 mod failover;
 mod forced;
 mod gaps;

@@ -51,7 +51,14 @@ fn imported_values_are_read_where_they_lie_and_the_epoch_goes_on() {
     rig.disk.image().rows = Default::default();
 
     let (version, fingerprint) = (Version::default(), value.fingerprint());
-    let item = Item { version, fingerprint, modified_unix_ms: 0, attributes: Default::default(), form: Form::Plain };
+    let item = Item {
+        version,
+        fingerprint,
+        modified_unix_ms: 0,
+        attributes: Default::default(),
+        form: Form::Plain,
+        tail: None,
+    };
     let mut import = Import::new(Epoch(77), 10, 20);
     import.item(&key(0), item.clone(), Place::blocks([(id, 3, 1), (id, 1, 1)]), false);
     rig.disk.run(Job::Commit(import.take_changes()));

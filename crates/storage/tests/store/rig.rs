@@ -219,7 +219,10 @@ impl Rig {
                 NewEntry { position, commit: 0, command: Bytes::new(), key: None, value: Some((version, value)) };
             self.store.append_entry(RANGE, entry);
             let modified_unix_ms = self.unix_ms();
-            appended.push((key, Item { version, fingerprint, modified_unix_ms, attributes: Default::default(), form }));
+            appended.push((
+                key,
+                Item { version, fingerprint, modified_unix_ms, attributes: Default::default(), form, tail: None },
+            ));
         }
         self.settle();
         for (key, item) in appended {

@@ -12,7 +12,14 @@ pub fn value() -> Value {
 }
 
 pub fn item() -> Item {
-    Item { version: UNIQUE, fingerprint: FINGERPRINT, modified_unix_ms: 1, attributes: attributes(), form: COMPRESSED }
+    Item {
+        version: UNIQUE,
+        fingerprint: FINGERPRINT,
+        modified_unix_ms: 1,
+        attributes: attributes(),
+        form: COMPRESSED,
+        tail: None,
+    }
 }
 
 pub fn route() -> Route {
@@ -73,6 +80,9 @@ fn requests() {
     golden.variants([
         Change::Put { value: value(), attributes: attributes(), modified_unix_ms: Some(1), guard: None },
         Change::Delete,
+        Change::Patch(
+            Patch::new("1 2 3\nabc".into(), vec![Claim { algorithm: Algorithm::Sha256, digest: vec![4] }]).unwrap(),
+        ),
     ]);
     golden.variants([
         Request::Write(write()),
@@ -113,6 +123,7 @@ fn answers() {
         Outcome::Deleted,
         Outcome::ConditionFailed { current: Some(UNIQUE) },
         Outcome::IdempotencyMismatch,
+        Outcome::Misfit(Misfit::OutOfRange),
     ]);
     golden.variants([ScanEntry::Item { key: key(), item: item(), value: Some(value()) }, ScanEntry::Folder(key())]);
     golden.variants([
@@ -163,5 +174,15 @@ fn a_table_with_vouchers() {
     let vouchers = Some(Vouchers { current: [NodeId(2)].into(), former: Some([NodeId(1)].into()) });
     let mut golden = Golden::default();
     golden.record(TableCopy { vouchers, ..*table() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn edits() {
+    let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: "end 0 0\n\n".into() };
+    let mut golden = Golden::default();
+    golden.record(Item { tail: Some(tail.into()), ..item() });
+    golden.variants([Misfit::Absent, Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest, Misfit::OldFormat]);
+    golden.variants([Algorithm::Md5, Algorithm::Sha256, Algorithm::Sha512]);
     insta::assert_snapshot!(golden);
 }

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 29] = [
+pub const BUGS: [Bug; 31] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -94,6 +94,18 @@ pub const BUGS: [Bug; 29] = [
             "crates/node/src/replicas/apply.rs",
             "old_item.map(Item::base_version) != Some(base.blob.version)",
             "false && base.expanded_bytes.is_some()",
+        ),
+    },
+    Bug {
+        name: "apply-edit-to-any-version",
+        edit: ("crates/node/src/replicas/apply.rs", "edit.from != current", "false && edit.from != current"),
+    },
+    Bug {
+        name: "append-with-a-stale-checksum",
+        edit: (
+            "crates/node/src/writes/editor.rs",
+            "draft.item = Some(item.extended(asked.version, &extension));",
+            "draft.item = Some(Item { version: asked.version, ..item.clone() });",
         ),
     },
     Bug {

@@ -1,0 +1,220 @@
+//! Works out, on the leader, what a patch does to its key.
+//!
+//! Whatever it finds goes through the log, a refusal too, and counts only if the key still has the version that it was
+//! found for. So every answer is linearizable, and has its receipt.
+//!
+//! A short patch joins the item's tail, and is then written once, in the journal. When the tail is full, the new value
+//! is stored as a put's would be. As with a delta, a tail is begun only on a blob that all members hold.
+//! `journal/edits.md` has the costs.
+
+use super::{
+    admission::{OVERHEAD_BYTES, Ready},
+    encoder::Encoder,
+};
+use crate::{
+    cx::Cx,
+    memory::{Line, Memory, Need},
+    records,
+    recovery::Repair,
+    replicas::{Fate, receipts},
+    task::Served,
+};
+use futures_channel::oneshot::Sender;
+use oncekv_codec::{Digests, Encoded, Patched};
+use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
+use oncekv_types::{
+    Claim, ClusterTime, Condition, Edit, Error, Extension, Fingerprint, Form, Item, Key, Misfit, Moment, Patch,
+    RangeId, Value, Version, Versions, is_derived,
+};
+use std::sync::Arc;
+
+/// No tail is longer. One is let grow this far while appends queue for its key, since only a round's last can fold it.
+const MAX_TAIL_BYTES: usize = 32 << 10;
+
+/// An attempt at a patch, which waits for its round.
+pub struct Asked {
+    pub range: RangeId,
+    pub term: u64,
+    pub version: Version,
+    pub patch: Patch,
+    pub condition: Condition,
+    pub idempotency_key: Option<String>,
+    pub since: Moment,
+    pub expiry: Option<ClusterTime>,
+    pub fate: Sender<Fate>,
+}
+
+impl Asked {
+    pub fn weight_bytes(&self) -> u64 {
+        self.patch.edits.size_bytes() + OVERHEAD_BYTES
+    }
+}
+
+/// One key, as it will be once the edits so far of a round have applied.
+pub struct Draft {
+    key: Key,
+    item: Option<Item>,
+    /// This disk has all of the item's blobs.
+    is_intact: bool,
+    idempotency_keys: Vec<String>,
+    /// The last edit took the value's bytes, which is as much as one round does.
+    pub is_closed: bool,
+}
+
+/// What an edit does, with the put and the blob of one that folds the tail.
+pub struct Plan {
+    from: Option<Version>,
+    effect: Effect,
+    folded: Option<(Put, Value)>,
+}
+
+impl Plan {
+    /// The write to propose, and who waits to hear of it.
+    pub fn into_write(self, key: &Key, asked: Asked) -> (Ready, Sender<Fate>) {
+        let Asked { range, term, version, patch, condition, idempotency_key, since, expiry, fate } = asked;
+        let edit = EditCommand { body: patch.edits.fingerprint(), from: self.from, effect: self.effect };
+        let (put, blob) = self.folded.unzip();
+        let command = WriteCommand { key: key.clone(), put, condition, idempotency_key, edit: Some(Box::new(edit)) };
+        (Ready { range, term, version, command, blob, since, expiry, guarded_at: None }, fate)
+    }
+}
+
+pub struct Editor {
+    cx: Cx,
+    encoder: Arc<Encoder>,
+    repair: Arc<Repair>,
+    memory: Arc<Memory>,
+}
+
+impl Editor {
+    pub fn new(cx: Cx, encoder: Arc<Encoder>, repair: Arc<Repair>, memory: Arc<Memory>) -> Self {
+        Self { cx, encoder, repair, memory }
+    }
+
+    pub async fn open(&self, key: &Key) -> oncekv_storage::Result<Draft> {
+        self.cx.warm([key]).await?;
+        let record = self.cx.env(|env| env.store.view().item(key))?;
+        let is_intact = record.as_ref().is_some_and(|record| !record.needs_repair());
+        let item = record.map(|record| record.item);
+        Ok(Draft { key: key.clone(), item, is_intact, idempotency_keys: Vec::new(), is_closed: false })
+    }
+
+    /// `has_more` says that other edits wait behind this one.
+    pub async fn plan(&self, draft: &mut Draft, asked: &Asked, has_more: bool) -> Served<Plan> {
+        let from = draft.item.as_ref().map(|item| item.version);
+        let plain = |effect| Ok(Plan { from, effect, folded: None });
+        let does_nothing = !asked.condition.holds(from) || self.is_repeat(draft, asked)?;
+        draft.idempotency_keys.extend(asked.idempotency_key.clone());
+        if does_nothing {
+            return plain(Effect::Nothing);
+        }
+        let Some(item) = &draft.item else { return plain(Effect::Refuse(Misfit::Absent)) };
+        let size_bytes = match asked.patch.reach.size_after(item) {
+            Ok(size_bytes) => size_bytes,
+            Err(misfit) => return plain(Effect::Refuse(misfit)),
+        };
+        let Patch { edits, reach, claims } = &asked.patch;
+        let is_blind = reach.is_append && claims.is_empty();
+        let limit_bytes = self.tail_limit_bytes(&draft.key, item, size_bytes);
+        let limit_bytes = if is_blind && has_more { MAX_TAIL_BYTES } else { limit_bytes };
+        let mut room_bytes = if draft.is_intact { limit_bytes.saturating_sub(item.patches().len()) } else { 0 };
+        if item.tail.is_none()
+            && edits.bytes().len() < room_bytes
+            && self.encoder.once_spread(asked.range, &draft.key, item.blob().version).await?.is_none()
+        {
+            room_bytes = 0;
+        }
+        if is_blind && edits.bytes().len() < room_bytes {
+            let added = Edit::take(&mut &edits.bytes()[..]).expect("its front end has read it").added;
+            let extension = self.extension(item, edits, item.fingerprint.after_append(added));
+            draft.item = Some(item.extended(asked.version, &extension));
+            return plain(Effect::Extend(extension));
+        }
+
+        draft.is_closed = true;
+        // The blobs, and the value as they give it, as the tail makes it, and as the patch does.
+        let bytes =
+            item.stored_bytes() + u64::from(item.formed_fingerprint().size_bytes) + item.size_bytes() + size_bytes;
+        let _lease =
+            self.memory.take(Need { line: Line::Edits, caller: self.cx.env(|env| env.id), bytes }, false).await?;
+        let Some(Patched { value, suits_tail }) = self.work(&draft.key, item, &asked.patch, room_bytes).await? else {
+            return plain(Effect::Refuse(Misfit::WrongDigest));
+        };
+        if suits_tail {
+            return plain(Effect::Extend(self.extension(item, edits, value.fingerprint())));
+        }
+        let folded = Box::pin(self.fold(&draft.key, item, asked, value)).await?;
+        Ok(Plan { from, effect: Effect::Put, folded: Some(folded) })
+    }
+
+    /// A repeat does nothing, so the round's later edits must not build on it. One that names a version fails its
+    /// condition, and so needs no look.
+    fn is_repeat(&self, draft: &Draft, asked: &Asked) -> oncekv_storage::Result<bool> {
+        let Some(text) = &asked.idempotency_key else { return Ok(false) };
+        if matches!(asked.condition.if_match, Some(Versions::OneOf(_))) {
+            return Ok(false);
+        }
+        let receipt = self.cx.env(|env| records::receipt(env.store.view(), &receipts::key(&draft.key, text)))?;
+        Ok(receipt.is_some() || draft.idempotency_keys.contains(text))
+    }
+
+    /// Each checkpoint writes a changed tail again, and each fold a delta or the whole value. Their sum is least for a
+    /// tail that grows as the cube root of the stored size.
+    fn tail_limit_bytes(&self, key: &Key, item: &Item, size_bytes: u64) -> usize {
+        let is_allowed = self.cx.env(|env| env.settings.compression.keeps_earlier(key));
+        let has_shrunk = 2 * size_bytes < item.formed_fingerprint().size_bytes.into();
+        if !is_allowed || has_shrunk {
+            return 0;
+        }
+        let blob_bytes = item.stored_bytes() - item.patches().len() as u64;
+        (96.0 * (blob_bytes as f64).cbrt()).clamp(1024.0, MAX_TAIL_BYTES as f64) as usize
+    }
+
+    fn extension(&self, item: &Item, edits: &Value, fingerprint: Fingerprint) -> Extension {
+        let dropped = item.attributes.keys().filter(|name| is_derived(name)).cloned().collect();
+        Extension { patch: edits.bytes().clone(), fingerprint, unix_ms: self.cx.env(|env| env.now.unix_ms), dropped }
+    }
+
+    /// `None` if the new value has not the digests that are claimed for it.
+    async fn work(&self, key: &Key, item: &Item, patch: &Patch, room_bytes: usize) -> Served<Option<Patched>> {
+        let blobs = self.blobs(key, item).await?;
+        let (item, Patch { edits, claims, .. }) = (item.clone(), patch.clone());
+        let work = move || {
+            let patched = oncekv_codec::patch(&item, &blobs, edits.bytes(), room_bytes)?;
+            Some(Some(patched).filter(|patched| has_digests(&patched.value, claims)))
+        };
+        Ok(self.cx.compute(work).await.ok_or(Error::Unreadable)?)
+    }
+
+    async fn blobs(&self, key: &Key, item: &Item) -> Served<Vec<Value>> {
+        // Since the round began, this node may have lost the lead, or cleanup moved the blobs.
+        let locate = || {
+            self.cx.with(|replicas, env| {
+                let leads = replicas.serving(key).is_some_and(|replica| replica.group().is_leader());
+                let record = env.store.view().item(key)?.filter(|record| leads && record.item.blob() == item.blob());
+                record.map(|record| Vec::from_iter(record.locate_all(key))).ok_or_else(|| env.elsewhere(key))
+            })
+        };
+        match self.repair.read_or_fetch(locate()?).await?.into_iter().collect() {
+            Some(blobs) => Ok(blobs),
+            None => locate().and(Err(Error::Unreadable.into())),
+        }
+    }
+
+    async fn fold(&self, key: &Key, item: &Item, asked: &Asked, value: Value) -> Served<(Put, Value)> {
+        let fingerprint = value.fingerprint();
+        let Encoded { blob, form } = match self.cx.env(|env| env.settings.compression.suits(key, &value)) {
+            true => self.encoder.encode(asked.range, key, asked.version, &value).await?,
+            false => Encoded { blob: value, form: Form::Plain },
+        };
+        let mut attributes = item.attributes.clone();
+        attributes.retain(|name, _| !is_derived(name));
+        Ok((Put { fingerprint, unix_ms: self.cx.env(|env| env.now.unix_ms), attributes, form }, blob))
+    }
+}
+
+fn has_digests(value: &Value, claims: Vec<Claim>) -> bool {
+    let mut digests = Digests::new(claims);
+    digests.update(value.bytes());
+    digests.all_match()
+}

@@ -1,0 +1,149 @@
+//! Edits and appends, which join their key's tail until that is folded.
+
+use crate::{members, tell, time_to_write, version};
+use bytes::Bytes;
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs, us};
+use oncekv_types::{Error, Item, Request, Response, Version};
+
+fn uncached() -> Shape {
+    let mut shape = Shape::default();
+    shape.settings.storage.cache_bytes = 0;
+    shape
+}
+
+#[track_caller]
+fn read(cluster: &mut Cluster, node: usize) -> (Item, Bytes) {
+    match cluster.get(node, "k") {
+        Ok(Response::Found { item, value: Some(value) }) => (item, value.bytes().clone()),
+        other => panic!("it gave {other:?}"),
+    }
+}
+
+/// Of the key `k`.
+struct Draft {
+    version: Version,
+    text: Bytes,
+}
+
+impl Draft {
+    fn put(cluster: &mut Cluster, node: usize, size_bytes: usize) -> Self {
+        let write = cluster.write("k", Some(size_bytes));
+        let text = write.change.body().unwrap().bytes().clone();
+        Self { version: version(cluster.call(node, Request::Write(write))), text }
+    }
+
+    fn edit(&self, cluster: &mut Cluster, node: usize) -> Self {
+        let (write, text) = cluster.edit("k", self.version, &self.text, 100);
+        Self { version: version(cluster.call(node, Request::Write(write))), text }
+    }
+
+    fn spoil(&self, cluster: &mut Cluster, node: usize) {
+        assert!(cluster.machines[node].media().damage_value(&mut cluster.dice, &self.text) > 0);
+    }
+}
+
+#[test]
+fn edits_through_any_node_read_back_whole_from_a_tail_and_after_it_is_folded() {
+    tell(uncached(), |cluster| {
+        let (mut draft, mut tails) = (Draft::put(cluster, 0, 50_000), 0);
+        for round in 0..60 {
+            draft = draft.edit(cluster, round % 3);
+            let (item, text) = read(cluster, (round + 1) % 3);
+            assert!(text == draft.text);
+            tails += u32::from(item.tail.is_some());
+        }
+        assert!((45..60).contains(&tails), "{tails} of 60 edits joined a tail");
+    });
+}
+
+#[test]
+fn a_follower_that_missed_edits_gets_them_from_the_log_or_by_copying() {
+    for (retained_log_bytes, loses_disk) in [(1 << 20, false), (0, false), (1 << 20, true), (0, true)] {
+        let mut shape = uncached();
+        shape.settings.retained_log_bytes = retained_log_bytes;
+        tell(shape, |cluster| {
+            let [a, b, c] = members(cluster, "k");
+            let base = Draft::put(cluster, a, 40_000);
+            let draft = base.edit(cluster, a);
+            cluster.isolate(c, Cut::Drop);
+            let draft = draft.edit(cluster, a).edit(cluster, b);
+            cluster.sleep(secs(3));
+            if loses_disk {
+                cluster.take_over(c);
+            }
+            cluster.heal_network();
+            cluster.sleep(secs(3));
+            cluster.wait_until_healthy();
+            cluster.sleep(secs(1));
+            base.spoil(cluster, a);
+            base.spoil(cluster, b);
+            let (item, text) = read(cluster, c);
+            assert!(item.tail.is_some() && text == draft.text);
+        });
+    }
+}
+
+#[test]
+fn an_edit_after_unseen_damage_to_its_value_is_served_without_its_leader() {
+    for misses_base in [true, false] {
+        tell(uncached(), |cluster| {
+            let [leader, damaged, away] = members(cluster, "k");
+            if misses_base {
+                cluster.kill(away);
+            }
+            let base = Draft::put(cluster, leader, 40_000);
+            cluster.sleep(secs(1));
+            base.spoil(cluster, damaged);
+            cluster.kill(away);
+            let draft = base.edit(cluster, leader);
+            assert_eq!(read(cluster, leader).0.tail.is_some(), !misses_base);
+            cluster.kill(leader);
+            cluster.kill(damaged);
+            cluster.start(damaged);
+            cluster.start(away);
+            assert!(time_to_write(cluster, away, "other") < secs(5));
+            assert!(read(cluster, away).1 == draft.text);
+        });
+    }
+}
+
+#[test]
+fn appends_get_their_turn_on_a_key_that_is_always_being_put() {
+    tell(Shape::default(), |cluster| {
+        let load = Load { gap: us(200)..ms(2), keys: 0..1, write_percent: 100, delete_percent: 0, ..Load::default() };
+        cluster.set_load(Some(Load { value_bytes: 8..2000, ..load }));
+        cluster.sleep(ms(100));
+        let began = cluster.now;
+        for round in 0..10 {
+            let append = cluster.append(&Load::key(0), 100);
+            version(cluster.call(round % 3, Request::Write(append)));
+        }
+        assert!(cluster.now - began < secs(2), "they took {:?}", cluster.now - began);
+        cluster.set_load(None);
+    });
+}
+
+#[test]
+fn edits_race_with_puts_deletes_and_changes_of_leader() {
+    tell(Shape::default(), |cluster| {
+        cluster.set_load(Some(Load { gap: ms(1)..ms(30), keys: 0..3, edit_percent: 80, ..Load::default() }));
+        for _ in 0..4 {
+            let [leader, ..] = members(cluster, &Load::key(0));
+            cluster.sleep(secs(1));
+            cluster.kill(leader);
+            cluster.sleep(secs(1));
+            cluster.start(leader);
+        }
+    });
+}
+
+#[test]
+fn a_leader_with_no_majority_refuses_no_edit_for_good() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        cluster.isolate(leader, Cut::Drop);
+        let append = cluster.append("k", 100);
+        let answer = cluster.call(leader, Request::Write(append));
+        assert!(matches!(answer, Err(Error::Unavailable | Error::OutcomeUnknown)), "it got {answer:?}");
+    });
+}
