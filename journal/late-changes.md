@@ -71,3 +71,5 @@ also kept in memory, so each new collector added all that had begun since. That 
 
 And again: some 25 holds stayed for minutes with no fault. Only the leader of their range counted their rounds, a count needs two looks by one
 node, and that range changed its leader every few seconds. Now every collector that waits for holds counts them.
+
+With that the scenario passed, in the one run so far. Its disks still fill for a while under faults: 304 of 3,930 requests got 507.
