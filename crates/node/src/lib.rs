@@ -6,6 +6,8 @@
 //! Work that takes several steps is written as `async` tasks, which [`Node::flush`] polls itself. A task holds state
 //! only between two `await`s.
 //!
+//! A hash map whose order could show is an `FxHashMap`, which has no random seed.
+//!
 //! Each piece of state has one owner, and a module uses only those on the lines below its own:
 //!
 //! | Modules | What they own |

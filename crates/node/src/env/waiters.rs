@@ -5,6 +5,7 @@ use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_storage::disk::{JobId, Work};
 use oncekv_types::{Moment, NodeId, Unique, Value};
 use oncekv_wire::{Refusal, Reply};
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 struct Call {
@@ -15,12 +16,12 @@ struct Call {
 
 #[derive(Default)]
 pub struct Waiters {
-    calls: BTreeMap<Unique, Call>,
+    calls: FxHashMap<Unique, Call>,
     ticks: Vec<Sender<()>>,
     timers: BTreeMap<Moment, Vec<Sender<()>>>,
     news: Vec<Sender<()>>,
     jobs: BTreeMap<JobId, Sender<Vec<Option<Value>>>>,
-    computing: BTreeMap<WorkId, Sender<()>>,
+    computing: FxHashMap<WorkId, Sender<()>>,
     last_work: WorkId,
     effects: Vec<Effect>,
 }

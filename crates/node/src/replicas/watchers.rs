@@ -2,7 +2,7 @@
 
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_types::{Error, Moment, Outcome, Unique};
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 
 /// How a proposal ended. If its watcher is dropped instead, that is unknown.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +27,7 @@ struct Watcher {
 }
 
 #[derive(Default)]
-pub struct Watchers(BTreeMap<Unique, Watcher>);
+pub struct Watchers(FxHashMap<Unique, Watcher>);
 
 impl Watchers {
     /// Tells the fate of a proposal that is made in `term`, if at all, and after this call.
@@ -42,12 +42,15 @@ impl Watchers {
     }
 
     pub fn take(&mut self, id: Unique) -> Option<Sender<Fate>> {
+        if self.0.is_empty() {
+            return None;
+        }
         self.0.remove(&id).map(|watcher| watcher.fate)
     }
 
     /// An entry of this term is being applied, so none of an earlier term can follow.
     pub fn void_before(&mut self, term: u64) {
-        for (_, watcher) in self.0.extract_if(.., |_, watcher| watcher.term < term) {
+        for (_, watcher) in self.0.extract_if(|_, watcher| watcher.term < term) {
             watcher.fate.send(Fate::Void).ok();
         }
     }

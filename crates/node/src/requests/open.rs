@@ -8,7 +8,8 @@ use crate::{
 };
 use oncekv_types::{Error, Moment, NodeId, Request, Unique};
 use oncekv_wire::{Op, Refusal, Reply};
-use std::{collections::BTreeMap, sync::Arc};
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
 
 pub struct Requests {
     services: Arc<Services>,
@@ -18,7 +19,7 @@ pub struct Requests {
 #[derive(Default)]
 struct State {
     /// Clients', each with what it is told if it runs out of time.
-    open: BTreeMap<RequestId, (Moment, Error)>,
+    open: FxHashMap<RequestId, (Moment, Error)>,
     /// How many calls are being served.
     calls: usize,
     repeats: Repeats,
@@ -95,7 +96,7 @@ impl Requests {
 
     pub fn on_tick(&self, now: Moment) {
         self.state.with(|State { open, replies, .. }| {
-            let late = open.extract_if(.., |_, (deadline, _)| now >= *deadline);
+            let late = open.extract_if(|_, (deadline, _)| now >= *deadline);
             replies.extend(late.map(|(id, (_, error))| Effect::Reply { id, answer: Err(error) }));
         });
     }

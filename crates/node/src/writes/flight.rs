@@ -4,7 +4,8 @@
 //! with its outcome unknown, where one that still waits can be refused.
 
 use oncekv_types::{Moment, Version};
-use std::{collections::BTreeMap, time::Duration};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
 
 /// Each tick.
 const FADE: f64 = 0.8;
@@ -12,7 +13,7 @@ const DWARFED_BY: u64 = 64;
 
 #[derive(Default)]
 pub struct Flight {
-    open: BTreeMap<Version, (Moment, u64)>,
+    open: FxHashMap<Version, (Moment, u64)>,
     open_bytes: u64,
     answered_bytes: f64,
 }
@@ -42,7 +43,7 @@ impl Flight {
     /// Writes older than `counts_for` no longer hold others up.
     pub fn tick(&mut self, now: Moment, counts_for: Duration) {
         self.answered_bytes *= FADE;
-        let old = self.open.extract_if(.., |_, (since, _)| now - *since > counts_for);
+        let old = self.open.extract_if(|_, (since, _)| now - *since > counts_for);
         self.open_bytes -= old.map(|(_, (_, bytes))| bytes).sum::<u64>();
     }
 }

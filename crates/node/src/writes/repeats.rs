@@ -1,29 +1,33 @@
 //! Tells a forwarded write from a repeat of its message. Any answer to a repeat could contradict the first one's.
 
 use oncekv_types::{BootId, NodeId, Unique};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 
 /// For each run of a peer. A call older than all of these counts as a repeat.
 const REMEMBERED_CALLS: usize = 256;
 const REMEMBERED_RUNS: usize = 4;
 
+/// Each run's serials are in order.
 #[derive(Default)]
-pub struct Repeats(BTreeMap<NodeId, Vec<(BootId, BTreeSet<u64>)>>);
+pub struct Repeats(BTreeMap<NodeId, Vec<(BootId, VecDeque<u64>)>>);
 
 impl Repeats {
     pub fn is_new(&mut self, from: NodeId, call: Unique) -> bool {
         let runs = self.0.entry(from).or_default();
         let at = runs.iter().position(|(boot, _)| *boot == call.boot).unwrap_or_else(|| {
             runs.truncate(REMEMBERED_RUNS - 1);
-            runs.insert(0, (call.boot, BTreeSet::from([0])));
+            runs.insert(0, (call.boot, VecDeque::from([0])));
             0
         });
         let seen = &mut runs[at].1;
-        let is_new = seen.first().is_some_and(|&oldest| call.serial > oldest) && seen.insert(call.serial);
+        // Nearly every call is the latest.
+        let place = if seen.back() < Some(&call.serial) { Err(seen.len()) } else { seen.binary_search(&call.serial) };
+        let Err(place @ 1..) = place else { return false };
+        seen.insert(place, call.serial);
         if seen.len() > REMEMBERED_CALLS {
-            seen.pop_first();
+            seen.pop_front();
         }
-        is_new
+        true
     }
 }
 
