@@ -24,7 +24,7 @@ pub struct Outbox {
     synced: Lsn,
     unsynced: VecDeque<(Lsn, Position)>,
     /// Messages, each with the record that it waits for.
-    held: VecDeque<(Lsn, NodeId, GroupMessage)>,
+    held: Vec<(Lsn, NodeId, GroupMessage)>,
 }
 
 impl Outbox {
@@ -53,7 +53,7 @@ impl Outbox {
         let entries = raft.take_new_entries();
         if let Some((first, _)) = entries.first() {
             // Entries that have been overwritten must not count as synced, even if the same ones return later.
-            self.unsynced.retain(|(_, position)| position.index < first.index);
+            while self.unsynced.pop_back_if(|(_, position)| position.index >= first.index).is_some() {}
         }
         for (position, command) in entries {
             self.last_lsn = write(Durable::Entry { position, commit: raft.committed().min(position.index), command });
@@ -67,7 +67,7 @@ impl Outbox {
             let from = raft.replica();
             let incarnations = self.ballot.incarnations.clone();
             let message = GroupMessage { range: range.id, from, to, term, descriptor, body, incarnations };
-            self.held.push_back((lsn, node, message));
+            self.held.push((lsn, node, message));
         }
     }
 
@@ -87,10 +87,7 @@ impl Outbox {
 
     /// The messages that may leave now.
     pub fn take_messages(&mut self) -> Vec<(NodeId, GroupMessage)> {
-        let (ready, waiting) =
-            std::mem::take(&mut self.held).into_iter().partition::<VecDeque<_>, _>(|held| held.0 <= self.synced);
-        self.held = waiting;
-        ready.into_iter().map(|(_, node, message)| (node, message)).collect()
+        self.held.extract_if(.., |(lsn, ..)| *lsn <= self.synced).map(|(_, node, message)| (node, message)).collect()
     }
 }
 

@@ -1,7 +1,8 @@
 //! Tells apart the disks and processes that have acted as one replica, and orders them.
 
-use minicbor::{CborLen, Decode, Encode};
+use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, decode, encode};
 use oncekv_types::{Epoch, ReplicaId};
+use smallvec::SmallVec;
 use std::cmp::Ordering;
 
 /// A stretch of a replica's life in which it has forgotten nothing. The default is before any.
@@ -36,9 +37,28 @@ impl Incarnation {
 }
 
 /// The latest known incarnation of each replica of a range, in the order of their ids.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode, CborLen)]
-#[cbor(transparent)]
-pub struct Incarnations(Vec<(ReplicaId, Incarnation)>);
+///
+/// Every message has a copy, so three are kept in line.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Incarnations(SmallVec<[(ReplicaId, Incarnation); 3]>);
+
+impl<C> Encode<C> for Incarnations {
+    fn encode<W: encode::Write>(&self, to: &mut Encoder<W>, context: &mut C) -> Result<(), encode::Error<W::Error>> {
+        self.0[..].encode(to, context)
+    }
+}
+
+impl<C> CborLen<C> for Incarnations {
+    fn cbor_len(&self, context: &mut C) -> usize {
+        self.0[..].cbor_len(context)
+    }
+}
+
+impl<C> Decode<'_, C> for Incarnations {
+    fn decode(from: &mut Decoder<'_>, context: &mut C) -> Result<Self, decode::Error> {
+        from.array_iter_with(context)?.collect::<Result<_, _>>().map(Self)
+    }
+}
 
 impl Incarnations {
     pub fn of(&self, replica: ReplicaId) -> Incarnation {

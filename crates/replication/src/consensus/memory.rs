@@ -18,6 +18,8 @@ pub struct MemoryLog {
     trimmed: Position,
     entries: VecDeque<(u64, Bytes)>,
     bytes: u64,
+    /// Every entry from this one on has its term. Raft asks for recent terms several times for each entry.
+    latest_term_from: Position,
 }
 
 pub fn raft_entry(position: Position, command: Bytes) -> Entry {
@@ -28,7 +30,7 @@ pub fn raft_entry(position: Position, command: Bytes) -> Entry {
 
 impl MemoryLog {
     pub fn new(initial: RaftState, trimmed: Position) -> Self {
-        Self { initial, trimmed, entries: VecDeque::new(), bytes: 0 }
+        Self { initial, trimmed, entries: VecDeque::new(), bytes: 0, latest_term_from: trimmed }
     }
 
     pub fn trimmed(&self) -> Position {
@@ -50,6 +52,9 @@ impl MemoryLog {
         assert!(kept <= self.entries.len(), "entry {position:?} would leave a gap after {:?}", self.trimmed);
         self.bytes -= self.entries.drain(kept..).map(|(_, old)| weight(&old)).sum::<u64>();
         self.bytes += weight(&command);
+        if position.term != self.latest_term_from.term || position.index < self.latest_term_from.index {
+            self.latest_term_from = position;
+        }
         self.entries.push_back((position.term, command));
     }
 
@@ -100,6 +105,9 @@ impl raft::Storage for MemoryLog {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
+        if (self.latest_term_from.index.max(self.trimmed.index)..=self.last_index()?).contains(&index) {
+            return Ok(self.latest_term_from.term);
+        }
         match self.get(index) {
             Some((position, _)) => Ok(position.term),
             None if index == self.trimmed.index => Ok(self.trimmed.term),
