@@ -10,7 +10,7 @@ use crate::{
     env::{Env, PeerNews},
     records,
 };
-use oncekv_replication::{Proposal, Received};
+use oncekv_replication::{Command, Proposal, Received, WriteCommand};
 use oncekv_storage::Result;
 use oncekv_types::{NodeId, Route, Unique};
 use oncekv_wire::{Body, GroupMessage, Message};
@@ -28,7 +28,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     if is_silent && !matches!(message.body, Body::Inquire { .. } | Body::InquireReply { .. }) {
         return Ok(());
     }
-    let mut values = VecDeque::new();
+    let mut offered = VecDeque::new();
     if let Body::Append { after, commit, entries } = &mut message.body {
         let mut taken = 0;
         for (index, entry) in (after.index + 1..).zip(&mut *entries) {
@@ -40,7 +40,10 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
                         break;
                     }
                     replicas.absent.note(range, index, id, &command, entry.value.is_some());
-                    values.extend(entry.value.take().map(|value| (id, value)));
+                    if let Command::Write(WriteCommand { key, .. }) = command {
+                        let value = entry.value.take().map(|value| (id, value));
+                        offered.push_back(settle::Offered { command: entry.command.clone(), key, value });
+                    }
                 }
                 Ok(None) => {}
                 Err(error) => {
@@ -67,7 +70,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     if replica.group.receive(from, message, &env.peers, repairing) == Received::MustCopy {
         replicas.notify(Notice::Behind { range, leader: from });
     }
-    settle::persist(replicas, env, range, values);
+    settle::persist(replicas, env, range, offered);
     replicas.touch(range);
     Ok(())
 }

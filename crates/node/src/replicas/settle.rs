@@ -11,10 +11,11 @@ use crate::{
     records,
     task::{ANSWER_WITHIN, Served},
 };
+use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
-use oncekv_types::{Position, RangeId, Span, Value, Version};
+use oncekv_types::{Key, Position, RangeId, Span, Value, Version};
 use oncekv_wire::Message;
 use std::collections::VecDeque;
 
@@ -26,17 +27,26 @@ pub struct Admitted {
     pub fate: Sender<Fate>,
 }
 
+/// What the log needs to know of a write's entry, from whoever has just decoded or encoded that.
+pub(super) struct Offered {
+    pub command: Bytes,
+    pub key: Key,
+    pub value: Option<(Version, Value)>,
+}
+
 /// The replica must take proposals.
 pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, writes: Vec<Admitted>) {
-    let (replica, mut values) = (replicas.at(range), VecDeque::with_capacity(writes.len()));
-    let (term, deadline) = (replica.group.term(), env.now.moment + ANSWER_WITHIN);
-    let commands = writes.into_iter().map(|Admitted { version, command, value, fate }| {
-        replica.watchers.add(version, term, deadline, fate);
-        values.extend(value.map(|value| (version, value)));
-        Proposal { command: Command::Write(command), id: version }.encode(env.formats.active())
-    });
-    replica.group.propose(commands.collect());
-    persist(replicas, env, range, values);
+    let replica = replicas.at(range);
+    let term = replica.group.term();
+    let mut offered = VecDeque::with_capacity(writes.len());
+    for Admitted { version, command, value, fate } in writes {
+        replica.watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
+        let key = command.key.clone();
+        let command = Proposal { command: Command::Write(command), id: version }.encode(env.formats.active());
+        offered.push_back(Offered { command, key, value: value.map(|value| (version, value)) });
+    }
+    replica.group.propose(offered.iter().map(|offered| offered.command.clone()).collect());
+    persist(replicas, env, range, offered);
     replicas.touch(range);
 }
 
@@ -81,8 +91,8 @@ pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
     Ok(())
 }
 
-/// Appends the group's new records to the log. `values` are those of its puts, in the same order.
-pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut values: VecDeque<(Version, Value)>) {
+/// Appends the group's new records to the log. `offered` has its writes, in the same order.
+pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut offered: VecDeque<Offered>) {
     let store = env.store.writable(replicas.custody);
     let group = &mut replicas.at(range).group;
     if !group.has_news() {
@@ -91,13 +101,11 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
     group.persist(|record| match record {
         Durable::Ballot(ballot) => records::append_ballot(store, range, &ballot),
         Durable::Entry { position, commit, command } => {
-            let (key, value) = match Proposal::decode(&command) {
-                Some(Proposal { command: Command::Write(write), id }) => {
-                    // Those before it belong to entries that the log already had.
-                    let at = values.iter().position(|(version, _)| *version == id);
-                    (Some(write.key), at.and_then(|at| values.drain(..=at).next_back()))
-                }
-                _ => (None, None),
+            // Those before it belong to entries that the log already had. A command holds its version, so it is unique.
+            let at = offered.iter().position(|offered| offered.command == command);
+            let (key, value) = match at.and_then(|at| offered.drain(..=at).next_back()) {
+                Some(Offered { key, value, .. }) => (Some(key), value),
+                None => (None, None),
             };
             store.append_entry(range, NewEntry { position, commit, command, key, value })
         }
