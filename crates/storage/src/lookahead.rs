@@ -1,4 +1,5 @@
 //! Looks up the records that a batch's entries will replace, off the loop and while the batch is being written.
+//! It also keeps those that a leader looked up to prepare a write.
 //!
 //! Only the part of the index that no write changes is asked. So an answer holds until a checkpoint adds to that part.
 
@@ -18,6 +19,9 @@ const WORTH_A_JOB: usize = 16;
 /// For a cold index, so that its reads go side by side.
 const MOST_JOBS: usize = 8;
 
+/// Writes that never reach the log leave their records behind.
+const MOST_RECORDS: usize = 16 << 10;
+
 type Found = Vec<(Key, Option<Record>)>;
 
 #[derive(Default)]
@@ -31,6 +35,8 @@ pub struct Lookahead {
 impl Lookahead {
     /// Returns how many jobs it has started.
     pub fn start(&mut self, index: &Index, index_bytes: u64, keys: &[&Key], jobs: &mut Jobs, task: Task) -> u8 {
+        self.forget_stale(index);
+        let keys = Vec::from_iter(keys.iter().copied().filter(|key| !self.records.contains_key(key)));
         let keys_a_job = match index_bytes > COLD_ABOVE_BYTES {
             true => keys.len().div_ceil(MOST_JOBS).max(WORTH_A_JOB / 4),
             false if keys.len() >= WORTH_A_JOB => keys.len(),
@@ -62,6 +68,24 @@ impl Lookahead {
             Some(settled) => index.fresh_item(key).unwrap_or(Ok(settled)),
             None => index.view().item(key),
         }
+    }
+
+    /// As [`View::item`] gives it now, unless that would wait for the disk.
+    pub fn peek(&mut self, index: &Index, key: &Key) -> Option<Result<Option<Record>>> {
+        if let Some(fresh) = index.fresh_item(key) {
+            return Some(fresh);
+        }
+        self.forget_stale(index);
+        if let Some(settled) = self.records.get(key) {
+            return Some(Ok(settled.clone()));
+        }
+        let found = index.settled_item_at_hand(key)?;
+        if let Ok(settled) = &found
+            && self.records.len() < MOST_RECORDS
+        {
+            self.records.insert(key.clone(), settled.clone());
+        }
+        Some(found)
     }
 
     fn forget_stale(&mut self, index: &Index) {

@@ -1,7 +1,7 @@
 //! The store, as the layers above `replicas` have it: they read, pin and repair, but change no key and no log.
 
 use oncekv_storage::{
-    Duty, Finished, Located, PinId, Reading, Result, Room, Store, View,
+    Duty, Finished, Located, PinId, Reading, Record, Result, Room, Store, View,
     disk::{Done, Job, JobId, Work},
 };
 use oncekv_types::{Key, Moment, Span, Value, Version};
@@ -71,6 +71,10 @@ impl StoreHandle {
 
     pub fn room(&mut self, bytes: u64) -> Room {
         self.0.room(bytes)
+    }
+
+    pub fn record_to_replace(&mut self, key: &Key) -> Option<Result<Option<Record>>> {
+        self.0.record_to_replace(key)
     }
 
     pub fn read(&mut self, wanted: Vec<Located>) -> Reading {

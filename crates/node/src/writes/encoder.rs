@@ -119,9 +119,14 @@ impl Encoder {
         self.cx.compute(move || oncekv_codec::compress(&value)).await
     }
 
+    /// `None` also if looking it up would wait for the disk.
+    fn record_at_hand(&self, key: &Key) -> Result<Option<Record>> {
+        self.cx.env(|env| env.store.record_to_replace(key)).unwrap_or(Ok(None))
+    }
+
     /// Whether this disk has that base intact, and no write under way will replace it.
     fn is_base(&self, key: &Key, base: Version) -> Result<bool> {
-        let record = self.cx.env(|env| env.store.view().item(key))?;
+        let record = self.record_at_hand(key)?;
         let is_held = record.is_some_and(|record| !record.needs_repair() && record.item.base_version() == base);
         Ok(is_held && !self.state.with(|state| state.replacing.contains(key)))
     }
@@ -130,11 +135,14 @@ impl Encoder {
         if !self.cx.env(|env| env.settings.compression.deltas) {
             return Ok(None);
         }
-        self.patiently(self.cx.warm([key])).await.transpose()?;
-        let record = self.cx.env(|env| env.store.view().is_cached(key).then(|| env.store.view().item(key)));
-        let Some(record) = record.transpose()?.flatten().filter(|record| !record.needs_repair()) else {
-            return Ok(None);
+        let record = match self.cx.env(|env| env.store.record_to_replace(key)) {
+            Some(record) => record?,
+            None => {
+                self.patiently(self.cx.warm([key])).await.transpose()?;
+                self.record_at_hand(key)?
+            }
         };
+        let Some(record) = record.filter(|record| !record.needs_repair()) else { return Ok(None) };
         let Some(ancestry) = Ancestry::of(&record.item, size_bytes) else { return Ok(None) };
         let (base, is_proven) = (ancestry.base.blob.version, matches!(record.item.form, Form::Delta { .. }));
         if !self.state.with(|state| !state.replacing.contains(key) && (is_proven || state.odds.should_try(range))) {

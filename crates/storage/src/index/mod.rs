@@ -222,6 +222,13 @@ impl Index {
         self.view.fresh.get(&tagged(Table::Items, key.raw())).map(|row| row.as_deref().map(rows::record).transpose())
     }
 
+    /// The key's record in [`Index::settled`], unless looking it up would wait for the disk.
+    pub fn settled_item_at_hand(&self, key: &Key) -> Option<Result<Option<Record>>> {
+        let tagged = tagged(Table::Items, key.raw());
+        let row = self.view.frozen.get(&tagged).cloned().or_else(|| self.view.tables.get_without_waiting(&tagged))?;
+        Some(row.as_deref().map(rows::record).transpose())
+    }
+
     /// The memory taken by changes that no checkpoint has picked up yet.
     pub fn fresh_bytes(&self) -> u64 {
         self.fresh_bytes

@@ -21,7 +21,7 @@ use crate::{
     jobs::{Chore, Jobs, Task, Written},
     log::Log,
     lookahead::Lookahead,
-    model::{Checkpoint, Located},
+    model::{Checkpoint, Located, Record},
     read::{Found, Reading, Reads, Source},
     rewrite::Rewrites,
     room::{Prospects, Waiters},
@@ -31,7 +31,7 @@ use crate::{
 };
 pub use erase::Erasing;
 use erase::Erasure;
-use oncekv_types::{DiskMetrics, Epoch, Moment, Value};
+use oncekv_types::{DiskMetrics, Epoch, Key, Moment, Value};
 use std::{sync::Arc, time::Duration};
 
 /// The end of a job that the caller started.
@@ -103,6 +103,12 @@ impl Store {
         self.limit_pins();
         self.waiters.on_flush(self.prospects());
         Ok(self.jobs.take_unsent())
+    }
+
+    /// The record of a key that is about to be written, unless looking it up would wait for the disk. Asking again is
+    /// cheap, and so is applying the write.
+    pub fn record_to_replace(&mut self, key: &Key) -> Option<Result<Option<Record>>> {
+        self.lookahead.peek(&self.index, key)
     }
 
     /// When to flush again, even if nothing has happened by then.
