@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 /// What one cached blob takes in memory, beyond its bytes.
 const OVERHEAD_BYTES: u64 = 200;
+const EVICTED_BYTES: u64 = 2 << 20;
 
 /// First in, first out, as its main job is to feed followers that are a little behind. But a blob that a client has
 /// read, such as a delta's base, goes round again.
@@ -12,6 +13,9 @@ pub struct Cache {
     blobs: foldhash::HashMap<Version, Cached>,
     order: VecDeque<Version>,
     room_bytes: i64,
+    /// Freeing memory that has gone cold is slow, so that is left to whoever takes these.
+    evicted: Vec<Value>,
+    evicted_bytes: u64,
 }
 
 struct Cached {
@@ -25,7 +29,13 @@ fn weight(value: &Value) -> i64 {
 
 impl Cache {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self { blobs: Default::default(), order: VecDeque::new(), room_bytes: capacity_bytes as i64 }
+        Self {
+            blobs: Default::default(),
+            order: VecDeque::new(),
+            room_bytes: capacity_bytes as i64,
+            evicted: Vec::new(),
+            evicted_bytes: 0,
+        }
     }
 
     pub fn peek(&self, version: Version) -> Option<&Value> {
@@ -51,8 +61,19 @@ impl Cache {
                 self.order.push_back(oldest);
             } else {
                 self.room_bytes += weight(&cached.value);
+                self.evicted_bytes += weight(&cached.value) as u64;
+                self.evicted.push(cached.value);
             }
         }
+    }
+
+    /// The blobs that it has let go, once there are enough to be worth a job.
+    pub fn take_evicted(&mut self) -> Option<Vec<Value>> {
+        if self.evicted_bytes < EVICTED_BYTES {
+            return None;
+        }
+        self.evicted_bytes = 0;
+        Some(std::mem::take(&mut self.evicted))
     }
 }
 

@@ -81,6 +81,13 @@ impl Reads {
         }
     }
 
+    /// Frees what the cache has let go, off the loop.
+    pub fn flush(&mut self, jobs: &mut Jobs) {
+        if let Some(evicted) = self.cache.take_evicted() {
+            jobs.work(Task::Drop, move || drop(evicted));
+        }
+    }
+
     /// Also returns how many bytes the disk is asked for.
     pub fn start(&mut self, wanted: Vec<Located>, source: Source, task: Task, jobs: &mut Jobs) -> (Reading, u64) {
         let in_memory = |located: &Located| match &located.place().0 {

@@ -101,6 +101,7 @@ impl Store {
         self.checkups.flush(now, self.settings.journal_bytes, self.checkpoints.last().number, &mut self.jobs);
         self.clean(Cleanup::flush);
         self.limit_pins();
+        self.reads.flush(&mut self.jobs);
         self.waiters.on_flush(self.prospects());
         Ok(self.jobs.take_unsent())
     }
