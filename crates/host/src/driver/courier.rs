@@ -1,11 +1,15 @@
-//! Takes what the node's loop has to say to peers and to callers. It runs among their tasks, where waking one is cheap.
+//! Carries out the effects of the node's loop. It runs among the sockets' tasks, where waking one is cheap.
 
 use super::inbox::Inbox;
-use crate::peers::{Link, Peers};
+use crate::{
+    disk::RealDisk,
+    peers::{Link, Peers},
+    pool::Pool,
+};
 use futures_util::future::join_all;
-use oncekv_types::{Answer, Formats, NodeId, NodeInfo};
-use oncekv_wire::Message;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use oncekv_node::{Effect, Event};
+use oncekv_types::{Answer, NodeId, NodeInfo};
+use std::{collections::BTreeMap, io, sync::Arc, thread, time::Duration};
 use tokio::{
     sync::{mpsc::UnboundedReceiver, oneshot},
     time::timeout,
@@ -14,47 +18,72 @@ use tokio::{
 /// How long the last messages of a clean stop may take.
 const FAREWELL_PATIENCE: Duration = Duration::from_millis(300);
 
-pub enum Delivery {
-    Answer(oneshot::Sender<Answer>, Answer),
-    Message(NodeId, Message),
-    Address(NodeInfo),
-    Formats(Formats),
+/// These compress about 3 GB a second, and each keeps a few MiB.
+const MAX_COMPUTE_THREADS: usize = 8;
+
+/// The effects of one turn.
+pub struct Bag {
+    pub effects: Vec<Effect>,
+    /// One for each reply among them, in order.
+    pub callers: Vec<oneshot::Sender<Answer>>,
 }
 
 /// Dropping it ends the loop.
 pub struct Courier {
     peers: Arc<Peers>,
+    disk: Arc<RealDisk>,
+    compute: Pool,
     inbox: Inbox,
-    deliveries: UnboundedReceiver<Vec<Delivery>>,
+    bags: UnboundedReceiver<Bag>,
     links: BTreeMap<NodeId, (String, Link)>,
 }
 
 impl Courier {
-    pub fn new(peers: Arc<Peers>, inbox: Inbox, deliveries: UnboundedReceiver<Vec<Delivery>>) -> Self {
-        Self { peers, inbox, deliveries, links: BTreeMap::new() }
+    pub fn new(peers: Arc<Peers>, disk: Arc<RealDisk>, inbox: Inbox, bags: UnboundedReceiver<Bag>) -> io::Result<Self> {
+        let compute = Pool::new("compute", thread::available_parallelism()?.get().min(MAX_COMPUTE_THREADS))?;
+        Ok(Self { peers, disk, compute, inbox, bags, links: BTreeMap::new() })
     }
 
     /// Returns once the loop has ended.
     pub async fn deliver_all(&mut self) {
-        while let Some(deliveries) = self.deliveries.recv().await {
-            deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
+        while let Some(bag) = self.bags.recv().await {
+            self.deliver(bag);
         }
         self.inbox.close();
     }
 
-    fn deliver(&mut self, delivery: Delivery) {
-        match delivery {
-            Delivery::Answer(caller, answer) => _ = caller.send(answer),
-            Delivery::Message(to, message) => self.links.get(&to).expect("a peer is met first").1.send(message),
-            Delivery::Address(peer) => {
-                if self.links.get(&peer.id()).is_none_or(|(address, _)| *address != peer.peer_address) {
-                    let link = Link::new(self.peers.clone(), peer.clone(), self.inbox.clone());
-                    self.links.insert(peer.id(), (peer.peer_address.clone(), link));
+    fn deliver(&mut self, Bag { effects, callers }: Bag) {
+        let mut callers = callers.into_iter();
+        let mut work = Vec::new();
+        for effect in effects {
+            match effect {
+                Effect::Reply { answer, .. } => _ = callers.next().expect("each reply has one").send(answer),
+                Effect::Send { to, message } => self.links.get(&to).expect("a peer is met first").1.send(message),
+                Effect::Meet(peer) => self.meet(peer),
+                Effect::StoreFormats(formats) => self.peers.learn_formats(formats),
+                Effect::Disk { id, job } => {
+                    let inbox = self.inbox.clone();
+                    self.disk.submit(job, move |done| inbox.post(Event::Disk { id, done }));
                 }
-                self.peers.meet(peer);
+                Effect::Compute { id, work: next } => {
+                    let inbox = self.inbox.clone();
+                    work.push(move || {
+                        next.run();
+                        inbox.post(Event::Computed(id));
+                    });
+                }
+                Effect::Stopped => {}
             }
-            Delivery::Formats(formats) => self.peers.learn_formats(formats),
         }
+        self.compute.spawn_all(work);
+    }
+
+    fn meet(&mut self, peer: NodeInfo) {
+        if self.links.get(&peer.id()).is_none_or(|(address, _)| *address != peer.peer_address) {
+            let link = Link::new(self.peers.clone(), peer.clone(), self.inbox.clone());
+            self.links.insert(peer.id(), (peer.peer_address.clone(), link));
+        }
+        self.peers.meet(peer);
     }
 
     /// Sends what waits, and closes the links.

@@ -37,10 +37,11 @@ impl Driver {
         stop: CancellationToken,
     ) -> Result<Self> {
         let (inbox, (outbox, deliveries), (end, ended)) = (Inbox::default(), unbounded_channel(), oneshot::channel());
-        let turns = Loop::new(node, disk, inbox.clone(), outbox, began)?;
+        let courier = Courier::new(peers, disk.clone(), inbox.clone(), deliveries)?;
+        let turns = Loop::new(node, disk, inbox.clone(), outbox, began);
         let back_at = door.back_at.clone();
         threads::spawn("node", move || _ = end.send(turns.run(&stop, &back_at)))?;
-        Ok(Self { courier: Courier::new(peers, inbox.clone(), deliveries), inbox, ended })
+        Ok(Self { courier, inbox, ended })
     }
 
     /// Returns once the node has stopped or failed.

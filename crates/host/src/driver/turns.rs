@@ -2,18 +2,16 @@
 //! the node is, the larger its batches become.
 
 use super::{
-    courier::Delivery,
+    courier::Bag,
     inbox::{Inbox, Input},
 };
-use crate::{disk::RealDisk, pool::Pool};
+use crate::disk::RealDisk;
 use oncekv_node::{Effect, Event, Node, Now, RequestId, TICK};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::{Answer, Moment};
+use rustc_hash::FxHashMap;
 use std::{
-    collections::HashMap,
-    io,
     sync::Arc,
-    thread,
     time::{Duration, Instant, SystemTime},
 };
 use tokio::sync::{mpsc::UnboundedSender, oneshot, watch};
@@ -21,9 +19,6 @@ use tokio_util::sync::CancellationToken;
 
 /// How long a clean stop may take.
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
-
-/// These compress about 3 GB a second, and each keeps a few MiB.
-const MAX_COMPUTE_THREADS: usize = 8;
 
 pub fn now(began: Instant) -> Now {
     let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -33,27 +28,28 @@ pub fn now(began: Instant) -> Now {
 pub struct Loop {
     node: Node,
     disk: Arc<RealDisk>,
-    compute: Pool,
     inbox: Inbox,
-    outbox: UnboundedSender<Vec<Delivery>>,
+    outbox: UnboundedSender<Bag>,
     began: Instant,
-    callers: HashMap<RequestId, oneshot::Sender<Answer>>,
+    callers: FxHashMap<RequestId, oneshot::Sender<Answer>>,
     last_request: RequestId,
     stop_began: Option<Moment>,
     stopped: bool,
 }
 
 impl Loop {
-    pub fn new(
-        node: Node,
-        disk: Arc<RealDisk>,
-        inbox: Inbox,
-        outbox: UnboundedSender<Vec<Delivery>>,
-        began: Instant,
-    ) -> io::Result<Self> {
-        let compute = Pool::new("compute", thread::available_parallelism()?.get().min(MAX_COMPUTE_THREADS))?;
-        let (callers, last_request) = (HashMap::new(), RequestId(0));
-        Ok(Self { node, disk, compute, inbox, outbox, began, callers, last_request, stop_began: None, stopped: false })
+    pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, outbox: UnboundedSender<Bag>, began: Instant) -> Self {
+        Self {
+            node,
+            disk,
+            inbox,
+            outbox,
+            began,
+            callers: FxHashMap::default(),
+            last_request: RequestId(0),
+            stop_began: None,
+            stopped: false,
+        }
     }
 
     /// Returns once the node has stopped or failed, or the inbox has been closed.
@@ -101,34 +97,18 @@ impl Loop {
         Ok(())
     }
 
-    /// Waking a thread costs more than most effects do, so those for one kind of thread go together.
+    /// Waking a thread costs more than most effects do, so the loop wakes only the courier, which wakes the others.
     fn hand_on(&mut self, effects: Vec<Effect>) {
-        let (mut deliveries, mut work) = (Vec::with_capacity(effects.len()), Vec::new());
-        for effect in effects {
+        let mut callers = Vec::new();
+        for effect in &effects {
             match effect {
-                Effect::Reply { id, answer } => {
-                    deliveries.push(Delivery::Answer(self.callers.remove(&id).expect("it is answered once"), answer));
-                }
-                Effect::Send { to, message } => deliveries.push(Delivery::Message(to, message)),
-                Effect::Meet(peer) => deliveries.push(Delivery::Address(peer)),
-                Effect::StoreFormats(formats) => deliveries.push(Delivery::Formats(formats)),
-                Effect::Disk { id, job } => {
-                    let inbox = self.inbox.clone();
-                    self.disk.submit(job, move |done| inbox.post(Event::Disk { id, done }));
-                }
-                Effect::Compute { id, work: next } => {
-                    let inbox = self.inbox.clone();
-                    work.push(move || {
-                        next.run();
-                        inbox.post(Event::Computed(id));
-                    });
-                }
+                Effect::Reply { id, .. } => callers.push(self.callers.remove(id).expect("it is answered once")),
                 Effect::Stopped => self.stopped = true,
+                _ => {}
             }
         }
-        self.compute.spawn_all(work);
-        if !deliveries.is_empty() {
-            self.outbox.send(deliveries).ok();
+        if !effects.is_empty() {
+            self.outbox.send(Bag { effects, callers }).ok();
         }
     }
 }
