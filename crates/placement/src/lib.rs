@@ -16,6 +16,7 @@ mod history;
 mod node;
 mod pace;
 mod plan;
+pub mod purge;
 mod range;
 mod reporter;
 pub mod rescue;

@@ -1,6 +1,4 @@
 //! `purge`. It succeeds only if every node has erased all that was deleted or overwritten before it began.
-//!
-//! Pieces of large values and the bases of deltas are dead to clients, but not yet to the nodes. So they go first.
 
 use super::{Map, describe};
 use crate::{
@@ -8,10 +6,11 @@ use crate::{
     output::{counted, progress, say},
 };
 use anyhow::{Result, bail, ensure};
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::future::join_all;
 use indicatif::ProgressBar;
 use oncekv_client::Method;
-use oncekv_types::{NodeId, NodeStatus, PurgeProgress, Request, Response, Span};
+use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
+use oncekv_types::{NodeStatus, PurgeProgress, Request, Response, Span};
 use serde::Serialize;
 use std::time::Duration;
 
@@ -30,39 +29,26 @@ struct Report {
     problems: Vec<String>,
 }
 
-enum Ending {
-    Purged,
-    Unreachable,
-    Failed(String),
-}
-
 pub async fn run(cluster: &Cluster) -> Result<()> {
-    let (mut report, bar) = (Report::default(), progress("{spinner} {elapsed}: {msg}"));
-    if let Err(error) = patiently(async || collect_pieces(cluster, &bar).await).await {
-        report.problems.push(format!("large values may keep their pieces: {error:#}"));
-    }
-    drop_bases(cluster, &bar, &mut report).await?;
-
-    // A node that joins later gets only values that are current.
-    let status = cluster.client.status().await?;
-    if !status.complete {
-        report.problems.push("the list of nodes may be incomplete, as the cluster's own records can't be read".into());
-    }
-    let purge = rand::random();
-    let endings = join_all(status.nodes.iter().map(|node| purge_node(cluster, node, purge, &bar))).await;
-    for (NodeStatus { name, .. }, ending) in status.nodes.into_iter().zip(endings) {
-        match ending {
-            Ending::Purged => report.purged.push(name),
-            Ending::Failed(reason) => report.problems.push(format!("{name} was not purged: {reason}")),
-            Ending::Unreachable => {
-                report
-                    .problems
-                    .push(format!("{name} could not be reached; start it and purge again, or wipe its disk"));
-                report.unreachable.push(name);
+    let mut carrier = OverHttp { cluster, bar: progress("{spinner} {elapsed}: {msg}") };
+    let outcome = purge::run(&mut carrier, rand::random()).await;
+    carrier.bar.finish_and_clear();
+    let Outcome { rewritten, purged, problems } = outcome.map_err(anyhow::Error::msg)?;
+    let mut report = Report { rewritten, purged, ..Report::default() };
+    for problem in problems {
+        report.problems.push(match problem {
+            Problem::Pieces(reason) => format!("large values may keep their pieces: {reason}"),
+            Problem::Bases(span, reason) => format!("{} may keep earlier values: {reason}", describe(&span)),
+            Problem::UnknownNodes => {
+                "the list of nodes may be incomplete, as the cluster's own records can't be read".into()
             }
-        }
+            Problem::Failed { node, reason } => format!("{node} was not purged: {reason}"),
+            Problem::Unreachable { node } => {
+                report.unreachable.push(node.clone());
+                format!("{node} could not be reached; start it and purge again, or wipe its disk")
+            }
+        });
     }
-    bar.finish_and_clear();
 
     report.ok = report.problems.is_empty();
     let purged = counted(report.purged.len() as u64, "node");
@@ -100,43 +86,41 @@ async fn collect_pieces(cluster: &Cluster, bar: &ProgressBar) -> Result<()> {
     }
 }
 
-async fn drop_bases(cluster: &Cluster, bar: &ProgressBar, report: &mut Report) -> Result<()> {
-    let map = Map::fetch(cluster, Span::all()).await?;
-    let in_piece = async |mut rest: Span| {
-        let mut rewritten = 0;
-        while !rest.is_empty() {
-            match patiently(async || Ok(cluster.maintain(Request::DropBases(rest.clone())).await?)).await {
-                Ok(Response::Step(step)) => (rewritten, rest.start) = (rewritten + step.keys, step.next),
-                Ok(other) => return (rewritten, Some(format!("expected a step, and got {other:?}"))),
-                Err(error) => {
-                    return (rewritten, Some(format!("{} may keep earlier values: {error:#}", describe(&rest))));
-                }
-            }
-        }
-        (rewritten, None)
-    };
-    bar.set_message("storing deltas whole");
-    let mut results = stream::iter(map.pieces(&Span::all())).map(in_piece).buffer_unordered(map.nodes.len().max(1));
-    while let Some((rewritten, problem)) = results.next().await {
-        report.rewritten += rewritten;
-        report.problems.extend(problem);
-    }
-    Ok(())
+struct OverHttp<'a> {
+    cluster: &'a Cluster,
+    bar: ProgressBar,
 }
 
-async fn purge_node(cluster: &Cluster, node: &NodeStatus, purge: u64, bar: &ProgressBar) -> Ending {
-    let poll = async || Ok(cluster.maintain(Request::Purge { node: NodeId::of(&node.name), purge }).await?);
-    if !node.up {
-        return Ending::Unreachable;
+fn in_words(error: impl Into<anyhow::Error>) -> String {
+    format!("{:#}", error.into())
+}
+
+impl Carrier for OverHttp<'_> {
+    async fn collect_pieces(&mut self) -> Result<(), String> {
+        patiently(async || collect_pieces(self.cluster, &self.bar).await).await.map_err(in_words)
     }
-    loop {
-        // The node holds this for a second, unless it finishes. One that has restarted begins again.
-        match patiently(poll).await {
-            Ok(Response::Purge(PurgeProgress::UnderWay(doing))) => bar.set_message(format!("{} is {doing}", node.name)),
-            Ok(Response::Purge(PurgeProgress::Finished)) => return Ending::Purged,
-            Ok(Response::Purge(PurgeProgress::Failed(reason))) => return Ending::Failed(reason),
-            Ok(other) => return Ending::Failed(format!("expected its progress, and got {other:?}")),
-            Err(_) => return Ending::Unreachable,
-        }
+
+    async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {
+        let map = Map::fetch(self.cluster, Span::all()).await.map_err(in_words)?;
+        Ok((map.pieces(&Span::all()), map.nodes.len()))
+    }
+
+    async fn nodes(&mut self) -> Result<Nodes, String> {
+        let status = self.cluster.client.status().await.map_err(in_words)?;
+        let name = |node: &NodeStatus| node.name.clone();
+        let names = |up| status.nodes.iter().filter(|node| node.up == up).map(name).collect();
+        Ok(Nodes { up: names(true), down: names(false), complete: status.complete })
+    }
+
+    async fn ask(&mut self, requests: Vec<Request>) -> Vec<Result<Response, String>> {
+        let cluster = self.cluster;
+        let ask = async |request: Request| {
+            patiently(async || Ok(cluster.maintain(request.clone()).await?)).await.map_err(in_words)
+        };
+        join_all(requests.into_iter().map(ask)).await
+    }
+
+    fn show(&mut self, doing: String) {
+        self.bar.set_message(doing);
     }
 }

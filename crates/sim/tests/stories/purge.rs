@@ -1,10 +1,11 @@
 //! Erasing dead values from the files, and deleting spans of keys.
 
 use crate::{fill, members, tell, version};
+use futures_util::FutureExt;
+use oncekv_placement::purge::{self, Carrier, Nodes};
 use oncekv_sim::{Cluster, Cut, Load, Nemesis, Shape, ms, secs};
 use oncekv_types::{
-    Change, DeleteSpan, Form, Item, Key, PageSize, PurgeProgress, Request, Response, Scan, Space, Span, Step, Value,
-    Write,
+    Change, DeleteSpan, Form, Item, Key, PageSize, Request, Response, Scan, Space, Span, Step, Value, Write,
 };
 use oncekv_wire::{Message, Op};
 
@@ -40,21 +41,34 @@ fn step(response: Response) -> Step {
     step
 }
 
-/// As the command does.
+struct Simulated<'a>(&'a mut Cluster);
+
+impl Carrier for Simulated<'_> {
+    /// There are no front ends here, and so no large values.
+    async fn collect_pieces(&mut self) -> Result<(), String> {
+        Ok(())
+    }
+
+    async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {
+        Ok((vec![Span::all()], 1))
+    }
+
+    async fn nodes(&mut self) -> Result<Nodes, String> {
+        let up = self.0.nodes().map(|node| format!("n{node}")).collect();
+        Ok(Nodes { up, down: Vec::new(), complete: true })
+    }
+
+    async fn ask(&mut self, requests: Vec<Request>) -> Vec<Result<Response, String>> {
+        requests.into_iter().map(|request| Ok(insist(self.0, request))).collect()
+    }
+
+    fn show(&mut self, _: String) {}
+}
+
 fn purge(cluster: &mut Cluster) {
-    let mut rest = Span::all();
-    while !rest.is_empty() {
-        rest.start = step(insist(cluster, Request::DropBases(rest.clone()))).next;
-    }
-    let purge = cluster.dice.within(0..=u64::MAX);
-    let mut left = Vec::from_iter(cluster.nodes());
-    while !left.is_empty() {
-        left.retain(|&node| match insist(cluster, Request::Purge { node: cluster.id(node), purge }) {
-            Response::Purge(PurgeProgress::UnderWay(_)) => true,
-            Response::Purge(PurgeProgress::Finished) => false,
-            other => panic!("n{node} gave {other:?}"),
-        });
-    }
+    let id = cluster.dice.within(0..=u64::MAX);
+    let outcome = purge::run(&mut Simulated(cluster), id).now_or_never().expect("the cluster runs while it is asked");
+    assert_eq!(outcome.unwrap().problems, []);
 }
 
 fn reboot_all(cluster: &mut Cluster) {

@@ -1,0 +1,113 @@
+//! The steps of `oncekv purge`, in the order on which its promise rests.
+//!
+//! Pieces of large values and the bases of deltas are dead to clients, but not yet to the nodes. So they go first, and only
+//! then does each node erase what it knows to be dead. A [`Carrier`] takes each step to the cluster, so the command and the
+//! simulator share this order.
+
+use oncekv_types::{NodeId, PurgeProgress, Request, Response, Span};
+
+/// It repeats a call for as long as that may help. Its errors are for an operator.
+#[expect(async_fn_in_trait, reason = "a purge runs on its caller's task")]
+pub trait Carrier {
+    /// Has a front end delete the pieces of large values that are dead.
+    async fn collect_pieces(&mut self) -> Result<(), String>;
+    /// Spans that cover all keys, and how many of them to work on at once.
+    async fn spans(&mut self) -> Result<(Vec<Span>, usize), String>;
+    async fn nodes(&mut self) -> Result<Nodes, String>;
+    /// Sends the requests at the same time, and gives their answers in order.
+    async fn ask(&mut self, requests: Vec<Request>) -> Vec<Result<Response, String>>;
+    fn show(&mut self, doing: String);
+}
+
+/// The names of the cluster's nodes.
+pub struct Nodes {
+    pub up: Vec<String>,
+    pub down: Vec<String>,
+    pub complete: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Problem {
+    /// Large values may keep their pieces.
+    Pieces(String),
+    /// These keys may keep earlier values.
+    Bases(Span, String),
+    /// There may be other nodes.
+    UnknownNodes,
+    Unreachable {
+        node: String,
+    },
+    Failed {
+        node: String,
+        reason: String,
+    },
+}
+
+#[derive(Default)]
+pub struct Outcome {
+    /// Deltas that were stored again, whole.
+    pub rewritten: u64,
+    /// The names of nodes.
+    pub purged: Vec<String>,
+    /// With none, no node holds what was deleted or overwritten before the purge began.
+    pub problems: Vec<Problem>,
+}
+
+/// `id` must be new. A step that fails stops no later one.
+pub async fn run(carrier: &mut impl Carrier, id: u64) -> Result<Outcome, String> {
+    let mut outcome = Outcome::default();
+    outcome.problems.extend(carrier.collect_pieces().await.err().map(Problem::Pieces));
+    drop_bases(carrier, &mut outcome).await?;
+    // A node that joins later gets only values that are current.
+    let Nodes { up, down, complete } = carrier.nodes().await?;
+    outcome.problems.extend((!complete).then_some(Problem::UnknownNodes));
+    outcome.problems.extend(down.into_iter().map(|node| Problem::Unreachable { node }));
+    erase(carrier, up, id, &mut outcome).await;
+    outcome.purged.sort();
+    Ok(outcome)
+}
+
+async fn drop_bases(carrier: &mut impl Carrier, outcome: &mut Outcome) -> Result<(), String> {
+    let (mut left, at_once) = carrier.spans().await?;
+    carrier.show("storing deltas whole".into());
+    while !left.is_empty() {
+        let spans = left.split_off(left.len().saturating_sub(at_once.max(1)));
+        let answers = carrier.ask(spans.iter().cloned().map(Request::DropBases).collect()).await;
+        for (span, answer) in spans.into_iter().zip(answers) {
+            match answer {
+                Ok(Response::Step(step)) => {
+                    outcome.rewritten += step.keys;
+                    left.extend(Some(Span { start: step.next, ..span }).filter(|rest| !rest.is_empty()));
+                }
+                Ok(other) => outcome.problems.push(Problem::Bases(span, format!("expected a step, and got {other:?}"))),
+                Err(reason) => outcome.problems.push(Problem::Bases(span, reason)),
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn erase(carrier: &mut impl Carrier, mut left: Vec<String>, purge: u64, outcome: &mut Outcome) {
+    while !left.is_empty() {
+        // A node holds this for a second, unless it finishes. One that has restarted begins again.
+        let answers =
+            carrier.ask(left.iter().map(|name| Request::Purge { node: NodeId::of(name), purge }).collect()).await;
+        for (node, answer) in std::mem::take(&mut left).into_iter().zip(answers) {
+            match answer {
+                Ok(Response::Purge(PurgeProgress::UnderWay(doing))) => {
+                    carrier.show(format!("{node} is {doing}"));
+                    left.push(node);
+                }
+                Ok(Response::Purge(PurgeProgress::Finished)) => outcome.purged.push(node),
+                Ok(Response::Purge(PurgeProgress::Failed(reason))) => {
+                    outcome.problems.push(Problem::Failed { node, reason })
+                }
+                Ok(other) => {
+                    let reason = format!("expected its progress, and got {other:?}");
+                    outcome.problems.push(Problem::Failed { node, reason });
+                }
+                Err(_) => outcome.problems.push(Problem::Unreachable { node }),
+            }
+        }
+    }
+}
