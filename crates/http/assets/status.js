@@ -34,8 +34,9 @@ function bytes(number) {
 }
 
 function writtenPerSaved(nodes) {
-  const saved = sum(nodes, (node) => node.metrics.disk.saved_bytes_total);
-  return saved ? (sum(nodes, (node) => node.metrics.disk.written_bytes_total) / saved).toFixed(2) : "–";
+  const counting = nodes.filter((node) => node.metrics.client_bytes_total != null);
+  const saved = sum(counting, (node) => node.metrics.client_bytes_total);
+  return saved ? (sum(counting, (node) => node.metrics.disk.written_bytes_total) / saved).toFixed(2) : "–";
 }
 
 // The worst first.

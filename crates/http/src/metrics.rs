@@ -66,7 +66,13 @@ impl Page {
         self.figure("index_bytes", disk.index_bytes, "The index's size on disk");
         self.figure("missing_values", disk.missing_values, "Values that wait for repair from a peer");
         self.figure("damaged_values_total", disk.damaged_values_total, "Values found damaged");
-        self.figure("saved_bytes_total", disk.saved_bytes_total, "Bytes of values that entered the log");
+        let client_bytes = node.client_bytes_total.unwrap_or_default();
+        self.figure(
+            "client_bytes_total",
+            client_bytes,
+            "Bytes of puts that replicas here applied, as clients sent them",
+        );
+        self.figure("saved_bytes_total", disk.saved_bytes_total, "Bytes that entered the log, after compression");
         self.figure("written_bytes_total", disk.written_bytes_total, "Bytes written, with the index");
         self.figure("rewritten_bytes_total", disk.rewritten_bytes_total, "Bytes copied by cleanup");
         self.figure("scrubbed_bytes_total", disk.scrubbed_bytes_total, "Bytes read in search of damage");

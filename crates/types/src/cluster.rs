@@ -185,6 +185,9 @@ pub struct NodeMetrics {
     /// Absent from release 0.2.0.
     #[n(13)]
     pub delays: Option<Delays>,
+    /// Bytes of the puts that its replicas have applied, as clients sent them. Release 0.2.0 doesn't count them.
+    #[n(14)]
+    pub client_bytes_total: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -215,7 +218,7 @@ pub struct DiskMetrics {
     pub missing_values: u64,
     #[n(9)]
     pub damaged_values_total: u64,
-    /// Bytes of values that entered the log.
+    /// Bytes of values that entered the log, after compression.
     #[n(10)]
     pub saved_bytes_total: u64,
     /// Bytes written to the log and the index, and by cleanup and catch-up, with padding.

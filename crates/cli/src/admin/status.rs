@@ -77,7 +77,7 @@ fn verdict(status: &ClusterStatus) -> String {
 
 fn row(node: &NodeStatus) -> [String; 10] {
     let disk = &node.metrics.disk;
-    let written = match disk.saved_bytes_total {
+    let written = match node.metrics.client_bytes_total.unwrap_or_default() {
         0 => "-".into(),
         saved => format!("{:.2}", disk.written_bytes_total as f64 / saved as f64),
     };
@@ -133,7 +133,6 @@ mod tests {
         let disk = DiskMetrics {
             capacity_bytes: 4_000_000_000,
             available_bytes: 2_400_000_000,
-            saved_bytes_total: 100,
             written_bytes_total: 103,
             ..Default::default()
         };
@@ -147,6 +146,7 @@ mod tests {
             stored_bytes: 1_400_000_000,
             used_bytes: 1_600_000_000,
             metrics: NodeMetrics {
+                client_bytes_total: Some(100),
                 disk: disk.clone(),
                 release: release("0.2.0", 2),
                 formats: Formats::at(Format(2)),

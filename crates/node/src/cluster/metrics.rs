@@ -75,6 +75,7 @@ impl Metrics {
                 formats: env.formats.stored(),
                 front_ends,
                 delays: Some(self.stopwatch.with(|watch| watch.read(open_batch))),
+                client_bytes_total: Some(replicas.client_bytes()),
                 disk: env.store.metrics(),
             }
         })

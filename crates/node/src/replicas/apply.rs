@@ -124,6 +124,9 @@ fn apply_write(
                 Some(old) => old.as_of,
                 None => Some(AsOf::default()),
             };
+            if !matches!(item.form, Form::Rewritten { .. }) {
+                replicas.client_bytes += item.size_bytes();
+            }
             store.put(&key, old.as_ref(), item, as_of, place);
             stored
         }

@@ -61,6 +61,7 @@ pub struct Replicas {
     pub holds: Holds,
     pub(super) leftovers: Leftovers,
     pub(super) absent: Absent,
+    pub(super) client_bytes: u64,
     by_range: BTreeMap<RangeId, Replica>,
     /// Those that own keys, by their first.
     owners: BTreeMap<Key, RangeId>,
@@ -74,12 +75,18 @@ pub struct Replicas {
 }
 
 impl Replicas {
+    /// The sizes of the clients' puts that have been applied here since the start.
+    pub fn client_bytes(&self) -> u64 {
+        self.client_bytes
+    }
+
     pub(super) fn new(custody: Custody) -> Self {
         Self {
             custody,
             holds: Holds::default(),
             leftovers: Leftovers::default(),
             absent: Absent::default(),
+            client_bytes: 0,
             by_range: BTreeMap::new(),
             owners: BTreeMap::new(),
             dirty: BTreeSet::new(),

@@ -46,6 +46,7 @@ fn saves_through_any_node_write_little_and_read_back_whole() {
         }
         let saved_bytes = cluster.metrics(0).disk.written_bytes_total;
         assert!(saved_bytes < 1_000_000, "61 saves of 100 KB wrote {saved_bytes} bytes");
+        assert!(cluster.metrics(0).client_bytes_total > Some(6_000_000));
     });
 }
 

@@ -9,6 +9,7 @@ const CURSOR: BulletinCursor = BulletinCursor { coordinator: UNIQUE, news: 1, ba
 pub fn metrics() -> NodeMetrics {
     let requests = RecentRequests { window_ms: 1, by_latency: vec![2], failed: 3, out_of_space: 4 };
     NodeMetrics {
+        client_bytes_total: None,
         ready: true,
         backlogged: false,
         replicas: 1,
