@@ -95,6 +95,9 @@ impl Api {
         let waited = Opts::new("oncekv_waited_seconds_total", "Time that requests have waited, by what for");
         let waited = CounterVec::new(waited, &["reason"]).expect(VALID);
         waited.with_label_values(&[Limit::Memory.name()]).inc_by(self.gate.waited().as_secs_f64());
+        for (reason, &microseconds) in node.iter().flat_map(|node| &node.waited_us_total).flatten() {
+            waited.with_label_values(&[reason]).inc_by(microseconds as f64 / 1e6);
+        }
         page.add(waited);
         if let Some(node) = node {
             page.node(&node);

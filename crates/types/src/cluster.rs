@@ -6,6 +6,7 @@ use crate::{
 };
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// How a node describes itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -188,6 +189,9 @@ pub struct NodeMetrics {
     /// Bytes of the puts that its replicas have applied, as clients sent them. Release 0.2.0 doesn't count them.
     #[n(14)]
     pub client_bytes_total: Option<u64>,
+    /// How long requests have waited in all, by the name of the [`crate::Limit`]. Absent from release 0.2.0.
+    #[n(15)]
+    pub waited_us_total: Option<BTreeMap<String, u64>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

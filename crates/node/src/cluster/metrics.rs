@@ -74,6 +74,7 @@ impl Metrics {
                 release: env.settings.release.clone(),
                 formats: env.formats.stored(),
                 front_ends,
+                waited_us_total: Some(env.waits.microseconds_by_name()),
                 delays: Some(self.stopwatch.with(|watch| watch.read(open_batch))),
                 client_bytes_total: Some(replicas.client_bytes()),
                 disk: env.store.metrics(),

@@ -10,4 +10,8 @@ impl Waits {
     pub fn add(&mut self, limit: Limit, waited: Duration) {
         *self.0.entry(limit).or_default() += waited;
     }
+
+    pub fn microseconds_by_name(&self) -> BTreeMap<String, u64> {
+        self.0.iter().map(|(limit, waited)| (limit.name().into(), waited.as_micros() as u64)).collect()
+    }
 }

@@ -10,6 +10,7 @@ pub fn metrics() -> NodeMetrics {
     let requests = RecentRequests { window_ms: 1, by_latency: vec![2], failed: 3, out_of_space: 4 };
     NodeMetrics {
         client_bytes_total: None,
+        waited_us_total: None,
         ready: true,
         backlogged: false,
         replicas: 1,
