@@ -27,6 +27,7 @@ fn start_load(cluster: &mut Cluster) {
         write_percent: 90,
         delete_percent: 0,
         scan_percent: 0,
+        edit_percent: 0,
         value_bytes: VALUE_BYTES..VALUE_BYTES + 1,
     }));
     cluster.sleep(secs(10));
