@@ -75,11 +75,10 @@ impl Twin {
 
     pub fn write(&self, record: &[u8]) -> io::Result<()> {
         assert!(!record.is_empty(), "an empty record can't be told from zeros");
-        let depth = if self.is_synced.swap(false, Relaxed) { Depth::Cache } else { Depth::Device };
-        if depth == Depth::Device {
-            self.sync()?;
-        }
-        let read = [0, 1].map(|side| self.read_copy(side, depth));
+        let read = match self.is_synced.swap(false, Relaxed) {
+            true => [0, 1].map(|side| self.read_copy(side, Depth::Cache)),
+            false => self.read_once_synced()?,
+        };
         let refused = read.each_ref().map(|copy| copy.as_ref().is_err_and(is_media_error));
         let [a, b] = read.map(|copy| copy.or_else(|error| if is_media_error(&error) { Ok(None) } else { Err(error) }));
         let held = [a?, b?];
@@ -105,13 +104,17 @@ impl Twin {
         Ok(())
     }
 
-    fn sync(&self) -> io::Result<()> {
-        for path in &self.paths {
-            if if_present(self.files.len_bytes(path))?.is_some() {
+    /// What the device holds of each copy. One that it refuses already is left alone, to be replaced.
+    fn read_once_synced(&self) -> io::Result<[io::Result<Option<Vec<u8>>>; 2]> {
+        let mut read = [0, 1].map(|side| self.read_copy(side, Depth::Cache));
+        for (side, path) in self.paths.iter().enumerate() {
+            if read[side].is_ok() && if_present(self.files.len_bytes(path))?.is_some() {
                 self.files.write(path, &[], u64::MAX)?;
+                read[side] = self.read_copy(side, Depth::Device);
             }
         }
-        self.files.sync_folder(&self.folder)
+        self.files.sync_folder(&self.folder)?;
+        Ok(read)
     }
 }
 
