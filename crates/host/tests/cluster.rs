@@ -343,7 +343,7 @@ async fn a_node_whose_mount_has_gone_stops_and_does_not_start_afresh_beneath_it(
     fs::create_dir(&victim.dir).unwrap();
     save(&hosts[0]).await;
     save(&hosts[0]).await;
-    assert_says(&timeout(PATIENCE, hosts[2].failed()).await.unwrap().to_string(), "No such file");
+    assert_says(&timeout(PATIENCE, hosts[2].failed()).await.unwrap().to_string(), "deleted, moved or unmounted");
     assert!(!victim.dir.join("index").exists());
     stop_all(&hosts).await;
 }
