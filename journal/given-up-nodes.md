@@ -31,6 +31,15 @@ A reboot loses the witness, and the absence then counts as long. That costs noth
 voters anyway. The first design stopped there, and broke the promise that all nodes may reboot once a dead one is
 suspended. So while a member is suspended, the time also goes into a checkpoint every 5 s.
 
+Reading found two more ways to be confirmed wrongly, and a story now shows each:
+
+- The absence was judged as the node began to open its store. Stopped for 50 s and then hung for 58 s, it counted as brief.
+  It now lasts until the first round of questions has ended.
+- With the survivor suspended, a lost node's inquiry made a replica on an empty node under the other's name. That replica took
+  part, and so confirmed the first. One that an inquiry makes now starts silent too.
+
+The story of two nodes that hang passed with their rule removed, since the news of the recovery was waiting in their sockets.
+
 ## What it costs, and what is not covered
 
 - If all three replicas were away for a minute and one never returns, the range waits until an empty node takes its name.

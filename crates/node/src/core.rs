@@ -42,7 +42,7 @@ impl Core {
         let (mut env, custody) = Env::open(settings, disk, &start, now)?;
         start.known.into_iter().for_each(|info| env.peers.meet(info, false));
         let mut replicas = open::load(&mut env, custody)?;
-        let was_away_briefly = presence::was_away_briefly(&env)?;
+        let long_from = presence::absence_long_from(&env)?;
         replicas.unconfirm_all();
         if let Some(genesis) = start.genesis {
             open::found(&mut replicas, &mut env, &genesis)?;
@@ -50,7 +50,7 @@ impl Core {
         let cx = Cx::new(replicas, env, spawned);
         let (services, orphans) = (Arc::new(Services::new(cx.clone())), Arc::new(Orphans::new(cx.clone())));
         cx.spawn(recovery::ask_about_leaderless_forever(cx.clone()));
-        cx.spawn(recovery::rejoin_forever(cx.clone(), was_away_briefly));
+        cx.spawn(recovery::rejoin_forever(cx.clone(), long_from));
         cx.spawn(services.reports.clone().report_forever());
         cx.spawn(upkeep::survey_forever(cx.clone()));
         cx.spawn(orphans.clone().drop_forever());

@@ -176,6 +176,11 @@ fn is_false(flag: &bool) -> bool {
 }
 
 impl Body {
+    /// Whether it is part of an inquiry, in which a replica takes part whatever its standing.
+    pub fn is_inquiry(&self) -> bool {
+        matches!(self, Self::Inquire { .. } | Self::InquireReply { .. })
+    }
+
     /// Whether it must arrive behind the entries sent before it.
     pub fn is_ordered(&self) -> bool {
         matches!(self, Self::Append { .. } | Self::Heartbeat { .. })

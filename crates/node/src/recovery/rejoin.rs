@@ -19,7 +19,7 @@ use crate::{
 use futures_util::future::try_join_all;
 use oncekv_placement::rescue::LONG_ABSENCE;
 use oncekv_replication::Surroundings;
-use oncekv_types::{Key, Member, NodeId, RangeId, RouteTable};
+use oncekv_types::{Key, Member, Moment, NodeId, RangeId, RouteTable};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{
@@ -40,8 +40,9 @@ pub fn notice_pause(replicas: &mut Replicas, env: &Env, now: Now) {
     }
 }
 
-pub async fn rejoin_forever(cx: Cx, was_away_briefly: bool) -> Served<()> {
-    run_round(&cx, Round::First { was_away_briefly }).await?;
+/// The absence before this start goes on until the first round ends, and is a long one from `long_from`.
+pub async fn rejoin_forever(cx: Cx, long_from: Moment) -> Served<()> {
+    run_round(&cx, Round::First { long_from }).await?;
     let mut unfinished_rounds = 0;
     loop {
         if run_round(&cx, Round::Later).await? {
@@ -60,7 +61,7 @@ pub async fn rejoin_forever(cx: Cx, was_away_briefly: bool) -> Served<()> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Round {
     /// Nobody is known to be up yet, so it asks all, and waits only briefly.
-    First { was_away_briefly: bool },
+    First { long_from: Moment },
     /// It asks those that are up.
     Later,
 }
@@ -83,7 +84,8 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     cx.with(membership::remove_obsolete);
     let answered = &answered;
     let settle = |range| async move {
-        let exists = round == Round::First { was_away_briefly: true } || still_exists(cx, range, answered).await?;
+        let was_away_briefly = matches!(round, Round::First { long_from } if cx.now() < long_from);
+        let exists = was_away_briefly || still_exists(cx, range, answered).await?;
         // Otherwise the answers may be from before another absence.
         let confirmed = exists && cx.now() - began < LONG_ABSENCE;
         if confirmed {

@@ -10,10 +10,11 @@ use super::{
 use crate::{env::Env, records};
 use oncekv_storage::Result;
 use oncekv_types::{Descriptor, Position, ReplicaId, Route, RouteTable};
-use oncekv_wire::{Merge, RangeState};
+use oncekv_wire::{Body, Merge, RangeState};
 
-/// Makes sure of a replica for a descriptor that names this node, unless it is one that has been removed.
-pub(super) fn join(replicas: &mut Replicas, env: &mut Env, range: &Descriptor) -> Result<()> {
+/// Makes sure of a replica for a descriptor that names this node, unless it is one that has been removed. `body`
+/// came with the descriptor.
+pub(super) fn join(replicas: &mut Replicas, env: &mut Env, range: &Descriptor, body: &Body) -> Result<()> {
     let Some(member) = range.member(env.id) else { return Ok(()) };
     match replicas.get_mut(range.id) {
         Some(old) if old.group.replica() < member.replica => replicas.remove(env, range.id, member.replica),
@@ -30,8 +31,8 @@ pub(super) fn join(replicas: &mut Replicas, env: &mut Env, range: &Descriptor) -
     if allowed && superseded(env, range, member.replica).is_none() {
         let state = RangeState { range: range.clone(), applied: Position::default(), merge: Merge::None };
         replicas.create(env, member.replica, state, Phase::Empty, Count::default());
-        // An inquiry from a node that was given up too proves nothing.
-        if replicas.unconfirmed().next().is_some() {
+        // A replica that was given up still inquires. And any message may be old, if this node has been away.
+        if body.is_inquiry() || replicas.unconfirmed().next().is_some() {
             replicas.at(range.id).set_title(Title::Unconfirmed);
         }
     }

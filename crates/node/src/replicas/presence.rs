@@ -7,6 +7,7 @@ use crate::{env::Env, records};
 use oncekv_placement::rescue::LONG_ABSENCE;
 use oncekv_replication::Surroundings;
 use oncekv_storage::Result;
+use oncekv_types::Moment;
 use std::time::Duration;
 
 const SAVE_EVERY_TICKS: u64 = 50;
@@ -26,9 +27,9 @@ pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
     store.note_present(env.now.unix_ms)
 }
 
-/// Call at the start. A clock that has gone back counts as a long absence.
-pub fn was_away_briefly(env: &Env) -> Result<bool> {
+/// Call at the start. When the absence becomes a long one: at once, if the clock has gone back.
+pub fn absence_long_from(env: &Env) -> Result<Moment> {
     let present_at = env.store.present_at_unix_ms().or(records::present_at_unix_ms(env.store.view())?);
     let away_ms = present_at.and_then(|present_at| env.now.unix_ms.checked_sub(present_at));
-    Ok(away_ms.is_some_and(|away_ms| Duration::from_millis(away_ms) < LONG_ABSENCE))
+    Ok(env.now.moment + LONG_ABSENCE.saturating_sub(away_ms.map_or(Duration::MAX, Duration::from_millis)))
 }

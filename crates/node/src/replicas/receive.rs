@@ -25,7 +25,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     }
     take_descriptor(replicas, env, from, &message)?;
     let is_silent = replicas.get(range).is_some_and(|replica| replica.standing() == Standing::Silent);
-    if is_silent && !matches!(message.body, Body::Inquire { .. } | Body::InquireReply { .. }) {
+    if is_silent && !message.body.is_inquiry() {
         return Ok(());
     }
     let mut offered = VecDeque::new();
@@ -106,7 +106,7 @@ fn take_descriptor(replicas: &mut Replicas, env: &mut Env, from: NodeId, message
         term: if leads { message.term } else { 0 },
         leader: leads.then_some(from),
     });
-    membership::join(replicas, env, range)?;
+    membership::join(replicas, env, range, &message.body)?;
     if let Some(later) = env.routes.find(&range.span.start).filter(|route| route.range.generation > range.generation) {
         env.peers.send(from, Message::Route(later.clone()));
     }

@@ -161,12 +161,13 @@ fn nor_do_two_that_only_hung() {
         cluster.sleep(secs(1));
         let woken_at = cluster.now + secs(300);
         [leader, follower].into_iter().for_each(|node| cluster.pause(node, secs(300), false));
+        // Or the news of the recovery would be waiting for them.
+        cluster.isolate(survivor, Cut::Drop);
         cluster.sleep(rescue::WAIT);
         // A preview that is asked of a node that hangs gets no answer.
         let rescues = cluster.preview_recovery_at(survivor).unwrap();
         rescues.iter().for_each(|rescue| assert_eq!(cluster.call(survivor, rescue.request()), Ok(Response::Done)));
         time_to_write(cluster, survivor, "k");
-        cluster.isolate(survivor, Cut::Drop);
         cluster.sleep(woken_at - cluster.now + secs(1));
         for node in [leader, follower] {
             assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
@@ -199,5 +200,48 @@ fn one_that_was_away_for_long_needs_only_a_member_that_stayed() {
         cluster.start(1);
         assert!(time_to_write(cluster, 1, "other") < secs(4));
         assert_eq!(version(cluster.get(1, "k")), written);
+    });
+}
+
+/// Each of the two stretches is brief, as when a node is restarted and then hangs on its disk.
+#[test]
+fn a_stop_and_a_pause_as_the_node_starts_are_one_absence() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        [1, 2].into_iter().for_each(|node| cluster.kill(node));
+        cluster.sleep(secs(50));
+        let woken_at = cluster.now + secs(58);
+        for node in [1, 2] {
+            cluster.start(node);
+            cluster.pause(node, secs(58), false);
+        }
+        // Or the news of the recovery would be waiting for them.
+        cluster.isolate(0, Cut::Drop);
+        cluster.sleep(rescue::WAIT - secs(50));
+        let rescues = cluster.preview_recovery_at(0).unwrap();
+        rescues.iter().for_each(|rescue| assert_eq!(cluster.call(0, rescue.request()), Ok(Response::Done)));
+        time_to_write(cluster, 0, "k");
+        cluster.sleep(woken_at - cluster.now + secs(3));
+        for node in [1, 2] {
+            assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
+        }
+    });
+}
+
+/// The two are all the voters of the old range, and the empty one has heard of it only from the other.
+#[test]
+fn an_empty_node_does_not_vouch_for_a_disk_that_was_given_up() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        cluster.kill(0);
+        cluster.sleep(secs(70));
+        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+        cluster.start(0);
+        return_beside_a_silent_survivor(cluster, 0, |cluster, node| match node {
+            2 if cluster.machines[node].destroyed => cluster.take_over(node),
+            _ => restart(cluster, node),
+        });
     });
 }

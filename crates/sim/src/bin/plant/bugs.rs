@@ -66,7 +66,7 @@ pub const BUGS: [Bug; 31] = [
     Bug { name: "revive-given-up-range", edit: ("crates/node/src/core.rs", "replicas.unconfirm_all();", "") },
     Bug {
         name: "take-silence-for-permission",
-        edit: ("crates/node/src/recovery/rejoin.rs", "round == Round::First { was_away_briefly: true }", "true"),
+        edit: ("crates/node/src/recovery/rejoin.rs", "was_away_briefly || still_exists", "true || still_exists"),
     },
     Bug {
         name: "read-past-the-fence",
