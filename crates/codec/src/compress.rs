@@ -1,13 +1,12 @@
 //! Zstandard. Each thread keeps its coders and a buffer, since making them costs more than a small value does.
 
-use bytes::Bytes;
 use std::cell::{Cell, RefCell};
 use zstd::bulk::{Compressor, Decompressor};
 
 /// Level 3 stores a twentieth less, for a quarter more time: see `journal/compression.md`.
 const LEVEL: i32 = 1;
 /// A thread keeps no larger buffer.
-const KEPT_BYTES: usize = 256 << 10;
+const KEPT_BYTES: usize = 384 << 10;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(LEVEL).expect("the level is valid"));
@@ -26,15 +25,15 @@ fn with_buffer<T>(capacity_bytes: usize, work: impl FnOnce(&mut Vec<u8>) -> T) -
     result
 }
 
-/// A frame of at most `most_bytes`, in memory of just its size.
-pub fn compress(bytes: &[u8], most_bytes: usize) -> Option<Bytes> {
+/// Lends `read` the bytes as one frame.
+pub fn with_frame<T>(bytes: &[u8], read: impl FnOnce(&[u8]) -> T) -> Option<T> {
     with_buffer(zstd::zstd_safe::compress_bound(bytes.len()), |frame| {
-        let len = COMPRESSOR.with_borrow_mut(|coder| coder.compress_to_buffer(bytes, frame)).ok()?;
-        (len <= most_bytes).then(|| Bytes::copy_from_slice(frame))
+        COMPRESSOR.with_borrow_mut(|coder| coder.compress_to_buffer(bytes, frame)).ok()?;
+        Some(read(frame))
     })
 }
 
-/// `None` unless the frame holds exactly `size_bytes`.
+/// `None` unless the frames hold exactly `size_bytes`.
 pub fn expand(frame: &[u8], size_bytes: usize) -> Option<Vec<u8>> {
     let mut bytes = Vec::with_capacity(size_bytes);
     expand_into(frame, size_bytes, &mut bytes).then_some(bytes)

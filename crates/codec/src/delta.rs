@@ -7,7 +7,10 @@
 //! Zstandard can make deltas itself, but it indexes every byte of the base. Edits leave long stretches alone, so a
 //! sparse index finds nearly as much, and in a large value in a third of the time: see `journal/compression.md`.
 
-use crate::compress;
+use crate::{
+    compress::{expand, with_frame},
+    step::Step,
+};
 use bytes::Bytes;
 use minicbor::{Decoder, Encoder};
 
@@ -18,6 +21,9 @@ const STRIDE: usize = 32;
 const LEAST_PIECE: usize = 40;
 /// Places that are looked up to see whether a whole search is worthwhile.
 const PROBES: usize = 12;
+/// After each such stretch of new bytes the search takes longer steps, and so finds only longer pieces.
+const HASTEN_AFTER: usize = 1024;
+const LONGEST_STEP: usize = 15;
 
 struct Finder<'a> {
     base: &'a [u8],
@@ -52,7 +58,9 @@ impl<'a> Finder<'a> {
 
     /// The first piece that is found from `from` to before `to`. It starts no sooner than `from`.
     fn next_piece(&self, value: &[u8], from: usize, to: usize) -> Option<Piece> {
-        (from..to).find_map(|at| {
+        // Odd steps meet every place within a stride in turn.
+        let next = |at: &usize| Some(at + LONGEST_STEP.min(1 + (at - from) / HASTEN_AFTER * 2));
+        std::iter::successors(Some(from), next).take_while(|&at| at < to).find_map(|at| {
             let window = value[at..].first_chunk()?;
             let found = self.starts[self.slot(window)] as usize;
             if self.base[found..].first_chunk() != Some(window) {
@@ -87,7 +95,7 @@ pub fn encode(base: &[u8], value: &[u8]) -> Option<Bytes> {
     if !finder.resembles(value) {
         return None;
     }
-    let (mut new_bytes, mut steps, mut done) = (Vec::new(), Encoder::new(Vec::new()), 0);
+    let (mut new_bytes, mut steps, mut done) = (Vec::with_capacity(4096), Encoder::new(Vec::with_capacity(512)), 0);
     while done < value.len() {
         let none = Piece { in_base: 0, in_value: value.len(), len: 0 };
         let Piece { in_base, in_value, len } = finder.next_piece(value, done, value.len()).unwrap_or(none);
@@ -102,29 +110,40 @@ pub fn encode(base: &[u8], value: &[u8]) -> Option<Bytes> {
     if script.len() > value.len() {
         return None;
     }
-    let frame = compress::compress(&script, script.len().saturating_sub(4));
-    let head = minicbor::to_vec(frame.as_ref().map_or(0, |_| script.len())).ok()?;
-    Some([&head[..], frame.as_deref().unwrap_or(&script)].concat().into())
+    with_frame(&script, |frame| {
+        let (script_bytes, rest) =
+            if frame.len() + 4 <= script.len() { (script.len(), frame) } else { (0, &script[..]) };
+        Some([&minicbor::to_vec(script_bytes).ok()?, rest].concat().into())
+    })?
+}
+
+/// Visits the steps in order, and none beyond `size_bytes`. `None` if a visit is, or they don't make exactly that many.
+pub fn walk(delta: &[u8], size_bytes: usize, mut visit: impl FnMut(Step) -> Option<()>) -> Option<()> {
+    let mut head = Decoder::new(delta);
+    let script_bytes = head.decode::<usize>().ok().filter(|&bytes| bytes <= size_bytes)?;
+    let rest = &delta[head.position()..];
+    let script = if script_bytes == 0 { rest } else { &expand(rest, script_bytes)? };
+    let (mut steps, mut left_bytes) = (Decoder::new(script), size_bytes);
+    let mut new_bytes = steps.bytes().ok()?;
+    while steps.position() < script.len() {
+        let [taken, start, len] = [(); 3].map(|()| steps.decode::<usize>().ok());
+        for step in [Step::New(new_bytes.split_off(..taken?)?), Step::Old(start?..start?.checked_add(len?)?)] {
+            left_bytes = left_bytes.checked_sub(step.len())?;
+            visit(step)?;
+        }
+    }
+    (left_bytes == 0).then_some(())
 }
 
 /// `None` unless the delta makes exactly `size_bytes` from this base.
 pub fn apply(base: &[u8], delta: &[u8], size_bytes: usize) -> Option<Vec<u8>> {
-    let mut head = Decoder::new(delta);
-    let script_bytes = head.decode::<usize>().ok().filter(|&bytes| bytes <= size_bytes)?;
-    match (script_bytes, &delta[head.position()..]) {
-        (0, script) => run(base, script, size_bytes),
-        (_, frame) => run(base, &compress::expand(frame, script_bytes)?, size_bytes),
-    }
+    let mut value = Vec::with_capacity(size_bytes);
+    walk(delta, size_bytes, |step| step.bytes(base).map(|bytes| value.extend_from_slice(bytes)))?;
+    Some(value)
 }
 
-fn run(base: &[u8], script: &[u8], size_bytes: usize) -> Option<Vec<u8>> {
-    let (mut steps, mut value) = (Decoder::new(script), Vec::with_capacity(size_bytes));
-    let mut new_bytes = steps.bytes().ok()?;
-    while steps.position() < script.len() {
-        let [taken, start, len] = [(); 3].map(|()| steps.decode::<usize>().ok());
-        for part in [new_bytes.split_off(..taken?)?, base.get(start?..)?.get(..len?)?] {
-            (value.len() + part.len() <= size_bytes).then(|| value.extend_from_slice(part))?;
-        }
-    }
-    (value.len() == size_bytes).then_some(value)
+/// Whether [`apply`] would give this value. It compares in place.
+pub fn gives(base: &[u8], delta: &[u8], value: &[u8]) -> bool {
+    let mut rest = value;
+    walk(delta, value.len(), |step| rest.strip_prefix(step.bytes(base)?).map(|after| rest = after)).is_some()
 }

@@ -3,19 +3,20 @@
 //! A tail may hold hundreds, so its reader rearranges pieces and copies the bytes once. The leader makes a new patch
 //! by plain copying instead, and lets it into a tail only if both ways agree.
 
-use crate::{decode, vouch};
+use crate::{decode, step::Step, vouch};
 use oncekv_types::{Edit, Item, Value};
 use std::collections::VecDeque;
 
-/// A value, as the pieces that it is made of.
-struct Pieces<'a> {
-    pieces: VecDeque<&'a [u8]>,
+/// A value, as the pieces that it is made of. The old ones are of its formed value, and keep their order.
+pub struct Pieces<'a> {
+    pieces: VecDeque<Step<'a>>,
     size_bytes: u64,
 }
 
 impl<'a> Pieces<'a> {
-    fn new(formed: &'a [u8], mut patches: &'a [u8]) -> Option<Self> {
-        let mut value = Self { pieces: [formed].into(), size_bytes: formed.len() as u64 };
+    pub fn of(item: &'a Item) -> Option<Self> {
+        let (formed_bytes, mut patches) = (item.formed_fingerprint().size_bytes, item.patches());
+        let mut value = Self { pieces: [Step::Old(0..formed_bytes as usize)].into(), size_bytes: formed_bytes.into() };
         while !patches.is_empty() {
             value.patch(&mut patches)?;
             patches = patches.strip_prefix(b"\n")?;
@@ -31,7 +32,7 @@ impl<'a> Pieces<'a> {
             let end = offset.checked_add(edit.removed_bytes).filter(|&end| end <= old_bytes)?;
             self.pass(offset.checked_sub(done_bytes)?, true)?;
             self.pass(edit.removed_bytes, false)?;
-            self.pieces.push_back(edit.added);
+            self.pieces.push_back(Step::New(edit.added));
             self.size_bytes = self.size_bytes - edit.removed_bytes + edit.added.len() as u64;
             done_bytes = end;
         }
@@ -42,24 +43,28 @@ impl<'a> Pieces<'a> {
         let mut left_bytes = bytes as usize;
         while left_bytes > 0 {
             let first = self.pieces.pop_front()?;
-            let (passed, rest) = first.split_at(left_bytes.min(first.len()));
-            if !rest.is_empty() {
+            let (passed, rest) = (first.part(0..left_bytes), first.part(left_bytes..first.len().max(left_bytes)));
+            if rest.len() > 0 {
                 self.pieces.push_front(rest);
             }
-            if keeps && !passed.is_empty() {
+            left_bytes -= passed.len();
+            if keeps && passed.len() > 0 {
                 self.pieces.push_back(passed);
             }
-            left_bytes -= passed.len();
         }
         Some(())
     }
 
-    fn join(&mut self) -> Vec<u8> {
-        self.pieces.make_contiguous().concat()
+    pub fn iter(&self) -> impl Iterator<Item = &Step<'a>> {
+        self.pieces.iter()
     }
 
-    fn equals(&self, bytes: &[u8]) -> bool {
-        self.pieces.iter().try_fold(bytes, |rest, piece| rest.strip_prefix(*piece)).is_some_and(<[u8]>::is_empty)
+    fn join(&self, formed: &[u8]) -> Option<Vec<u8>> {
+        Some(self.iter().map(|piece| piece.bytes(formed)).collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    fn equals(&self, formed: &[u8], bytes: &[u8]) -> bool {
+        self.iter().try_fold(bytes, |rest, piece| rest.strip_prefix(piece.bytes(formed)?)).is_some_and(<[u8]>::is_empty)
     }
 }
 
@@ -67,7 +72,7 @@ impl<'a> Pieces<'a> {
 pub fn rebuild(item: &Item, blobs: &[Value]) -> Option<Value> {
     let formed = decode(item.formed_fingerprint(), item.form, blobs)?;
     match item.tail {
-        Some(_) => Value::checked(Pieces::new(formed.bytes(), item.patches())?.join().into(), item.fingerprint),
+        Some(_) => Value::checked(Pieces::of(item)?.join(formed.bytes())?.into(), item.fingerprint),
         None => Some(formed),
     }
 }
@@ -82,13 +87,13 @@ pub struct Patched {
 /// `None` if the blobs don't give the item's value, or the patch doesn't fit that.
 pub fn patch(item: &Item, blobs: &[Value], patch: &[u8], tail_room_bytes: usize) -> Option<Patched> {
     let formed = decode(item.formed_fingerprint(), item.form, blobs)?;
-    let mut pieces = Pieces::new(formed.bytes(), item.patches())?;
+    let mut pieces = Pieces::of(item)?;
     let new = match item.tail {
-        Some(_) => splice(Value::checked(pieces.join().into(), item.fingerprint)?.bytes(), patch)?,
+        Some(_) => splice(Value::checked(pieces.join(formed.bytes())?.into(), item.fingerprint)?.bytes(), patch)?,
         None => splice(formed.bytes(), patch)?,
     };
-    let suits_tail =
-        patch.len() < tail_room_bytes && vouch(pieces.patch(&mut { patch }).is_some() && pieces.equals(&new));
+    let suits_tail = patch.len() < tail_room_bytes
+        && vouch(pieces.patch(&mut { patch }).is_some() && pieces.equals(formed.bytes(), &new));
     Some(Patched { value: Value::new(new.into()), suits_tail })
 }
 

@@ -5,8 +5,8 @@
 //!
 //! | Form | Its blob |
 //! |---|---|
-//! | Plain | The value |
-//! | Compressed | One Zstandard frame |
+//! | Plain, sketched | The value |
+//! | Compressed | Zstandard: see [`frames`] |
 //! | Delta | See [`delta`] |
 //! | Rewritten | As plain, or as compressed |
 //!
@@ -16,13 +16,20 @@ mod compress;
 mod delta;
 mod digests;
 mod edits;
+mod excerpt;
+mod frames;
 mod sample;
+mod sketch;
+mod step;
 
 use bytes::Bytes;
 pub use digests::Digests;
 pub use edits::{Patched, patch, rebuild};
-use oncekv_types::{Base, Blob, Fingerprint, Form, Item, Value};
+pub use excerpt::Excerpt;
+pub use frames::FRAME_BYTES;
+use oncekv_types::{Base, Blob, Fingerprint, Form, Item, Sketch, Value};
 pub use sample::looks_compressible;
+pub use sketch::{Comparison, LEAST_SKETCHED_BYTES, sketch};
 
 /// What to store for a value.
 #[derive(Clone, Debug)]
@@ -37,6 +44,10 @@ pub struct Ancestry {
     pub base: Base,
     /// What the deltas from that base have taken so far.
     spent_bytes: u32,
+    /// What the last of them took.
+    last_bytes: u32,
+    /// How many there have been, if the item has a sketch to say so.
+    deltas: Option<u16>,
 }
 
 /// The outcome of trying a delta.
@@ -51,23 +62,49 @@ pub enum Difference {
 impl Ancestry {
     /// `None` if the item's base is so much larger than the next value that it isn't worth keeping or reading for it.
     pub fn of(item: &Item, next_size_bytes: u64) -> Option<Self> {
-        let (base, spent_bytes) = match item.form {
-            Form::Plain | Form::Rewritten { compressed: false, .. } => {
-                (Base { blob: item.blob(), expanded_bytes: None }, 0)
-            }
-            Form::Compressed { .. } | Form::Rewritten { compressed: true, .. } => {
-                (Base { blob: item.blob(), expanded_bytes: Some(item.formed_fingerprint().size_bytes) }, 0)
-            }
-            Form::Delta { base, spent_bytes, .. } => (base, spent_bytes),
+        let (spent_bytes, last_bytes) = match item.form {
+            Form::Delta { stored, spent_bytes, .. } => (spent_bytes, stored.size_bytes),
+            _ => (0, 0),
         };
-        (expanded_bytes(base) as u64 <= 2 * next_size_bytes).then_some(Self { base, spent_bytes })
+        let (base, deltas) = (base_of(item), item.form.sketch().map(|sketch| sketch.deltas));
+        (expanded_bytes(base) as u64 <= 2 * next_size_bytes).then_some(Self { base, spent_bytes, last_bytes, deltas })
+    }
+
+    /// Whether the next value should be a new base, even if its delta would be no larger than the last.
+    pub fn is_spent(&self, next_size_bytes: u64) -> bool {
+        self.last_bytes as usize > self.worth_bytes(next_size_bytes as usize)
+    }
+
+    /// The most that a delta may take: what a save has taken on average since the base, that included, and at most half
+    /// of a new base. Deltas that grow steadily get there when they have cost as much as a base, so that serves where
+    /// their number is unknown. Those of a zipped file hardly grow, and so keep their base.
+    fn worth_bytes(&self, size_bytes: usize) -> usize {
+        let full_bytes = size_bytes * self.base.blob.fingerprint.size_bytes as usize / expanded_bytes(self.base).max(1);
+        let worth_bytes = match self.deltas {
+            Some(deltas) => (full_bytes + self.spent_bytes as usize) / (usize::from(deltas) + 1),
+            None => full_bytes.saturating_sub(self.spent_bytes as usize),
+        };
+        if self.deltas == Some(u16::MAX) { 0 } else { worth_bytes.min(full_bytes / 2) }
+    }
+}
+
+/// A delta's base, or else the item's own blob.
+fn base_of(item: &Item) -> Base {
+    match item.form {
+        Form::Plain | Form::Sketched { .. } | Form::Rewritten { compressed: false, .. } => {
+            Base { blob: item.blob(), expanded_bytes: None }
+        }
+        Form::Compressed { .. } | Form::Rewritten { compressed: true, .. } => {
+            Base { blob: item.blob(), expanded_bytes: Some(item.formed_fingerprint().size_bytes) }
+        }
+        Form::Delta { base, .. } => base,
     }
 }
 
 /// The value compressed, if that saves an eighth, and otherwise as it is.
 pub fn compress(value: &Value) -> Encoded {
     let bytes = value.bytes();
-    let frame = compress::compress(bytes, bytes.len() - bytes.len() / 8);
+    let frame = frames::compress(bytes, bytes.len() - bytes.len() / 8);
     let gives_value = |frame: &Bytes| compress::with_expanded(frame, bytes.len(), |back| back == bytes) == Some(true);
     match frame.filter(|frame| vouch(gives_value(frame))).map(Value::new) {
         Some(blob) => Encoded { form: Form::Compressed { stored: blob.fingerprint() }, blob },
@@ -77,23 +114,19 @@ pub fn compress(value: &Value) -> Encoded {
 
 /// `base_blob` is the stored form of the ancestry's base.
 ///
-/// Deltas all start from one base, so they grow. A new base is due once they have cost as much as it will, or one
-/// alone costs half of that.
+/// The delta has a sketch if the ancestry's item has.
 pub fn differ(value: &Value, ancestry: Ancestry, base_blob: &[u8]) -> Difference {
-    let (Ancestry { base, spent_bytes }, bytes) = (ancestry, value.bytes());
-    let full_bytes = bytes.len() * base_blob.len() / expanded_bytes(base).max(1);
-    let worth_bytes = full_bytes.saturating_sub(spent_bytes as usize).min(full_bytes / 2);
+    let (Ancestry { base, spent_bytes, deltas, .. }, bytes) = (ancestry, value.bytes());
     let found = with_base(base, base_blob, |old| {
         let Some(delta) = delta::encode(old, bytes) else { return Difference::Unrelated };
-        if delta.len() > worth_bytes || !vouch(delta::apply(old, &delta, bytes.len()).is_some_and(|it| it == *bytes)) {
+        if delta.len() > ancestry.worth_bytes(bytes.len()) || !vouch(delta::gives(old, &delta, bytes)) {
             return Difference::Drifted;
         }
         let blob = Value::new(delta);
         let stored = blob.fingerprint();
-        Difference::Small(Encoded {
-            blob,
-            form: Form::Delta { stored, base, spent_bytes: spent_bytes + stored.size_bytes },
-        })
+        let sketch = deltas.map(|deltas| Sketch { deltas: deltas + 1, ..sketch(bytes) });
+        let spent_bytes = spent_bytes.saturating_add(stored.size_bytes);
+        Difference::Small(Encoded { blob, form: Form::Delta { stored, base, spent_bytes, sketch } })
     });
     found.unwrap_or(Difference::Unrelated)
 }
@@ -106,7 +139,7 @@ pub fn differ(value: &Value, ancestry: Ancestry, base_blob: &[u8]) -> Difference
 pub fn decode(fingerprint: Fingerprint, form: Form, blobs: &[Value]) -> Option<Value> {
     let size_bytes = fingerprint.size_bytes as usize;
     let bytes = match (form, blobs) {
-        (Form::Plain | Form::Rewritten { compressed: false, .. }, [blob]) => {
+        (Form::Plain | Form::Sketched { .. } | Form::Rewritten { compressed: false, .. }, [blob]) => {
             return (blob.fingerprint() == fingerprint).then(|| blob.clone());
         }
         (Form::Compressed { .. } | Form::Rewritten { compressed: true, .. }, [blob]) => {

@@ -1,10 +1,14 @@
 //! Values through each form and back.
 
 use bytes::Bytes;
-use oncekv_codec::{Ancestry, Difference, Encoded, compress, decode, differ, looks_compressible};
-use oncekv_types::{Base, Blob, Form, Item, Value, Version};
+use oncekv_codec::{
+    Ancestry, Comparison, Difference, Encoded, Excerpt, FRAME_BYTES, compress, decode, differ, looks_compressible,
+    sketch,
+};
+use oncekv_types::{Base, Blob, Extension, Form, Item, Value, Version};
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::ops::Range;
 
 fn noise(seed: u64, size_bytes: usize) -> Vec<u8> {
     let mut rng = StdRng::seed_from_u64(seed);
@@ -24,7 +28,9 @@ struct Draft {
 impl Draft {
     fn new(bytes: &[u8]) -> Self {
         let value = Value::new(Bytes::copy_from_slice(bytes));
-        Self::of(&value, compress(&value), None)
+        let Encoded { blob, form } = compress(&value);
+        let form = if form.is_plain() { Form::Sketched { sketch: sketch(bytes) } } else { form };
+        Self::of(&value, Encoded { blob, form }, None)
     }
 
     fn of(value: &Value, Encoded { blob, form }: Encoded, base: Option<Value>) -> Self {
@@ -38,6 +44,20 @@ impl Draft {
 
     fn differ(&self, value: &Value) -> Option<Difference> {
         Some(differ(value, Ancestry::of(&self.item, value.size_bytes())?, self.blobs.last()?.bytes()))
+    }
+
+    fn is_like(&self, bytes: &[u8]) -> bool {
+        let comparison = Comparison::of(&self.item, bytes.len() as u64);
+        comparison.is_some_and(|comparison| comparison.finds_likeness(bytes))
+    }
+
+    /// With `base` in place of the last blob. Also returns how much of that was read.
+    fn part(&self, wanted: Range<usize>, base: &Bytes) -> Option<(Value, usize)> {
+        let table = &base[Excerpt::table_of(&self.item)?];
+        let excerpt = Excerpt::plan(&self.item, wanted, table, self.blobs.first())?;
+        let frames = Vec::from_iter(excerpt.frames().into_iter().map(|frame| Value::new(base.slice(frame))));
+        let read_bytes = table.len() + frames.iter().map(|frame| frame.bytes().len()).sum::<usize>();
+        Some((excerpt.fill(&frames)?, read_bytes))
     }
 
     /// Returns the bytes that it took.
@@ -58,7 +78,7 @@ fn only_what_shrinks_is_compressed() {
         assert!(looks_compressible(&text(seed, size_bytes)) && !looks_compressible(&noise(seed, size_bytes)));
     }
     assert!(Draft::new(&text(1, 40_000)).item.stored_bytes() < 21_000);
-    assert_eq!(Draft::new(&noise(1, 40_000)).item.form, Form::Plain);
+    assert_eq!(compress(&Value::new(noise(1, 40_000).into())).form, Form::Plain);
 }
 
 #[test]
@@ -93,6 +113,107 @@ fn a_new_text_or_a_far_shorter_one_keeps_no_base() {
 }
 
 #[test]
+fn a_sketch_knows_an_edited_file_from_a_new_one() {
+    for seed in 0..200 {
+        let bytes = noise(seed, 13_000 + 1000 * seed as usize);
+        let (file, len) = (Draft::new(&bytes), bytes.len());
+        assert!(!file.is_like(&noise(seed + 1000, len)) && !file.is_like(&noise(seed + 1000, len + len / 5)));
+        for at in [0, len / 8, len / 2, len - len / 5] {
+            for (removed, added) in [(0, 1), (0, len / 5), (len / 5, 0), (len / 10, len / 10 + 7)] {
+                let mut edited = bytes.clone();
+                edited.splice(at..at + removed, noise(seed + 1000, added));
+                // A length in the header, and a directory at the end.
+                edited.splice(4..8, *b"longer");
+                edited.truncate(edited.len() - 100);
+                assert!(file.is_like(&edited), "{added} for {removed} at {at} of {len}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_zipped_file_whose_text_is_always_rewritten_keeps_its_base() {
+    let file = |save| [noise(save, 25_000 + 10 * save as usize), noise(0, 475_000)].concat();
+    let mut draft = Draft::new(&file(1));
+    for save in 2..60 {
+        assert!(draft.is_like(&file(save)));
+        assert!(draft.save(&file(save)) < 26_000, "save {save}");
+    }
+}
+
+#[test]
+fn a_part_takes_only_its_frames_of_a_text_or_of_a_delta() {
+    let (mut bytes, mut rng) = (text(1, 12 * FRAME_BYTES + 5), StdRng::seed_from_u64(1));
+    let mut draft = Draft::new(&bytes);
+    for round in 0..4 {
+        assert_eq!(draft.blobs.len(), 1 + round.min(1));
+        let (len, base) = (bytes.len(), draft.blobs.last().unwrap().bytes());
+        let edges = [0, FRAME_BYTES - 1, FRAME_BYTES, 700_000 - 2000, len - 4096];
+        for start in edges.into_iter().chain((0..20).map(|_| rng.random_range(0..len - 4096))) {
+            let (part, read_bytes) = draft.part(start..start + 4096, base).unwrap();
+            assert!(*part.bytes() == bytes[start..start + 4096] && read_bytes < base.len() / 3, "from {start}");
+        }
+        assert!(*draft.part(1..len, base).unwrap().0.bytes() == bytes[1..]);
+        assert!(draft.part(len - 1..len + 1, base).is_none());
+        bytes.splice(700_000..700_100, text(round as u64 + 2, 300));
+        bytes.rotate_left(FRAME_BYTES + 1000 * round);
+        draft.save(&bytes);
+    }
+}
+
+#[test]
+fn a_part_has_the_patches_of_a_tail() {
+    for is_delta in [false, true] {
+        let mut bytes = text(1, 3 * FRAME_BYTES);
+        let mut draft = Draft::new(&bytes);
+        if is_delta {
+            bytes.splice(5000..5010, text(2, 700));
+            draft.save(&bytes);
+        }
+        for (at, removed, added) in [(5100, 20, "new"), (4990, 0, "words"), (6000, 400_000, ""), (5106, 1, "again")] {
+            bytes.splice(at..at + removed, added.bytes());
+            let patch = format!("{at} {removed} {}\n{added}", added.len()).into();
+            let fingerprint = Value::new(bytes.clone().into()).fingerprint();
+            let extension = Extension { patch, fingerprint, unix_ms: 0, dropped: Vec::new() };
+            draft.item = draft.item.extended(Version::default(), &extension);
+            for wanted in (4980..6020).step_by(7).map(|start| start..start + 130).chain(Some(0..bytes.len())) {
+                let (part, _) = draft.part(wanted.clone(), draft.blobs.last().unwrap().bytes()).unwrap();
+                assert!(*part.bytes() == bytes[wanted]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_part_is_never_made_from_damaged_or_stale_bytes() {
+    let bytes = vec![b'a'; 2 * FRAME_BYTES + 1];
+    let (draft, other) = (Draft::new(&bytes), Draft::new(&vec![b'b'; bytes.len()]));
+    let blob = draft.blobs[0].bytes();
+    assert!(draft.part(0..bytes.len(), blob).is_some());
+    for at in 0..blob.len() {
+        let mut spoilt = blob.to_vec();
+        spoilt[at] ^= 1;
+        assert!(draft.part(0..bytes.len(), &spoilt.into()).is_none(), "byte {at}");
+    }
+    assert!(draft.part(0..10, other.blobs[0].bytes()).is_none());
+}
+
+#[test]
+fn a_table_of_frames_keeps_its_meaning() {
+    let frame = |size: &[u8], blocks: &[u8]| [b"\x28\xb5\x2f\xfd\xa0", size, blocks].concat();
+    let frames = [frame(b"\0\0\x04\0", b"\x02\0\x10a\x03\0\x10b"), frame(b"\x02\0\0\0", b"\x11\0\0cd")];
+    let mut blob = frames.concat();
+    blob.extend(b"\x5c\x2a\x4d\x18\x18\0\0\0");
+    for end in [17, 31] {
+        blob.extend([&(end as u32).to_le_bytes()[..], &oncekv_types::checksum(&blob[..end]).to_le_bytes()].concat());
+    }
+    let (blob, value) = (Value::new(blob.into()), [&[b'a'; 1 << 17][..], &[b'b'; 1 << 17], b"cd"].concat());
+    let form = Form::Compressed { stored: blob.fingerprint() };
+    let draft = Draft::of(&Value::new(value.into()), Encoded { blob: blob.clone(), form }, None);
+    assert_eq!(draft.part((1 << 18) - 1..(1 << 18) + 2, blob.bytes()).unwrap().0.bytes(), "bcd");
+}
+
+#[test]
 fn a_frame_that_holds_more_than_its_item_says_is_refused() {
     let bomb = Draft::new(&vec![0; 16 << 20]);
     assert_eq!(decode(Value::new(vec![0; 1000].into()).fingerprint(), bomb.item.form, &bomb.blobs), None);
@@ -107,7 +228,7 @@ fn stored_bytes_keep_their_meaning() {
     let base = Base { blob: Blob { version: Version::default(), fingerprint: stored }, expanded_bytes: Some(11) };
     let (old, new) = (blob(b"hello world"), blob(b"hello, world!"));
     assert_eq!(decode(old.fingerprint(), Form::Compressed { stored }, std::slice::from_ref(&frame)), Some(old));
-    let form = Form::Delta { stored: delta.fingerprint(), base, spent_bytes: 0 };
+    let form = Form::Delta { stored: delta.fingerprint(), base, spent_bytes: 0, sketch: None };
     assert_eq!(decode(new.fingerprint(), form, &[delta, frame]), Some(new));
 }
 

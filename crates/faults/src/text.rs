@@ -23,7 +23,8 @@ pub fn passage(rng: &mut SmallRng, size_bytes: usize) -> Vec<u8> {
     text
 }
 
-/// The key's passage with a few edits, and unlike any other value.
+/// The key's passage with a few edits, and unlike any other value. A fifth of the keys have random bytes instead of
+/// a passage, as a photo has.
 pub fn draft(key: &str, rng: &mut SmallRng) -> Vec<u8> {
     let mut own = SmallRng::seed_from_u64(Body::of(key.as_bytes()).checksum);
     let sizes = match own.random_range(0..100) {
@@ -33,6 +34,9 @@ pub fn draft(key: &str, rng: &mut SmallRng) -> Vec<u8> {
     };
     let size_bytes = own.random_range(sizes);
     let mut text = passage(&mut own, size_bytes);
+    if size_bytes > 20_000 && own.random_ratio(1, 5) {
+        own.fill(&mut text[..]);
+    }
     for _ in 0..rng.random_range(1..4) {
         // Deltas of both sizes: those that fit in the index, and those that soon add up to a new base.
         let most_bytes = if rng.random() { 20 } else { size_bytes / 20 };

@@ -3,8 +3,8 @@
 use crate::{Caller, Gate, Lease, budget::patience, ledger::Line};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, header};
-use oncekv_types::{Error, Item, Key, Limit, MAX_VALUE_BYTES, Request, Response, Service, Value};
-use std::{sync::Arc, time::Duration};
+use oncekv_types::{ByteRange, Error, Item, Key, Limit, MAX_VALUE_BYTES, Request, Response, Service, Value};
+use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// The least that a read is charged before its size is known.
@@ -25,6 +25,19 @@ pub struct Download {
     pub item: Item,
     /// Holds its share of the budget until it, and every slice of it, is dropped.
     pub bytes: Bytes,
+    /// Where in the value `bytes` start. They are all of it, unless a range was asked for.
+    pub start: u64,
+}
+
+impl Download {
+    pub fn is_whole(&self) -> bool {
+        self.bytes.len() as u64 == self.item.size_bytes()
+    }
+
+    /// `wanted` counts from the value's start, and lies within what was asked for.
+    pub fn slice(&self, wanted: Range<u64>) -> Bytes {
+        self.bytes.slice((wanted.start - self.start) as usize..(wanted.end - self.start) as usize)
+    }
 }
 
 struct Leased {
@@ -45,30 +58,41 @@ pub(crate) fn leased(bytes: Bytes, lease: Arc<Lease>) -> Bytes {
 impl Gate {
     /// Reads a value that is to be sent to `caller`.
     pub async fn get(&self, service: &dyn Service, key: &Key, caller: &Caller) -> Result<Option<Download>, Error> {
-        self.get_sized(service, key, self.guess(GET_SHARE), caller).await
+        self.get_range(service, key, None, None, caller).await
     }
 
-    /// The same, for a value whose size is likely to be `expected_bytes`.
-    pub async fn get_sized(
+    /// The same, but it may give only the `range` of the value. `expected_bytes` is its likely size.
+    pub async fn get_range(
         &self,
         service: &dyn Service,
         key: &Key,
-        expected_bytes: usize,
+        range: Option<ByteRange>,
+        expected_bytes: Option<usize>,
         caller: &Caller,
     ) -> Result<Option<Download>, Error> {
+        let asked = |item: &Item| range.map_or(0..item.size_bytes(), |range| range.within(item.size_bytes()));
         let read = |room_bytes| async move {
-            match service.call(Request::GetWithin { key: key.clone(), room_bytes }).await? {
-                Response::Found { item, value } => Ok(Some((item, value))),
+            match service.call(Request::GetWithin { key: key.clone(), room_bytes, range }).await? {
+                Response::Found { item, value } => Ok(Some((item, value, u64::from(room_bytes)))),
                 Response::Absent => Ok(None),
                 other => panic!("a get was answered with {other:?}"),
             }
         };
-        let need = |found: &Option<(Item, Option<Value>)>| match found {
-            Some((item, value)) => Need { bytes: item.size_bytes() as usize, whole: value.is_some() },
+        let need = |found: &Option<(Item, Option<Value>, u64)>| match found {
+            Some((_, Some(value), _)) => Need { bytes: value.bytes().len(), whole: true },
+            Some((item, None, room_bytes)) => {
+                // If there was room for the range, then this value can only be read whole.
+                let range_bytes = asked(item).end - asked(item).start;
+                let bytes = if range_bytes > *room_bytes { range_bytes } else { item.size_bytes() };
+                Need { bytes: bytes as usize, whole: false }
+            }
             None => Need { bytes: 0, whole: true },
         };
-        let (found, lease) = self.fetch(caller, expected_bytes, Duration::ZERO, read, need).await?;
-        Ok(found.and_then(|(item, value)| Some(Download { item, bytes: leased(value?.bytes().clone(), lease) })))
+        let guess_bytes = expected_bytes.unwrap_or_else(|| self.guess(GET_SHARE));
+        let (found, lease) = self.fetch(caller, guess_bytes, Duration::ZERO, read, need).await?;
+        let Some((item, Some(value), _)) = found else { return Ok(None) };
+        let start = if value.size_bytes() < item.size_bytes() { asked(&item).start } else { 0 };
+        Ok(Some(Download { item, bytes: leased(value.bytes().clone(), lease), start }))
     }
 
     /// This share of the spare memory.

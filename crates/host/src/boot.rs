@@ -149,6 +149,7 @@ impl Site {
         storage.least_scrub_bytes_per_s = config.storage.scrub.map_or(storage.least_scrub_bytes_per_s, |size| size.0);
         settings.range_max_bytes = config.range.max_size.map_or(settings.range_max_bytes, |size| size.0);
         settings.repair_after = config.repair.after.unwrap_or(settings.repair_after);
+        settings.base_cache_bytes = config.compression.cache.map_or(settings.base_cache_bytes, |size| size.0);
         let compression = &mut settings.compression;
         compression.deltas = config.compression.deltas.unwrap_or(compression.deltas);
         compression.except.clone_from(&config.compression.except);

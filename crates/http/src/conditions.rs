@@ -2,7 +2,7 @@
 
 use crate::failure::Failure;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
-use oncekv_types::{Condition, Item, Version, Versions};
+use oncekv_types::{ByteRange, Condition, Item, Version, Versions};
 use std::{
     ops::Range,
     time::{Duration, SystemTime},
@@ -98,8 +98,7 @@ fn versions(headers: &HeaderMap, name: HeaderName) -> Result<Option<Versions>, F
 
 /// The part of the value to send. `None` for all of it: HTTP lets us ignore several ranges, or a malformed one.
 pub fn part(headers: &HeaderMap, version: Version, size: u64) -> Result<Option<Range<u64>>, Failure> {
-    let current = headers.get(header::IF_RANGE).is_none_or(|tag| tag == etag(version));
-    let wanted = headers.get(header::RANGE).filter(|_| current).and_then(|text| clip(text.to_str().ok()?, size));
+    let wanted = range(headers).filter(|_| range_applies(headers, version)).map(|range| range.within(size));
     if wanted.as_ref().is_some_and(Range::is_empty) {
         let whole = format!("bytes */{size}").try_into().expect("plain text");
         let failure =
@@ -109,17 +108,22 @@ pub fn part(headers: &HeaderMap, version: Version, size: u64) -> Result<Option<R
     Ok(wanted)
 }
 
-fn clip(text: &str, size: u64) -> Option<Range<u64>> {
+pub fn range_applies(headers: &HeaderMap, version: Version) -> bool {
+    headers.get(header::IF_RANGE).is_none_or(|tag| tag == etag(version))
+}
+
+pub fn range(headers: &HeaderMap) -> Option<ByteRange> {
+    let text = headers.get(header::RANGE)?.to_str().ok()?;
     let number = |digits: &str| {
         (!digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit()))
             .then(|| digits.parse().unwrap_or(u64::MAX))
     };
     match text.strip_prefix("bytes=")?.trim().split_once('-')? {
-        ("", last_bytes) => Some(size.saturating_sub(number(last_bytes)?)..size),
-        (first, "") => Some(number(first)?..size),
+        ("", last_bytes) => Some(ByteRange { start: None, len_bytes: number(last_bytes)? }),
+        (first, "") => Some(ByteRange::between(number(first)?, None)),
         (first, last) => {
             let (first, last) = (number(first)?, number(last)?);
-            (first <= last).then(|| first..size.min(last.saturating_add(1)))
+            (first <= last).then(|| ByteRange::between(first, Some(last)))
         }
     }
 }

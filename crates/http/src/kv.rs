@@ -60,7 +60,8 @@ impl Api {
                 return Ok(describe(status, &item, size_bytes(&item)));
             }
         }
-        let found = self.gate.get(&*call.service, &key, call.caller()).await?;
+        let (large, applies) = (self.large(call), |item: &Item| conditions::range_applies(headers, item.version));
+        let found = large.find(&key, conditions::range(headers), applies).await?;
         let found = found.ok_or_else(|| condition.absent())?;
         let (status, size) = (condition.judge(&found.item)?, size_bytes(&found.item));
         if status != StatusCode::OK {
@@ -74,7 +75,7 @@ impl Api {
             let range = format!("bytes {}-{}/{size}", part.start, part.end - 1);
             reply.headers_mut().insert(header::CONTENT_RANGE, range.try_into().expect("plain text"));
         }
-        let content = self.large(call).read(&key, found, wanted).await?;
+        let content = large.read(&key, found, wanted).await?;
         Ok(body::with_content(reply, content))
     }
 }

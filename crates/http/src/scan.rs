@@ -166,7 +166,7 @@ impl Writer {
             let Some(value) = value else { continue };
             if is_large(&item) {
                 self.pages.keep_open();
-                let found = Box::new(Download { item, bytes: value.bytes().clone() });
+                let found = Box::new(Download { item, bytes: value.bytes().clone(), start: 0 });
                 chunks.extend([Chunk::Ready(take(&mut lines).into()), Chunk::Pieces(key, found)]);
             } else if value.bytes().len() < OWN_CHUNK_BYTES {
                 lines.extend_from_slice(value.bytes());

@@ -94,7 +94,7 @@ impl Staged {
     ) -> Result<Result<T, E>, CommitError> {
         match self.0 {
             Stage::Whole { value, _lease } => Ok(write(value, attributes, None).await),
-            Stage::Same(Download { item, bytes }) => {
+            Stage::Same(Download { item, bytes, .. }) => {
                 Summary::of(&item).inspect(|summary| summary.add_to(&mut attributes));
                 Ok(write(Value::new(bytes), attributes, None).await)
             }

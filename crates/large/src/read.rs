@@ -3,7 +3,7 @@
 use crate::{
     Hold, Large, Manifest, PIECE_BYTES,
     calls::patiently,
-    layout::{Slice, Summary},
+    layout::{Slice, Summary, is_large},
 };
 use bytes::Bytes;
 use futures_util::{
@@ -11,7 +11,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use oncekv_gate::Download;
-use oncekv_types::{Error, Key, Span};
+use oncekv_types::{ByteRange, Error, Item, Key, Span};
 use std::{collections::VecDeque, ops::Range, time::Duration};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -54,10 +54,27 @@ impl<I: Iterator<Item = Slice>> Reader<I> {
 }
 
 impl Large {
+    /// What [`Large::read`] needs in order to give this range of the key's value; or, for an item to which the range
+    /// doesn't apply, any of it.
+    pub async fn find(
+        &self,
+        key: &Key,
+        range: Option<ByteRange>,
+        applies: impl FnOnce(&Item) -> bool,
+    ) -> Result<Option<Download>, Error> {
+        let get = |range| self.gate.get_range(self.store.service(), key, range, None, &self.caller);
+        let Some(found) = get(range).await? else { return Ok(None) };
+        if found.is_whole() || (!is_large(&found.item) && applies(&found.item)) {
+            return Ok(Some(found));
+        }
+        drop(found);
+        get(None).await
+    }
+
     /// The `wanted` bytes of what was just found at `key`. The first have been read, so that most failures come now.
     pub async fn read(&self, key: &Key, found: Download, wanted: Range<u64>) -> Result<Content, Error> {
         let Some(Summary { bundle, .. }) = Summary::of(&found.item) else {
-            return Ok(Content::Whole(found.bytes.slice(wanted.start as usize..wanted.end as usize)));
+            return Ok(Content::Whole(found.slice(wanted)));
         };
         let slices = Manifest::decode(&found.bytes)?.slices(bundle, wanted);
         drop(found);
@@ -68,10 +85,13 @@ impl Large {
     }
 
     async fn read_slice(self, Slice { piece, piece_bytes, wanted }: Slice) -> Result<Bytes, Error> {
-        let get = || self.gate.get_sized(self.store.service(), &piece, piece_bytes, &self.caller);
+        let range = Some(ByteRange { start: Some(wanted.start as u64), len_bytes: wanted.len() as u64 });
+        let get = || self.gate.get_range(self.store.service(), &piece, range, Some(piece_bytes), &self.caller);
         let found = patiently(PATIENCE, get).await.inspect_err(|error| tracing::warn!(?piece, %error, "a read failed"));
         match found? {
-            Some(found) if found.bytes.len() == piece_bytes => Ok(found.bytes.slice(wanted)),
+            Some(found) if found.item.size_bytes() == piece_bytes as u64 => {
+                Ok(found.slice(wanted.start as u64..wanted.end as u64))
+            }
             _ => {
                 tracing::warn!(?piece, "a piece is gone: its value was replaced during a read, or its range was lost");
                 Err(Error::Unreadable)

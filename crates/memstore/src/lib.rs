@@ -183,7 +183,7 @@ impl State {
         match request {
             Request::Write(write) => Ok(Response::Written(self.write_once(write))),
             Request::Get { key, value } => Ok(self.get(&key, value.then_some(u32::MAX))),
-            Request::GetWithin { key, room_bytes } => Ok(self.get(&key, Some(room_bytes))),
+            Request::GetWithin { key, room_bytes, .. } => Ok(self.get(&key, Some(room_bytes))),
             Request::Scan { scan, page } => {
                 let cursor = Cursor { node: NodeId(1), scan: self.unique(), next: Key::default() };
                 self.scans.insert(cursor.scan, self.snapshot(&scan));

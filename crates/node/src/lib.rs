@@ -19,6 +19,7 @@
 //! | `scans`, `checks` | Open scans; runs of `verify` |
 //! | `writes`, `reads` | Writes that wait or are under way |
 //! | `recovery`, `upkeep` | Catch-up, repair and forced recovery; background walks over keys |
+//! | `excerpts` | Nothing: it reads a part of a value |
 //! | `routing`, `shipping` | The search for a leader; entries on their way to and from peers |
 //! | `memory` | What reads and forwarded puts hold, and who waits for it |
 //! | `cx` | Nothing: it is a task's handle on what follows |
@@ -30,6 +31,7 @@ mod cluster;
 mod core;
 mod cx;
 mod env;
+mod excerpts;
 mod io;
 mod memory;
 mod node;

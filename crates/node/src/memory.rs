@@ -35,6 +35,8 @@ const HUGE_BYTES: u64 = 4 * MIB;
 pub enum Line {
     SmallGets,
     LargeGets,
+    /// What it takes to read a part of a value, whoever asked.
+    Excerpts,
     /// Pages that this node puts together for a peer.
     Pages,
     /// Keys and attributes, from this node's index.
@@ -49,8 +51,16 @@ pub enum Line {
 }
 
 impl Line {
-    const ALL: [Self; 7] =
-        [Self::SmallGets, Self::LargeGets, Self::Pages, Self::Listings, Self::ScannedValues, Self::Puts, Self::Edits];
+    const ALL: [Self; 8] = [
+        Self::SmallGets,
+        Self::LargeGets,
+        Self::Excerpts,
+        Self::Pages,
+        Self::Listings,
+        Self::ScannedValues,
+        Self::Puts,
+        Self::Edits,
+    ];
 
     pub fn of_get(bytes: u64) -> Self {
         if bytes <= SMALL_BYTES { Self::SmallGets } else { Self::LargeGets }
@@ -61,7 +71,7 @@ impl Line {
         match self {
             // Enough to keep a fast disk busy, and a second's work for a very slow one.
             Self::ScannedValues => 8 * MIB,
-            Self::SmallGets => 16 * MIB,
+            Self::SmallGets | Self::Excerpts => 16 * MIB,
             Self::LargeGets | Self::Listings | Self::Edits => 32 * MIB,
             Self::Pages => 48 * MIB,
             // All that two nodes' front ends let through by default.
@@ -112,7 +122,7 @@ impl Memory {
 
     /// `None` if it would have to wait.
     pub fn try_take(&self, need: Need) -> Option<Lease<'_>> {
-        if need.caller == self.own_id && !matches!(need.line, Line::ScannedValues | Line::Edits) {
+        if need.caller == self.own_id && !matches!(need.line, Line::ScannedValues | Line::Excerpts | Line::Edits) {
             return Some(self.lease(Need { bytes: 0, ..need }));
         }
         self.ledger.with(|ledger| ledger.try_take(need)).then(|| self.lease(need))

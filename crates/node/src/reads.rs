@@ -6,6 +6,7 @@
 
 use crate::{
     cx::Cx,
+    excerpts,
     memory::{Lease, Line, Memory, Need},
     recovery::Repair,
     replicas::{Replicas, settle},
@@ -14,7 +15,7 @@ use crate::{
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use oncekv_replication::{Surroundings, confirmed_commit};
 use oncekv_storage::Located;
-use oncekv_types::{Error, Item, Key, NodeId, RangeId, Response, Span, Value};
+use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Response, Span, Value};
 use oncekv_wire::{Op, ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
@@ -55,7 +56,7 @@ pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
     }
 }
 
-/// With the value, if there is room for it.
+/// With the value, or just the range of it, if there is room for that.
 pub async fn get(
     cx: &Cx,
     repair: &Repair,
@@ -63,12 +64,21 @@ pub async fn get(
     caller: NodeId,
     key: Key,
     room_bytes: Option<u32>,
+    mut range: Option<ByteRange>,
 ) -> Served<Response> {
     let mut awaited: Option<Lease> = None;
     let (record, _lease) = loop {
         cx.warm([&key]).await?;
         confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
         let Some(record) = cx.env(|env| env.store.view().item(&key))? else { return Ok(Response::Absent) };
+        let wanted = range.take().and_then(|range| excerpts::wanted(&record.item, range));
+        if let Some(wanted) = wanted.filter(|wanted| room_bytes >= Some(wanted.len() as u32)) {
+            // Boxed, so that other gets don't carry its state about.
+            match Box::pin(excerpts::read(cx, memory, caller, &key, &record.item, wanted)).await? {
+                Some(value) => return Ok(Response::Found { item: record.item, value: Some(value) }),
+                None => continue,
+            }
+        }
         if room_bytes < Some(record.item.fingerprint.size_bytes) {
             return Ok(Response::Found { item: record.item, value: None });
         }

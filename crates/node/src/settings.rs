@@ -54,7 +54,7 @@ impl Default for Compression {
 }
 
 impl Compression {
-    /// Whether to try. The cluster's own records are always plain, so that the loop can read them.
+    /// Whether to try.
     pub(crate) fn suits(&self, key: &Key, value: &Value) -> bool {
         self.covers(key) && oncekv_codec::looks_compressible(value.bytes())
     }
@@ -64,6 +64,14 @@ impl Compression {
         self.deltas && self.covers(key)
     }
 
+    /// Whether a value that doesn't compress keeps a sketch. A front end's own keys are never overwritten.
+    pub(crate) fn sketches(&self, key: &Key, value: &Value) -> bool {
+        value.size_bytes() >= oncekv_codec::LEAST_SKETCHED_BYTES
+            && key.raw().first() == Some(&(Space::User as u8))
+            && self.keeps_earlier(key)
+    }
+
+    /// The cluster's own records are always plain, so that the loop can read them.
     fn covers(&self, key: &Key) -> bool {
         let Some((&space, name)) = key.raw().split_first() else { return false };
         // A front end's own keys may hold a piece of any user's value.

@@ -168,7 +168,7 @@ pub struct Put {
     #[n(2)]
     pub attributes: Attributes,
     /// A delta does nothing unless the key still has its base.
-    #[cbor(n(3), skip_if = "Form::is_plain", decode_with = "format::strict")]
+    #[cbor(n(3), skip_if = "Form::is_default", decode_with = "format::strict")]
     pub form: Form,
 }
 

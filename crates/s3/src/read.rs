@@ -16,7 +16,7 @@ use hyper::body::Frame;
 use oncekv_access::Role;
 use oncekv_gate::Download;
 use oncekv_large::{Content, Manifest, is_large, size_bytes};
-use oncekv_types::{Item, Key};
+use oncekv_types::{ByteRange, Item, Key};
 use s3s::{Body, S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
 
@@ -34,7 +34,12 @@ impl Call<'_> {
         if conditions.revalidates() {
             check(&conditions, &self.store.head(&key).await?.ok_or_else(no_such_key)?)?;
         }
-        let found = self.download(&key).await?;
+        let range = input.range.map(|range| match range {
+            Range::Int { first, last } => ByteRange::between(first, last),
+            Range::Suffix { length } => ByteRange { start: None, len_bytes: length },
+        });
+        let found = self.large().find(&key, range, |item| self.range_applies(item)).await;
+        let found = found.map_err(failed)?.ok_or_else(no_such_key)?;
         check(&conditions, &found.item)?;
         let part = input.part_number.map(|number| (number, part_sizes(&found.item, Some(&found.bytes))));
         let Selection { bytes, content_range, headers } = self.select(&found.item, input.range, part)?;
@@ -70,6 +75,12 @@ impl Call<'_> {
         self.store.gate.get(&*self.store.service, key, &self.caller).await.map_err(failed)?.ok_or_else(no_such_key)
     }
 
+    /// A download that is resumed must not mix two versions.
+    fn range_applies(&self, item: &Item) -> bool {
+        let is_current = |tag| attributes::etag(item).to_http_header().is_ok_and(|etag| etag == tag);
+        self.headers.get(header::IF_RANGE).is_none_or(is_current)
+    }
+
     fn select(
         &self,
         item: &Item,
@@ -88,9 +99,7 @@ impl Call<'_> {
                 headers.insert(name, value);
             }
         }
-        // A download that is resumed must not mix two versions.
-        let unchanged = self.headers.get(header::IF_RANGE).is_none_or(|tag| *tag == headers[header::ETAG]);
-        let wanted = match (range.filter(|_| unchanged), part) {
+        let wanted = match (range.filter(|_| self.range_applies(item)), part) {
             (Some(_), Some(_)) => return Err(s3_error!(InvalidRequest, "give a range or a part number, not both")),
             (Some(range), None) => Some(range.check(size_bytes)?),
             (None, Some((number, sizes))) => {

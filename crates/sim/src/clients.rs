@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, ops::Range, sync::LazyLock, time::Duration};
 /// Every value is a slice of this, each from another offset.
 static NOISE: LazyLock<Bytes> = LazyLock::new(|| {
     let mut dice = Dice::new(0);
-    (0..(3 << 20) / 8).flat_map(|_| dice.within(0..=u64::MAX).to_le_bytes()).collect()
+    (0..(4 << 20) / 8).flat_map(|_| dice.within(0..=u64::MAX).to_le_bytes()).collect()
 });
 
 #[derive(Clone, Debug)]
@@ -72,7 +72,9 @@ pub(crate) struct Clients {
 impl Clients {
     pub fn fresh_bytes(&mut self, size_bytes: usize) -> Bytes {
         self.values_made += 1;
-        NOISE.slice(self.values_made..self.values_made + size_bytes)
+        // Far from the last ones, or an overwrite would be stored as a delta.
+        let start = self.values_made * 648_055 % (1 << 20);
+        NOISE.slice(start..start + size_bytes)
     }
 
     /// It compresses to about half.
@@ -80,10 +82,14 @@ impl Clients {
         self.fresh_bytes(size_bytes).iter().map(|byte| b'a' + byte % 16).collect()
     }
 
-    /// The key's last text with a few words replaced, or with `new_bytes`, a new text of that size.
+    /// The key's last text with a few words replaced, or with `new_bytes`, a new text of that size. The drafts of keys
+    /// that end in 3 or 7 are random bytes, as a photo is, and long enough to be sketched.
     pub fn next_draft(&mut self, dice: &mut Dice, key: &Key, new_bytes: Option<usize>) -> Bytes {
         let mut text = match (new_bytes, self.drafts.remove(key)) {
             (None, Some(text)) => text,
+            (size_bytes, _) if key.name().ends_with(['3', '7']) => {
+                self.fresh_bytes(size_bytes.unwrap_or(0).max(13_000)).into()
+            }
             (size_bytes, _) => self.fresh_text(size_bytes.unwrap_or(6000)),
         };
         let at = dice.within(0..text.len());

@@ -85,6 +85,7 @@ impl Coverage {
             (_, Ok(Response::Written(Outcome::ConditionFailed { .. }))) => "answer: condition failed",
             (_, Ok(Response::Written(Outcome::IdempotencyMismatch))) => "answer: idempotency mismatch",
             (_, Ok(Response::Found { item, value: Some(_) })) if !item.form.is_plain() => match item.form {
+                Form::Delta { sketch: Some(_), .. } => "answer: get of a delta that a sketch found",
                 Form::Delta { .. } => "answer: get of a delta",
                 _ => "answer: get of a compressed value",
             },

@@ -16,6 +16,14 @@ pub fn checksum(bytes: &[u8]) -> u64 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
 }
 
+/// The [`checksum`] of earlier bytes, which had this one, and then these. That of no bytes is 0.
+pub fn checksum_after(earlier: u64, bytes: &[u8]) -> u64 {
+    // This CRC ends by inverting its state.
+    let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc64Nvme, !earlier);
+    digest.update(bytes);
+    digest.finalize()
+}
+
 /// A value's length and checksum, taken where it entered the cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Fingerprint {
@@ -28,10 +36,7 @@ pub struct Fingerprint {
 impl Fingerprint {
     /// That of the same bytes, and then these.
     pub fn after_append(self, added: &[u8]) -> Self {
-        // This CRC ends by inverting its state.
-        let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc64Nvme, !self.checksum);
-        digest.update(added);
-        Self { size_bytes: self.size_bytes + added.len() as u32, checksum: digest.finalize() }
+        Self { size_bytes: self.size_bytes + added.len() as u32, checksum: checksum_after(self.checksum, added) }
     }
 }
 
@@ -94,7 +99,7 @@ pub struct Item {
     #[n(3)]
     pub attributes: Attributes,
     #[serde(skip)]
-    #[cbor(n(4), skip_if = "Form::is_plain", decode_with = "format::strict")]
+    #[cbor(n(4), skip_if = "Form::is_default", decode_with = "format::strict")]
     pub form: Form,
     /// What is yet to be done to the value that the form gives.
     #[serde(skip)]
@@ -124,6 +129,9 @@ pub enum Form {
         /// What this and the earlier deltas from that base have taken. It decides when a new base is due.
         #[n(2)]
         spent_bytes: u32,
+        /// Format 3. If its base had one.
+        #[n(3)]
+        sketch: Option<Sketch>,
     },
     /// It was a delta, and has been stored again whole so that its base could go. That gave its blob a name of its own.
     #[n(3)]
@@ -133,19 +141,50 @@ pub enum Form {
         #[n(1)]
         compressed: bool,
     },
+    /// Format 3. As plain, for a value that is long enough to be worth a delta.
+    #[n(4)]
+    Sketched {
+        #[n(0)]
+        sketch: Sketch,
+    },
+}
+
+/// Kept for a value that doesn't compress, so that an overwrite which resembles it is found out without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Sketch {
+    /// Only a hint: no value depends on them.
+    #[cbor(n(0), with = "minicbor::bytes")]
+    pub marks: [u8; 16],
+    /// How many deltas have been made from the value's base, its own included.
+    #[n(1)]
+    pub deltas: u16,
 }
 
 impl Form {
     /// That of the blob, unless it is the value's own.
     pub fn stored(self) -> Option<Fingerprint> {
         match self {
-            Self::Plain => None,
+            Self::Plain | Self::Sketched { .. } => None,
             Self::Compressed { stored } | Self::Delta { stored, .. } => Some(stored),
             Self::Rewritten { blob, .. } => Some(blob.fingerprint),
         }
     }
 
+    pub fn sketch(self) -> Option<Sketch> {
+        match self {
+            Self::Sketched { sketch } => Some(sketch),
+            Self::Delta { sketch, .. } => sketch,
+            Self::Plain | Self::Compressed { .. } | Self::Rewritten { .. } => None,
+        }
+    }
+
+    /// Whether its blob is the value as it came, with or without a sketch.
     pub fn is_plain(&self) -> bool {
+        self.stored().is_none()
+    }
+
+    /// Records leave this one out.
+    pub fn is_default(&self) -> bool {
         *self == Self::Plain
     }
 }

@@ -1,9 +1,9 @@
-//! Saves that are stored as their difference from a base, when a copy of that base is damaged.
+//! Saves that are stored as their difference from a base, and ranges of them.
 
 use crate::{
     dev::Served,
     harness::{Cluster, until},
-    http::kv,
+    http::{Node, kv},
 };
 use std::{fs, os::unix::fs::FileExt};
 
@@ -26,11 +26,45 @@ fn spoil_compressed_values(cluster: &Cluster, node: u16) {
     assert!(spoiled > 0, "n{node} holds no compressed value");
 }
 
+fn words(count: u32) -> String {
+    (0..count).map(|at| format!("word{} ", oncekv_types::checksum(&at.to_le_bytes()) % 500)).collect()
+}
+
+#[test]
+fn ranges_of_a_long_text_and_of_its_delta_come_through_both_apis() {
+    let cluster = Cluster::start("--nodes 1");
+    let (node, key) = (cluster.node(1), Node::OPEN);
+    assert_eq!(node.s3(key, "PUT", "/docs", &[], b"").status, 200);
+    let (text, large) = (words(200_000), words(2_300_000));
+    let edited = format!("{} and {}", &text[..700_000], &text[700_100..]);
+    for value in [text, edited, large] {
+        node.put("docs/k", &value);
+        let len = value.len();
+        let cases = [
+            ("bytes=699000-703095", 699_000..703_096),
+            ("bytes=-10", len - 10..len),
+            ("bytes=1-", 1..len),
+            ("bytes=262143-99999999", 262_143..len),
+        ];
+        for (range, bytes) in cases {
+            for (headers, status, bytes) in
+                [(&[("range", range)][..], 206, bytes), (&[("range", range), ("if-range", "\"old\"")], 200, 0..len)]
+            {
+                for answer in
+                    [node.send("GET", &kv("docs/k"), headers, b""), node.s3(key, "GET", "/docs/k", headers, b"")]
+                {
+                    assert!(answer.status == status && answer.text() == &value[bytes.clone()], "{headers:?} of {len}");
+                }
+            }
+        }
+        assert_eq!(node.send("GET", &kv("docs/k"), &[("range", "bytes=99999999-")], b"").status, 416);
+    }
+}
+
 #[test]
 fn a_save_after_unseen_damage_to_its_base_is_served_without_its_leader() {
     let cluster = Cluster::start("--nodes 3");
-    let draft: String =
-        (0..8000_u32).map(|at| format!("word{} ", oncekv_types::checksum(&at.to_le_bytes()) % 500)).collect();
+    let draft = words(8000);
     let edited = format!("{draft} and one more");
     cluster.kill(3);
     cluster.node(1).put("draft", &draft);

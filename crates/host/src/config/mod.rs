@@ -134,6 +134,8 @@ pub struct Repair {
 pub struct Compression {
     pub enabled: Option<bool>,
     pub deltas: Option<bool>,
+    /// Memory for the bases of deltas.
+    pub cache: Option<Size>,
     /// Prefixes of keys that are stored as they come.
     #[serde(skip_serializing_if = "is_default")]
     pub except: Vec<String>,

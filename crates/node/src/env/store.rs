@@ -81,6 +81,10 @@ impl StoreHandle {
         self.0.read(wanted)
     }
 
+    pub fn read_parts(&mut self, blob: &Located, parts: &[std::ops::Range<usize>]) -> Reading {
+        self.0.read_parts(blob, parts)
+    }
+
     pub fn read_uncached(&mut self, wanted: Vec<Located>) -> Reading {
         self.0.read_uncached(wanted)
     }

@@ -174,10 +174,10 @@ impl Services {
         match request {
             Request::Write(_) | Request::Flush(_) => Err(self.cx.elsewhere(&Key::END)),
             Request::Get { key, value } => {
-                reads::get(&self.cx, &self.repair, &self.memory, caller, key, value.then_some(u32::MAX)).await
+                reads::get(&self.cx, &self.repair, &self.memory, caller, key, value.then_some(u32::MAX), None).await
             }
-            Request::GetWithin { key, room_bytes } => {
-                reads::get(&self.cx, &self.repair, &self.memory, caller, key, Some(room_bytes)).await
+            Request::GetWithin { key, room_bytes, range } => {
+                reads::get(&self.cx, &self.repair, &self.memory, caller, key, Some(room_bytes), range).await
             }
             Request::Scan { scan, page } => self.scans.start(caller, scan, page).await.map(Response::Page),
             Request::List { scan, entries, room_bytes } => {

@@ -1,43 +1,115 @@
-//! What a leader remembers in order to make deltas cheaply: recent bases, and where deltas have been paying.
+//! What a leader remembers in order to make deltas cheaply: recent bases, reads of others, and where deltas have been paying.
 
 use lru::LruCache;
-use oncekv_types::{Key, RangeId, Value, Version};
-use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+use oncekv_types::{Key, Moment, RangeId, Value, Version};
+use std::{
+    collections::{BTreeMap, HashMap, hash_map::Entry},
+    time::Duration,
+};
 
 /// What one cached base takes in memory, beyond its bytes.
 const OVERHEAD_BYTES: u64 = 160;
 
-/// Bases in their stored form. The least recently used goes first.
+/// Bases in their stored form.
+///
+/// A miss costs a read of the disk, whatever the size, and so small bases are worth more. The next to go is the one
+/// with the most size times time unused. That is the oldest of some class of sizes.
 pub struct BaseCache {
-    blobs: LruCache<Version, Value>,
+    /// By the logarithm of their size.
+    classes: BTreeMap<u32, LruCache<Version, Cached>>,
+    class_of: HashMap<Version, u32>,
+    /// Counts uses, and so stands for time.
+    uses: u64,
     room_bytes: i64,
+}
+
+struct Cached {
+    blob: Value,
+    last_use: u64,
 }
 
 impl BaseCache {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self { blobs: LruCache::unbounded(), room_bytes: capacity_bytes as i64 }
+        let room_bytes = capacity_bytes.try_into().unwrap_or(i64::MAX);
+        Self { classes: BTreeMap::new(), class_of: HashMap::new(), uses: 0, room_bytes }
     }
 
     pub fn get(&mut self, version: Version) -> Option<Value> {
-        self.blobs.get(&version).cloned()
+        let cached = self.classes.get_mut(self.class_of.get(&version)?)?.get_mut(&version)?;
+        self.uses += 1;
+        cached.last_use = self.uses;
+        Some(cached.blob.clone())
     }
 
     pub fn insert(&mut self, version: Version, blob: Value) {
         self.remove(version);
         self.room_bytes -= weight(&blob);
-        self.blobs.put(version, blob);
+        self.uses += 1;
+        let class = weight(&blob).ilog2();
+        self.class_of.insert(version, class);
+        self.classes
+            .entry(class)
+            .or_insert_with(LruCache::unbounded)
+            .put(version, Cached { blob, last_use: self.uses });
         while self.room_bytes < 0 {
-            self.room_bytes += weight(&self.blobs.pop_lru().expect("an empty cache has room").1);
+            let oldest = self.classes.iter().filter_map(|(&class, blobs)| Some((class, blobs.peek_lru()?)));
+            let idlest = oldest.max_by_key(|(class, (_, cached))| u128::from(self.uses + 1 - cached.last_use) << class);
+            let (_, (&version, _)) = idlest.expect("an empty cache has room");
+            self.remove(version);
         }
     }
 
     pub fn remove(&mut self, version: Version) {
-        self.room_bytes += self.blobs.pop(&version).as_ref().map_or(0, weight);
+        let removed = self.class_of.remove(&version).and_then(|class| self.classes.get_mut(&class)?.pop(&version));
+        self.room_bytes += removed.map_or(0, |cached| weight(&cached.blob));
     }
 }
 
 fn weight(blob: &Value) -> i64 {
     (blob.size_bytes() + OVERHEAD_BYTES) as i64
+}
+
+/// The reads of bases that are under way. It decides whether one more is better than storing a value whole.
+#[derive(Default)]
+pub struct BaseReads {
+    /// Each read's bytes, by when a disk that keeps up has answered it, and by the write that waits for it.
+    due: BTreeMap<(Moment, Version), u64>,
+    bytes: u64,
+}
+
+pub struct BaseRead {
+    id: (Moment, Version),
+    /// After this long, the value is stored whole.
+    pub patience: Duration,
+}
+
+impl BaseReads {
+    const MOST: usize = 64;
+    const MOST_BYTES: u64 = 64 << 20;
+    /// Writing this much takes about as much of a disk as one operation does.
+    const SMALL_BYTES: u64 = 32 << 10;
+    const DUE_AFTER: Duration = Duration::from_millis(5);
+    const PATIENCE: Duration = Duration::from_millis(100);
+    /// A slow disk reads this fast.
+    const BYTES_PER_S: f64 = 50e6;
+
+    /// `None` if the value should be stored whole. A small one is, while the disk is behind with reads but not with writes.
+    pub fn begin(&mut self, write: Version, bytes: u64, now: Moment, can_write: bool) -> Option<BaseRead> {
+        let is_behind = self.due.first_key_value().is_some_and(|(&(due, _), _)| due < now);
+        let is_full = self.due.len() >= Self::MOST || self.bytes + bytes > Self::MOST_BYTES;
+        if is_full || (is_behind && can_write && bytes <= Self::SMALL_BYTES) {
+            return None;
+        }
+        self.bytes += bytes;
+        let transfer = Duration::from_secs_f64(self.bytes as f64 / Self::BYTES_PER_S);
+        let id = (now + Self::DUE_AFTER + transfer, write);
+        self.bytes -= self.due.insert(id, bytes).unwrap_or(0);
+        Some(BaseRead { id, patience: Self::PATIENCE + transfer })
+    }
+
+    pub fn end(&mut self, read: BaseRead) {
+        self.bytes -= self.due.remove(&read.id).unwrap_or(0);
+    }
 }
 
 /// For each range, whether its overwrites tend to resemble what they replace. Finding out costs a read of the base.
@@ -116,6 +188,31 @@ mod tests {
             cache.get(version(0));
         }
         assert_eq!(Vec::from_iter((0..10).filter(|&serial| cache.get(version(serial)).is_some())), [0, 8, 9]);
+    }
+
+    #[test]
+    fn many_small_bases_outlive_a_few_large_ones() {
+        let (mut cache, mut hits) = (BaseCache::new(400_000), 0);
+        for serial in (0..1000).map(|turn| turn % 100) {
+            let version = Version { serial, ..Version::default() };
+            match cache.get(version) {
+                Some(_) => hits += 1,
+                None => cache.insert(version, Value::new(vec![0; if serial % 10 == 0 { 50_000 } else { 2000 }].into())),
+            }
+        }
+        assert!(hits >= 800, "{hits}");
+    }
+
+    #[test]
+    fn a_small_value_goes_whole_only_while_reads_are_late_and_writes_are_not() {
+        let (mut reads, write) = (BaseReads::default(), |serial| Version { serial, ..Version::default() });
+        let (began, later) = (Moment::default(), Moment::default() + Duration::from_millis(20));
+        let first = reads.begin(write(0), 8000, began, true).unwrap();
+        assert!(reads.begin(write(1), 8000, later, true).is_none());
+        assert!(reads.begin(write(2), 8000, later, false).is_some());
+        assert!(reads.begin(write(3), 2_000_000, later, true).is_some());
+        reads.end(first);
+        assert!(reads.begin(write(4), 8000, later, true).is_some());
     }
 
     #[test]

@@ -23,8 +23,8 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded, Patched};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Edit, Error, Extension, Fingerprint, Form, Item, Key, Misfit, Moment, Patch,
-    RangeId, Value, Version, Versions, is_derived,
+    Claim, ClusterTime, Condition, Edit, Error, Extension, Fingerprint, Item, Key, Misfit, Moment, Patch, RangeId,
+    Value, Version, Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -120,7 +120,7 @@ impl Editor {
         let mut room_bytes = if draft.is_intact { limit_bytes.saturating_sub(item.patches().len()) } else { 0 };
         if item.tail.is_none()
             && edits.bytes().len() < room_bytes
-            && self.encoder.once_spread(asked.range, &draft.key, item.blob().version).await?.is_none()
+            && !self.encoder.spreads(asked.range, item.blob().version).await
         {
             room_bytes = 0;
         }
@@ -203,10 +203,7 @@ impl Editor {
 
     async fn fold(&self, key: &Key, item: &Item, asked: &Asked, value: Value) -> Served<(Put, Value)> {
         let fingerprint = value.fingerprint();
-        let Encoded { blob, form } = match self.cx.env(|env| env.settings.compression.suits(key, &value)) {
-            true => self.encoder.encode(asked.range, key, asked.version, &value).await?,
-            false => Encoded { blob: value, form: Form::Plain },
-        };
+        let Encoded { blob, form } = self.encoder.encode_if_suited(asked.range, key, asked.version, value).await?;
         let mut attributes = item.attributes.clone();
         attributes.retain(|name, _| !is_derived(name));
         Ok((Put { fingerprint, unix_ms: self.cx.env(|env| env.now.unix_ms), attributes, form }, blob))

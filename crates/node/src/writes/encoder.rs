@@ -7,7 +7,7 @@
 //! on a base is made only once all members hold the base. One damaged copy and one node away then still leave a copy.
 //! See `journal/damaged-bases.md`.
 
-use super::bases::{BaseCache, Odds, Replacing};
+use super::bases::{BaseCache, BaseReads, Odds, Replacing};
 use crate::{
     cx::Cx,
     replicas::Replica,
@@ -15,16 +15,17 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::future::{Either, select};
-use oncekv_codec::{Ancestry, Difference, Encoded};
-use oncekv_storage::{Reading, Record, Result};
-use oncekv_types::{Error, Form, Key, Limit, RangeId, Value, Version};
+use oncekv_codec::{Ancestry, Comparison, Difference, Encoded};
+use oncekv_storage::{Record, Result};
+use oncekv_types::{Blob, Error, Form, Format, Item, Key, Limit, RangeId, Value, Version};
 use std::{pin::pin, time::Duration};
 
-/// A put goes whole rather than queue for the disk behind more reads of bases, or wait longer for its own.
-const MAX_BASE_READS: usize = 16;
-const BASE_PATIENCE: Duration = Duration::from_millis(100);
+/// A put goes whole rather than wait longer for its key's record.
+const RECORD_PATIENCE: Duration = Duration::from_millis(100);
 /// Nor does it wait longer for a base that was just written to reach the last member.
 const SPREAD_PATIENCE: Duration = Duration::from_millis(30);
+/// A longer search for a sketch's marks leaves the loop.
+const QUICK_SEARCH_BYTES: usize = 16 << 10;
 
 pub struct Encoder {
     cx: Cx,
@@ -35,25 +36,45 @@ struct State {
     bases: BaseCache,
     odds: Odds,
     replacing: Replacing,
-    base_reads: usize,
+    base_reads: BaseReads,
     /// Of the values that are being encoded.
     busy_bytes: u64,
 }
 
-/// A base, ready to make a delta from.
-struct Found {
+/// A put's value, and which forms may suit it.
+struct Subject<'a> {
+    range: RangeId,
+    key: &'a Key,
+    version: Version,
+    value: &'a Value,
+    looks_compressible: bool,
+}
+
+/// The base that a value probably resembles.
+#[derive(Clone, Copy)]
+struct Prospect {
     ancestry: Ancestry,
+    /// The key's current value is a delta already.
+    has_deltas: bool,
+    /// Nothing speaks for it but the range's odds.
+    is_guess: bool,
+}
+
+struct BaseBlob {
     blob: Value,
     was_cached: bool,
-    /// The key's current value is a delta already.
-    is_proven: bool,
 }
 
 impl Encoder {
     pub fn new(cx: Cx) -> Self {
         let bases = BaseCache::new(cx.env(|env| env.settings.base_cache_bytes));
-        let state =
-            State { bases, odds: Odds::default(), replacing: Replacing::default(), base_reads: 0, busy_bytes: 0 };
+        let state = State {
+            bases,
+            odds: Odds::default(),
+            replacing: Replacing::default(),
+            base_reads: BaseReads::default(),
+            busy_bytes: 0,
+        };
         Self { cx, state: Shared::new(state) }
     }
 
@@ -71,52 +92,85 @@ impl Encoder {
     }
 
     /// Queue the result with no `await` in between.
-    pub async fn encode(&self, range: RangeId, key: &Key, version: Version, value: &Value) -> Served<Encoded> {
-        let most_bytes = self.cx.env(|env| env.settings.waiting_bytes);
-        if self.state.with(|state| state.busy_bytes > most_bytes) {
-            return Err(Error::Overloaded(Limit::Processor).into());
+    pub async fn encode_if_suited(&self, range: RangeId, key: &Key, version: Version, value: Value) -> Served<Encoded> {
+        let looks_compressible = self.cx.env(|env| env.settings.compression.suits(key, &value));
+        let is_sketched =
+            self.cx.env(|env| env.settings.compression.sketches(key, &value) && env.formats.active() >= Format::THIRD);
+        if !looks_compressible && !is_sketched {
+            return Ok(Encoded { blob: value, form: Form::Plain });
         }
-        self.state.with(|state| state.busy_bytes += value.size_bytes());
-        let encoded = self.choose_form(range, key, version, value).await;
-        self.state.with(|state| state.busy_bytes -= value.size_bytes());
-        Ok(encoded?)
-    }
-
-    async fn choose_form(&self, range: RangeId, key: &Key, version: Version, value: &Value) -> Result<Encoded> {
-        let Some(found) = self.find_base(range, key, value.size_bytes()).await? else {
-            return Ok(self.compress(value).await);
-        };
-        let (Found { ancestry, blob, was_cached, is_proven }, own) = (found, value.clone());
-        let attempt = move || match oncekv_codec::differ(&own, ancestry, blob.bytes()) {
-            // A blob from the disk may share a larger buffer, which the cache would keep without counting it.
-            Difference::Small(delta) => {
-                (delta, true, (!was_cached).then(|| Value::new(Bytes::copy_from_slice(blob.bytes()))))
-            }
-            other => (oncekv_codec::compress(&own), matches!(other, Difference::Drifted), None),
-        };
-        let (encoded, resembled, base_to_cache) = self.cx.compute(attempt).await;
-        let base = ancestry.base.blob.version;
-        self.state.with(|State { bases, odds, .. }| {
-            if !is_proven {
-                odds.note(range, resembled);
-            }
-            base_to_cache.into_iter().for_each(|blob| bases.insert(base, blob));
-            if matches!(encoded.form, Form::Compressed { .. }) {
-                bases.remove(base);
-                if is_proven || odds.are_good(range) {
-                    bases.insert(version, encoded.blob.clone());
-                }
-            }
-        });
-        if matches!(encoded.form, Form::Delta { .. }) && !self.is_base(key, base)? {
-            return Ok(self.compress(value).await);
+        // Boxed, so that a put which is stored plain doesn't carry this state about.
+        let mut encoded =
+            Box::pin(self.encode(Subject { range, key, version, value: &value, looks_compressible })).await?;
+        if is_sketched && encoded.form == Form::Plain {
+            encoded.form = Form::Sketched { sketch: oncekv_codec::sketch(value.bytes()) };
         }
         Ok(encoded)
     }
 
-    async fn compress(&self, value: &Value) -> Encoded {
-        let value = value.clone();
-        self.cx.compute(move || oncekv_codec::compress(&value)).await
+    async fn encode(&self, put: Subject<'_>) -> Served<Encoded> {
+        let most_bytes = self.cx.env(|env| env.settings.waiting_bytes);
+        if self.state.with(|state| state.busy_bytes > most_bytes) {
+            return match put.looks_compressible {
+                true => Err(Error::Overloaded(Limit::Processor).into()),
+                false => Ok(self.whole(&put).await),
+            };
+        }
+        self.state.with(|state| state.busy_bytes += put.value.size_bytes());
+        let encoded = self.choose_form(&put).await;
+        self.state.with(|state| state.busy_bytes -= put.value.size_bytes());
+        Ok(encoded?)
+    }
+
+    async fn choose_form(&self, put: &Subject<'_>) -> Result<Encoded> {
+        let Some(prospect) = self.prospect(put).await? else { return Ok(self.whole(put).await) };
+        let base = prospect.ancestry.base.blob.version;
+        let encoded = match self.base_blob(put, prospect).await? {
+            Some(blob) => self.differ(put, prospect, blob).await,
+            None => self.whole(put).await,
+        };
+        if matches!(encoded.form, Form::Delta { .. }) {
+            return Ok(if self.is_base(put.key, base)? { encoded } else { self.whole(put).await });
+        }
+        self.state.with(|State { bases, odds, .. }| {
+            bases.remove(base);
+            // A plain blob is the request's own memory.
+            if !encoded.form.is_plain() && (!prospect.is_guess || odds.are_good(put.range)) {
+                bases.insert(put.version, encoded.blob.clone());
+            }
+        });
+        Ok(encoded)
+    }
+
+    async fn whole(&self, put: &Subject<'_>) -> Encoded {
+        let value = put.value.clone();
+        match put.looks_compressible {
+            true => self.cx.compute(move || oncekv_codec::compress(&value)).await,
+            false => Encoded { blob: value, form: Form::Plain },
+        }
+    }
+
+    /// A delta, or else the value whole.
+    async fn differ(&self, put: &Subject<'_>, prospect: Prospect, BaseBlob { blob, was_cached }: BaseBlob) -> Encoded {
+        let (value, looks_compressible) = (put.value.clone(), put.looks_compressible);
+        let attempt = move || match oncekv_codec::differ(&value, prospect.ancestry, blob.bytes()) {
+            // A blob from the disk may share a larger buffer, which the cache would keep without counting it.
+            Difference::Small(delta) => {
+                (delta, true, (!was_cached).then(|| Value::new(Bytes::copy_from_slice(blob.bytes()))))
+            }
+            other if looks_compressible => (oncekv_codec::compress(&value), matches!(other, Difference::Drifted), None),
+            _ => (Encoded { blob: value, form: Form::Plain }, false, None),
+        };
+        let (encoded, resembled, base_to_cache) = self.cx.compute(attempt).await;
+        self.state.with(|State { bases, odds, .. }| {
+            if prospect.is_guess {
+                odds.note(put.range, resembled);
+            }
+            if let Some(blob) = base_to_cache {
+                bases.insert(prospect.ancestry.base.blob.version, blob);
+            }
+        });
+        encoded
     }
 
     /// `None` also if looking it up would wait for the disk.
@@ -126,43 +180,72 @@ impl Encoder {
 
     /// Whether this disk has that base intact, and no write under way will replace it.
     fn is_base(&self, key: &Key, base: Version) -> Result<bool> {
-        let record = self.record_at_hand(key)?;
+        let record = self.cx.env(|env| env.store.view().item(key))?;
         let is_held = record.is_some_and(|record| !record.needs_repair() && record.item.base_version() == base);
         Ok(is_held && !self.state.with(|state| state.replacing.contains(key)))
     }
 
-    async fn find_base(&self, range: RangeId, key: &Key, size_bytes: u64) -> Result<Option<Found>> {
+    /// It reads no value.
+    async fn prospect(&self, put: &Subject<'_>) -> Result<Option<Prospect>> {
+        let Subject { range, key, value, .. } = *put;
         if !self.cx.env(|env| env.settings.compression.deltas) {
             return Ok(None);
         }
         let record = match self.cx.env(|env| env.store.record_to_replace(key)) {
             Some(record) => record?,
             None => {
-                self.patiently(self.cx.warm([key])).await.transpose()?;
+                self.patiently(RECORD_PATIENCE, self.cx.warm([key])).await.transpose()?;
                 self.record_at_hand(key)?
             }
         };
-        let Some(record) = record.filter(|record| !record.needs_repair()) else { return Ok(None) };
-        let Some(ancestry) = Ancestry::of(&record.item, size_bytes) else { return Ok(None) };
-        let (base, is_proven) = (ancestry.base.blob.version, matches!(record.item.form, Form::Delta { .. }));
-        if !self.state.with(|state| !state.replacing.contains(key) && (is_proven || state.odds.should_try(range))) {
-            return Ok(None);
-        }
-        let record = if is_proven { Some(record) } else { self.once_spread(range, key, base).await? };
-        let Some(record) = record else { return Ok(None) };
-        let cached = self.state.with(|state| state.bases.get(base));
-        let was_cached = cached.is_some();
-        let blob = match cached {
-            None if self.state.with(|state| state.base_reads < MAX_BASE_READS) => {
-                self.read(self.cx.env(|env| env.store.read(Vec::from_iter(record.locate_version(key, base))))).await
-            }
-            cached => cached,
+        let Some(Record { item, .. }) = record.filter(|record| !record.needs_repair()) else { return Ok(None) };
+        let Some(ancestry) = Ancestry::of(&item, value.size_bytes()) else { return Ok(None) };
+        let has_deltas = matches!(item.form, Form::Delta { .. });
+        let is_guess = !has_deltas && item.form.sketch().is_none();
+        let is_likely = match item.form.sketch() {
+            _ if self.state.with(|state| state.replacing.contains(key)) => false,
+            Some(_) => self.is_alike(&item, value).await,
+            None => put.looks_compressible && (has_deltas || self.state.with(|state| state.odds.should_try(range))),
         };
-        Ok(blob.map(|blob| Found { ancestry, blob, was_cached, is_proven }))
+        Ok(is_likely.then_some(Prospect { ancestry, has_deltas, is_guess }))
     }
 
-    /// The key's record, once all members hold its base. It waits a moment for those that are about to.
-    pub async fn once_spread(&self, range: RangeId, key: &Key, base: Version) -> Result<Option<Record>> {
+    async fn is_alike(&self, item: &Item, value: &Value) -> bool {
+        let Some(comparison) = Comparison::of(item, value.size_bytes()) else { return false };
+        if comparison.searched_bytes() <= QUICK_SEARCH_BYTES {
+            return comparison.finds_likeness(value.bytes());
+        }
+        let value = value.clone();
+        self.cx.compute(move || comparison.finds_likeness(value.bytes())).await
+    }
+
+    /// `None` if the value is better stored whole.
+    async fn base_blob(&self, put: &Subject<'_>, prospect: Prospect) -> Result<Option<BaseBlob>> {
+        let Blob { version: base, fingerprint } = prospect.ancestry.base.blob;
+        if prospect.ancestry.is_spent(put.value.size_bytes())
+            || !(prospect.has_deltas || self.spreads(put.range, base).await)
+        {
+            return Ok(None);
+        }
+        let cached = self.state.with(|state| state.bases.get(base));
+        if let Some(blob) = cached {
+            return Ok(Some(BaseBlob { blob, was_cached: true }));
+        }
+        let located = self.record_at_hand(put.key)?.and_then(|record| record.locate_version(put.key, base));
+        let Some(located) = located else { return Ok(None) };
+        let (bytes, now) = (fingerprint.size_bytes.into(), self.cx.now());
+        let can_write = self.cx.env(|env| env.store.recent(base).is_none() && !env.store.is_backlogged(bytes));
+        let Some(read) = self.state.with(|state| state.base_reads.begin(put.version, bytes, now, can_write)) else {
+            return Ok(None);
+        };
+        let reading = self.cx.env(|env| env.store.read(vec![located]));
+        let values = self.patiently(read.patience, self.cx.values(reading)).await;
+        self.state.with(|state| state.base_reads.end(read));
+        Ok(values.and_then(|mut values| values.pop()?).map(|blob| BaseBlob { blob, was_cached: false }))
+    }
+
+    /// Whether all members hold the base. It waits a moment for those that are about to.
+    pub async fn spreads(&self, range: RangeId, base: Version) -> bool {
         let deadline = self.cx.now() + SPREAD_PATIENCE;
         while !self.cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| replica.has_spread(base))) {
             let all_are_near = self.cx.with(|replicas, env| {
@@ -170,22 +253,15 @@ impl Encoder {
                 group.is_some_and(|group| group.range().voters().all(|node| group.is_near(node, &env.peers)))
             });
             if !all_are_near || self.cx.now() >= deadline {
-                return Ok(None);
+                return false;
             }
             self.cx.sleep_exactly(SPREAD_PATIENCE / 10).await;
         }
-        self.cx.env(|env| env.store.view().item(key))
+        true
     }
 
-    async fn read(&self, reading: Reading) -> Option<Value> {
-        self.state.with(|state| state.base_reads += 1);
-        let values = self.patiently(self.cx.values(reading)).await;
-        self.state.with(|state| state.base_reads -= 1);
-        values?.pop()?
-    }
-
-    async fn patiently<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        match select(pin!(work), pin!(self.cx.sleep(BASE_PATIENCE))).await {
+    async fn patiently<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), pin!(self.cx.sleep(patience))).await {
             Either::Left((done, _)) => Some(done),
             Either::Right(_) => None,
         }

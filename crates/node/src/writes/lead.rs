@@ -96,11 +96,7 @@ impl Leader {
         let (put, blob) = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = value.fingerprint();
-                let Encoded { blob, form } = match self.cx.env(|env| env.settings.compression.suits(&key, &value)) {
-                    // Boxed, so that a put which is stored plain doesn't carry this state about.
-                    true => Box::pin(self.encoder.encode(range, &key, version, &value)).await?,
-                    false => Encoded { blob: value, form: Form::Plain },
-                };
+                let Encoded { blob, form } = self.encoder.encode_if_suited(range, &key, version, value).await?;
                 let unix_ms = modified_unix_ms.unwrap_or_else(|| self.cx.env(|env| env.now.unix_ms));
                 (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
             }

@@ -2,8 +2,12 @@
 
 use crate::{members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
-use oncekv_types::{Change, Error, Form, Health, Item, Request, Response, Value};
+use oncekv_types::{ByteRange, Change, Error, Form, Health, Item, Key, Request, Response, Space, Value};
 use oncekv_wire::{Message, Op};
+use std::ops::Range;
+
+/// The drafts of this key are random bytes.
+const PHOTO: &str = "photo3";
 
 fn uncached() -> Shape {
     let mut shape = Shape::default();
@@ -48,6 +52,68 @@ fn saves_through_any_node_write_little_and_read_back_whole() {
         assert!(saved_bytes < 1_000_000, "61 saves of 100 KB wrote {saved_bytes} bytes");
         assert!(cluster.metrics(0).client_bytes_total > Some(6_000_000));
     });
+}
+
+#[test]
+fn edits_of_a_photo_are_deltas_even_under_a_leader_that_has_just_started() {
+    tell(uncached(), |cluster| {
+        let base = save(cluster, 0, PHOTO, Some(100_000));
+        assert!(matches!(read(cluster, 1, PHOTO).0.form, Form::Sketched { .. }));
+        for round in 0..3 {
+            cluster.sleep(secs(1));
+            let leader = members(cluster, PHOTO)[0];
+            cluster.kill(leader);
+            cluster.start(leader);
+            cluster.sleep(secs(3));
+            cluster.wait_until_healthy();
+            let photo = save(cluster, round, PHOTO, None);
+            let (item, found) = read(cluster, (round + 1) % 3, PHOTO);
+            assert!(found == photo && item.blob().fingerprint.size_bytes < 1000, "{item:?}");
+            assert_eq!(item.blobs().last().unwrap().fingerprint, base.fingerprint());
+        }
+    });
+}
+
+#[test]
+fn a_new_photo_does_not_read_the_one_that_it_replaces() {
+    tell(uncached(), |cluster| {
+        let leader = members(cluster, PHOTO)[0];
+        for is_edit in [false, true] {
+            let old = save(cluster, leader, PHOTO, Some(100_000));
+            spoil_base(cluster, &old, &[leader]);
+            save(cluster, leader, PHOTO, (!is_edit).then_some(100_000));
+            assert_eq!(cluster.metrics(leader).disk.damaged_values_total, u64::from(is_edit));
+        }
+    });
+}
+
+/// What the node gives for a range of "k", with room for this much.
+fn get_range(cluster: &mut Cluster, node: usize, bytes: &Range<usize>, room_bytes: u32) -> Option<Value> {
+    let range = Some(ByteRange::between(bytes.start as u64, Some(bytes.end as u64 - 1)));
+    match cluster.call(node, Request::GetWithin { key: Key::new(Space::User, "k"), room_bytes, range }) {
+        Ok(Response::Found { value, .. }) => value,
+        other => panic!("{bytes:?} gave {other:?}"),
+    }
+}
+
+#[test]
+fn a_range_of_a_text_or_of_its_delta_reads_only_its_own_frames_and_finds_damage_in_those() {
+    for edits in [0, 3] {
+        tell(uncached(), |cluster| {
+            let base = save(cluster, 0, "k", Some(1_000_000));
+            let text = (0..edits).map(|_| save(cluster, 0, "k", None)).last().unwrap_or(base.clone());
+            assert_eq!(matches!(read(cluster, 1, "k").0.form, Form::Delta { .. }), edits > 0);
+            // That is in the first frame.
+            spoil_base(cluster, &base, &[2]);
+            for (node, bytes) in [(0, 0..1), (1, 260_000..530_000), (2, 300_000..304_096), (2, 990_000..995_000)] {
+                assert_eq!(get_range(cluster, node, &bytes, 300_000).unwrap().bytes(), &text.bytes()[bytes]);
+            }
+            assert_eq!(cluster.metrics(2).disk.damaged_values_total, 0);
+            assert_eq!(get_range(cluster, 2, &(100_000..101_000), 300_000), None);
+            assert_eq!(get_range(cluster, 2, &(100_000..101_000), u32::MAX), Some(text));
+            assert_eq!(cluster.metrics(2).disk.damaged_values_total, 1);
+        });
+    }
 }
 
 #[test]

@@ -30,7 +30,7 @@ fn records() -> [Record; 3] {
     let item =
         |form| Item { version, fingerprint, modified_unix_ms: 9, attributes: Default::default(), form, tail: None };
     let base = Base { blob: blob(2), expanded_bytes: None };
-    let delta = Form::Delta { stored: blob(3).fingerprint, base, spent_bytes: 4 };
+    let delta = Form::Delta { stored: blob(3).fingerprint, base, spent_bytes: 4, sketch: None };
     [
         Record { item: item(Form::Plain), as_of: None, own: Slot::new(Place::blocks([(LOG, 2, 3)]), 5), base: None },
         Record { item: item(Form::Plain), as_of: None, own: Slot::default(), base: None },

@@ -83,6 +83,19 @@ impl Place {
         Self(Site::Extents(runs.into_iter().map(extent).collect()))
     }
 
+    /// The extents that hold these of the blob's bytes. Nowhere, if there are none.
+    pub(crate) fn part(&self, bytes: std::ops::Range<u32>) -> Self {
+        let (mut part, mut passed_bytes) = (Extents::new(), 0);
+        for extent in self.extents() {
+            let clip = |at: u32| extent.offset_bytes + at.saturating_sub(passed_bytes).min(extent.len_bytes);
+            part.extend(
+                Some(Extent::between(extent.segment, clip(bytes.start), clip(bytes.end))).filter(|it| it.len_bytes > 0),
+            );
+            passed_bytes += extent.len_bytes;
+        }
+        Self(if part.is_empty() { Site::Nowhere } else { Site::Extents(part) })
+    }
+
     pub(crate) fn is_nowhere(&self) -> bool {
         matches!(self.0, Site::Nowhere)
     }

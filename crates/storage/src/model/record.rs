@@ -51,6 +51,12 @@ impl Located {
         Self { key: key.clone(), version, fingerprint, slot: slot.clone() }
     }
 
+    /// Where these of its bytes are on the disk. The fingerprint is still that of the whole.
+    pub(crate) fn part(&self, bytes: &std::ops::Range<usize>) -> Self {
+        let place = self.place().part(bytes.start as u32..bytes.end as u32);
+        Self { slot: Slot::new(place, self.slot.since_batch), ..self.clone() }
+    }
+
     pub(crate) fn place(&self) -> &Place {
         &self.slot.place
     }

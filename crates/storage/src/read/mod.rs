@@ -1,4 +1,4 @@
-//! Reads blobs. One is handed on only if it matches the fingerprint that it was stored with.
+//! Reads blobs. A whole one is handed on only if it matches the fingerprint that it was stored with.
 
 mod cache;
 
@@ -32,6 +32,8 @@ pub enum Source {
     /// Memory if it can be, and what is read is kept there.
     Cache,
     Disk,
+    /// The disk, for parts of a blob. Whoever asked checks them.
+    Parts,
 }
 
 struct Read {
@@ -71,6 +73,13 @@ impl Reads {
         self.unsynced.get(&version).or_else(|| self.cache.peek(version))
     }
 
+    pub fn bytes_in_memory<'a>(&'a self, blob: &'a Located) -> Option<&'a Bytes> {
+        match &blob.place().0 {
+            Site::Inline(bytes) => Some(bytes).filter(|bytes| bytes.len() == blob.fingerprint.size_bytes as usize),
+            _ => self.recent(blob.version).map(Value::bytes),
+        }
+    }
+
     pub fn on_append(&mut self, version: Version, value: Value) {
         self.unsynced.insert(version, value);
     }
@@ -92,7 +101,7 @@ impl Reads {
     pub fn start(&mut self, wanted: Vec<Located>, source: Source, task: Task, jobs: &mut Jobs) -> (Reading, u64) {
         let in_memory = |located: &Located| match &located.place().0 {
             Site::Inline(bytes) => Value::checked(bytes.clone(), located.fingerprint),
-            _ if source == Source::Disk => None,
+            _ if source != Source::Cache => None,
             _ => self.cache.get(located.version).or_else(|| self.unsynced.get(&located.version)).cloned(),
         };
         let values: Vec<_> = wanted.iter().map(in_memory).collect();
@@ -123,6 +132,10 @@ impl Reads {
                 continue;
             }
             let pieces: std::result::Result<Vec<Bytes>, String> = blob.place().extents().iter().map(piece).collect();
+            if source == Source::Parts {
+                *value = pieces.ok().map(|pieces| Value::new(join(pieces)));
+                continue;
+            }
             match pieces.and_then(|pieces| assemble(pieces, blob.fingerprint).ok_or_else(|| "wrong checksum".into())) {
                 Ok(found) => *value = Some(found),
                 Err(cause) => faults.push((at, cause)),
@@ -145,9 +158,13 @@ pub fn cut(bytes: &Bytes, cover: Extent, extent: Extent) -> Bytes {
     bytes.slice(skipped..skipped + extent.len_bytes as usize)
 }
 
+fn join(mut pieces: Vec<Bytes>) -> Bytes {
+    if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() }
+}
+
 /// The blob that its extents' bytes hold, if it is intact.
-pub fn assemble(mut pieces: Vec<Bytes>, fingerprint: Fingerprint) -> Option<Value> {
-    let mut bytes = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
+pub fn assemble(pieces: Vec<Bytes>, fingerprint: Fingerprint) -> Option<Value> {
+    let mut bytes = join(pieces);
     bytes.truncate(fingerprint.size_bytes as usize);
     Value::checked(bytes, fingerprint)
 }

@@ -195,6 +195,16 @@ impl Store {
         self.read_from(wanted, Source::Disk)
     }
 
+    /// These bytes of a blob. Nothing has checked them, and a failure marks nothing as damaged.
+    pub fn read_parts(&mut self, blob: &Located, parts: &[std::ops::Range<usize>]) -> Reading {
+        match self.reads.bytes_in_memory(blob) {
+            Some(bytes) => {
+                Reading::Ready(parts.iter().map(|part| Some(Value::new(bytes.slice(part.clone())))).collect())
+            }
+            None => self.read_from(parts.iter().map(|part| blob.part(part)).collect(), Source::Parts),
+        }
+    }
+
     fn read_from(&mut self, wanted: Vec<Located>, source: Source) -> Reading {
         let (reading, bytes) = self.reads.start(wanted, source, Task::Read, &mut self.jobs);
         self.budget.on_traffic(bytes);

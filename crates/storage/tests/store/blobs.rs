@@ -14,7 +14,12 @@ fn rig_with_base() -> (Rig, Value) {
 
 fn put_delta(rig: &mut Rig, size_bytes: usize) -> Value {
     let (delta, blob) = (rig.value(size_bytes), rig.record(&key(0)).item.blobs().last().unwrap());
-    let form = Form::Delta { stored: delta.fingerprint(), base: Base { blob, expanded_bytes: None }, spent_bytes: 0 };
+    let form = Form::Delta {
+        stored: delta.fingerprint(),
+        base: Base { blob, expanded_bytes: None },
+        spent_bytes: 0,
+        sketch: None,
+    };
     assert!(rig.put_all(vec![(key(0), delta.clone(), form)]));
     delta
 }

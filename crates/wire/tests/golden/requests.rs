@@ -58,8 +58,9 @@ fn items_and_ranges() {
     golden.variants([
         Form::Plain,
         COMPRESSED,
-        Form::Delta { stored: FINGERPRINT, base, spent_bytes: 2 },
+        Form::Delta { stored: FINGERPRINT, base, spent_bytes: 2, sketch: None },
         Form::Rewritten { blob: base.blob, compressed: true },
+        Form::Sketched { sketch: SKETCH },
     ]);
     golden.record(item()).record(Item { form: Form::Plain, ..item() }).record(value()).record(route());
     golden.variants([
@@ -98,7 +99,7 @@ fn requests() {
         Request::PollCheck { node, check: UNIQUE, series: None },
         Request::Replicas { node },
         Request::ForceRange { node, range: descriptor() },
-        Request::GetWithin { key: key(), room_bytes: 1 },
+        Request::GetWithin { key: key(), room_bytes: 1, range: None },
         Request::RequireFormat(Format(3)),
         Request::ShareTable(table()),
         Request::Table { node, table: NameHash::of("t"), own: Some(1) },
@@ -166,6 +167,21 @@ fn answers() {
         Error::Overloaded(oncekv_types::Limit::Space),
         Error::Overloaded(oncekv_types::Limit::Contention),
     ]);
+    insta::assert_snapshot!(golden);
+}
+
+const SKETCH: oncekv_types::Sketch = oncekv_types::Sketch { marks: [7; 16], deltas: 3 };
+
+#[test]
+fn sketches_and_byte_ranges() {
+    let base = Base { blob: Blob { version: UNIQUE, fingerprint: FINGERPRINT }, expanded_bytes: None };
+    let mut golden = Golden::default();
+    golden.record(Item { form: Form::Sketched { sketch: SKETCH }, ..item() });
+    golden.record(Form::Delta { stored: FINGERPRINT, base, spent_bytes: 2, sketch: Some(SKETCH) });
+    for start in [Some(2), None] {
+        let range = Some(oncekv_types::ByteRange { start, len_bytes: 3 });
+        golden.record(Request::GetWithin { key: key(), room_bytes: 1, range });
+    }
     insta::assert_snapshot!(golden);
 }
 
