@@ -39,9 +39,11 @@ code was a debug build, and the first two rows are from before its last adjustme
 |---|---|---|
 | 1,400 a second; a disk falls from 100 to 5 MiB/s | p99 from 0.3 s to 4.9 s, then 0.5 to 0.7 s; 32 ranges at risk after 55 s | p99 from 106 ms to 1.8 s, then 115 ms; leads nothing after 5 s; none at risk after 15 s |
 | 900 a second, 70% of 13 MiB/s disks; one falls to 3 | 9 puts fail with 504; 36 ranges at risk after 45 s | None fails; p99 from 227 ms to 3.1 s, then 249 ms; none at risk after 28 s; it keeps 4 replicas |
+| The same again, on the final code | | None fails; p99 from 124 ms to 2.9 s, then 422 and 526 ms, then 132 to 354 ms; none at risk after 35 s |
 | 600 a second; all that is sent to one node is 100 ms late | p99 from 43 ms to over 210 ms for good | p99 from 51 ms to 289 ms, then 69 to 88 ms; it leads again within 20 s of the fault's end |
 | 900 a second; one process is stopped for 180 ms of every 200 | Not run | p99 from 29 ms to 201 ms, then 40 to 84 ms; none at risk |
 | A closed loop saturates eight 8 MiB/s disks for two minutes | | Nobody is named |
 
-In the third and fourth rows, no client was connected to the slow node. The time until no range is at risk grows with the data, since its
+The repeat misses the goal of twice the earlier p99 within 10 s. Gets slowed as much as puts, which suggests the shared cores, but that
+is not shown. No client was connected to the late or the stopped node. The time until no range is at risk grows with the data, since its
 replicas have to be copied.
