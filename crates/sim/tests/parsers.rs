@@ -14,6 +14,10 @@ use proptest::{
 };
 use std::{collections::BTreeMap, sync::LazyLock};
 
+const CBOR_NULL: u8 = 0xf6;
+/// The first byte of a CBOR array of 23 items.
+const LONGEST_SHORT_ARRAY: u8 = 0x97;
+
 struct Corpus {
     messages: Vec<(Vec<u8>, Vec<Bytes>)>,
     /// Each with its salt.
@@ -88,8 +92,11 @@ proptest! {
         let (head, values) = which.get(&CORPUS.messages);
         // A message is a CBOR array of its kind and its fields. A group's has one field, which is such an array too.
         let is_group = matches!(format::decode(head), Ok(Message::Group(_)));
-        let mut later = [&head[..], &format::encode(&field)].concat();
-        later[if is_group { 2 } else { 0 }] += 1;
+        let count_at = if is_group { 2 } else { 0 };
+        // Unset fields at the end are left out. A new one has a higher number than all of those, so nulls come before it.
+        let nulls = vec![CBOR_NULL; usize::from(LONGEST_SHORT_ARRAY - head[count_at] - 1)];
+        let mut later = [&head[..], &nulls, &format::encode(&field)].concat();
+        later[count_at] = LONGEST_SHORT_ARRAY;
         let message = Partial::decode(&later).unwrap().finish(values.clone()).unwrap();
         prop_assert_eq!(&message.encode(), &(head.clone(), values.clone()));
         // The field really is inside the message: without it the message is cut short.
