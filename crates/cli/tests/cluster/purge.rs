@@ -30,6 +30,14 @@ fn holders(cluster: &Cluster, marks: &[(String, Vec<u8>)]) -> Vec<(String, BTree
     marks.iter().map(|(what, mark)| (what.clone(), nodes(mark))).collect()
 }
 
+/// What has entered n1's log, once every member has the draft.
+fn saved_bytes(cluster: &Cluster) -> u64 {
+    until("it is verified", || cluster.run("verify --prefix draft").ok);
+    let page = cluster.node(1).get("/metrics");
+    let line = page.text().lines().find(|line| !line.starts_with('#') && line.contains("saved_bytes_total"));
+    line.unwrap().rsplit(' ').next().unwrap().parse().unwrap()
+}
+
 #[test]
 fn purge_leaves_no_dead_value_in_any_file_and_names_the_nodes_that_are_down() {
     let mut cluster = Cluster::start("");
@@ -51,8 +59,13 @@ fn purge_leaves_no_dead_value_in_any_file_and_names_the_nodes_that_are_down() {
     }
     // Compression leaves a long stretch of noise as it is.
     let (secret, text) = (noise(140_000), Vec::from_iter(noise(900_000).iter().map(|byte| b'a' + byte % 16)));
-    node.put("draft", [&secret, &text[..]].concat());
-    node.put("draft", &text);
+    // A leader stores a value whole if its base has yet to reach every member, or is slow to be read.
+    until("the second save is a delta", || {
+        node.put("draft", [&secret, &text[..]].concat());
+        let before = saved_bytes(&cluster);
+        node.put("draft", &text);
+        saved_bytes(&cluster) - before < 100_000
+    });
     live.push(("draft".into(), text));
     marks.push(("base".into(), secret[100..][..MARK_BYTES].into()));
 
