@@ -69,3 +69,8 @@ most recent log, or the least applied of those, is the one that merges, and it t
 
 They then found a refused write in the result. A node replays its log over a salvaged index, where a lost row makes a
 condition such as "absent" hold. Such a row now keeps its predecessor's note, so that it loses to any later one.
+
+Reading found two more ways in which a merge lost values that another copy had. A value that found no room stayed missing, and
+its key was then removed; the blocks kept for lost rows made that likely on a full disk. A merge now takes those blocks if it needs
+them, and is refused if it still has no room. And a request that was repeated beside a slow merge began a second one, which put
+older rows over those that the first was fetching. A repeat now waits for the first one's answer.

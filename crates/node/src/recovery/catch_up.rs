@@ -143,7 +143,8 @@ impl CatchUp {
     async fn adopt(&self, copy: &Copy, differences: Vec<Difference>) -> Served<()> {
         let needed = self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, differences))?;
         let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
-        self.repair.copy(copy.leader, needed, still_wanted).await
+        // What finds no room is repaired later.
+        self.repair.copy(copy.leader, needed, still_wanted).await.map(drop)
     }
 
     fn note_listed(&self, key: &Key) {

@@ -1,17 +1,18 @@
 //! Serves an operator who makes one surviving replica the whole of its range.
 
-use super::{Repair, catch_up::await_synced};
+use super::{Repair, catch_up::await_synced, repair::Stored};
 use crate::{
     cx::Cx,
     records::page,
     replicas::{self, Replicas},
-    task::{Fail, Served, survive},
+    task::{Fail, Served, Shared, survive},
 };
+use futures_channel::oneshot::{self, Sender};
 use oncekv_replication::Surroundings;
 use oncekv_storage::View;
-use oncekv_types::{Descriptor, Error, NodeId, ReplicaState, Response, Span};
-use oncekv_wire::{Message, Op, Reply};
-use std::time::Duration;
+use oncekv_types::{Descriptor, Error, NodeId, RangeId, ReplicaState, Response, Span};
+use oncekv_wire::{Message, Op, Refusal, Reply};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Less than the preview's probe of a range has waited.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -30,7 +31,41 @@ pub fn replica_states(replicas: &Replicas) -> Response {
     Response::Replicas(states.collect())
 }
 
-pub async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Response> {
+/// The ranges that are being forced here.
+///
+/// A merge may take longer than a request, which is then repeated. Two merges would undo each other's work, so the
+/// repeat only waits for the first one's answer.
+pub struct Forcing {
+    cx: Cx,
+    repair: Arc<Repair>,
+    repeats: Shared<BTreeMap<RangeId, Vec<Sender<Result<Response, Refusal>>>>>,
+}
+
+impl Forcing {
+    pub fn new(cx: Cx, repair: Arc<Repair>) -> Self {
+        Self { cx, repair, repeats: Shared::default() }
+    }
+
+    pub async fn force(&self, lost: Descriptor) -> Served<Response> {
+        let range = lost.id;
+        let (repeat, first_answer) = oneshot::channel();
+        if self.repeats.with(|repeats| repeats.get_mut(&range).map(|waiting| waiting.push(repeat))).is_some() {
+            return first_answer.await.map_err(|_| Fail::Lost)?.map_err(Fail::Refused);
+        }
+        self.repeats.with(|repeats| repeats.insert(range, Vec::new()));
+        let answer = force(&self.cx, &self.repair, lost).await;
+        for repeat in self.repeats.with(|repeats| repeats.remove(&range)).unwrap_or_default() {
+            match &answer {
+                Ok(response) => _ = repeat.send(Ok(response.clone())),
+                Err(Fail::Refused(refusal)) => _ = repeat.send(Err(refusal.clone())),
+                Err(Fail::Lost | Fail::Disk(_)) => {}
+            }
+        }
+        answer
+    }
+}
+
+async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Response> {
     // Ranges are forced in key order, so that replica goes once this node hears what became of its range.
     let deadline = cx.now() + ROUTE_WITHIN;
     while cx.now() < deadline && cx.with(|replicas, _| replicas::force::is_in_the_way(replicas, &lost)) {
@@ -52,7 +87,11 @@ pub async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Respons
     if !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
         for member in lost.nodes().filter(|&node| cx.env(|env| node != env.id && env.peers.is_up(node))) {
             // Going on without a member that is up would give up what only it has.
-            survive(gather(cx, repair, member, &lost.span).await)?.ok_or(Error::Unavailable)?;
+            match survive(gather(cx, repair, member, &lost.span).await)? {
+                Some(Stored::All) => {}
+                Some(Stored::NotAll) => return Err(Error::NoSpace.into()),
+                None => return Err(Error::Unavailable.into()),
+            }
         }
     }
     let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost))?;
@@ -75,7 +114,7 @@ fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {
 }
 
 /// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
-async fn gather(cx: &Cx, repair: &Repair, member: NodeId, span: &Span) -> Served<()> {
+async fn gather(cx: &Cx, repair: &Repair, member: NodeId, span: &Span) -> Served<Stored> {
     let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
     let mut from = Some(span.start.clone());
     while let Some(start) = from {
@@ -87,10 +126,12 @@ async fn gather(cx: &Cx, repair: &Repair, member: NodeId, span: &Span) -> Served
         let needed = cx.with(|replicas, env| {
             replicas::force::adopt_later(replicas, env, span, items, as_of.unwrap_or_default())
         })?;
-        repair.copy(member, needed, still_wanted).await?;
+        if repair.copy(member, needed, still_wanted).await? == Stored::NotAll {
+            return Ok(Stored::NotAll);
+        }
         from = next;
     }
-    Ok(())
+    Ok(Stored::All)
 }
 
 /// Serves [`Op::ListRemains`].

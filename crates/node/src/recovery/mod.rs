@@ -7,7 +7,7 @@ mod repair;
 mod snapshots;
 
 pub use catch_up::CatchUp;
-pub use force::{force, list_remains, replica_states};
+pub use force::{Forcing, list_remains, replica_states};
 pub use rejoin::{ask_about_leaderless_forever, awaited, later_routes, notice_pause, rejoin_forever};
 pub use repair::Repair;
 pub use snapshots::Snapshots;

@@ -21,6 +21,13 @@ pub struct Repair {
     state: Shared<State>,
 }
 
+/// How many of the values that came found room.
+#[derive(PartialEq)]
+pub(super) enum Stored {
+    All,
+    NotAll,
+}
+
 #[derive(Default)]
 struct State {
     /// Nodes that keep values of ranges that they have left, and until when to ask them too for a missing one.
@@ -90,13 +97,15 @@ impl Repair {
         Ok(values)
     }
 
-    /// Fetches values, in key order, straight into sorted files. One that the node no longer has stays missing.
+    /// Fetches values, in key order, straight into sorted files. One that the node no longer has stays missing, and
+    /// so does one that finds no room.
     pub(super) async fn copy(
         &self,
         from: NodeId,
         mut wanted: Vec<Located>,
         still_wanted: impl Fn() -> Served<()>,
-    ) -> Served<()> {
+    ) -> Served<Stored> {
+        let mut stored = Stored::All;
         while !wanted.is_empty() {
             still_wanted()?;
             let chunk = self.next_chunk(&mut wanted);
@@ -111,9 +120,11 @@ impl Repair {
             };
             let copied = copied.await;
             self.cx.env(|env| env.store.end_copy());
-            copied?;
+            if copied? == Stored::NotAll {
+                stored = Stored::NotAll;
+            }
         }
-        Ok(())
+        Ok(stored)
     }
 
     pub async fn repair_forever(self: Arc<Self>) -> Served<()> {
@@ -171,7 +182,7 @@ impl Repair {
     }
 
     /// Stores those that came, if there is room or soon will be.
-    async fn store(&self, wanted: Vec<Located>, values: Vec<Option<Value>>) -> Served<()> {
+    async fn store(&self, wanted: Vec<Located>, values: Vec<Option<Value>>) -> Served<Stored> {
         let found = wanted.into_iter().zip(values);
         let found: Vec<_> = found.filter_map(|(located, value)| Some((located.key, located.version, value?))).collect();
         let must_wait = |env: &mut Env| {
@@ -181,10 +192,17 @@ impl Repair {
         while self.cx.env(must_wait) {
             self.cx.tick().await;
         }
+        let offered = Vec::from_iter(found.iter().map(|(key, version, _)| (key.clone(), *version)));
         if let Some(job) = self.cx.env(|env| env.store.repair(found))? {
             self.cx.job(job).await;
         }
-        Ok(())
+        for (key, version) in offered {
+            let record = self.cx.env(|env| env.store.view().item(&key))?;
+            if record.is_some_and(|record| record.locate_missing(&key).any(|blob| blob.version == version)) {
+                return Ok(Stored::NotAll);
+            }
+        }
+        Ok(Stored::All)
     }
 }
 

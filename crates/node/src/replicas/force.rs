@@ -81,7 +81,8 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
         let is_wanted = match proposal.as_ref().map(|proposal| &proposal.command) {
             Some(Command::Write(write)) => {
                 let as_of = env.store.view().item(&write.key)?.and_then(|record| record.as_of);
-                as_of < Some(AsOf { generation, index: position.index })
+                // These entries may raise the generation. From this one on, the indexes are all of this log.
+                as_of.is_none_or(|as_of| as_of.generation < generation || as_of.index < position.index)
             }
             Some(Command::DeleteSpan(_)) => true,
             // The writes after it did nothing.
@@ -106,6 +107,10 @@ pub fn adopt_later(
 ) -> Result<Vec<Located>> {
     replicas.disturb_copies(env, span);
     let store = env.store.writable(replicas.custody);
+    // The operator has given up the values whose rows were lost here, and their copies may need the room.
+    if store.keeps_unlisted() && store.needs_room_of_unlisted() && !items.is_empty() {
+        store.give_up_unlisted();
+    }
     let mut needed = Vec::new();
     // An earlier release sends none.
     let mut as_of = as_of.into_iter();

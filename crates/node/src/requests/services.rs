@@ -7,7 +7,7 @@ use crate::{
     memory::Memory,
     purge::{self, Purges},
     reads,
-    recovery::{self, CatchUp, Repair, Snapshots},
+    recovery::{self, CatchUp, Forcing, Repair, Snapshots},
     replicas::steer,
     routing::{Router, Who, response},
     scans::{self, PartRead, Parts, Scans},
@@ -30,6 +30,7 @@ pub struct Services {
     pub feeds: Shared<Feeds>,
     pub repair: Arc<Repair>,
     pub catch_up: Arc<CatchUp>,
+    forcing: Forcing,
     pub snapshots: Snapshots,
     pub leader: Arc<Leader>,
     pub forwarder: Arc<Forwarder>,
@@ -56,6 +57,7 @@ impl Services {
         let checks = Arc::new(Checks::new(cx.clone()));
         Self {
             feeds: Shared::default(),
+            forcing: Forcing::new(cx.clone(), repair.clone()),
             snapshots: Snapshots::new(cx.clone()),
             scans: Scans::new(cx.clone(), router.clone(), parts.clone(), memory.clone()),
             purges: Arc::new(Purges::new(cx.clone(), router.clone(), checks.clone())),
@@ -213,7 +215,7 @@ impl Services {
                 Ok(Response::Done)
             }
             Request::Table { table, own, .. } => Ok(self.leader.permits.with(|permits| permits.report(table, own))),
-            Request::ForceRange { range, .. } => recovery::force(&self.cx, &self.repair, range).await,
+            Request::ForceRange { range, .. } => self.forcing.force(range).await,
         }
     }
 

@@ -2,8 +2,9 @@
 
 use crate::{fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Error, Key, Request, Response, Space};
+use oncekv_storage::disk::{Job, LostSpan};
+use oncekv_types::{Error, Key, Position, Request, Response, Space};
+use oncekv_wire::{Body, GroupMessage, Message};
 use std::ops::Range;
 
 const KEYS: usize = 48;
@@ -81,6 +82,119 @@ fn a_range_with_every_replica_damaged_serves_nothing_until_its_remains_are_merge
         recover(cluster);
         // The check of the history shows that each has its latest value.
         (0..KEYS).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+    });
+}
+
+/// Once the keys are in the indexes, each of the three nodes loses the rows of another third.
+fn lose_a_third_each(cluster: &mut Cluster, keys: usize) {
+    cluster.sleep(secs(40));
+    let third = keys / 3;
+    for node in cluster.nodes() {
+        cluster.kill(node);
+        cluster.machines[node].media().lose_rows(items(node * third..(node + 1) * third));
+    }
+    cluster.nodes().for_each(|node| cluster.start(node));
+    cluster.sleep(secs(10));
+}
+
+/// Returns how many keys that took.
+fn fill_the_disks(cluster: &mut Cluster) -> usize {
+    (0..).take_while(|&number| cluster.put(0, &Load::key(number), 30_000).is_ok()).count()
+}
+
+fn small_disks() -> Shape {
+    let mut shape = Shape::tiny();
+    (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (1 << 30, 1 << 40);
+    shape.settings.storage.capacity_bytes = 2 << 20;
+    shape
+}
+
+#[test]
+fn a_merge_on_a_full_disk_takes_the_room_of_the_values_whose_rows_were_lost() {
+    tell(small_disks(), |cluster| {
+        let keys = fill_the_disks(cluster);
+        lose_a_third_each(cluster, keys);
+        recover(cluster);
+        (0..keys).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+    });
+}
+
+#[test]
+fn a_merge_without_room_for_what_the_others_have_is_refused_and_loses_nothing() {
+    tell(small_disks(), |cluster| {
+        let keys = fill_the_disks(cluster);
+        lose_a_third_each(cluster, keys);
+        let reserve_bytes = cluster.shape.settings.storage.log_reserve_bytes;
+        let restart_with_reserve = |cluster: &mut Cluster, reserve_bytes| {
+            for node in cluster.nodes() {
+                cluster.kill(node);
+                cluster.machines[node].settings.storage.log_reserve_bytes = reserve_bytes;
+                cluster.start(node);
+            }
+            cluster.sleep(secs(10));
+        };
+        restart_with_reserve(cluster, 8 << 20);
+        let rescues = cluster.preview_recovery().unwrap();
+        assert_eq!(cluster.call(0, rescues[0].request()), Err(Error::NoSpace));
+        restart_with_reserve(cluster, reserve_bytes);
+        recover(cluster);
+        (0..keys).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+    });
+}
+
+#[test]
+fn a_slow_merge_that_is_asked_for_again_keeps_the_later_values() {
+    for lagging in 0..3 {
+        tell(Shape::default(), |cluster| {
+            load(cluster);
+            cluster.kill(lagging);
+            fill(cluster, (lagging + 1) % 3, 0..KEYS, 200_000);
+            lose_a_third_each(cluster, KEYS);
+            let rescues = cluster.preview_recovery().unwrap();
+            cluster.script.drag = Some(Box::new(|_, job| secs(if matches!(job, Job::Read(_)) { 1 } else { 0 })));
+            // As a client does whose request has timed out.
+            for _ in 0..20 {
+                cluster.submit(0, rescues[0].request());
+                cluster.sleep(ms(700));
+            }
+            cluster.script.drag = None;
+            recover(cluster);
+            // The check of the history shows that each has its latest value.
+            (0..KEYS).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+        });
+    }
+}
+
+#[test]
+fn a_merge_applies_the_last_write_behind_a_change_of_members() {
+    tell(Shape::default(), |cluster| {
+        load(cluster);
+        let key = Load::key(KEYS - 1);
+        let [leader, follower, away] = members(cluster, &key);
+        // The follower takes what follows as if it all came before any of it was committed.
+        cluster.script.alter = Some(Box::new(move |to, message| match message {
+            _ if to != follower => {}
+            Message::Group(GroupMessage { body: Body::Append { commit, .. }, .. }) => *commit = 0,
+            Message::Group(GroupMessage { body: Body::Heartbeat { commit, .. }, .. }) => *commit = Position::default(),
+            _ => {}
+        }));
+        cluster.kill(away);
+        // It is suspended meanwhile, which raises the generation.
+        cluster.sleep(secs(60));
+        version(cluster.put(leader, &key, 9000));
+        cluster.sleep(secs(40));
+        let last = version(cluster.put(leader, &key, 9000));
+        for (node, lost) in [(leader, 0..8), (follower, 8..16)] {
+            cluster.kill(node);
+            cluster.machines[node].media().lose_rows(items(lost));
+        }
+        cluster.script.alter = None;
+        [leader, follower].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10));
+        for rescue in cluster.preview_recovery_at(leader).unwrap() {
+            cluster.call(leader, rescue.request()).unwrap();
+        }
+        assert_eq!(version(cluster.get(leader, &key)), last);
     });
 }
 
