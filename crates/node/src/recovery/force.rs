@@ -38,8 +38,10 @@ pub fn replica_states(replicas: &Replicas) -> Response {
 pub struct Forcing {
     cx: Cx,
     repair: Arc<Repair>,
-    repeats: Shared<BTreeMap<RangeId, Vec<Sender<Result<Response, Refusal>>>>>,
+    repeats: Shared<BTreeMap<RangeId, Vec<Repeat>>>,
 }
+
+type Repeat = Sender<Result<Response, Refusal>>;
 
 impl Forcing {
     pub fn new(cx: Cx, repair: Arc<Repair>) -> Self {
