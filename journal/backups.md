@@ -59,3 +59,13 @@ has had keys leaves them out by default, or it would undo revocations.
   another thread: a check of 1 GB took 2.8 s, and 0.23 s with the file read directly.
 - Moving the archive's writer to a thread of its own first cost 55,000 context switches a GB, and made a backup 1.7 times as
   slow. A task now reads ahead in batches of 2 MiB.
+
+## Speed
+
+`bench/run.py --disk-gib 1 --disk-mib-s 10 backup-3 backup-12` fills capped disks to 40%, and backs up into memory while
+overwrites take 30% of their write speed. The nodes and both clients shared 8 cores, for one run at `bf42958`.
+
+| Nodes | The disks' limit | Backup | Put p99, before and during |
+|---|---|---|---|
+| 3 | 31 MB/s | 33 MB/s, a little from cache | 6 and 5 ms |
+| 12 | 126 MB/s | 117 MB/s | 83 and 10 ms |

@@ -1,6 +1,6 @@
 # How long each feature takes, through each interface
 
-The aim was to set each one beside its physical limit, and to close the worst gaps. The current figures are in
+The aim was to set each one beside its physical limit, and to close the worst gaps. The results are among
 [the first release's figures](first-release-figures.md#each-interface).
 
 ## Method, and how far to trust it

@@ -1,7 +1,7 @@
 # Pacing: queues and copies on a disk of unknown speed
 
 A node doesn't know how fast its disk or its links are. A capped disk hides it, too: it answers at once until its cap is
-spent, and then stalls. Every fixed amount of bytes turned out to be wrong for some disk. Today's figures are in
+spent, and then stalls. Every fixed amount of bytes turned out to be wrong for some disk. The results are among
 [the first release's figures](first-release-figures.md). Unless a machine is named, those here are single runs of many nodes on one busy machine, with 4 MiB/s disks.
 
 ## What may wait for the disk

@@ -1,7 +1,7 @@
 # Placement
 
 The problem: keep up to 1,000 nodes and 200,000 ranges repaired and balanced from one node's thread, over messages that
-may be lost, without spending the disk bandwidth that the store exists to save. Today's figures are in
+may be lost, without spending the disk bandwidth that the store exists to save. The results are among
 [the first release's figures](first-release-figures.md). Those below marked "model" are from the model cluster in `crates/placement/tests`.
 
 ## Decisions

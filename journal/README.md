@@ -1,0 +1,81 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry is of its
+time, and so are its figures. [The manual](../README.md#documentation) describes the product as it is, and
+[ARCHITECTURE.md](../ARCHITECTURE.md#terms) defines the terms. **Superseded** marks what no longer holds, and says what replaced it.
+
+## The log and the disk
+
+| Entry | Decision |
+|---|---|
+| [The log's layout](log-layout.md) | Headers go into a ring, and values into whatever blocks are free |
+| [Cleanup](cleanup.md) | New values take dead values' blocks, so nothing has to be copied |
+| [Batching and holes](batching-and-holes.md) | How to spend a disk's operations. **Partly superseded** by [small records](small-records.md) |
+| [Small records](small-records.md) | Shared blocks, joined holes, and sorting under traffic |
+| [Pins](pins.md) | How a scan keeps its values from being written over |
+| [The index](index-library.md) | A manifest and merges of our own. **Partly superseded:** the tables are no longer `lsm-tree`'s; see [damage to the index](index-damage.md) |
+| [Compression and deltas](compression.md) | The leader chooses a value's form, once. [Damaged bases](damaged-bases.md) adds to it |
+| [Large values](large-values.md) | Pieces and a manifest above the core, and collecting them without a clock |
+| [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
+| [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
+
+## Damage
+
+| Entry | Decision |
+|---|---|
+| [Read errors](read-errors.md) | Which errors count as damage |
+| [Damage to the index](index-damage.md) | Parity first, then salvage. **Partly superseded:** a row now [tells which of two values is later](given-up-nodes.md#merging-incomplete-copies) |
+| [Unseen damage](unseen-damage.md) | `verify` covers all that a restart needs, and deleted files are copied back |
+| [Gaps](gaps.md) | A range stops when most of its journals have lost synced entries |
+| [Damaged bases](damaged-bases.md) | The first delta waits until every member has its base |
+
+## Replication
+
+| Entry | Decision |
+|---|---|
+| [The Raft library](raft-library.md) | The `raft` crate, never ticked. **Partly superseded:** doubt [no longer waits for every member](reboots.md), and is not enough without [the fence](fence.md) and [gaps](gaps.md) |
+| [Founding](founding.md) | `oncekv init` tells a new node from an emptied one |
+| [The fence](fence.md) | Incarnations shut out a disk that was replaced. **Partly superseded:** for disks that were given up, see [given-up nodes](given-up-nodes.md) |
+| [Reboots](reboots.md) | Suspension and parking, so that a reboot doesn't wait for a dead node |
+| [Given-up nodes](given-up-nodes.md) | `recover` waits 65 s, and a node that was away for a minute asks before it takes part |
+| [Late changes](late-changes.md) | Changes expire by the cluster's time, and manifests are guarded |
+| [Catch-up](catch-up.md) | A returning follower compares only the keys that changed |
+| [Lagging followers](lagging-followers.md) | Writes wait for a follower that is 0.5 s behind. That is now the only such rule |
+| [Scans across ranges](scans-across-ranges.md) | One point in time, with no clock |
+| [Peer links](peer-links.md) | Quick to heal, and never cut for being slow |
+| [Owners in the node](node-owners.md) | Layers of owners, on one thread |
+
+## Placement
+
+| Entry | Decision |
+|---|---|
+| [Placement](placement.md) | Orders are decided when a range's leader reports. [Slow nodes](slow-nodes.md) adds to it |
+| [Pacing](pacing.md) | Queues and copies follow the disk's measured speed. Its figures are of release 0.1.0, and **superseded** |
+| [Slow nodes](slow-nodes.md) | Each node is compared with the median, and a slow one loses work |
+| [Status](status.md) | What `healthy` means, and how a repair is estimated |
+
+## Front ends and commands
+
+| Entry | Decision |
+|---|---|
+| [The front ends' memory](front-end-memory.md) | One budget for bodies, which slow clients can't keep. [Memory for peers](memory-for-peers.md) adds to it |
+| [Memory for peers](memory-for-peers.md) | What a request makes other nodes keep is counted too; idle connections give way |
+| [S3](s3-on-s3s.md) | How much to leave to the `s3s` crate |
+| [Access keys](access-keys.md) | One table, copied to every node under a lease |
+| [Silent nodes](silent-nodes.md) | The Rust client gives up on a node after about a second |
+| [Backups](backups.md) | Backups in parts, and since an earlier one |
+| [Backups' limits](backup-limits.md) | What a restore refuses, and what a backup must carry |
+
+## Checks and measurements
+
+These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/sizing.md) have the current figures.
+
+| Entry | What it records |
+|---|---|
+| [The simulator](simulator.md) | Its design, and the bugs that it found |
+| [Checking the promises](promise-check.md) | Checks of releases 0.1.0 and 0.2.0 from outside. **Superseded** as a verdict: they missed the faults that [0.3.0 fixes](../CHANGELOG.md#030) |
+| [CPU](cpu.md) | What each byte and each put costs, and what lowered that |
+| [Many keys](many-keys.md) | One node with 100 million keys |
+| [Interface timings](interface-timings.md) | Each feature beside its physical limit, in release 0.1.0. Its figures are **superseded** |
+| [The baseline](baseline.md) | The first commit that ran as a cluster. Its figures are **superseded** |
+| [The first release's figures](first-release-figures.md) | Every run behind the manual of 0.1.0. **Superseded** |
