@@ -13,7 +13,7 @@ use crate::{
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Change, Error, Limit, Moment, NodeId, Value, Write};
+use oncekv_types::{Change, Error, Format, Limit, Moment, NodeId, Value, Write};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -141,7 +141,8 @@ impl Memory {
     /// A forwarded value is here already, so it can't wait. Small ones are left to the leader's queue.
     pub async fn take_for_write(&self, caller: NodeId, write: Write) -> Served<(Write, Option<Lease<'_>>)> {
         let bytes = self.cx.env(|env| leading_bytes(env, &write));
-        if bytes <= SMALL_BYTES {
+        // A refusal in format 2 can't name its reason, so the forwarder would fail the put and not let it wait.
+        if bytes <= SMALL_BYTES || self.cx.env(|env| env.formats.active()) < Format::THIRD {
             return Ok((write, None));
         }
         let need = Need { line: Line::Puts, caller, bytes };
@@ -244,9 +245,11 @@ struct Backlog {
 struct Unsent(BTreeMap<NodeId, Backlog>);
 
 impl Unsent {
+    /// No peer counts for more than half, so one that is slow holds up only itself.
     fn has_room(&self, line: Line) -> bool {
+        let most_bytes = UNSENT_BYTES * line.unsent_factor();
         let moving = self.0.values().filter(|backlog| !backlog.is_stuck);
-        moving.map(|backlog| backlog.bytes).sum::<u64>() < UNSENT_BYTES * line.unsent_factor()
+        moving.map(|backlog| backlog.bytes.min(most_bytes / 2)).sum::<u64>() < most_bytes
     }
 
     fn has_room_for_caller(&self, need: Need) -> bool {
@@ -337,9 +340,18 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_that_is_slow_to_take_its_answers_holds_up_no_other() {
+        let mut ledger = Ledger::default();
+        ledger.on_answer(NodeId(1), Line::LargeGets.share_bytes(), Moment::default());
+        assert!(!ledger.try_take(need(Line::LargeGets, 1)));
+        assert!(ledger.try_take(need(Line::LargeGets, 2)));
+    }
+
+    #[test]
     fn a_peer_that_takes_no_answers_holds_up_only_itself() {
         let (mut ledger, now) = (Ledger::default(), Moment::default());
         ledger.on_answer(NodeId(1), UNSENT_BYTES, now);
+        ledger.on_answer(NodeId(3), UNSENT_BYTES / 2, now);
         let [mut deaf, mut other] = [1, 2].map(|caller| ledger.join(need(Line::LargeGets, caller), false, now));
         ledger.serve();
         assert_eq!(other.try_recv(), Ok(None));
