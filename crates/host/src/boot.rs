@@ -5,7 +5,7 @@ use crate::{
     config::LEAST_CAPACITY,
     discovery,
     disk::{self, RealDisk},
-    driver::{self, Door, Driver, Inbox},
+    driver::{Door, Driver, Inbox, Uptime},
     folder::{Charter, Folder},
     founding::{self, Membership},
     peers::Peers,
@@ -15,11 +15,7 @@ use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::BootId;
-use std::{
-    convert::Infallible,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, task::spawn_blocking, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -33,7 +29,7 @@ pub struct Site {
     pub tls: Option<Arc<Certificates>>,
     pub door: Arc<Door>,
     pub stop: CancellationToken,
-    pub began: Instant,
+    pub began: Uptime,
 }
 
 impl Site {
@@ -127,7 +123,7 @@ impl Site {
         let (charter, known) = membership.map(|membership| (membership.charter, membership.known)).unzip();
         let genesis = charter.as_ref().map(|charter| charter.genesis.clone());
         let start = Start { boot, known: known.unwrap_or_default(), genesis, formats };
-        let node = Node::open(self.settings(capacity_bytes), disk.clone(), start, driver::now(self.began));
+        let node = Node::open(self.settings(capacity_bytes), disk.clone(), start, self.began.now());
         let node = node.inspect_err(|_| disk.close())?;
         charter.map(|charter| self.folder.enrol(charter, formats)).transpose()?;
         disk.look_after(self.folder.clone());

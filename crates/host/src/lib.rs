@@ -23,12 +23,12 @@ pub use tls::Certificates;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use boot::Site;
-use driver::Door;
+use driver::{Door, Uptime};
 use folder::Folder;
 use oncekv_node::Event;
 use oncekv_system::{errors, files, pool, seal, threads, twin};
 use oncekv_types::{FrontEndMetrics, Moment, RecentRequests, Service};
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 use tokio::{
     net::TcpListener,
     sync::{SetOnce, watch},
@@ -74,7 +74,7 @@ pub async fn start(config: &Config) -> Result<Host> {
         tokio::spawn(stop.clone().run_until_cancelled_owned(certificates.clone().watch()));
     }
     let site =
-        Site { config, folder: folder.into(), listener: listener.into(), tls, door, stop, began: Instant::now() };
+        Site { config, folder: folder.into(), listener: listener.into(), tls, door, stop, began: Uptime::start() };
     let life = tokio::spawn(Arc::new(site).live());
     tokio::spawn(async move { ended.set(life.await.unwrap_or_else(|panic| Err(panic.into()))) });
     Ok(host)

@@ -7,16 +7,17 @@ mod courier;
 mod door;
 mod inbox;
 mod turns;
+mod uptime;
 
 pub use door::Door;
 pub use inbox::Inbox;
-pub use turns::now;
+pub use uptime::Uptime;
 
 use crate::{disk::RealDisk, peers::Peers, threads};
 use anyhow::Result;
 use courier::Courier;
 use oncekv_node::Node;
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 use tokio::sync::{mpsc::unbounded_channel, oneshot};
 use tokio_util::sync::CancellationToken;
 use turns::Loop;
@@ -33,7 +34,7 @@ impl Driver {
         disk: Arc<RealDisk>,
         peers: Arc<Peers>,
         door: &Door,
-        began: Instant,
+        began: Uptime,
         stop: CancellationToken,
     ) -> Result<Self> {
         let (inbox, (outbox, deliveries), (end, ended)) = (Inbox::default(), unbounded_channel(), oneshot::channel());

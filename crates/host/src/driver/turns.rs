@@ -2,6 +2,7 @@
 //! the node is, the larger its batches become.
 
 use super::{
+    Uptime,
     courier::Bag,
     inbox::{Inbox, Input},
 };
@@ -10,27 +11,19 @@ use oncekv_node::{Effect, Event, Node, Now, RequestId, TICK};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::{Answer, Moment};
 use rustc_hash::FxHashMap;
-use std::{
-    sync::Arc,
-    time::{Duration, Instant, SystemTime},
-};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc::UnboundedSender, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 /// How long a clean stop may take.
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
-pub fn now(began: Instant) -> Now {
-    let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Now { moment: Moment(began.elapsed()), unix_ms: unix.as_millis() as u64 }
-}
-
 pub struct Loop {
     node: Node,
     disk: Arc<RealDisk>,
     inbox: Inbox,
     outbox: UnboundedSender<Bag>,
-    began: Instant,
+    began: Uptime,
     callers: FxHashMap<RequestId, oneshot::Sender<Answer>>,
     last_request: RequestId,
     stop_began: Option<Moment>,
@@ -38,7 +31,7 @@ pub struct Loop {
 }
 
 impl Loop {
-    pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, outbox: UnboundedSender<Bag>, began: Instant) -> Self {
+    pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, outbox: UnboundedSender<Bag>, began: Uptime) -> Self {
         Self {
             node,
             disk,
@@ -57,8 +50,8 @@ impl Loop {
         let (mut inputs, mut tick_at) = (Vec::new(), Moment::default());
         while !self.stopped {
             let wake_at = self.node.wake_at().map_or(tick_at, |at| at.min(tick_at));
-            self.stopped = !self.inbox.take(&mut inputs, self.began + wake_at.0);
-            let now = now(self.began);
+            self.stopped = !self.inbox.take(&mut inputs, self.began.instant(wake_at));
+            let now = self.began.now();
             inputs.drain(..).try_for_each(|input| self.feed(now, input))?;
             // The tick comes last, so that after a pause the node hears its peers before it judges them silent.
             if now.moment >= tick_at {

@@ -14,7 +14,7 @@ pub use outbound::Link;
 use crate::{
     Config,
     config::Address,
-    driver::Inbox,
+    driver::{Inbox, Uptime},
     folder::{Charter, ClusterId},
     tls::Certificates,
 };
@@ -28,7 +28,7 @@ use socket::Stream;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tokio::{
     sync::{Notify, Semaphore, SetOnce, watch},
@@ -44,7 +44,7 @@ pub struct Peers {
     pub boot: BootId,
     cluster: String,
     founders: Vec<Address>,
-    began: Instant,
+    began: Uptime,
     tls: Option<Arc<Certificates>>,
     state: Mutex<State>,
     /// The latest that the node has heard of.
@@ -81,7 +81,7 @@ impl State {
 
 impl Peers {
     /// `began` is when the process did.
-    pub fn new(config: &Config, tls: Option<Arc<Certificates>>, began: Instant, charter: Option<Charter>) -> Arc<Self> {
+    pub fn new(config: &Config, tls: Option<Arc<Certificates>>, began: Uptime, charter: Option<Charter>) -> Arc<Self> {
         let mut founders = config.founders.clone();
         founders.sort();
         Arc::new(Self {

@@ -1,0 +1,36 @@
+//! The node's monotonic clock. Unlike `Instant`, it goes on while the machine is suspended, so the node sees that as
+//! the pause that it is.
+
+use oncekv_node::Now;
+use oncekv_types::Moment;
+use rustix::time::{ClockId, clock_gettime};
+use std::time::{Duration, Instant, SystemTime};
+
+#[derive(Clone, Copy)]
+pub struct Uptime {
+    started_after_boot: Duration,
+}
+
+fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted")
+}
+
+impl Uptime {
+    pub fn start() -> Self {
+        Self { started_after_boot: since_boot() }
+    }
+
+    pub fn elapsed(self) -> Duration {
+        since_boot() - self.started_after_boot
+    }
+
+    pub fn now(self) -> Now {
+        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { moment: Moment(self.elapsed()), unix_ms: unix.as_millis() as u64 }
+    }
+
+    /// When the moment comes, unless the machine is suspended first.
+    pub fn instant(self, moment: Moment) -> Instant {
+        Instant::now() + moment.0.saturating_sub(self.elapsed())
+    }
+}
