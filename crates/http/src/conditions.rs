@@ -93,7 +93,14 @@ fn versions(headers: &HeaderMap, name: HeaderName) -> Result<Option<Versions>, F
     if versions.len() > MAX_TAGS {
         return Err(malformed());
     }
-    Ok(headers.contains_key(&name).then_some(Versions::OneOf(versions)))
+    if !headers.contains_key(&name) {
+        return Ok(None);
+    }
+    // An empty list marks the store's own flushes, which hold up large puts. No write has the default version.
+    if versions.is_empty() {
+        versions.push(Version::default());
+    }
+    Ok(Some(Versions::OneOf(versions)))
 }
 
 /// The part of the value to send. `None` for all of it: HTTP lets us ignore several ranges, or a malformed one.
