@@ -66,4 +66,4 @@ and its profile is flat: copies 20%, the allocator 11%, the index's in-memory tr
 | jemalloc for mimalloc, as 16% of the loop was cache misses in the allocator | 53,000 to 58,000 and 38,000 to 39,000 puts a second; `documents` fell to 375 MB/s |
 | One, two or three connection threads on machines of four cores | 12,200, 12,700 and 8,100 puts a second, the last while its host was taking the cores away. One thread was 75% busy, so the least is two |
 
-What is left is to run several loops, each with its own ranges and its own part of the index, over one log.
+[A later entry](loop.md) measures what several loops would give.
