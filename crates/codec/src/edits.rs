@@ -1,7 +1,7 @@
 //! Makes patches to values: a client's new one, and those in an item's tail.
 //!
-//! A tail may hold hundreds, so its reader rearranges pieces and copies the bytes once. The leader makes a new patch
-//! by plain copying instead, and lets it into a tail only if both ways agree.
+//! A tail may hold hundreds, so its reader rearranges pieces and copies the bytes once. That changes nothing that is
+//! stored. Before a tail is folded, its patches are also made one by one, by plain copying, and both ways must agree.
 
 use crate::{decode, step::Step, vouch};
 use oncekv_types::{Edit, Item, Value};
@@ -14,14 +14,18 @@ pub struct Pieces<'a> {
 }
 
 impl<'a> Pieces<'a> {
+    /// `None` unless the tail is intact.
     pub fn of(item: &'a Item) -> Option<Self> {
         let (formed_bytes, mut patches) = (item.formed_fingerprint().size_bytes, item.patches());
+        if item.formed_fingerprint().after_append(patches).checksum != item.fingerprint.checksum {
+ return None;
+}
         let mut value = Self { pieces: [Step::Old(0..formed_bytes as usize)].into(), size_bytes: formed_bytes.into() };
         while !patches.is_empty() {
             value.patch(&mut patches)?;
             patches = patches.strip_prefix(b"\n")?;
         }
-        Some(value)
+        (value.size_bytes == item.size_bytes()).then_some(value)
     }
 
     /// Takes one patch. The old pieces leave the front of the queue as the new ones join its back.
@@ -68,44 +72,45 @@ impl<'a> Pieces<'a> {
     }
 }
 
-/// The item's value. `blobs` are those of [`Item::blobs`]. `None` unless it has the item's fingerprint.
+/// The item's value. `blobs` are those of [`Item::blobs`]. `None` unless they and the tail have the item's fingerprint.
 pub fn rebuild(item: &Item, blobs: &[Value]) -> Option<Value> {
     let formed = decode(item.formed_fingerprint(), item.form, blobs)?;
     match item.tail {
-        Some(_) => Value::checked(Pieces::of(item)?.join(formed.bytes())?.into(), item.fingerprint),
+        Some(_) => Some(Value::new(Pieces::of(item)?.join(formed.bytes())?.into())),
         None => Some(formed),
     }
 }
 
-/// A value after a patch.
-pub struct Patched {
-    pub value: Value,
-    /// The patch is short enough for the item's tail, and gives the same bytes when it is read from there.
-    pub suits_tail: bool,
-}
-
-/// `None` if the blobs don't give the item's value, or the patch doesn't fit that.
-pub fn patch(item: &Item, blobs: &[Value], patch: &[u8], tail_room_bytes: usize) -> Option<Patched> {
+/// The item's value after one more patch. `None` if the blobs don't give that value, or the patch doesn't fit it.
+pub fn patch(item: &Item, blobs: &[Value], mut patch: &[u8]) -> Option<Value> {
     let formed = decode(item.formed_fingerprint(), item.form, blobs)?;
-    let mut pieces = Pieces::of(item)?;
-    let new = match item.tail {
-        Some(_) => splice(Value::checked(pieces.join(formed.bytes())?.into(), item.fingerprint)?.bytes(), patch)?,
-        None => splice(formed.bytes(), patch)?,
-    };
-    let suits_tail = patch.len() < tail_room_bytes
-        && vouch(pieces.patch(&mut { patch }).is_some() && pieces.equals(formed.bytes(), &new));
-    Some(Patched { value: Value::new(new.into()), suits_tail })
+    let pieces = Pieces::of(item)?;
+    let mut patches = item.patches();
+    let mut value = Vec::with_capacity(formed.bytes().len() + patches.len() + patch.len());
+    value.extend_from_slice(formed.bytes());
+    while !patches.is_empty() {
+        splice(&mut value, &mut patches)?;
+        patches = patches.strip_prefix(b"\n")?;
+    }
+    if !vouch(pieces.equals(formed.bytes(), &value)) {
+        return None;
+    }
+    splice(&mut value, &mut patch)?;
+    patch.is_empty().then(|| Value::new(value.into()))
 }
 
-fn splice(old: &[u8], mut patch: &[u8]) -> Option<Vec<u8>> {
-    let (mut new, mut done) = (Vec::with_capacity(old.len() + patch.len()), 0);
-    while !patch.is_empty() {
-        let edit = Edit::take(&mut patch)?;
-        let offset = edit.offset.map_or(old.len(), |offset| offset as usize);
-        new.extend_from_slice(old.get(done..offset)?);
-        new.extend_from_slice(edit.added);
+/// Takes one patch. Only the bytes after its first edit are copied.
+fn splice(value: &mut Vec<u8>, patch: &mut &[u8]) -> Option<()> {
+    let Some(first) = Edit::take(&mut { *patch }) else { return Some(()) };
+    let (old_bytes, start) = (value.len(), first.offset.map_or(value.len(), |offset| offset as usize));
+    let (rest, mut done) = (value.get(start..)?.to_vec(), 0);
+    value.truncate(start);
+    while let Some(edit) = Edit::take(patch) {
+        let offset = edit.offset.map_or(old_bytes, |offset| offset as usize).checked_sub(start)?;
+        value.extend_from_slice(rest.get(done..offset)?);
+        value.extend_from_slice(edit.added);
         done = offset.checked_add(edit.removed_bytes as usize)?;
     }
-    new.extend_from_slice(old.get(done..)?);
-    Some(new)
+    value.extend_from_slice(rest.get(done..)?);
+    Some(())
 }

@@ -24,7 +24,7 @@ mod step;
 
 use bytes::Bytes;
 pub use digests::Digests;
-pub use edits::{Patched, patch, rebuild};
+pub use edits::{patch, rebuild};
 pub use excerpt::Excerpt;
 pub use frames::FRAME_BYTES;
 use oncekv_types::{Base, Blob, Fingerprint, Form, Item, Sketch, Value};

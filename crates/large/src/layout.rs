@@ -112,9 +112,9 @@ pub fn size_bytes(item: &Item) -> u64 {
     Summary::of(item).map_or(item.size_bytes(), |summary| summary.size_bytes)
 }
 
-/// The CRC-64/NVME of any value, as its clients see it.
-pub fn checksum(item: &Item) -> u64 {
-    Summary::of(item).map_or(item.fingerprint.checksum, |summary| summary.checksum)
+/// The CRC-64/NVME of any value, as its clients see it, if that is known.
+pub fn checksum(item: &Item) -> Option<u64> {
+    Summary::of(item).map_or(item.checksum(), |summary| Some(summary.checksum))
 }
 
 fn three_numbers(text: &str) -> Option<(u128, u64, u64)> {

@@ -147,8 +147,8 @@ fn validators(item: &Item) -> [(HeaderName, HeaderValue); 2] {
 fn checksum(item: &Item) -> HeaderMap {
     let mut attributes = item.attributes.clone();
     if Algorithm::stored(&attributes).is_none() {
-        let own = BASE64_STANDARD.encode(oncekv_large::checksum(item).to_be_bytes());
-        attributes.insert(Algorithm::Crc64Nvme.header().into(), own);
+        let Some(own) = oncekv_large::checksum(item) else { return HeaderMap::new() };
+        attributes.insert(Algorithm::Crc64Nvme.header().into(), BASE64_STANDARD.encode(own.to_be_bytes()));
     }
     attributes.entry(CHECKSUM_TYPE.into()).or_insert(FULL_OBJECT.into());
     attributes::to_headers(&attributes, digests::is_checksum)

@@ -157,7 +157,7 @@ impl Nemesis {
             crash(cluster, &Vec::from_iter(cluster.nodes()), how);
         }
         if is_quiet {
-            cluster.set_load(Some(Load { keys: 0..cluster.shape.keys, ..Load::default() }));
+            cluster.set_load(Some(Load { keys: 0..cluster.shape.keys, edit_percent: 30, ..Load::default() }));
         }
     }
 
@@ -239,7 +239,7 @@ impl Nemesis {
             cluster.coverage.hit("fault: rash orders");
             cluster.meddling_until = Duration::MAX;
         }
-        cluster.set_load(Some(Load { keys: 0..cluster.shape.keys, ..Load::default() }));
+        cluster.set_load(Some(Load { keys: 0..cluster.shape.keys, edit_percent: 30, ..Load::default() }));
         while cluster.now < end {
             let gap = cluster.dice.spread(longest_gap / 32..longest_gap);
             let node = cluster.lurk(gap);

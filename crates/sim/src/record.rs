@@ -37,10 +37,11 @@ impl Sums {
         self.put.insert(checksum);
     }
 
-    fn on_seen(&mut self, item: &Item) {
-        let (checksum, sum) = (item.fingerprint.checksum, item.attributes.get("sum").and_then(|sum| sum.parse().ok()));
-        if sum != Some(checksum) {
-            assert!(sum.is_some() && !self.put.contains(&checksum), "wrong answer: {item:?} has other attributes");
+    fn on_seen(&mut self, item: &Item, checksum: Option<u64>) {
+        let sum = item.attributes.get("sum").and_then(|sum| sum.parse().ok());
+        assert!(sum.is_some(), "wrong answer: {item:?} has lost its attributes");
+        if let Some(checksum) = checksum.filter(|_| checksum != sum) {
+            assert!(!self.put.contains(&checksum), "wrong answer: {item:?} has other attributes");
             self.with_another.insert(checksum);
         }
     }
@@ -52,12 +53,13 @@ fn name(key: &Key) -> String {
 
 fn seen(item: &Item, value: Option<&Value>, wanted: bool, sums: &mut Sums) -> Seen {
     assert_eq!(value.is_some(), wanted, "wrong answer: {item:?} came with the value {value:?}");
-    let Body { size_bytes, checksum } = Body { size_bytes: item.size_bytes(), checksum: item.fingerprint.checksum };
-    let matches = value.is_none_or(|value| Body::of(value.bytes()) == Body { size_bytes, checksum });
+    let (size_bytes, read) = (item.size_bytes(), value.map(|value| Body::of(value.bytes())));
+    let checksum = item.checksum().or(read.map(|body| body.checksum));
+    let matches = read.is_none_or(|body| body.size_bytes == size_bytes && Some(body.checksum) == checksum);
     assert!(matches, "wrong answer: {item:?} came with other bytes");
-    sums.on_seen(item);
+    sums.on_seen(item, checksum);
     let appends = value.map(|value| Link::all_in(value.bytes()));
-    Seen { version: item.version.to_string(), size_bytes, checksum: Some(checksum), appends }
+    Seen { version: item.version.to_string(), size_bytes, checksum, appends }
 }
 
 fn write(write: &Write, answer: &Answer, patched: &BTreeMap<u64, Body>) -> history::Write {

@@ -182,6 +182,9 @@ pub fn is_derived(attribute: &str) -> bool {
 }
 
 /// The patches that a value has had since it last got a blob. They are kept in its item.
+///
+/// Nobody has read the value in order to add one. So the item's checksum is not the value's: it is that of the formed
+/// value followed by these patches.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Tail {
     /// Of the value that the item's form and blobs give.
@@ -199,7 +202,7 @@ pub struct Tail {
 pub struct Extension {
     #[cbor(n(0), with = "format::bytes")]
     pub patch: Bytes,
-    /// Of the new value.
+    /// The item's new one.
     #[n(1)]
     pub fingerprint: Fingerprint,
     #[n(2)]
@@ -212,6 +215,18 @@ pub struct Extension {
 impl Item {
     pub fn patches(&self) -> &[u8] {
         self.tail.as_ref().map_or(&[], |tail| &tail.patches)
+    }
+
+    /// The checksum of its value, unless only reading that would tell.
+    pub fn checksum(&self) -> Option<u64> {
+        self.tail.is_none().then_some(self.fingerprint.checksum)
+    }
+
+    /// For a patch that leaves the value with this size.
+    pub fn extension(&self, patch: Bytes, size_bytes: u32, unix_ms: u64) -> Extension {
+        let Fingerprint { checksum, .. } = self.fingerprint.after_append(&patch).after_append(b"\n");
+        let dropped = self.attributes.keys().filter(|name| is_derived(name)).cloned().collect();
+        Extension { patch, fingerprint: Fingerprint { size_bytes, checksum }, unix_ms, dropped }
     }
 
     /// It has the same blobs.

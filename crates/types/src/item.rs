@@ -91,6 +91,7 @@ pub type Attributes = BTreeMap<String, String>;
 pub struct Item {
     #[n(0)]
     pub version: Version,
+    /// The value's size, and unless there is a [`Tail`], its checksum.
     #[n(1)]
     pub fingerprint: Fingerprint,
     /// By the clock of the leader that took the write, unless that gave a time. Nothing depends on it but `Last-Modified`.

@@ -21,7 +21,7 @@ async fn a_value_comes_back_whether_or_not_its_length_was_declared() {
         let (staged, _) = node.large.receive(&key(), body(&value, is_declared), NoDigest).await.unwrap();
         node.commit(staged, Condition::default(), None).await.unwrap();
         let item = node.item().await;
-        assert_eq!((is_large(&item), checksum(&item)), (size > MAX_VALUE_BYTES, oncekv_types::checksum(&value)));
+        assert_eq!((is_large(&item), checksum(&item)), (size > MAX_VALUE_BYTES, Some(oncekv_types::checksum(&value))));
         assert!(node.get().await == value, "{size} {is_declared}");
     }
 }
@@ -62,7 +62,7 @@ async fn a_range_reads_only_its_pieces_and_runs_that_are_not_named_go() {
     assert_eq!(node.internal_keys(), 1 + 3 + 1 + 1);
 
     let (value, reader) = (parts[..4].concat(), node.another());
-    assert_eq!(checksum(&node.item().await), oncekv_types::checksum(&value));
+    assert_eq!(checksum(&node.item().await), Some(oncekv_types::checksum(&value)));
     let cases =
         [(0..0, 0), (0..MIB, 1), (MIB - 1..MIB + 1, 2), (2 * MIB + 3..3 * MIB + 3, 1), (2 * MIB..value.len(), 3)];
     for (wanted, pieces) in cases {

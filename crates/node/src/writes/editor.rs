@@ -3,7 +3,7 @@
 //! Whatever it finds goes through the log, a refusal too, and counts only if the key still has the version that it was
 //! found for. So every answer is linearizable, and has its receipt.
 //!
-//! A short patch joins the item's tail, and is then written once, in the journal. When the tail is full, the new value
+//! A short patch joins the item's tail, as it came, and the value is not even read. When the tail is full, the new value
 //! is stored as a put's would be. As with a delta, a tail is begun only on a blob that all members hold.
 //! `journal/edits.md` has the costs.
 
@@ -20,16 +20,21 @@ use crate::{
     task::Served,
 };
 use futures_channel::oneshot::Sender;
-use oncekv_codec::{Digests, Encoded, Patched};
+use oncekv_codec::{Digests, Encoded};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Edit, Error, Extension, Fingerprint, Item, Key, Misfit, Moment, Patch, RangeId,
-    Value, Version, Versions, is_derived,
+    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Moment, Patch, RangeId, Value, Version, Versions,
+    is_derived,
 };
 use std::sync::Arc;
 
 /// No tail is longer. One is let grow this far while appends queue for its key, since only a round's last can fold it.
 const MAX_TAIL_BYTES: usize = 32 << 10;
+
+/// A tail is full at this many times the cube root of its blobs' size: 2 KB for 9 KB, and 10 KB for a megabyte.
+const TAIL_SCALE: f64 = 96.0;
+/// A fold copies the value for each patch but an append. A tail ends once that comes to about this much.
+const FOLD_COPY_BYTES: u64 = 512 << 20;
 
 /// An attempt at a patch, which waits for its round.
 pub struct Asked {
@@ -57,7 +62,7 @@ pub struct Draft {
     /// This disk has all of the item's blobs.
     is_intact: bool,
     idempotency_keys: Vec<String>,
-    /// The last edit took the value's bytes, which is as much as one round does.
+    /// No more edits go into the round: none was waiting, or the last took the value's bytes.
     pub is_closed: bool,
 }
 
@@ -92,8 +97,13 @@ impl Editor {
     }
 
     pub async fn open(&self, key: &Key) -> oncekv_storage::Result<Draft> {
-        self.cx.warm([key]).await?;
-        let record = self.cx.env(|env| env.store.view().item(key))?;
+        let record = match self.cx.env(|env| env.store.record_to_replace(key)) {
+            Some(record) => record?,
+            None => {
+                Box::pin(self.cx.warm([key])).await?;
+                self.cx.env(|env| env.store.view().item(key))?
+            }
+        };
         let is_intact = record.as_ref().is_some_and(|record| !record.needs_repair());
         let item = record.map(|record| record.item);
         Ok(Draft { key: key.clone(), item, is_intact, idempotency_keys: Vec::new(), is_closed: false })
@@ -113,38 +123,34 @@ impl Editor {
             Ok(size_bytes) => size_bytes,
             Err(misfit) => return plain(Effect::Refuse(misfit)),
         };
-        let Patch { edits, reach, claims } = &asked.patch;
-        let is_blind = reach.is_append && claims.is_empty();
-        let limit_bytes = self.tail_limit_bytes(&draft.key, item, size_bytes);
-        let limit_bytes = if is_blind && has_more { MAX_TAIL_BYTES } else { limit_bytes };
-        let mut room_bytes = if draft.is_intact { limit_bytes.saturating_sub(item.patches().len()) } else { 0 };
-        if item.tail.is_none()
-            && edits.bytes().len() < room_bytes
-            && !self.encoder.spreads(asked.range, item.blob().version).await
-        {
-            room_bytes = 0;
+        let Patch { edits, claims, .. } = &asked.patch;
+        let limit_bytes = self.tail_limit_bytes(&draft.key, item, &asked.patch, size_bytes, has_more);
+        let joins_tail = draft.is_intact
+            && item.patches().len() + edits.bytes().len() < limit_bytes
+            && (item.tail.is_some()
+                || self.encoder.spreads(asked.range, item.blob().version).await);
+        if !joins_tail || !claims.is_empty() {
+            draft.is_closed = true;
+            // The blobs, and the value as they give it, as the patches make it, and as it is moved about.
+            let formed_bytes = u64::from(item.formed_fingerprint().size_bytes);
+            let bytes = item.stored_bytes() + formed_bytes + item.size_bytes() + size_bytes;
+            let need = Need { line: Line::Edits, caller: self.cx.env(|env| env.id), bytes };
+            let _lease = self.memory.take(need, false).await?;
+            let Some(value) = Box::pin(self.new_value(&draft.key, item, &asked.patch)).await? else {
+                return plain(Effect::Refuse(Misfit::WrongDigest));
+            };
+            if !joins_tail {
+                let folded = Box::pin(self.fold(&draft.key, item, asked, value)).await?;
+                return Ok(Plan { from, effect: Effect::Put, folded: Some(folded) });
+            }
         }
-        if is_blind && edits.bytes().len() < room_bytes {
-            let added = Edit::take(&mut &edits.bytes()[..]).expect("its front end has read it").added;
-            let extension = self.extension(item, edits, item.fingerprint.after_append(added));
+        let extension = item.extension(edits.bytes().clone(), size_bytes as u32, self.cx.env(|env| env.now.unix_ms));
+        if has_more {
             draft.item = Some(item.extended(asked.version, &extension));
-            return plain(Effect::Extend(extension));
+        } else {
+            draft.is_closed = true;
         }
-
-        draft.is_closed = true;
-        // The blobs, and the value as they give it, as the tail makes it, and as the patch does.
-        let bytes =
-            item.stored_bytes() + u64::from(item.formed_fingerprint().size_bytes) + item.size_bytes() + size_bytes;
-        let _lease =
-            self.memory.take(Need { line: Line::Edits, caller: self.cx.env(|env| env.id), bytes }, false).await?;
-        let Some(Patched { value, suits_tail }) = self.work(&draft.key, item, &asked.patch, room_bytes).await? else {
-            return plain(Effect::Refuse(Misfit::WrongDigest));
-        };
-        if suits_tail {
-            return plain(Effect::Extend(self.extension(item, edits, value.fingerprint())));
-        }
-        let folded = Box::pin(self.fold(&draft.key, item, asked, value)).await?;
-        Ok(Plan { from, effect: Effect::Put, folded: Some(folded) })
+        plain(Effect::Extend(extension))
     }
 
     /// A repeat does nothing, so the round's later edits must not build on it. One that names a version fails its
@@ -160,28 +166,30 @@ impl Editor {
 
     /// Each checkpoint writes a changed tail again, and each fold a delta or the whole value. Their sum is least for a
     /// tail that grows as the cube root of the stored size.
-    fn tail_limit_bytes(&self, key: &Key, item: &Item, size_bytes: u64) -> usize {
-        let is_allowed = self.cx.env(|env| env.settings.compression.keeps_earlier(key));
+    fn tail_limit_bytes(&self, key: &Key, item: &Item, patch: &Patch, size_bytes: u64, has_more: bool) -> usize {
+        let copies = FOLD_COPY_BYTES / size_bytes.max(1);
+        let most_bytes = match patch.reach.is_append {
+            true => MAX_TAIL_BYTES,
+            false => MAX_TAIL_BYTES.min((copies * patch.edits.size_bytes()) as usize),
+        };
+        if has_more && patch.claims.is_empty() {
+            return most_bytes;
+        }
         let has_shrunk = 2 * size_bytes < item.formed_fingerprint().size_bytes.into();
-        if !is_allowed || has_shrunk {
+        if has_shrunk || !self.cx.env(|env| env.settings.compression.keeps_earlier(key)) {
             return 0;
         }
         let blob_bytes = item.stored_bytes() - item.patches().len() as u64;
-        (96.0 * (blob_bytes as f64).cbrt()).clamp(1024.0, MAX_TAIL_BYTES as f64) as usize
+        most_bytes.min((TAIL_SCALE * (blob_bytes as f64).cbrt()).max(1024.0) as usize)
     }
 
-    fn extension(&self, item: &Item, edits: &Value, fingerprint: Fingerprint) -> Extension {
-        let dropped = item.attributes.keys().filter(|name| is_derived(name)).cloned().collect();
-        Extension { patch: edits.bytes().clone(), fingerprint, unix_ms: self.cx.env(|env| env.now.unix_ms), dropped }
-    }
-
-    /// `None` if the new value has not the digests that are claimed for it.
-    async fn work(&self, key: &Key, item: &Item, patch: &Patch, room_bytes: usize) -> Served<Option<Patched>> {
+    /// `None` if it has not the digests that are claimed for it.
+    async fn new_value(&self, key: &Key, item: &Item, patch: &Patch) -> Served<Option<Value>> {
         let blobs = self.blobs(key, item).await?;
         let (item, Patch { edits, claims, .. }) = (item.clone(), patch.clone());
         let work = move || {
-            let patched = oncekv_codec::patch(&item, &blobs, edits.bytes(), room_bytes)?;
-            Some(Some(patched).filter(|patched| has_digests(&patched.value, claims)))
+            let value = oncekv_codec::patch(&item, &blobs, edits.bytes())?;
+            Some(has_digests(&value, claims).then_some(value))
         };
         Ok(self.cx.compute(work).await.ok_or(Error::Unreadable)?)
     }

@@ -160,14 +160,14 @@ impl Leader {
 
     /// Gives the key's value a new blob that needs no base, unless its version has changed.
     pub async fn rewrite(&self, key: &Key, item: Item, value: Value) -> Served<Outcome> {
+        let fingerprint = value.fingerprint();
         let Encoded { blob, form } = self.cx.compute(move || oncekv_codec::compress(&value)).await;
         let led = self.cx.with(|replicas, _| replicas.owner(key).map(|it| (it.range().id, it.group().term())));
         let (range, term) = led.ok_or_else(|| self.cx.elsewhere(key))?;
         let version = self.cx.env(|env| env.unique());
         let form =
             Form::Rewritten { blob: Blob { version, fingerprint: blob.fingerprint() }, compressed: !form.is_plain() };
-        let put =
-            Put { fingerprint: item.fingerprint, unix_ms: item.modified_unix_ms, attributes: item.attributes, form };
+        let put = Put { fingerprint, unix_ms: item.modified_unix_ms, attributes: item.attributes, form };
         let condition = Condition::version(item.version);
         let command = WriteCommand { key: key.clone(), put: Some(put), condition, idempotency_key: None, edit: None };
         let since = self.cx.now();
