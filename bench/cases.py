@@ -103,6 +103,17 @@ def in_memory(shape: str, cluster: Cluster) -> Results:
     return cluster.bench(f"{SHAPES[shape]} --load=1GB --mix=put=1 --sites=8 --workers=512 --duration={seconds}s")
 
 
+def edits(workload: str, start: Callable[[Cluster], None], cluster: Cluster) -> Results:
+    """Saves that send only what has changed. Compare their puts a second, and the bytes written for each."""
+    source = "versions" if "versions" in workload else "text"
+    if not getattr(cluster.options, source):
+        raise SystemExit(f"this case needs --{source}")
+    start(cluster)
+    shape = f"--workload={workload} --{source}={getattr(cluster.options, source)}"
+    load_bytes = cluster.gigabytes(FULL[37 if source == "versions" else 75])
+    return cluster.bench(f"{shape} --load={load_bytes} --duration={cluster.options.seconds or 40}s --workers=512")
+
+
 def many_keys(cluster: Cluster) -> Results:
     """100 million small values. Give it --disk-gib 64 and --memory-gib 2."""
     cluster.start(capped=False)
@@ -204,6 +215,11 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     "text-drafts-full": full_of_text,
     "sorting-under-load": sorting_under_load,
     "many-keys": many_keys,
+    "autosave-edits": partial(edits, "autosave --edits", Cluster.start),
+    "autosave-edits-memory": partial(edits, "autosave --edits", Cluster.start_in_memory),
+    "appends": partial(edits, "appends", Cluster.start),
+    "versions": partial(edits, "versions", Cluster.start),
+    "versions-edits": partial(edits, "versions --edits", Cluster.start),
     **{s: partial(flat_out, s) for s in SAVES},
     **{f"{s}-70": partial(at_70_percent, s) for s in SAVES},
     **{f"{s}-memory": partial(in_memory, s) for s in ("8KiB", "drafts")},

@@ -33,6 +33,8 @@ def describe(figures: Figures) -> str:
         ]
     else:
         words.append(f"read={figures['read_mb_per_s']:.0f}MB/s disk={per_second(series, 'read_bytes') / 1e6:.0f}MB/s")
+    if figures["puts_per_s"]:
+        words.append(f"{figures['puts_per_s']:.0f}put/s B/put={figures['written_bytes_per_put']}")
     words += [f"{kind}={it['p50_ms']:.0f}/{it['p99_ms']:.0f}" for kind, it in figures["latency"].items()]
     return " ".join(words + [f"{fault.upper()}={figures[fault]}" for fault in ("errors", "wrong") if figures[fault]])
 
@@ -59,6 +61,7 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=7400, help="as for `oncekv dev`")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `oncekv dev`")
     parser.add_argument("--text", help="for the cases with text: a file or a folder, as for `oncekv bench`")
+    parser.add_argument("--versions", help="for the cases with versions of files: a folder, as for `oncekv bench`")
     parser.add_argument("--memory-gib", type=float, help="a limit for each node, its page cache included")
     parser.add_argument("--fs", choices=MKFS, default="ext4", help="the file system")
     parser.add_argument("--disk-gib", type=float, default=4, help="each disk's size; the data is scaled to match")

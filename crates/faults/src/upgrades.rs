@@ -10,6 +10,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use oncekv_history::Outcome;
+use oncekv_types::Format;
 use rand::RngExt;
 use std::{
     path::Path,
@@ -106,7 +107,16 @@ impl Bench {
             says(&trial.command("finish-upgrade").err().map(|it| it.to_string()).unwrap_or_default(), "n1 still runs")?;
             install(trial, &restarts, &steps[0], &self.binary)?;
 
+            trial.client.must_write(&Change::put("faults/http/log", 1000))?;
+            let append =
+                |trial: &Trial, text: &str| trial.client.write(&Change::append("faults/http/log", text.as_bytes()));
+            ensure!(
+                before >= Format::THIRD || append(trial, "early") == Outcome::Refused,
+                "format {before} took an edit"
+            );
+
             trial.say(trial.command("finish-upgrade")?.trim());
+            ensure!(matches!(append(trial, "later"), Outcome::Stored { .. }), "the new format took no edit");
             ensure!(trial.client.metric("format_active")? > before.0.into(), "format {before} is still active");
             // This node replays entries of the new format.
             install(trial, &restarts, &steps[1], &self.binary)?;

@@ -5,7 +5,7 @@ use crate::{
     http::{Answer, Node, kv},
 };
 use oncekv_client::{Client, Error};
-use std::{collections::BTreeSet, thread};
+use std::{collections::BTreeSet, fs, thread};
 
 const EDITS: (&str, &str) = ("content-type", "application/vnd.oncekv.edits");
 /// Of `hello, world!`.
@@ -108,6 +108,36 @@ fn racing_appends_and_their_repeats_each_apply_once_and_outlast_a_restart() {
         let own = log.text().split_inclusive('\n').filter(|line| line.starts_with(&format!("{writer} ")));
         assert!(own.eq((0..40).map(|number| line(writer, number))));
     }
+    cluster.run("verify").text();
+}
+
+#[test]
+fn purge_erases_what_edits_removed_from_a_value_and_from_its_tail() {
+    let cluster = Cluster::start("");
+    let node = cluster.node(1);
+    let mut value = vec![0; 50_000];
+    rand::fill(&mut value[..]);
+    let (in_value, in_tail) = (value[100..132].to_vec(), format!("{:032x}", rand::random::<u128>()));
+    node.put("k", &value);
+    cluster.until_status("all have the value", |status| status["health"] == "healthy");
+    for body in [format!("100 32 32\n{in_tail}"), "100 32 0\n".into()] {
+        assert_eq!(patch(node, "k", &[("if-match", "*")], &body).status, 200);
+    }
+    let holders = |mark: &[u8]| {
+        let holds = |node| {
+            let files = walkdir::WalkDir::new(cluster.path(&format!("data/n{node}"))).into_iter().flatten();
+            files.flat_map(|file| fs::read(file.path())).any(|bytes| memchr::memmem::find(&bytes, mark).is_some())
+        };
+        (1..=3).filter(|&node| holds(node)).count()
+    };
+    assert!(holders(&in_value) >= 2 && holders(in_tail.as_bytes()) >= 2);
+    let before = node.get(&kv("k"));
+
+    cluster.run("purge").text();
+    assert_eq!([&in_value, in_tail.as_bytes()].map(holders), [0, 0]);
+    let after = cluster.node(2).get(&kv("k"));
+    assert!(after.body == [&value[..100], &value[132..]].concat() && after.header("etag") == before.header("etag"));
+    assert_eq!(patch(node, "k", &[("if-match", before.header("etag"))], "0 1 0\n").status, 200);
     cluster.run("verify").text();
 }
 

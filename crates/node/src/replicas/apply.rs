@@ -125,7 +125,7 @@ fn apply_write(
                 None => Some(AsOf::default()),
             };
             if !matches!(item.form, Form::Rewritten { .. }) {
-                replicas.client_bytes += item.size_bytes();
+                replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
             }
             store.put(&key, old.as_ref(), item, as_of, place);
             stored

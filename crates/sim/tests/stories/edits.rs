@@ -3,7 +3,7 @@
 use crate::{members, tell, time_to_write, version};
 use bytes::Bytes;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs, us};
-use oncekv_types::{Error, Item, Request, Response, Version};
+use oncekv_types::{Error, Item, Key, Request, Response, Space, Span, Version};
 
 fn uncached() -> Shape {
     let mut shape = Shape::default();
@@ -119,6 +119,20 @@ fn appends_get_their_turn_on_a_key_that_is_always_being_put() {
             version(cluster.call(round % 3, Request::Write(append)));
         }
         assert!(cluster.now - began < secs(2), "they took {:?}", cluster.now - began);
+        cluster.set_load(None);
+    });
+}
+
+#[test]
+fn a_purge_drops_the_base_of_a_key_that_is_always_being_edited() {
+    tell(Shape::default(), |cluster| {
+        let key = Load::key(0);
+        version(cluster.put(0, &key, 40_000));
+        let load = Load { gap: ms(1)..ms(4), keys: 0..1, write_percent: 100, delete_percent: 0, ..Load::default() };
+        cluster.set_load(Some(Load { edit_percent: 100, ..load }));
+        cluster.sleep(ms(100));
+        let answer = cluster.call(1, Request::DropBases(Span::all().from(&Key::new(Space::User, &key))));
+        assert!(matches!(answer, Ok(Response::Step(_))), "it got {answer:?}");
         cluster.set_load(None);
     });
 }
