@@ -18,8 +18,8 @@ impl<'a> Pieces<'a> {
     pub fn of(item: &'a Item) -> Option<Self> {
         let (formed_bytes, mut patches) = (item.formed_fingerprint().size_bytes, item.patches());
         if item.formed_fingerprint().after_append(patches).checksum != item.fingerprint.checksum {
- return None;
-}
+            return None;
+        }
         let mut value = Self { pieces: [Step::Old(0..formed_bytes as usize)].into(), size_bytes: formed_bytes.into() };
         while !patches.is_empty() {
             value.patch(&mut patches)?;

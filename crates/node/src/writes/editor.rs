@@ -127,8 +127,7 @@ impl Editor {
         let limit_bytes = self.tail_limit_bytes(&draft.key, item, &asked.patch, size_bytes, has_more);
         let joins_tail = draft.is_intact
             && item.patches().len() + edits.bytes().len() < limit_bytes
-            && (item.tail.is_some()
-                || self.encoder.spreads(asked.range, item.blob().version).await);
+            && (item.tail.is_some() || self.encoder.spreads(asked.range, item.blob().version).await);
         if !joins_tail || !claims.is_empty() {
             draft.is_closed = true;
             // The blobs, and the value as they give it, as the patches make it, and as it is moved about.
@@ -195,15 +194,21 @@ impl Editor {
     }
 
     async fn blobs(&self, key: &Key, item: &Item) -> Served<Vec<Value>> {
+        let cached = Vec::from_iter(item.blobs().map(|blob| self.encoder.cached(blob.version)));
+        if cached.iter().all(Option::is_some) {
+            return Ok(cached.into_iter().flatten().collect());
+        }
         // Since the round began, this node may have lost the lead, or cleanup moved the blobs.
         let locate = || {
             self.cx.with(|replicas, env| {
                 let leads = replicas.serving(key).is_some_and(|replica| replica.group().is_leader());
                 let record = env.store.view().item(key)?.filter(|record| leads && record.item.blob() == item.blob());
-                record.map(|record| Vec::from_iter(record.locate_all(key))).ok_or_else(|| env.elsewhere(key))
+                let located = record.ok_or_else(|| env.elsewhere(key))?.locate_all(key);
+                Served::Ok(located.zip(&cached).filter(|(_, it)| it.is_none()).map(|(blob, _)| blob).collect())
             })
         };
-        match self.repair.read_or_fetch(locate()?).await?.into_iter().collect() {
+        let mut read = self.repair.read_or_fetch(locate()?).await?.into_iter();
+        match cached.iter().map(|cached| cached.clone().or_else(|| read.next()?)).collect() {
             Some(blobs) => Ok(blobs),
             None => locate().and(Err(Error::Unreadable.into())),
         }
@@ -212,6 +217,13 @@ impl Editor {
     async fn fold(&self, key: &Key, item: &Item, asked: &Asked, value: Value) -> Served<(Put, Value)> {
         let fingerprint = value.fingerprint();
         let Encoded { blob, form } = self.encoder.encode_if_suited(asked.range, key, asked.version, value).await?;
+        // The encoder keeps the base. The next fold will also need this delta, and no longer the last.
+        if let Form::Delta { .. } = item.form {
+            self.encoder.uncache(item.blob().version);
+        }
+        if let Form::Delta { .. } = form {
+            self.encoder.cache(asked.version, blob.clone());
+        }
         let mut attributes = item.attributes.clone();
         attributes.retain(|name, _| !is_derived(name));
         Ok((Put { fingerprint, unix_ms: self.cx.env(|env| env.now.unix_ms), attributes, form }, blob))

@@ -91,6 +91,20 @@ impl Encoder {
         self.state.with(|state| state.odds.forget(range));
     }
 
+    /// A blob that an earlier fold or delta has left in memory.
+    pub fn cached(&self, version: Version) -> Option<Value> {
+        self.state.with(|state| state.bases.get(version))
+    }
+
+    /// `blob` must share no larger buffer.
+    pub fn cache(&self, version: Version, blob: Value) {
+        self.state.with(|state| state.bases.insert(version, blob));
+    }
+
+    pub fn uncache(&self, version: Version) {
+        self.state.with(|state| state.bases.remove(version));
+    }
+
     /// Queue the result with no `await` in between.
     pub async fn encode_if_suited(&self, range: RangeId, key: &Key, version: Version, value: Value) -> Served<Encoded> {
         let looks_compressible = self.cx.env(|env| env.settings.compression.suits(key, &value));

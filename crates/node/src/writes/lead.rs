@@ -127,7 +127,7 @@ impl Leader {
 
     /// Proposes the edits that wait for the key, each building on the last, and waits for their fates.
     async fn edit_round(&self, key: &Key) -> oncekv_storage::Result<()> {
-        let (mut draft, mut writes) = (self.editor.open(key).await?, Vec::new());
+        let (mut draft, mut writes) = (self.editor.open(key).await?, Vec::with_capacity(1));
         while !draft.is_closed
             && writes.len() < ROUND_EDITS
             && let Some((asked, has_more)) = self.turns.next(key)

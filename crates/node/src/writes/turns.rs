@@ -6,6 +6,7 @@
 
 use super::editor::Asked;
 use crate::task::Shared;
+
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_types::Key;
 use std::collections::{HashMap, VecDeque, hash_map::Entry};
@@ -21,7 +22,6 @@ struct State {
     waiting_bytes: u64,
 }
 
-#[derive(Default)]
 struct Line {
     edits: VecDeque<Asked>,
     /// Puts and deletes, which go after the next round.
@@ -63,9 +63,12 @@ impl Turns {
     pub fn join(&self, key: &Key, edit: Asked) -> bool {
         self.0.with(|state| {
             state.waiting_bytes += edit.weight_bytes();
-            let is_first = !state.edited.contains_key(key);
-            state.edited.entry(key.clone()).or_default().edits.push_back(edit);
-            is_first
+            if let Some(line) = state.edited.get_mut(key) {
+                line.edits.push_back(edit);
+                return false;
+            }
+            state.edited.insert(key.clone(), Line { edits: [edit].into(), held: Vec::new(), clear: None });
+            true
         })
     }
 
