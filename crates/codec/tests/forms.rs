@@ -5,7 +5,7 @@ use oncekv_codec::{
     Ancestry, Comparison, Difference, Encoded, Excerpt, FRAME_BYTES, compress, decode, differ, looks_compressible,
     sketch,
 };
-use oncekv_types::{Base, Blob, Extension, Form, Item, Value, Version};
+use oncekv_types::{Base, Blob, Form, Item, Value, Version};
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::ops::Range;
@@ -173,8 +173,7 @@ fn a_part_has_the_patches_of_a_tail() {
         for (at, removed, added) in [(5100, 20, "new"), (4990, 0, "words"), (6000, 400_000, ""), (5106, 1, "again")] {
             bytes.splice(at..at + removed, added.bytes());
             let patch = format!("{at} {removed} {}\n{added}", added.len()).into();
-            let fingerprint = Value::new(bytes.clone().into()).fingerprint();
-            let extension = Extension { patch, fingerprint, unix_ms: 0, dropped: Vec::new() };
+            let extension = draft.item.extension(patch, bytes.len() as u32, 0);
             draft.item = draft.item.extended(Version::default(), &extension);
             for wanted in (4980..6020).step_by(7).map(|start| start..start + 130).chain(Some(0..bytes.len())) {
                 let (part, _) = draft.part(wanted.clone(), draft.blobs.last().unwrap().bytes()).unwrap();

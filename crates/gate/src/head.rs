@@ -48,7 +48,7 @@ pub fn check_head<B>(request: &http::Request<B>) -> Result<(), BadHead> {
         }
     }
     // In HTTP/1.1 no length means no body. In 1.0 the client may mean all that follows, which hyper would not read.
-    let has_body = [Method::PUT, Method::POST].contains(request.method());
+    let has_body = [Method::PUT, Method::PATCH, Method::POST].contains(request.method());
     if request.version() == Version::HTTP_10 && has_body && !headers.contains_key(header::CONTENT_LENGTH) {
         return Err(BadHead::NoLength);
     }
