@@ -40,10 +40,12 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [Given-up nodes](given-up-nodes.md) | `recover` waits 65 s, and a node that was away for a minute asks before it takes part |
 | [Late changes](late-changes.md) | Changes expire by the cluster's time, and manifests are guarded |
 | [Catch-up](catch-up.md) | A returning follower compares only the keys that changed |
-| [Lagging followers](lagging-followers.md) | Writes wait for a follower that is 0.5 s behind. That is now the only such rule |
+| [Lagging followers](lagging-followers.md) | Writes wait for a follower that is 0.5 s behind. The older rule by bytes is [gone](back-pressure.md) |
 | [Scans across ranges](scans-across-ranges.md) | One point in time, with no clock |
 | [Peer links](peer-links.md) | Quick to heal, and never cut for being slow |
 | [Owners in the node](node-owners.md) | Layers of owners, on one thread |
+| [The loop](loop.md) | Why a node still has one, and what a put costs it |
+| [Back-pressure](back-pressure.md) | One rule for slow followers, and a reason for every wait |
 
 ## Placement
 

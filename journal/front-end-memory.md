@@ -121,3 +121,28 @@ node's CPU, and `gate`, `http`, hyper and their timers and channels about 11%, w
 
 Each chunk of a body used to signal a channel and set a new timer. Without that, channels and timers fell from 3.4% to 1.3%
 of the samples with 1 MB puts, in one run each. The change in total CPU was within the noise.
+
+## The rules in release 0.3.0
+
+A value is read, from a client or from disk, only once its memory has been set aside. Requests that don't fit wait in the
+order that they came, with uploads and reads taking turns. Uploads also wait while a quarter of the memory is queued for
+the disks. Some of it is kept for those who go out of turn, so small values don't wait behind large ones.
+
+| A wait ends in 429 | After |
+|---|---|
+| As a rule | 2 s, and 10 s more for each MB; 5 s at most |
+| When the line stands still, as in an outage | 3 s |
+| When the node is stopping | At once |
+
+A node that reads for another counts that too, apart from `limits.memory`, until its answer has left. Such a read waits up to
+2 s for its turn, and then gets 429. Small gets never wait behind large ones, or behind scans. A leader holds 96 MiB of the
+large puts that other nodes have passed on. Further ones wait on those nodes, for up to 3 s. That limit begins once an
+upgrade from 0.2 is finished.
+
+A transfer is slow if it has not begun within 0.3 s, or is not on course to end 2 s after that. While a request waits, slow
+transfers may together hold half of the memory, and the newest of the others lose theirs. A download's connection then
+closes. An upload goes on in a temporary file in the node's folder, as do new uploads that would have to wait for slow
+clients. Once it is whole, it waits for memory for up to 7 s.
+
+These files have no name and are never synced, so most never reach the disk. They are outside `storage.capacity`.
+Together they take at most 1 GiB, and at most half of the file system's free space; past that, the upload gets 429.

@@ -141,3 +141,60 @@ is [the known window](reboots.md). Only leaders reported ranges, so placement sa
 skipped the operator's step. We had blamed placement's count of the dead node's replicas, which was wrong too, but was not the cause.
 
 Giving a gap its parent's members would have been a guess, which a new coordinator can't make. So members report the ranges that have no leader.
+
+## What the runs covered
+
+Of seeds 0 to 99,999, all but one pass on commit 06c6900, and none gives a wrong answer. The cause of that one is [fixed](#seed-80347).
+
+A run covers 25 simulated seconds on average, and 14 threads of a busy 32-core machine do 64 runs a second. Those figures and this table are from `--first 2500 --seeds 17500` on be76864, which also prints the other events.
+
+| Event | Share of runs |
+|---|---|
+| A split | 62% |
+| A merge | 27% |
+| A move | 37% |
+| Catch-up by copying | 96% |
+| A write into dead blocks | 99% |
+| Values rewritten by cleanup | 83% |
+| A get of a delta | 60% |
+| A damaged value found | 21% |
+| A damaged index salvaged | 5% |
+| A put refused for lack of space | 14% |
+| A write with an unknown outcome | 90% |
+| A suspended voter | 17% |
+| A death repaired unaided | 8% |
+| An operator replacing a dead node | 5% |
+| A disk that `recover` gave up, and that starts again | 5% |
+
+## Planted bugs
+
+Each bug's first failing seed is of the commit on which it was last run, which for most is be76864.
+[Unseen damage](unseen-damage.md#what-the-simulator-catches) has four more.
+
+| Bug | First failing seed | Caught by |
+|---|---|---|
+| `acknowledge-before-sync` | 361 | `NotLinearizable` |
+| `read-without-quorum` | 4 | `StaleRead` |
+| `move-pointer-blindly` | 3 | `own damage` |
+| `free-a-shared-block` | 0 | `own damage` |
+| `free-before-checkpoint` | 0 | `audit` |
+| `vote-from-old-disk` | 18 | `StaleRead` |
+| `no-fence` | 6 | `StaleRead` |
+| `revive-given-up-range` | 2,632 | `Invented` |
+| `read-past-the-fence` | 310 | `StaleRead` |
+| `scan-at-different-moments` | 462 | `StaleRead` |
+| `scan-under-deposed-leader` | 134 | `StaleRead` |
+| `free-the-base` | 0 | `not healthy` |
+| `apply-delta-without-base` | 296 | `not healthy` |
+| `ship-no-base` | 0 | `not healthy` |
+| `delta-before-its-base-has-spread` | 119 | `no service` |
+| `take-silence-for-permission` | 183 | `StaleRead` |
+| `merge-by-the-clock` | 85 | `RefusedWriteSeen` |
+| `recover-drops-a-key` | 36 | `unannounced loss` |
+| `trust-salvaged-keys` | 82 | `replicas differ` |
+| `overlook-a-changed-key` | 6 | `replicas differ` |
+| `take-a-change-from-before-a-pause` | 229 | `AppliedTwice` |
+| `propose-an-expired-change` | 188 | `AppliedTwice` |
+| `overlook-small-leaps` | 469 | `AppliedTwice` |
+| `call-a-late-deletion-unapplied` | 385 | `LostWrite` |
+| `flush-past-a-guard` | 120 | `late write` |
