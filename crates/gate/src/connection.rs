@@ -1,11 +1,14 @@
 //! Speaks HTTP/1.1 on one connection.
 //!
-//! hyper keeps a connection's buffers, of up to 136 KiB, until it closes. So while many are open, each is taken away
-//! from hyper between its requests, and waits with no buffer.
+//! hyper keeps a connection's buffers, of up to 136 KiB, until it closes. So a connection is taken away from hyper
+//! between its requests, and waits with no buffer. Only a few hundred may keep theirs, while requests follow closely.
 
 use crate::{
     Gate, MAX_HEAD_BYTES, Upload,
+    alarm::Alarm,
     deadline::Clock,
+    echo::Echoes,
+    listen::last_call,
     socket::{Link, Socket},
 };
 use http::{HeaderValue, Request, Response, Version, header};
@@ -14,23 +17,32 @@ use hyper::{
     server::conn::http1,
     service::service_fn,
 };
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use oncekv_access::Grant;
 use std::{
     convert::Infallible,
     error::Error,
     future::poll_fn,
     pin::{Pin, pin},
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     task::Poll,
+    time::Duration,
 };
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    time::timeout,
-};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::sync::CancellationToken;
 
-/// With no more than this many open, connections keep their buffers.
-const FEW_CONNECTIONS: usize = 256;
+/// This many connections may keep their buffers between requests.
+pub(crate) const WARM_CONNECTIONS: usize = 512;
+/// And for this long.
+const WARM_FOR: Duration = Duration::from_millis(500);
+
+/// Why hyper's turn with a connection ended.
+enum Turn {
+    Ended(hyper::Result<()>),
+    /// A request's head has not come in time.
+    Silent,
+    Resting,
+}
 
 #[derive(PartialEq)]
 pub(crate) enum Ending {
@@ -67,48 +79,60 @@ impl Gate {
         F: Future<Output = Response<B>>,
         B: Body<Error: Into<Box<dyn Error + Send + Sync>>> + 'static,
     {
-        let service = service_fn(|request| self.answer(request, link, &handler));
-        let (mut socket, mut last_call) = (Socket::new(stream, link), pin!(self.last_call()));
+        // Every look at a token takes its lock, so each connection has its own.
+        let draining = self.draining.child_token();
+        let service = service_fn(|request| self.answer(request, link, &draining, &handler));
+        let (mut socket, mut last_call) = (Socket::new(stream, link), pin!(last_call(&draining)));
+        let (alarm, echoes) = (Alarm::default(), Echoes::new());
         let may_wait = || !self.seats.has_busy_seat();
         loop {
             tokio::select! {
                 biased;
-                more = timeout(self.limits.idle, socket.has_more(may_wait)) => if more != Ok(true) { return Ending::Closed },
+                has_more = socket.has_more(may_wait) => if !has_more { return Ending::Closed },
+                () = alarm.until(link.begin_idle() + self.limits.idle) => return Ending::Closed,
                 () = &mut last_call => return Ending::Closed,
             }
             link.end_idle();
             let Some(_seat) = self.seats.busy(link).await else { return Ending::NoSeat };
+            let warm_place = self.warm.try_acquire().ok();
             link.begin_idle();
             link.set_has_buffers(true);
             link.begin_request();
             let mut connection = Box::new(
                 http1::Builder::new()
-                    .timer(TokioTimer::new())
-                    .header_read_timeout(self.limits.idle)
+                    .header_read_timeout(None)
                     .max_buf_size(MAX_HEAD_BYTES)
                     .max_header_size(MAX_HEAD_BYTES)
                     // A request whose client has left still runs to its end, so that its bytes stay counted.
                     .half_close(true)
                     .serve_connection(TokioIo::new(socket), service),
             );
-            let until_end_or_rest = poll_fn(|cx| match Pin::new(&mut connection).poll(cx) {
-                Poll::Pending if link.is_between_requests() => {
-                    link.begin_idle();
-                    if self.open_connections() > FEW_CONNECTIONS { Poll::Ready(None) } else { Poll::Pending }
+            let turn = poll_fn(|cx| {
+                if let Poll::Ready(ended) = echoes.absorb(cx, |cx| Pin::new(&mut connection).poll(cx)) {
+                    return Poll::Ready(Turn::Ended(ended));
                 }
-                polled => polled.map(Some),
+                match (link.is_between_requests(), link.idle_since()) {
+                    (true, _) if warm_place.is_none() => Poll::Ready(Turn::Resting),
+                    (true, _) => alarm.poll_until(cx, link.begin_idle() + WARM_FOR).map(|()| Turn::Resting),
+                    (false, Some(since)) => alarm.poll_until(cx, since + self.limits.idle).map(|()| Turn::Silent),
+                    (false, None) => Poll::Pending,
+                }
             });
-            let ended = tokio::select! {
+            let turn = tokio::select! {
                 biased;
-                ended = until_end_or_rest => ended,
+                turn = turn => turn,
                 () = &mut last_call => {
                     Pin::new(&mut *connection).graceful_shutdown();
-                    Some((&mut connection).await)
+                    Turn::Ended((&mut connection).await)
                 }
             };
-            if let Some(ended) = ended {
-                ended.unwrap_or_else(|error| tracing::debug!(%error, "a connection ended badly"));
-                return Ending::Closed;
+            match turn {
+                Turn::Ended(Err(error)) => {
+                    tracing::debug!(%error, "a connection ended badly");
+                    return Ending::Closed;
+                }
+                Turn::Ended(Ok(())) | Turn::Silent => return Ending::Closed,
+                Turn::Resting => {}
             }
             link.set_has_buffers(false);
             let parts = connection.into_parts();
@@ -121,14 +145,16 @@ impl Gate {
         &self,
         request: Request<Incoming>,
         link: &Arc<Link>,
+        draining: &CancellationToken,
         handler: &impl Fn(Request<Upload>) -> F,
     ) -> impl Future<Output = Result<Response<B>, Infallible>> {
         link.begin_request();
         link.end_idle();
-        let ((mut head, body), clock) = (request.into_parts(), Clock::after(link.take_wait()));
-        let (upload, read_whole) = Upload::new(body, self.limits.idle, clock.clone());
+        let (mut head, body) = request.into_parts();
+        let caller = Caller { link: link.clone(), clock: Clock::after(link.take_wait()) };
+        let upload = Upload::new(body, self.limits.idle, caller.clone());
         let (is_old, reads) = (head.version == Version::HTTP_10, head.method.is_safe());
-        head.extensions.insert(Caller { link: link.clone(), clock });
+        head.extensions.insert(caller);
         let answer = Box::pin(handler(Request::from_parts(head, upload)));
         async move {
             // hyper comes here only once it has sent the body of the answer before.
@@ -137,8 +163,8 @@ impl Gate {
             let mut response = answer.await;
             link.set_shows_data(reads && response.status().is_success());
             // An HTTP/1.0 request is refused if it does not say where its body ends.
-            let body_is_left = !read_whole.load(Ordering::Relaxed) || (is_old && response.status().is_client_error());
-            if self.is_draining() || self.is_outdated() || body_is_left {
+            let body_is_left = !link.is_read_whole() || (is_old && response.status().is_client_error());
+            if draining.is_cancelled() || self.is_outdated() || body_is_left {
                 response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
             } else {
                 link.begin_answer();

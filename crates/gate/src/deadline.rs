@@ -2,14 +2,14 @@
 //!
 //! The clock stands still only while we wait for a client to send more of its body.
 
-use crate::{Caller, Upload};
+use crate::{Caller, Upload, alarm::Alarm};
 use http::Request;
 use oncekv_types::Error;
 use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 /// Just over what one call to the store may take, and short of the 10 s that are promised.
 const ANSWER_WITHIN: Duration = Duration::from_millis(9300);
@@ -62,9 +62,9 @@ impl Clock {
     }
 
     /// A pause only puts the end off, so nothing needs to wake this sooner.
-    async fn run_out(&self) {
+    async fn run_out(&self, alarm: &Alarm) {
         while !matches!(*self.due(), Due::At(at) if at <= Instant::now()) {
-            sleep(self.left().max(LOOK_AGAIN)).await;
+            alarm.until(Instant::now() + self.left().max(LOOK_AGAIN)).await;
         }
     }
 
@@ -86,10 +86,10 @@ pub async fn in_time<F: Future>(
     answer: impl FnOnce(Request<Upload>) -> F,
 ) -> Result<F::Output, Error> {
     let late = if request.method().is_safe() { Error::Unavailable } else { Error::OutcomeUnknown };
-    let clock = request.extensions().get::<Caller>().expect("the gate names the caller").clock.clone();
+    let caller = request.extensions().get::<Caller>().expect("the gate names the caller").clone();
     tokio::select! {
         biased;
         answer = answer(request) => Ok(answer),
-        () = clock.run_out() => Err(late),
+        () = caller.clock.run_out(&caller.link.lateness) => Err(late),
     }
 }

@@ -7,6 +7,7 @@
 //! Uploads also wait while the store has enough of them queued. Here a wait costs nothing, whereas the store refuses
 //! what has waited too long, and then the body has been sent in vain.
 
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -19,7 +20,7 @@ const KEPT_QUEUED_SHARE: usize = 8 * QUEUED_SHARE;
 const NEWEST: usize = 32;
 
 /// Names a lease. A lower ticket was drawn earlier.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Ticket(u64);
 
 /// Uploads hold their memory until the disks have caught up, so reads don't queue behind them.
@@ -59,13 +60,13 @@ struct Waiter {
 pub(crate) struct Ledger {
     total_bytes: usize,
     used: Share,
-    shares: BTreeMap<Ticket, Share>,
+    shares: FxHashMap<Ticket, Share>,
     lines: [BTreeMap<Ticket, Waiter>; 2],
     /// The line that is served next, unless it is empty.
     turn: Line,
     orders: [Order; 2],
     /// Uploads that are with the store, or are expected there at once.
-    queued: BTreeMap<Ticket, usize>,
+    queued: FxHashMap<Ticket, usize>,
     queued_bytes: usize,
     next_ticket: u64,
     /// When a waiter last had its turn.
@@ -127,11 +128,9 @@ impl Ledger {
 
     /// After taking one off the store's queue, call `serve`.
     pub fn set_queued(&mut self, ticket: Ticket, queued: bool) {
-        self.queued_bytes -= self.queued.remove(&ticket).unwrap_or(0);
-        if queued {
-            self.queued_bytes += self.held_bytes(ticket);
-            self.queued.insert(ticket, self.held_bytes(ticket));
-        }
+        let bytes = if queued { self.held_bytes(ticket) } else { 0 };
+        let before = if queued { self.queued.insert(ticket, bytes) } else { self.queued.remove(&ticket) };
+        self.queued_bytes = self.queued_bytes - before.unwrap_or(0) + bytes;
     }
 
     /// For when a slow client has been cut off. Many who wait are then likely to be slow too, and it takes a while to

@@ -2,11 +2,13 @@
 //!
 //! A node has one [`Gate`], so the limits hold for both front ends together.
 
+mod alarm;
 mod budget;
 mod connection;
 mod dating;
 mod deadline;
 mod download;
+mod echo;
 mod gather;
 mod head;
 mod ledger;
@@ -72,6 +74,8 @@ pub struct Gate {
     budget: Arc<Budget>,
     spool: Arc<Spool>,
     seats: Seats,
+    /// Places for connections that keep their buffers between requests.
+    warm: Semaphore,
     lobby: Arc<Semaphore>,
     draining: CancellationToken,
     tasks: TaskTracker,
@@ -88,6 +92,7 @@ impl Gate {
             budget: Budget::new(limits.memory_bytes, draining.clone()),
             spool: Spool::new(spool_folder),
             seats: Seats::new(limits.connections),
+            warm: Semaphore::new(connection::WARM_CONNECTIONS),
             lobby: Arc::new(Semaphore::new(LOBBY)),
             draining,
             tasks: TaskTracker::new(),

@@ -16,11 +16,12 @@ use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
     sync::OwnedSemaphorePermit,
+    task::coop::unconstrained,
     time::{sleep, timeout},
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
-use tokio_util::either::Either;
+use tokio_util::{either::Either, sync::CancellationToken};
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// How long we go on discarding a refused upload. Closing sooner would reset the connection, and lose our answer.
@@ -39,7 +40,9 @@ impl Gate {
     {
         let gate = self.clone();
         let mut listener = DatingListener::new(listener, self);
-        self.tasks.spawn(async move {
+        // Only the lobby's size limits a turn. The runtime's share would let the kernel's queue overflow in a rush, and
+        // each client that meets that waits a second or more.
+        self.tasks.spawn(unconstrained(async move {
             loop {
                 let in_lobby = gate.lobby.clone().acquire_owned().await.expect("it is never closed");
                 // Connections that the kernel has already accepted are served, also when stopping.
@@ -59,7 +62,7 @@ impl Gate {
                     }
                 }
             }
-        });
+        }));
     }
 
     async fn admit<H, F, B>(
@@ -121,12 +124,12 @@ impl Gate {
         };
         tokio::select! {
             _ = timeout(patience(LINGER), linger) => {}
-            () = self.last_call() => {}
+            () = last_call(&self.draining) => {}
         }
     }
+}
 
-    pub(crate) async fn last_call(&self) {
-        self.draining.cancelled().await;
-        sleep(LAST_CALL).await;
-    }
+pub(crate) async fn last_call(draining: &CancellationToken) {
+    draining.cancelled().await;
+    sleep(LAST_CALL).await;
 }

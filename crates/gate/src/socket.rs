@@ -2,6 +2,7 @@
 //!
 //! An answer that shows data goes out only while its access key holds.
 
+use crate::alarm::Alarm;
 use bytes::{Buf, Bytes};
 use futures_util::future::BoxFuture;
 use oncekv_access::Grant;
@@ -33,6 +34,10 @@ const SPARING_READ_BYTES: usize = 64;
 #[derive(Default)]
 pub(crate) struct Link {
     pub hang_up: CancellationToken,
+    /// For a request whose body has stopped arriving.
+    pub silence: Alarm,
+    /// For a request whose answer is due.
+    pub lateness: Alarm,
     moved_bytes: AtomicUsize,
     answered: AtomicBool,
     reads_again: AtomicBool,
@@ -44,6 +49,8 @@ pub(crate) struct Link {
     /// The grant of the request that is being answered, if it can be revoked.
     grant: Mutex<Option<Arc<Grant>>>,
     shows_data: AtomicBool,
+    /// Nothing of the request's body is left on the connection.
+    read_whole: AtomicBool,
 }
 
 impl Link {
@@ -61,14 +68,22 @@ impl Link {
         self.reads_again.store(false, Relaxed);
     }
 
+    pub fn set_read_whole(&self, read_whole: bool) {
+        self.read_whole.store(read_whole, Relaxed);
+    }
+
+    pub fn is_read_whole(&self) -> bool {
+        self.read_whole.load(Relaxed)
+    }
+
     /// Call it only if the request's body has been read to its end.
     pub fn begin_answer(&self) {
         self.answered.store(true, Relaxed);
     }
 
-    /// It has no request, or only a part of one's head.
-    pub fn begin_idle(&self) {
-        self.idle().get_or_insert_with(Instant::now);
+    /// It has no request, or only a part of one's head. Gives since when.
+    pub fn begin_idle(&self) -> Instant {
+        *self.idle().get_or_insert_with(Instant::now)
     }
 
     pub fn end_idle(&self) {

@@ -255,6 +255,34 @@ async fn silent_clients_are_dropped() {
 }
 
 #[tokio::test]
+async fn a_head_that_trickles_in_is_dropped() {
+    let server = Server::start(Limits { idle: Duration::from_secs(1), ..Limits::default() }).await;
+    for earlier in ["", "GET /healthz HTTP/1.1\r\n\r\n"] {
+        let mut socket = TcpStream::connect(server.address).await.unwrap();
+        socket.write_all(format!("{earlier}GET /").as_bytes()).await.unwrap();
+        let trickle = async {
+            while socket.write_all(b"a").await.is_ok() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(Duration::from_secs(30), trickle).await.expect("it is still connected");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_goes_on_after_giving_up_its_buffers() {
+    let server = Server::start(Limits::default()).await;
+    let mut socket = TcpStream::connect(server.address).await.unwrap();
+    // The pauses fall between two requests, and within a head.
+    let request = "GET /healthz HTTP/1.1\r\n\r\n";
+    for part in [request, &format!("{request}GET /hea"), "lthz HTTP/1.1\r\nConnection: close\r\n\r\n"] {
+        socket.write_all(part.as_bytes()).await.unwrap();
+        sleep(Duration::from_millis(800)).await;
+    }
+    assert_eq!(answer(socket).await.matches("200 OK").count(), 3);
+}
+
+#[tokio::test]
 async fn an_upload_may_take_longer_than_a_client_may_be_silent() {
     let server = Server::start(Limits { idle: Duration::from_secs(2), ..Limits::default() }).await;
     let mut socket = server.begin("PUT /v1/kv/a", 15).await;
