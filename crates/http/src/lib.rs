@@ -85,27 +85,20 @@ impl Api {
     /// The handler for [`Gate::listen`].
     pub async fn answer(self: Arc<Self>, request: http::Request<Upload>) -> Reply {
         let operation = traffic::operation(request.method(), request.uri().path());
-        let answer = async {
-            let routed = oncekv_gate::in_time(request, |request| self.route(request)).await;
-            routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply)
-        };
-        self.clone().count(operation, answer).await
+        let began = Instant::now();
+        let routed = oncekv_gate::in_time(request, |request| self.route(request)).await;
+        let reply = routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply);
+        self.count(operation, began, &reply);
+        reply
     }
 
     /// Counts an answer in this node's metrics, whichever API gives it.
-    pub async fn count<B>(
-        self: Arc<Self>,
-        operation: &str,
-        answer: impl Future<Output = http::Response<B>>,
-    ) -> http::Response<B> {
-        let began = Instant::now();
-        let reply = answer.await;
+    pub fn count<B>(&self, operation: &str, began: Instant, reply: &http::Response<B>) {
         let status = reply.extensions().get().map_or(reply.status(), |&PartlyFailed(status)| status);
         if let Some(reason) = reply.headers().get(oncekv_api::OVERLOAD).and_then(|reason| reason.to_str().ok()) {
             self.traffic.record_overload(reason);
         }
         self.traffic.record(operation, status, began.elapsed());
-        reply
     }
 
     /// Hands `publish` the recent requests of both APIs several times a second, and logs refusals.
@@ -125,7 +118,7 @@ impl Api {
         let (path, reads) = (uri.path(), method == Method::GET || method == Method::HEAD);
         match path {
             "/healthz" if reads => return Ok(body::text("text/plain", "ok\n")),
-            "/readyz" if reads => return self.readiness().await,
+            "/readyz" if reads => return Box::pin(self.readiness()).await,
             _ => {}
         }
         if let Some(file) = page::file(path).filter(|_| reads) {
@@ -138,13 +131,20 @@ impl Api {
         if !matches!(path, "/v1/scan" | "/v1/routes" | "/v1/status" | "/v1/delete-prefix") {
             call.query.finish()?;
         }
+        match (path.strip_prefix("/v1/kv/"), method.as_str()) {
+            (Some(key), "GET" | "HEAD") => self.get(&call, key).await,
+            (Some(key), "PUT") => self.put(&call, key, upload).await,
+            (Some(key), "PATCH") => self.patch(&call, key, upload).await,
+            (Some(key), "DELETE") => self.delete(&call, key).await,
+            (Some(_), _) => Err(Failure::method("GET, HEAD, PUT, PATCH, DELETE")),
+            // Boxed, or every request would have to make room for the largest of these.
+            (None, method) => Box::pin(self.route_other(call, method, path, upload)).await,
+        }
+    }
+
+    async fn route_other(&self, call: Call, method: &str, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let segments: Vec<&str> = path.splitn(4, '/').skip(1).collect();
-        match (&segments[..], method.as_str()) {
-            (["v1", "kv", key], "GET" | "HEAD") => self.get(&call, key).await,
-            (["v1", "kv", key], "PUT") => self.put(&call, key, upload).await,
-            (["v1", "kv", key], "PATCH") => self.patch(&call, key, upload).await,
-            (["v1", "kv", key], "DELETE") => self.delete(&call, key).await,
-            (["v1", "kv", _], _) => Err(Failure::method("GET, HEAD, PUT, PATCH, DELETE")),
+        match (&segments[..], method) {
             (["v1", "delete"], "POST") => self.delete_many(&call, upload).await,
             (["v1", "delete-prefix"], "POST") => self.delete_prefix(call).await,
             (["v1", "scan"], "GET") => self.scan(call).await,

@@ -11,7 +11,10 @@ use oncekv_gate::{Gate, Limits};
 use oncekv_host::{Certificates, Config};
 use oncekv_http::Api;
 use oncekv_s3::S3;
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Every answer begins within this time.
@@ -55,8 +58,13 @@ impl Options {
         let api = Api::new(service.clone(), gate.clone(), access, s3.buckets(), sweep_parts);
         let counter = api.clone();
         gate.listen(s3_listener, tls.clone(), move |request| {
-            let operation = s3.operation(&request);
-            counter.clone().count(operation, s3.clone().handle(request))
+            let (counter, s3) = (counter.clone(), s3.clone());
+            async move {
+                let (operation, began) = (s3.operation(&request), Instant::now());
+                let reply = s3.handle(request).await;
+                counter.count(operation, began, &reply);
+                reply
+            }
         });
         let answering = api.clone();
         gate.listen(http_listener, tls, move |request| answering.clone().answer(request));
