@@ -52,7 +52,7 @@ pub enum Event {
         from: NodeId,
         message: Message,
     },
-    /// A message that has [`Message::counted_bytes`] has left for the network, or was dropped.
+    /// Messages with this many [`Message::counted_bytes`] in all have left for the network, or were dropped.
     Drained {
         peer: NodeId,
         lane: Lane,

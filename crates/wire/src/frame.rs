@@ -21,10 +21,10 @@ pub enum WireError {
 
 impl Message {
     /// The head, and the values that follow it.
-    pub fn encode(mut self) -> (Vec<u8>, Vec<Bytes>) {
+    pub fn encode(self) -> (Vec<u8>, Vec<Bytes>) {
         let mut head = Vec::with_capacity(256);
         format::encode_onto(&self, &mut head);
-        (head, self.values_mut().into_iter().map(|value| value.bytes().clone()).collect())
+        (head, self.values().into_iter().map(|value| value.bytes().clone()).collect())
     }
 }
 
@@ -32,6 +32,7 @@ impl Message {
 #[derive(Debug)]
 pub struct Partial {
     message: Message,
+    head_bytes: usize,
     value_sizes: Vec<usize>,
 }
 
@@ -44,7 +45,12 @@ impl Partial {
         {
             return Err(WireError::TooLarge);
         }
-        Ok(Self { message, value_sizes })
+        Ok(Self { message, head_bytes: head.len(), value_sizes })
+    }
+
+    /// Its size on the wire.
+    pub fn weight_bytes(&self) -> u64 {
+        (self.head_bytes + self.value_sizes.iter().sum::<usize>()) as u64
     }
 
     pub fn value_sizes(&self) -> &[usize] {

@@ -127,7 +127,7 @@ impl Message {
     /// Roughly its size on the wire.
     pub fn weight_bytes(&self) -> u64 {
         let head_bytes = minicbor::len(self);
-        values!(self, iter).into_iter().map(Value::size_bytes).sum::<u64>() + head_bytes as u64
+        self.values().into_iter().map(Value::size_bytes).sum::<u64>() + head_bytes as u64
     }
 
     /// What its sender counts against itself until it has left: entries, and bulky answers to clients' reads.
@@ -136,6 +136,11 @@ impl Message {
             Self::Return { result: Ok(reply), .. } => reply.bulk_bytes(),
             _ => (self.lane() == Lane::Log).then(|| self.weight_bytes()),
         }
+    }
+
+    /// Those that follow its head, in order.
+    pub fn values(&self) -> Vec<&Value> {
+        values!(self, iter)
     }
 
     fn values_mut(&mut self) -> Vec<&mut Value> {

@@ -68,11 +68,11 @@ impl Inbox {
     }
 
     /// Waits for room, which holds back the connection that the message came from.
-    pub async fn deliver(&self, from: NodeId, lane: Lane, message: Message) {
+    pub async fn deliver(&self, from: NodeId, lane: Lane, message: Message, weight_bytes: u64) {
         if lane == Lane::Log && !*self.0.wants_log.borrow() {
             let _ = self.0.wants_log.subscribe().wait_for(|&wanted| wanted).await;
         }
-        let share = message.weight_bytes().clamp(1, LANE_BYTES) as u32;
+        let share = weight_bytes.clamp(1, LANE_BYTES) as u32;
         let permit = self.0.room[lane as usize].clone().acquire_many_owned(share).await.ok();
         self.push(Input::Event(Event::Message { from, message }, permit));
     }

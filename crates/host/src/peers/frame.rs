@@ -4,18 +4,51 @@
 use crate::seal::{self, PREFIX_BYTES};
 use anyhow::{Result, ensure};
 use bytes::{BufMut, Bytes};
+use oncekv_types::format;
 use oncekv_wire::{MAX_HEAD_BYTES, Message, Partial};
 use std::io::{self, ErrorKind, IoSlice};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-pub async fn write_messages(stream: &mut (impl AsyncWrite + Unpin), messages: Vec<Message>) -> io::Result<()> {
-    let frame = |(head, values): (Vec<u8>, Vec<Bytes>)| (seal::prefix(&head), head, values);
-    let frames: Vec<_> = messages.into_iter().map(Message::encode).map(frame).collect();
-    let mut pieces = Vec::new();
-    for (prefix, head, values) in &frames {
-        pieces.extend([IoSlice::new(prefix), IoSlice::new(head)]);
-        pieces.extend(values.iter().map(|value| IoSlice::new(value)));
+/// What a lane keeps of its memory for heads.
+const KEPT_BYTES: usize = 8 << 10;
+
+/// Messages that go out together.
+#[derive(Default)]
+pub struct Batch {
+    /// All the sealed heads. The memory serves one batch after another.
+    heads: Vec<u8>,
+    /// Each value, and how much of `heads` goes before it.
+    values: Vec<(usize, Bytes)>,
+}
+
+impl Batch {
+    pub fn push(&mut self, message: &Message) {
+        let start = self.heads.len();
+        self.heads.extend([0; PREFIX_BYTES]);
+        format::encode_onto(message, &mut self.heads);
+        let (prefix, head) = self.heads[start..].split_at_mut(PREFIX_BYTES);
+        prefix.copy_from_slice(&seal::prefix(head));
+        self.values.extend(message.values().into_iter().map(|value| (self.heads.len(), value.bytes().clone())));
     }
+
+    /// Leaves it empty.
+    pub async fn write(&mut self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let (mut pieces, mut start) = (Vec::with_capacity(2 * self.values.len() + 1), 0);
+        for (end, value) in &self.values {
+            pieces.extend([&self.heads[start..*end], value].map(IoSlice::new));
+            start = *end;
+        }
+        pieces.push(IoSlice::new(&self.heads[start..]));
+        pieces.retain(|piece| !piece.is_empty());
+        write_all(stream, pieces).await?;
+        self.values.clear();
+        self.heads.clear();
+        self.heads.shrink_to(KEPT_BYTES);
+        Ok(())
+    }
+}
+
+async fn write_all(stream: &mut (impl AsyncWrite + Unpin), mut pieces: Vec<IoSlice<'_>>) -> io::Result<()> {
     let mut rest = &mut pieces[..];
     while !rest.is_empty() {
         match stream.write_vectored(rest).await? {
@@ -26,7 +59,13 @@ pub async fn write_messages(stream: &mut (impl AsyncWrite + Unpin), messages: Ve
     stream.flush().await
 }
 
-pub async fn read_head(stream: &mut (impl AsyncRead + Unpin)) -> Result<Partial> {
+pub async fn read_head(stream: &mut (impl AsyncBufRead + Unpin)) -> Result<Partial> {
+    // Nearly every head lies whole in the buffer.
+    if let Some(head) = seal::body(stream.fill_buf().await?) {
+        let (partial, sealed_bytes) = (Partial::decode(head)?, PREFIX_BYTES + head.len());
+        stream.consume(sealed_bytes);
+        return Ok(partial);
+    }
     Ok(Partial::decode(&read_sealed(stream, MAX_HEAD_BYTES).await?)?)
 }
 

@@ -93,9 +93,10 @@ impl Peers {
         let (mut stream, from) = (BufReader::with_capacity(READ_BUFFER_BYTES, stream), peer.id());
         loop {
             let head = frame::read_head(&mut stream).await?;
+            let weight_bytes = head.weight_bytes();
             let value_bytes: usize = head.value_sizes().iter().sum();
             if value_bytes <= LARGE_BYTES {
-                inbox.deliver(from, lane, frame::read_values(&mut stream, head).await?).await;
+                inbox.deliver(from, lane, frame::read_values(&mut stream, head).await?, weight_bytes).await;
                 continue;
             }
             let room = self.arriving[lane as usize].acquire_many(value_bytes.min(ARRIVING_BYTES) as u32).await?;
@@ -107,7 +108,7 @@ impl Peers {
                     values.await
                 }
             };
-            inbox.deliver(from, lane, message?).await;
+            inbox.deliver(from, lane, message?, weight_bytes).await;
         }
     }
 

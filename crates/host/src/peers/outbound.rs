@@ -1,6 +1,6 @@
 //! Sends messages to one peer. If any lane breaks, all are closed, what waits is dropped, and the node is told.
 
-use super::{Peers, frame, hello::Purpose};
+use super::{Peers, frame::Batch, hello::Purpose};
 use crate::driver::Inbox;
 use anyhow::{Result, anyhow, bail};
 use futures_util::future::try_join_all;
@@ -8,6 +8,7 @@ use oncekv_node::Event;
 use oncekv_types::{NodeId, NodeInfo};
 use oncekv_wire::{Lane, Message};
 use std::{
+    mem::take,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -51,14 +52,23 @@ struct Backlog {
 struct PlaceInQueue {
     bytes: u64,
     /// What the node counts for it.
-    counted_bytes: Option<u64>,
+    counted_bytes: u64,
     backlog: Arc<Backlog>,
+}
+
+impl PlaceInQueue {
+    /// Takes over another of the same lane, so that the node hears once of a whole batch.
+    fn absorb(&mut self, mut other: Self) {
+        self.bytes += take(&mut other.bytes);
+        self.counted_bytes += take(&mut other.counted_bytes);
+    }
 }
 
 impl Drop for PlaceInQueue {
     fn drop(&mut self) {
         self.backlog.bytes.fetch_sub(self.bytes, Relaxed);
-        if let Some(bytes) = self.counted_bytes {
+        let bytes = self.counted_bytes;
+        if bytes > 0 {
             self.backlog.inbox.post(Event::Drained { peer: self.backlog.peer, lane: self.backlog.lane, bytes });
         }
     }
@@ -90,7 +100,8 @@ impl Link {
         if backlog.bytes.fetch_add(bytes, Relaxed) >= MAX_QUEUED_BYTES {
             self.overflowed.notify_one();
         }
-        let _ = queue.send((message, PlaceInQueue { bytes, counted_bytes, backlog: backlog.clone() }));
+        let place = PlaceInQueue { bytes, counted_bytes: counted_bytes.unwrap_or(0), backlog: backlog.clone() };
+        let _ = queue.send((message, place));
     }
 
     /// Sends what waits, and closes.
@@ -167,18 +178,21 @@ impl Session<'_> {
         let _ = self.control_up.set(());
         let _open = is_control.then(|| OpenLink::note(self.peers, self.to.id()));
 
+        let mut batch = Batch::default();
         loop {
-            let (mut messages, mut places, mut bytes) = (Vec::new(), Vec::new(), 0);
-            while let Some((message, place)) = next.take() {
-                bytes += place.bytes;
-                messages.push(message);
-                places.push(place);
-                if bytes < BATCH_BYTES && messages.len() < BATCH_MESSAGES {
-                    next = queue.messages.try_recv().ok();
+            if let Some((first, mut places)) = next {
+                batch.push(&first);
+                drop(first);
+                for _ in 1..BATCH_MESSAGES {
+                    if places.bytes >= BATCH_BYTES {
+                        break;
+                    }
+                    let Ok((message, place)) = queue.messages.try_recv() else { break };
+                    batch.push(&message);
+                    places.absorb(place);
                 }
+                batch.write(&mut stream).await?;
             }
-            frame::write_messages(&mut stream, messages).await?;
-            drop(places);
             next = tokio::select! {
                 biased;
                 // The peer never writes, so this ends only with the connection.
