@@ -1,12 +1,13 @@
 //! Measures what one save costs a node's loop, which is the one thing that more cores don't help.
 //!
 //! ```sh
-//! cargo run --release -p oncekv-host --example loop_cost -- DIR random|autosave SAVES
+//! cargo run --release -p oncekv-host --example loop_cost -- DIR random|autosave|edits SAVES
 //! ```
 //!
 //! Three real nodes, with their real index, take turns on one thread, by a clock that it advances itself. So every run
 //! does the same work, and `valgrind --tool=callgrind --toggle-collect='*measured_turn*'` counts it exactly.
 //! `random` sends 8 KiB to each key's leader from 512 writers. `autosave` sends edited text to any node from 128.
+//! `edits` sends patches of 330 bytes as `random` sends values.
 
 use anyhow::{Result, bail};
 use oncekv_host::disk::{DiskId, RealDisk};
@@ -137,6 +138,7 @@ fn over_the_wire(message: Message) -> Result<Message> {
 
 struct Writers {
     is_text: bool,
+    sends_edits: bool,
     rng: StdRng,
     texts: BTreeMap<u64, Vec<u8>>,
     sent: u64,
@@ -145,17 +147,20 @@ struct Writers {
 impl Writers {
     fn keep_busy(&mut self, cluster: &mut Cluster) {
         let routes = cluster.members[0].node.routes();
-        while cluster.open_requests < if self.is_text { 128 } else { 512 } {
+        while cluster.open_requests < if self.is_text && !self.sends_edits { 128 } else { 512 } {
             self.sent += 1;
             let number = if self.sent <= KEYS { self.sent - 1 } else { self.rng.random_range(0..KEYS) };
             let key = Key::new(Space::User, &format!("u{:08}/f{}/d{:02}", number / 100, number / 20 % 5, number % 20));
-            let leader = routes.find(&key).and_then(|route| route.leader).filter(|_| !self.is_text);
+            let leader = routes.find(&key).and_then(|route| route.leader).filter(|_| !self.is_text || self.sends_edits);
             let at = cluster.members.iter().position(|member| Some(member.id) == leader);
-            let change = Change::Put {
-                value: self.value(number),
-                attributes: Attributes::new(),
-                modified_unix_ms: None,
-                guard: None,
+            let change = match self.sends_edits && self.sent > KEYS {
+                true => Change::Patch(self.patch()),
+                false => Change::Put {
+                    value: self.value(number),
+                    attributes: Attributes::new(),
+                    modified_unix_ms: None,
+                    guard: None,
+                },
             };
             let write = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
             let request = Event::Request {
@@ -166,6 +171,12 @@ impl Writers {
             cluster.members[at.unwrap_or(self.sent as usize % 3)].events.push(request);
             cluster.open_requests += 1;
         }
+    }
+
+    fn patch(&mut self) -> Patch {
+        let (added, mut edits) = (Vec::from_iter((0..330).map(|_| self.rng.random_range(b'a'..b'q'))), Vec::new());
+        Edit { offset: Some(self.rng.random_range(0..7000)), removed_bytes: 330, added: &added }.write(&mut edits);
+        Patch::new(edits.into(), Vec::new()).expect("it is well formed")
     }
 
     fn value(&mut self, number: u64) -> Value {
@@ -184,11 +195,16 @@ impl Writers {
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(env::args().skip(1));
-    let [folder, workload, saves] = &arguments[..] else { bail!("usage: loop_cost DIR random|autosave SAVES") };
+    let [folder, workload, saves] = &arguments[..] else { bail!("usage: loop_cost DIR random|autosave|edits SAVES") };
     let folder = tempfile::tempdir_in(folder)?;
     let mut cluster = Cluster::found(folder.path())?;
-    let mut writers =
-        Writers { is_text: workload == "autosave", rng: StdRng::seed_from_u64(1), texts: BTreeMap::new(), sent: 0 };
+    let mut writers = Writers {
+        is_text: workload != "random",
+        sends_edits: workload == "edits",
+        rng: StdRng::seed_from_u64(1),
+        texts: BTreeMap::new(),
+        sent: 0,
+    };
     let mut save = |cluster: &mut Cluster, saves: u64| {
         cluster.saves = 0;
         while cluster.saves < saves {
