@@ -101,7 +101,7 @@ pub const BUGS: [Bug; 31] = [
         edit: ("crates/node/src/replicas/apply.rs", "edit.from != current", "false && edit.from != current"),
     },
     Bug {
-        name: "round-forgets-its-earlier-edits",
+        name: "round-forgets-an-edit",
         edit: (
             "crates/node/src/writes/editor.rs",
             "draft.item = Some(item.extended(asked.version, &extension));",

@@ -1,0 +1,70 @@
+# Edits and appends
+
+## The problem
+
+At the peak, whole saves are 128 Gbit/s of bytes that the store already has. An autosave changes about 330 bytes of 40 KB, and
+sent whole it wrote 3,000. Appends of 400 bytes, kept as keys of their own, wrote 10.6 times their size. The goals were 40,000
+saves a second on three reference disks, at 2,000 bytes each, and 100,000 with folders in memory.
+
+## Deciding an edit
+
+| Option | Verdict |
+|---|---|
+| The front end gets the value, edits it, and puts it on a condition | Not built. The whole value travels twice, racing appends starve, and a refusal has no receipt |
+| Each replica makes the edit as it applies the entry | Not built. Applying would wait for the disk, and do three times the work |
+| **The leader works it out for one version, and the log voids it if the key has another** | Kept. A refusal goes through the log too, so it is linearizable and has a receipt, with no second path |
+
+That alone would let a busy key void its edits for ever. So the leader gives a key's edits and its other writes turns. A round
+takes all the appends that wait, each building on the last, and they share one commit.
+
+## Storing it
+
+Modelled bytes for each save, with a stored base of B = 9 KB and edits of e = 330 bytes, or 220 compressed.
+
+| Option | Blobs | Besides | Verdict |
+|---|---|---|---|
+| One delta from the base, as for a whole save | √(2Be), 2,000 | 1,000 for the journal and the index | Not built. It saves only the network. An append to a megabyte would write 9,000 |
+| A second level of deltas | 1,400 | 900 | Not built. A third blob for each get, and each append of a round would need a blob of its own |
+| A chain of edits as blobs | 700 | 1,200, as the row lists them all | Not built. A cold get reads the chain |
+| **A tail in the item, folded into a delta when it is full** | 600 | 500 for the journal, and the tail again at each checkpoint | Kept. Storage, catch-up, repair and `verify` need to know nothing of it |
+
+A tail of T bytes costs about T/2 for each time that the index writes its row, and a fold √(2BT) in T/e saves. The sum is least
+where T grows as the cube root of B.
+
+We did not compose a tail's patches with the present delta, as we had planned. Only one save in five folds, so the search
+costs little, and a fold stays the same code as a put.
+
+## Not reading the value
+
+The first version gave each item its value's checksum, and so read and decoded the base for every edit but an append. Each
+leader has 70 MB of open drafts, more than its cache, and a disk gives 3,000 reads a second. So that could not have
+reached the goal, and we did not measure it. An item with a tail now has the checksum of the value beneath it and the patches.
+The price is that S3 gives no CRC64NVME until the next fold.
+
+No coder touches a patch on its way into a tail. A fold is where a bug could reach all three copies, so it makes the value in two
+independent ways and compares them.
+
+A tail is begun only on a blob that all members hold, for the reason in [damaged bases](damaged-bases.md). So edits cost as
+much as puts while a member is down.
+
+## Measured
+
+Three nodes and the client on one VM of 32 cores, on a shared host, in single runs of about 20 s. `autosave --edits` on reference
+disks, with 512 workers unless it says otherwise. Bytes are the kernel's count, for each save and replica.
+
+| Tail for a 9 KB base | Journal | Saves a second | Bytes | Of them the index | Peak MiB |
+|---|---|---|---|---|---|
+| 2 KB | 16 MiB | 29,000 | 2,320 | 1,400 | 522 |
+| 2 KB, with 128 workers | 16 MiB | 15,800 | 2,540 | 1,100 | 469 |
+| 4 KB | 64 MiB | 30,200 | 1,950 | 980 | 609 |
+
+- The node's loop is the limit, at 0.93 of a core. Its profile is flat, and no part of it is the edits' own. The disks
+  were at 70% of their bytes and 65% of their writes, and read 1,070 times a second.
+- We had expected the folds to cost most. It is the index: a checkpoint comes whenever the journal is half full, which is
+  before most open drafts have been saved twice, so nearly every save writes its whole row. A longer journal helps, and costs memory.
+
+## What the checks show
+
+The history checker takes an edit as a conditional put of the value that its client expects. An append's client can't know
+that, so each append marks its bytes, and readers find the order in the value. The simulator catches two planted bugs:
+`apply-edit-to-any-version` at seed 4, as `NotLinearizable`, and `round-forgets-an-edit` at seed 1, as an unreadable key.
