@@ -65,3 +65,30 @@ The limit is 512 MiB a node. Peaks are in MiB.
 
 [An earlier trial](cpu.md) had found that going without huge pages cost 30% more CPU. It was made on a busy machine, and nine pairs of
 `documents` on an uncapped disk now give the same speed, but for one.
+
+## Ranges
+
+4 KiB of a 15 MiB text took 16 to 20 ms, since all of it was read and decoded.
+
+| Option | Verdict |
+|---|---|
+| Decode only up to the range's end | Not built. It halves the cost at best, and still reads 3 MB |
+| A new form, with each frame's checksum in the item | Not built. Up to 768 bytes in every row, entry and listing, and nothing until format 3 |
+| A table at the blob's end, with a checksum of its own | Not built. Stale blocks from another value would pass |
+| **A table at the blob's end, with the blob's running checksum at each frame** | Kept. The checksum in the index vouches for it, and release 0.2.0 reads the blob as it is |
+
+Frames of 256 KiB store 0.182 of a 2 MB text, where one frame stored 0.174. A value that is stored plain has no table, so a range
+of it still reads it whole.
+
+## More drafts than the cache holds
+
+With 70,000 open drafts, a leader's bases take over twice its cache. A miss costs one read whatever the size, and the reference disk runs
+out of reads long before bytes. This is a model of one leader's 56 MiB:
+
+| The next to go has the most | Misses, 20,000 open | 70,000 open |
+|---|---|---|
+| Time unused | 3.7% | 49% |
+| **Time times size** | 4.2% | 29% |
+| Time times size squared | 5.6% | 25% |
+
+A delta from a signature of the base would need no read, but it can't be decoded and compared without the base. So it was not built.
