@@ -16,6 +16,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 | [The index](index-library.md) | A manifest and merges of our own. **Partly superseded:** the tables are no longer `lsm-tree`'s; see [damage to the index](index-damage.md) |
 | [Compression and deltas](compression.md) | The leader chooses a value's form, once. [Damaged bases](damaged-bases.md) adds to it |
 | [Files that look random](zipped-files.md) | A sketch in the item finds their deltas. Unzipping them costs too much |
+| [Edits and appends](edits.md) | The leader works out an edit, and it joins a tail in the key's item |
 | [Large values](large-values.md) | Pieces and a manifest above the core, and collecting them without a clock |
 | [Purge](purge.md) | How deleted values are erased, and how a prefix is deleted |
 | [Formats](formats.md) | CBOR with numbered fields, and one active format for the cluster |
