@@ -13,7 +13,12 @@ const PIECE: usize = 512;
 const ENTRIES_PER_S: u128 = 200_000;
 const LEAST_PIECE: usize = 16;
 
-/// How many entries one of `readers` gets, after a `pause` since its last piece.
+/// Whether a reader that has got this many entries is among those that must share the ration.
+pub fn is_much(entries: usize) -> bool {
+    entries >= LEAST_PIECE
+}
+
+/// How many entries one of `readers` that need much gets, after a `pause` since its last piece.
 pub fn ration(pause: Duration, readers: usize) -> usize {
     ((pause.as_millis() * ENTRIES_PER_S / 1000 / readers as u128) as usize).clamp(LEAST_PIECE, PIECE)
 }

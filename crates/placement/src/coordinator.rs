@@ -40,6 +40,8 @@ pub struct Coordinator {
     informed: bool,
     /// Nodes that are down and being drained.
     given_up: Vec<NodeId>,
+    /// How many nodes share the ration of routes. At least one.
+    readers: usize,
     /// What each node is compared with.
     norm: Option<Norm>,
     /// See [`Update`].
@@ -64,6 +66,7 @@ impl Coordinator {
             formats: Formats::default(),
             informed: false,
             given_up: Vec::new(),
+            readers: 1,
             norm: None,
             slow: Vec::new(),
             outpaced: Vec::new(),
@@ -113,7 +116,7 @@ impl Coordinator {
         });
         let ration = bulletin::ration(
             last.map_or(Duration::from_secs(1), |_| now - self.atlas.nodes.all[slot].heard),
-            self.atlas.nodes.all.len(),
+            self.readers,
         );
         let mut orders = Vec::new();
         if !overtaken {
@@ -126,6 +129,7 @@ impl Coordinator {
         let accepted = has_base && self.atlas.nodes.all[slot].is_synced();
 
         let (subjects, cursor) = self.atlas.bulletin.read(cursor, ration);
+        self.atlas.nodes.all[slot].needs_routes = bulletin::is_much(subjects.len());
         let (routes, nodes, forgotten) = Default::default();
         let mut update = Update {
             routes,
@@ -137,7 +141,7 @@ impl Coordinator {
             accepted,
             cursor,
             formats: self.formats,
-            more: self.atlas.bulletin.has_more(cursor) && bulletin::rewards_haste(self.atlas.nodes.all.len()),
+            more: self.atlas.bulletin.has_more(cursor) && bulletin::rewards_haste(self.readers),
             given_up: self.given_up.clone(),
             slow: self.slow.clone(),
             outpaced: self.outpaced.clone(),
@@ -168,6 +172,7 @@ impl Coordinator {
         self.informed |= self.seeds.is_empty() && (now - self.started >= settings.patience || heard_all());
         let given_up = nodes.iter().filter(|node| node.draining && node.is_dead(now, settings));
         self.given_up = given_up.map(|node| node.id).collect();
+        self.readers = nodes.iter().filter(|node| node.needs_routes && node.is_up(now, settings)).count().max(1);
         self.norm = Norm::of(nodes, now, settings);
         let slow = || nodes.iter().filter(|node| node.pace.is_slow() && node.is_up(now, settings));
         self.slow = slow().map(|node| node.id).collect();
@@ -183,6 +188,12 @@ impl Coordinator {
                 events::note(node, routes, now, &self.settings);
             }
         }
+    }
+
+    /// Whether it has only just started, and has yet to learn of ranges that are well. A status would miss them.
+    pub fn is_learning(&self) -> bool {
+        let owes_ranges = |node: &Node| node.contact.is_some() && !node.is_synced();
+        !self.informed && (!self.seeds.is_empty() || self.atlas.nodes.all.iter().any(owes_ranges))
     }
 
     /// `unanswered` are the nodes that were just asked for a report and sent none. They count as down.

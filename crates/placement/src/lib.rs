@@ -23,6 +23,7 @@ pub mod rescue;
 mod settings;
 mod shares;
 mod status;
+mod streak;
 mod survivors;
 
 pub use coordinator::{Coordinator, status_from_reports};

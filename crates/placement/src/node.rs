@@ -1,6 +1,6 @@
 //! What placement knows of one node.
 
-use crate::{Settings, events::Logged, pace::Pace};
+use crate::{Settings, events::Logged, pace::Pace, streak::Streak};
 use oncekv_types::{BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,6 +78,10 @@ pub struct Node {
     pub lasting_excess_load: f64,
     /// A search for a better place for its ranges found none, so the next one waits until then.
     pub stuck_until: Moment,
+    /// Whether it leads a range that another node would better lead.
+    pub leads_too_much: Streak,
+    /// Whether its last update had many routes.
+    pub needs_routes: bool,
     /// Whether the last look at its ranges found nothing to do.
     pub calm: bool,
     pub logged: Logged,

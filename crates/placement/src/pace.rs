@@ -2,11 +2,12 @@
 //!
 //! A node is judged only against the median of the others, so a cluster that is evenly saturated names nobody. Nor is
 //! its busiest node named: a long wait counts only on a node that does less than the others have shown that they can.
+//! And a node that is late while it has more than its share first gets the time that balance needs to relieve it.
 //!
 //! A slow node that has been relieved looks well. So it gets replicas first, whose copies test it, and leaderships
 //! last. Each relapse makes it wait longer for the next try.
 
-use crate::{Settings, node::Node};
+use crate::{Settings, node::Node, streak::Streak};
 use oncekv_types::{Delays, Moment, REPLICAS, Slowness};
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ const SHORTEST_SAMPLE: Duration = Duration::from_millis(900);
 /// How long a sign must last. Replicas are also behind for a while after any hitch.
 const LASTING: Duration = Duration::from_secs(2);
 const LASTING_BEHIND: Duration = Duration::from_secs(8);
+/// A node is burdened if it has this many times the median node's work. It may then be late for so long.
+const BURDENED: f64 = 1.2;
+const LASTING_BURDENED: Duration = Duration::from_secs(20);
 /// The part of an overrun node's speed that it is left to use. With the rest it catches up.
 const BEARABLE: f64 = 0.5;
 /// How long a slow node must look well before it gets replicas. It grows with each relapse.
@@ -41,20 +45,6 @@ enum Standing {
     Resting(Slowness),
     /// It gets replicas again.
     OnTrial(Slowness),
-}
-
-/// Since when something has been so without a break.
-#[derive(Clone, Copy, Default)]
-struct Streak(Option<Moment>);
-
-impl Streak {
-    fn note(&mut self, now: Moment, holds: bool) {
-        self.0 = holds.then(|| self.0.unwrap_or(now));
-    }
-
-    fn has_lasted(self, now: Moment, time: Duration) -> bool {
-        self.0.is_some_and(|since| now - since >= time)
-    }
 }
 
 /// What a node writes a second, for whatever purpose.
@@ -85,6 +75,8 @@ pub struct Norm {
     /// What a node has shown that it can write. For a saturated disk, that is what it writes now.
     able_bytes_per_s: f64,
     load: u64,
+    /// A node with more work is burdened.
+    most_work: u64,
     /// How much load stands behind each byte that is written.
     load_per_byte: f64,
     is_behind: bool,
@@ -113,12 +105,18 @@ impl Norm {
                 (if node.metrics.backlogged { bytes_per_s } else { peak_bytes_per_s }) as u64
             }) as f64,
             load: median(&|node| node.holds.load),
+            most_work: (median(&work) as f64 * BURDENED) as u64 + settings.trifle_load(),
             load_per_byte: median(&|node| node.holds.load) as f64
                 / median(&|node| node.pace.output.bytes_per_s as u64).max(1) as f64,
             is_behind: median(&|node| u64::from(is_behind(node))) > 0,
             may_name_more: timed().count() - well.len() < timed().count() / REPLICAS,
         })
     }
+}
+
+/// The load of all its replicas, those that are leaving too. What it leads costs its processors about twice as much.
+fn work(node: &Node) -> u64 {
+    node.holds.load + node.shedding.load + node.leads.load
 }
 
 /// Whether its leaders find it behind on a third of its load.
@@ -133,6 +131,8 @@ pub struct Pace {
     /// Whether it has caught up since it was last away. Until then, being behind says nothing of its speed.
     has_caught_up: bool,
     looks_slow: Streak,
+    /// The same, unless its burden explains it.
+    looks_faulty: Streak,
     looks_well: Streak,
     overrun: Streak,
     unrelieved: Streak,
@@ -184,7 +184,7 @@ impl Pace {
     }
 
     fn is_struggling(&self) -> bool {
-        self.is_resting() && self.looks_slow.0.is_some()
+        self.is_resting() && self.looks_slow.holds()
     }
 
     fn sign(&self, node: &Node, norm: &Norm) -> Option<Slowness> {
@@ -209,6 +209,8 @@ impl Pace {
         let sign = norm.filter(|_| is_continuous).and_then(|norm| self.sign(node, &norm));
         self.has_caught_up = is_continuous && node.recovered && (self.has_caught_up || node.behind.count == 0);
         self.looks_slow.note(now, sign.is_some());
+        let is_excused = sign == Some(Slowness::Late) && norm.is_some_and(|norm| work(node) > norm.most_work);
+        self.looks_faulty.note(now, sign.is_some() && !is_excused);
         self.looks_well.note(now, sign.is_none());
         self.overrun.note(now, node.metrics.backlogged || (self.has_caught_up && is_behind(node)));
         self.unrelieved.note(now, self.is_resting() && node.shedding.count == 0);
@@ -218,7 +220,8 @@ impl Pace {
         self.sated.note(now, !self.is_resting() && (node.receiving.count == 0 || has_its_load));
 
         let lasting = |sign: &Slowness| {
-            self.looks_slow.has_lasted(now, if *sign == Slowness::Behind { LASTING_BEHIND } else { LASTING })
+            self.looks_faulty.has_lasted(now, if *sign == Slowness::Behind { LASTING_BEHIND } else { LASTING })
+                || self.looks_slow.has_lasted(now, LASTING_BURDENED)
         };
         self.standing = match (self.standing, sign.filter(lasting)) {
             (Standing::Well, Some(cause)) if norm.is_some_and(|norm| norm.may_name_more) => self.send_to_rest(cause),

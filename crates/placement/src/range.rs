@@ -122,7 +122,12 @@ impl Range {
 
     /// Whether its leader would take an order.
     pub fn is_free(&self) -> bool {
-        self.claimant.is_some() && self.pending.is_none() && !self.merging && self.route.range.is_settled()
+        self.can_hand_over() && self.route.range.is_settled()
+    }
+
+    /// Whether its leader would take an order to hand over, as it does even during a move.
+    pub fn can_hand_over(&self) -> bool {
+        self.claimant.is_some() && self.pending.is_none() && !self.merging
     }
 
     pub fn pairing(&self, now: Moment) -> Option<Pairing> {

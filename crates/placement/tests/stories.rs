@@ -331,20 +331,120 @@ fn leaders_hear_of_a_dead_node_that_is_drained() {
     assert_eq!(story.exchange(0).given_up, [id(2)]);
 }
 
-#[test]
-fn each_of_120_nodes_asks_again_soon_until_it_has_every_route() {
-    let mut story = Story::new(120);
+/// The last of so many ranges ends where all keys do.
+fn nth_span(number: u64, count: u64) -> Span {
     let bound = |number: u64| if number == 0 { Key::default() } else { Key::from_raw(&number.to_be_bytes()) };
-    for number in 0..3000 {
-        story.reporters[0].set_range(range(number + 1, Span { start: bound(number), end: bound(number + 1) }, 1, &[0]));
+    Span { start: bound(number), end: if number + 1 == count { Key::END } else { bound(number + 1) } }
+}
+
+#[test]
+fn nodes_that_lack_routes_share_the_ration_and_ask_again_soon() {
+    for (readers, expected_ticks) in [(120, 16), (2, 6)] {
+        let mut story = Story::new(120);
+        for number in 0..3000 {
+            story.reporters[0].set_range(range(number + 1, nth_span(number, 3000), 1, &[0]));
+        }
+        let first_pieces: Vec<_> = (0..readers).map(|node| story.exchange(node).routes.len()).collect();
+        story.coordinator.tick(story.now);
+        let (mut routes, mut ticks) = (first_pieces[1], 0);
+        while story.reporters[1].is_behind() {
+            (story.now, ticks) = (story.now + Duration::from_millis(100), ticks + 1);
+            routes += story.exchange(1).routes.len();
+        }
+        assert_eq!((routes, ticks), (3000, expected_ticks));
     }
-    story.exchange(0);
-    let (mut routes, mut ticks) = (story.exchange(1).routes.len(), 0);
-    while story.reporters[1].is_behind() {
-        (story.now, ticks) = (story.now + Duration::from_millis(100), ticks + 1);
-        routes += story.exchange(1).routes.len();
+}
+
+const ALL_FOUR: &[usize] = &[0, 1, 2, 3];
+
+/// Four nodes lead two ranges each, and each range is on its leader and the next two nodes.
+fn even_range(number: u64, write_bytes_per_s: u64) -> RangeReport {
+    let nodes = [0, 1, 2].map(|step| (number as usize + step) % 4);
+    RangeReport { write_bytes_per_s, ..range(number + 1, nth_span(number, 8), 1, &nodes) }
+}
+
+impl Story {
+    fn evenly_loaded() -> Self {
+        let mut story = Self::new(4);
+        story.reporters[0].drop_range(everything().route.range.id);
+        for number in 0..8 {
+            story.reporters[number as usize % 4].set_range(even_range(number, 10 << 20));
+        }
+        for node in 0..4 {
+            story.metrics[node].replicas = 6;
+            story.set_round_trip_ms(node, 1);
+        }
+        assert_eq!(story.hand_overs(5), []);
+        story
     }
-    assert_eq!((routes, ticks), (3000, 16));
+
+    fn set_round_trip_ms(&mut self, node: usize, ms: u64) {
+        self.metrics[node].delays = Some(Delays { round_trip_us: 1000 * ms, ..Delays::default() });
+    }
+
+    /// Those ordered in so many seconds. None is carried out.
+    fn hand_overs(&mut self, seconds: usize) -> Vec<Order> {
+        let orders = (0..seconds).flat_map(|_| self.second(ALL_FOUR));
+        orders.filter(|order| matches!(order, Order::Lead { .. })).collect()
+    }
+
+    fn slowness_after(&mut self, seconds: usize) -> Option<Slowness> {
+        self.hand_overs(seconds);
+        self.status().nodes.iter().find_map(|node| node.slow)
+    }
+}
+
+#[test]
+fn bursts_move_no_leader_but_lasting_load_does() {
+    let mut story = Story::evenly_loaded();
+    for burst in 0..12 {
+        let leader = burst as usize % 4;
+        story.reporters[leader].set_range(even_range(burst % 8, 200 << 20));
+        assert_eq!(story.hand_overs(3), []);
+        story.reporters[leader].set_range(even_range(burst % 8, 10 << 20));
+    }
+    story.reporters[0].set_range(even_range(0, 200 << 20));
+    assert_ne!(story.hand_overs(12), []);
+}
+
+#[test]
+fn a_node_that_is_late_under_a_burden_is_named_only_if_that_lasts() {
+    let mut story = Story::evenly_loaded();
+    story.set_round_trip_ms(0, 100);
+    assert_eq!(story.slowness_after(3), Some(Slowness::Late));
+
+    let mut story = Story::evenly_loaded();
+    story.reporters[0].set_range(even_range(0, 200 << 20));
+    story.set_round_trip_ms(0, 100);
+    assert_eq!(story.slowness_after(15), None);
+    assert_eq!(story.slowness_after(10), Some(Slowness::Late));
+}
+
+#[test]
+fn a_slow_node_hands_over_a_range_that_is_moving_but_not_to_its_learner() {
+    let mut story = Story::evenly_loaded();
+    let mut moving = even_range(0, 10 << 20);
+    let range = &mut moving.route.range;
+    let role = Role::Learner { replaces: Some(id(2)) };
+    range.members.insert(0, Member { node: id(3), replica: ReplicaId(9), role, born: Epoch(1) });
+    range.generation += 1;
+    let expected = Order::Lead { range: range.id, to: id(1) };
+    story.reporters[0].set_range(moving);
+    story.set_round_trip_ms(0, 100);
+    assert!(story.hand_overs(4).contains(&expected));
+}
+
+#[test]
+fn a_new_coordinator_is_learning_until_those_that_report_have_told_it_all() {
+    let mut story = Story::evenly_loaded();
+    let id = Unique { serial: 1, ..Unique::default() };
+    story.coordinator = Coordinator::new(story.now, id, settings(), &RouteTable::default());
+    story.coordinator.set_roster(story.now, (0..4).map(info).collect(), Vec::new());
+    story.second(&[0, 1, 2]);
+    assert!(story.coordinator.is_learning());
+    story.second(&[0, 1, 2]);
+    assert!(!story.coordinator.is_learning());
+    assert_eq!(story.status().nodes.iter().map(|node| node.leaders).sum::<u64>(), 6);
 }
 
 /// Node 2 dies just after a split. The lower half gets node 3 in its place, and the upper one never has a leader.

@@ -149,6 +149,9 @@ impl Coordination {
         for (node, reply) in nodes.into_iter().zip(replies) {
             unanswered.extend(survive(reply)?.is_none().then_some(node));
         }
+        while self.with_running(|running| running.coordinator.is_learning())? {
+            self.cx.tick().await;
+        }
         let now = self.cx.now();
         self.with_running(|running| running.coordinator.status(now, &unanswered))
     }

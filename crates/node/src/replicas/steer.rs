@@ -94,10 +94,12 @@ pub fn give_up_relay(replicas: &mut Replicas, range: RangeId, index: u64) {
 
 /// Whether it leads, and no change of its bounds or members is under way.
 pub fn may_reshape(replica: &Replica, env: &Env) -> bool {
-    replica.may_steer(env.now.moment)
-        && *replica.merge() == Merge::None
-        && replica.range().is_settled()
-        && replica.group.has_working_quorum(&env.peers)
+    may_hand_over(replica, env) && replica.range().is_settled()
+}
+
+/// The same, but that a move may be under way.
+fn may_hand_over(replica: &Replica, env: &Env) -> bool {
+    replica.may_steer(env.now.moment) && *replica.merge() == Merge::None && replica.group.has_working_quorum(&env.peers)
 }
 
 /// The last step of a clean stop: see [`oncekv_replication::Group::trustee`]. Returns whether any replica has yet to
@@ -167,7 +169,8 @@ pub fn freeze(replicas: &mut Replicas, env: &mut Env, range: RangeId, generation
 
 pub fn obey(replicas: &mut Replicas, env: &mut Env, order: Order) {
     let range = order.range();
-    let Some(replica) = replicas.get_mut(range).filter(|replica| may_reshape(replica, env)) else { return };
+    let may_obey = if matches!(order, Order::Lead { .. }) { may_hand_over } else { may_reshape };
+    let Some(replica) = replicas.get_mut(range).filter(|replica| may_obey(replica, env)) else { return };
     let descriptor = replica.range();
     tracing::debug!(?order, "placement has sent an order");
     // A node that is still working off other ranges' entries would keep this one's writes waiting behind them.

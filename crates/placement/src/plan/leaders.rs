@@ -30,37 +30,66 @@ impl Planner<'_> {
         node.recovered && !node.pace.is_slow() && node.is_fit(self.now, self.settings)
     }
 
-    /// The member that should lead the range instead, if any.
-    pub(super) fn successor(&self, range: &Range) -> Option<Slot> {
+    fn must_leave(&self) -> bool {
         let leader = self.node(self.leader);
-        let most = if self.now < range.keeps_leader_until && !leader.pace.is_slow() {
-            return None;
-        } else if leader.draining || leader.pace.is_slow() {
+        leader.draining || leader.pace.is_slow()
+    }
+
+    fn may_hand_over(&self, range: &Range) -> bool {
+        if range.id() == RangeId::SYSTEM {
+            // It is small, and a new leader for it would have to learn the whole cluster again.
+            false
+        } else if self.node(self.leader).pace.is_slow() {
+            // A copy can take minutes. It goes on from the next leader.
+            range.can_hand_over()
+        } else {
+            range.is_free() && self.now >= range.keeps_leader_until
+        }
+    }
+
+    /// The weight below which another node should lead the range.
+    fn successor_limit(&self, range: &Range) -> f64 {
+        let (all, this) = (self.weight(self.node(self.leader).leads), self.weight(range.footprint.size));
+        if self.must_leave() {
             f64::INFINITY
         } else if self.now - range.elected < self.settings.leader_rest {
             // Only a gap that no noise explains cuts a leader's rest short.
-            (self.weight(leader.leads) - self.weight(range.footprint.size)) / 2.0
+            (all - this) / 2.0
         } else {
             let tolerance = if self.outlook.heavy { HEAVY_TOLERANCE } else { IDLE_TOLERANCE };
-            let (all, this) = (self.weight(leader.leads), self.weight(range.footprint.size));
             all - this - (all * tolerance).max(this / 4.0)
-        };
-        let others = range.footprint.homes.iter().filter(|&&slot| slot != self.leader);
-        others
-            .map(|&slot| (self.weight(self.node(slot).leads), slot))
-            .filter(|&(weight, slot)| weight < most && self.may_lead(self.node(slot)))
-            .filter(|&(_, slot)| !range.lagging.contains(&self.node(slot).id))
-            .min_by(|a, b| a.0.total_cmp(&b.0))
-            .map(|(_, slot)| slot)
+        }
+    }
+
+    /// The members that would better lead the range, going by this moment's load.
+    pub(super) fn successors(&self, range: &Range) -> impl Iterator<Item = &Node> {
+        let homes = if self.may_hand_over(range) { &range.footprint.homes[..] } else { &[] };
+        let limit = self.successor_limit(range);
+        let is_other_voter = |slot: Slot| slot != self.leader && range.footprint.receiver != Some(slot);
+        let others = homes.iter().filter(move |&&slot| is_other_voter(slot)).map(|&slot| self.node(slot));
+        others.filter(move |node| {
+            self.weight(node.leads) < limit && self.may_lead(node) && !range.lagging.contains(&node.id)
+        })
+    }
+
+    /// A hand-over that evens out the leaders' numbers can't be undone by another such, and so needs no patience.
+    /// One for load alone waits until that has lasted, or each burst would send leaderships to and fro.
+    fn is_due(&self, successor: &Node) -> bool {
+        let leader = self.node(self.leader);
+        self.must_leave()
+            || successor.leads.count + 1 < leader.leads.count
+            || leader.leads_too_much.has_lasted(self.now, self.settings.load_window)
     }
 
     pub(super) fn hand_over(&mut self, mut ids: Vec<RangeId>) {
+        self.atlas.nodes.all[self.leader].leads_too_much.note(self.now, !ids.is_empty());
         ids.sort_by_cached_key(|&id| Reverse(self.range(id).load));
         let limit = self.orders.len() + MOST_HAND_OVERS;
         for id in ids {
-            let range = self.range(id);
-            if let Some(to) = self.successor(range).filter(|_| range.is_free() && self.orders.len() < limit) {
-                self.order(Order::Lead { range: id, to: self.node(to).id });
+            let due = self.successors(self.range(id)).filter(|node| self.is_due(node));
+            let best = due.min_by(|a, b| self.weight(a.leads).total_cmp(&self.weight(b.leads))).map(|node| node.id);
+            if let Some(to) = best.filter(|_| self.orders.len() < limit) {
+                self.order(Order::Lead { range: id, to });
             }
         }
     }

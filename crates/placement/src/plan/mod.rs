@@ -118,16 +118,15 @@ impl Planner<'_> {
             if !self.is_cold(range) {
                 shortlist.warm.push(id);
             }
+            shortlist.to_hand_over.extend(self.successors(range).next().map(|_| id));
             if !range.is_free() {
                 continue;
             }
             let flaw = self.flaw(range);
             shortlist.flawed.extend(flaw.map(|flaw| (flaw, id)));
             if id == RangeId::SYSTEM {
-                // It is small, and a new leader for it would have to learn the whole cluster again.
                 continue;
             }
-            shortlist.to_hand_over.extend(self.successor(range).map(|_| id));
             shortlist.to_split.extend(self.should_split(range).then_some(id));
             if flaw.is_none() && range.footprint.homes.iter().all(|&slot| !self.is_ailing(range, slot)) {
                 shortlist.to_merge.extend(self.may_merge(range).then_some(id));
