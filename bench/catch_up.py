@@ -12,10 +12,15 @@ from cluster import Cluster, Results
 from disk import run
 
 VALUE_BYTES = 32
-CHANGED_KEYS = 2000
+# A thousandth of ten million.
+CHANGED_KEYS = 10_000
 # Enough to fill the kept log twice over, on a disk of 4 GiB.
-WRITES_PER_KEY = 60
+WRITES_PER_KEY = 12
 WRITERS = 16
+# A node that is killed sooner after the load replays the load's end, which is no part of catching up.
+CHECKPOINT_S = 35
+# The overwrites split ranges, and the other nodes then count the halves' keys.
+COUNTING_S = 3
 
 
 def overwrite(address: str, keys: list[str]) -> None:
@@ -42,11 +47,13 @@ def catch_up(keys: int, cluster: Cluster) -> Results:
     cluster.until_healthy()
     listed = run(cluster.options.binary, "ls", f"--endpoint={cluster.endpoint}").splitlines()
     changed, ranges = random.sample(listed, CHANGED_KEYS), cluster.status()["ranges"]
+    time.sleep(CHECKPOINT_S)
     cluster.kill_first()
     time.sleep(5)
     address = cluster.endpoint.split(",")[1].removeprefix("http://")
     with ThreadPoolExecutor(WRITERS) as pool:
         list(pool.map(lambda writer: overwrite(address, changed[writer::WRITERS]), range(WRITERS)))
+    time.sleep(COUNTING_S)
     before = [(0.0, 0), *map(costs, cluster.pids[1:])]
     cluster.restart_first()
     seconds = cluster.until_healthy(600)
