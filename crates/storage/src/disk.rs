@@ -61,8 +61,9 @@ pub type Changes = imbl::OrdMap<ShortBytes, Option<Bytes>>;
 
 #[derive(Clone, Debug)]
 pub enum Job {
-    /// Writes the runs, then syncs every file that they touch. An empty run only has its file synced. Once it has
-    /// ended well, the runs are in the files that a restart would open, whatever had become of those.
+    /// Makes the runs durable, in no order. What else their files hold may stay unsynced, but an empty run has its
+    /// whole file synced. Once it has ended well, the runs are in the files that a restart would open, whatever had
+    /// become of those.
     Write(Vec<Run>),
     /// Answered by [`Done::Read`].
     Read(Vec<Region>),

@@ -9,6 +9,7 @@
 #![expect(unsafe_code, reason = "no maintained crate wraps these four system calls")]
 
 use crate::errors::{is_shortage, patiently};
+use rustix::io::ReadWriteFlags;
 use std::{
     cell::RefCell,
     fs::File,
@@ -21,13 +22,23 @@ use std::{
 /// How many operations one thread has under way. With its 8 writers and 16 readers, a node takes at most 512 of the
 /// machine's `fs.aio-max-nr`, whose default of 65,536 is then enough for 128 nodes.
 const WRITE_DEPTH: usize = 32;
-const READ_DEPTH: usize = 16;
+pub const READ_DEPTH: usize = 16;
 /// How long a thread that was refused a queue does without.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 pub enum Operation<'a> {
-    Read { file: &'a File, offset_bytes: u64, into: &'a mut [u8] },
-    Write { file: &'a File, offset_bytes: u64, from: &'a [IoSlice<'a>] },
+    Read {
+        file: &'a File,
+        offset_bytes: u64,
+        into: &'a mut [u8],
+    },
+    /// With [`ReadWriteFlags::DSYNC`], it is durable once it has ended.
+    Write {
+        file: &'a File,
+        offset_bytes: u64,
+        from: &'a [IoSlice<'a>],
+        flags: ReadWriteFlags,
+    },
     Sync(&'a File),
 }
 
@@ -45,11 +56,11 @@ impl Operation<'_> {
     fn run_alone(&mut self) -> io::Result<()> {
         match self {
             Self::Read { file, offset_bytes, into } => patiently(|| file.read_exact_at(into, *offset_bytes)),
-            Self::Write { file, offset_bytes, from } => {
+            Self::Write { file, offset_bytes, from, flags } => {
                 let (mut slices, mut at) = (from.to_vec(), *offset_bytes);
                 let mut left = &mut slices[..];
                 while !left.is_empty() {
-                    let bytes = patiently(|| Ok(rustix::io::pwritev(&file, left, at)?))?;
+                    let bytes = patiently(|| Ok(rustix::io::pwritev2(&file, left, at, *flags)?))?;
                     if bytes == 0 {
                         return Err(ErrorKind::WriteZero.into());
                     }
@@ -69,7 +80,7 @@ impl Operation<'_> {
             Self::Read { file, offset_bytes, into } => {
                 (0, *file, *offset_bytes, into.as_mut_ptr() as u64, into.len(), into.len())
             }
-            Self::Write { file, offset_bytes, from } => {
+            Self::Write { file, offset_bytes, from, .. } => {
                 (8, *file, *offset_bytes, from.as_ptr() as u64, from.len(), from.iter().map(|slice| slice.len()).sum())
             }
             Self::Sync(file) => (3, *file, 0, 0, 0, 0),
@@ -79,6 +90,9 @@ impl Operation<'_> {
         (request.aio_data, request.aio_lio_opcode, request.aio_fildes) =
             (number as u64, opcode, file.as_raw_fd() as u32);
         (request.aio_buf, request.aio_nbytes, request.aio_offset) = (address, count as u64, offset_bytes as i64);
+        if let Self::Write { flags, .. } = self {
+            request.aio_rw_flags = flags.bits() as _;
+        }
         (request, bytes)
     }
 }
@@ -189,7 +203,7 @@ mod tests {
         let file = tempfile::tempfile().unwrap();
         let (from, mut into) = ([IoSlice::new(b"one "), IoSlice::new(b"two")], [0; 6]);
         let mut operations = [
-            Operation::Write { file: &file, offset_bytes: 1, from: &from },
+            Operation::Write { file: &file, offset_bytes: 1, from: &from, flags: ReadWriteFlags::DSYNC },
             Operation::Sync(&file),
             Operation::Read { file: &file, offset_bytes: 2, into: &mut into },
         ];

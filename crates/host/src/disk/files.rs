@@ -11,8 +11,11 @@ use crate::{
 };
 use bytes::Bytes;
 use itertools::Itertools;
-use oncekv_storage::disk::{BLOCK_BYTES, DiskError, Done, FileId, FileInfo, Region, Run};
-use rustix::fs::{FallocateFlags, fallocate};
+use oncekv_storage::disk::{BLOCK_BYTES, DiskError, FileId, FileInfo, Region, Run};
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::ReadWriteFlags,
+};
 use std::{
     collections::BTreeMap,
     fs,
@@ -43,7 +46,8 @@ impl Files {
         Ok(Self { handles, buffers: Buffers::default(), journal_bytes: 0.into() })
     }
 
-    /// Writes the runs side by side, and then syncs their files side by side.
+    /// Writes the runs side by side, and then syncs their files side by side. A file's only run is a durable write
+    /// instead, which spares a round, and on a drive that can write through its cache, a flush.
     pub fn write(&self, runs: &[Run]) -> Result<(), DiskError> {
         loop {
             let mut files = BTreeMap::new();
@@ -78,6 +82,8 @@ impl Files {
     }
 
     fn write_through(&self, files: &BTreeMap<FileId, Arc<Handle>>, runs: &[Run]) -> Result<(), DiskError> {
+        let by_file = runs.iter().into_group_map_by(|run| run.region.file);
+        let needs_sync = |file: &FileId| !matches!(by_file[file][..], [only] if only.region.len_bytes > 0);
         let runs: Vec<_> = runs.iter().filter(|run| run.region.len_bytes > 0).collect();
         let mut buffers: Vec<_> = runs.iter().map(|run| self.buffers.take(copied_bytes(run))).collect();
         let slices: Vec<_> = runs.iter().zip(&mut buffers).map(|(run, buffer)| lay_out(run, buffer.as_mut())).collect();
@@ -85,18 +91,20 @@ impl Files {
             file: &files[&run.region.file].file,
             offset_bytes: run.region.offset_bytes,
             from,
+            flags: if needs_sync(&run.region.file) { ReadWriteFlags::empty() } else { ReadWriteFlags::DSYNC },
         });
         for (run, result) in runs.iter().zip(aio::run(&mut writes.collect_vec())) {
             result.map_err(|error| self.failed(run.region, error))?;
         }
-        let synced = aio::run(&mut files.values().map(|handle| Operation::Sync(&handle.file)).collect_vec());
+        let unsynced = files.iter().filter(|(id, _)| needs_sync(id)).collect_vec();
+        let synced = aio::run(&mut unsynced.iter().map(|(_, handle)| Operation::Sync(&handle.file)).collect_vec());
         // Even for lack of space, a failed sync is final.
         let failed = |id, error| DiskError::Io(format!("{}: {error}", self.path(id).display()));
-        files.keys().zip(synced).try_for_each(|(&id, result)| result.map_err(|error| failed(id, error)))
+        unsynced.iter().zip(synced).try_for_each(|(&(&id, _), result)| result.map_err(|error| failed(id, error)))
     }
 
     /// Reads the regions side by side.
-    pub fn read(&self, regions: &[Region]) -> Done {
+    pub fn read(&self, regions: &[Region]) -> Vec<Result<Bytes, DiskError>> {
         let opened = regions
             .iter()
             .map(|region| Ok((self.handles.get(region.file)?, self.buffers.take(region.len_bytes as usize))));
@@ -111,7 +119,7 @@ impl Files {
                 opened.and_then(|(_, buffer)| results.next().expect("each read has a result").map(|()| buffer));
             filled.map(Bytes::from_owner).map_err(|error| read_error(self.place(region), error))
         });
-        Done::Read(read.collect())
+        read.collect()
     }
 
     pub fn punch(&self, region: Region) -> Result<(), DiskError> {

@@ -5,6 +5,7 @@
 mod aio;
 mod ballast;
 mod buffers;
+mod convoy;
 mod files;
 mod handles;
 mod requirements;
@@ -24,9 +25,10 @@ use crate::{
 };
 use ballast::BALLAST_BYTES;
 use bytes::Bytes;
+use convoy::Convoy;
 use files::Files;
 use oncekv_index::Index;
-use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, Run, Tables, Usage, Witness};
+use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Run, Tables, Usage, Witness};
 use std::{
     fs, io,
     os::unix::fs::MetadataExt,
@@ -125,6 +127,29 @@ impl RealDisk {
         pool.spawn(move || finished(disk.run(job)));
     }
 
+    /// Starts the jobs of one turn. Small reads share a thread and a submission.
+    pub fn submit_all(
+        self: &Arc<Self>,
+        jobs: Vec<(JobId, Job)>,
+        finished: impl Fn(JobId, Done) + Clone + Send + 'static,
+    ) {
+        let mut reads = Vec::new();
+        for (id, job) in jobs {
+            match job {
+                Job::Read(regions) => reads.push((id, regions)),
+                job => {
+                    let finished = finished.clone();
+                    self.submit(job, move |done| finished(id, done));
+                }
+            }
+        }
+        let tasks = Convoy::gather(reads).into_iter().map(|convoy| {
+            let (disk, finished) = (self.clone(), finished.clone());
+            move || convoy.run(&disk.files, finished)
+        });
+        self.reads.spawn_all(tasks.collect());
+    }
+
     /// Once this returns, nothing touches the folder any more.
     pub fn close(&self) {
         self.index.stop_merging();
@@ -193,7 +218,7 @@ impl RealDisk {
 impl Disk for RealDisk {
     fn run(&self, job: Job) -> Done {
         let result = match job {
-            Job::Read(regions) => return self.files.read(&regions),
+            Job::Read(regions) => return Done::Read(self.files.read(&regions)),
             Job::Write(runs) => {
                 let began = Instant::now();
                 return self.write(&runs).map_or_else(Done::Failed, |()| Done::Written { took: began.elapsed() });

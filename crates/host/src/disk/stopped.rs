@@ -29,7 +29,7 @@ fn read_only() -> DiskError {
 impl Disk for StoppedDisk {
     fn run(&self, job: Job) -> Done {
         let Job::Read(regions) = job else { return Done::Failed(read_only()) };
-        self.files.read(&regions)
+        Done::Read(self.files.read(&regions))
     }
 
     fn files(&self) -> Result<Vec<FileInfo>, DiskError> {

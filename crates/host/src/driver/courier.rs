@@ -54,6 +54,7 @@ impl Courier {
 
     fn deliver(&mut self, Bag { effects, callers }: Bag) {
         let mut callers = callers.into_iter();
+        let mut jobs = Vec::new();
         let mut work = Vec::new();
         for effect in effects {
             match effect {
@@ -61,10 +62,7 @@ impl Courier {
                 Effect::Send { to, message } => self.links.get(&to).expect("a peer is met first").1.send(message),
                 Effect::Meet(peer) => self.meet(peer),
                 Effect::StoreFormats(formats) => self.peers.learn_formats(formats),
-                Effect::Disk { id, job } => {
-                    let inbox = self.inbox.clone();
-                    self.disk.submit(job, move |done| inbox.post(Event::Disk { id, done }));
-                }
+                Effect::Disk { id, job } => jobs.push((id, job)),
                 Effect::Compute { id, work: next } => {
                     let inbox = self.inbox.clone();
                     work.push(move || {
@@ -75,6 +73,8 @@ impl Courier {
                 Effect::Stopped => {}
             }
         }
+        let inbox = self.inbox.clone();
+        self.disk.submit_all(jobs, move |id, done| inbox.post(Event::Disk { id, done }));
         self.compute.spawn_all(work);
     }
 

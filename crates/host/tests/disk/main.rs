@@ -203,3 +203,25 @@ fn a_killed_process_keeps_each_finished_commit_and_no_half_of_one() {
         assert_holds(&*disk.tables(), &model);
     }
 }
+
+#[test]
+fn reads_that_go_together_each_get_their_own_answer() {
+    let scratch = Scratch::new();
+    let disk = scratch.open().unwrap();
+    let file = FileId::Segment(SegmentId { number: 7, kind: SegmentKind::Log });
+    let block = |at: u64| Region { file, offset_bytes: at * 4096, len_bytes: 4096 };
+    let content = |at: u64| Bytes::from(vec![at as u8; 4096]);
+    run(&disk, Job::Write((0..40).map(|at| Run { region: block(at), parts: vec![(0, content(at))] }).collect()));
+
+    // The last few reach past the file's end.
+    let wanted = |job: u64| job..job + job % 4;
+    let jobs = (0..41).map(|job| (JobId(job), Job::Read(wanted(job).map(block).collect())));
+    let (finished, answers) = std::sync::mpsc::channel();
+    disk.submit_all(jobs.collect(), move |id, done| finished.send((id, done)).unwrap());
+    let answers = BTreeMap::from_iter(answers);
+    assert_eq!(answers.len(), 41);
+    for (JobId(job), done) in answers {
+        let found = done.into_regions().unwrap().into_iter().map(Result::ok);
+        assert!(found.eq(wanted(job).map(|at| (at < 40).then(|| content(at)))), "job {job}");
+    }
+}

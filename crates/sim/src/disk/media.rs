@@ -87,6 +87,9 @@ pub(super) fn pieces(run: &Run) -> impl Iterator<Item = (usize, Bytes)> + '_ {
         assert_eq!(pieces.len(), offset.div_ceil(BLOCK), "the parts of {:?} overlap, or leave a block out", run.region);
         pieces.extend(rest.chunks(BLOCK).map(|chunk| rest.slice_ref(chunk)));
     }
+    if run.parts.is_empty() {
+        pieces.resize(blocks.len(), Bytes::new());
+    }
     assert_eq!(pieces.len(), blocks.len(), "the parts don't fill {:?}", run.region);
     blocks.zip(pieces)
 }
@@ -233,7 +236,7 @@ impl Media {
         self.claim((holes * BLOCK) as u64)?;
         let file = self.files.entry(id).or_default();
         pieces(run).for_each(|(at, bytes)| file.set(at, Some(bytes)));
-        file.unsynced.clear();
+        file.unsynced.retain(|at, _| run.region.len_bytes > 0 && !blocks_of(&run.region).contains(at));
         Ok(())
     }
 
