@@ -1,6 +1,6 @@
 //! Counts what runs actually did, so that a passing run is known to have tried something.
 
-use oncekv_storage::disk::{BLOCK_BYTES, FileId, Job, SegmentKind};
+use oncekv_storage::disk::{BLOCK_BYTES, FileId, Job, Run, SegmentKind};
 use oncekv_types::{Answer, Change, Error, Form, NodeMetrics, Outcome, Request, Response, Write};
 use std::{collections::BTreeMap, fmt};
 
@@ -42,7 +42,10 @@ impl Coverage {
                 runs.iter().flat_map(|run| &run.parts).filter(|(at, _)| !(*at as u64).is_multiple_of(BLOCK_BYTES));
             self.add("disk: value packed into a shared block", packed.count() as u64);
         }
+        let is_priming =
+            |run: &Run| run.region.file != FileId::Journal && run.region.len_bytes > 0 && run.parts.is_empty();
         self.hit(match job {
+            Job::Write(runs) if runs.iter().all(is_priming) => "disk: zeros ahead of the log",
             Job::Write(_) => "disk: write",
             Job::Read(_) | Job::Warm(_) | Job::Work(_) => "disk: read",
             Job::Create { file: FileId::Segment(id), .. } if id.kind == SegmentKind::Sorted => "disk: new sorted file",

@@ -17,6 +17,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "range: copy of the changed keys only",
         "disk: checkpoint",
         "disk: punch",
+        "disk: zeros ahead of the log",
         "disk: remove a file",
         "disk: new sorted file",
         "node: KiB caught up or repaired",

@@ -8,11 +8,13 @@
 //! | Copies from peers | What clients leave of half the disk, and at least an eighth of what clients write |
 //! | Joining holes | What clients leave of 85% of the disk, but never far from what [`thrift`] asks for |
 //! | Sorting | What clients leave of 70% of the disk, and at least a third of their traffic. Nothing beside copies, or while the disk stalls |
+//! | [`priming`] | Half as much again as the log's blobs take. Nothing while the disk stalls for lack of bytes |
 //! | The scrub | Its set pace. Beside clients, a sixteenth of their traffic, between its least pace and that |
 //!
 //! Operations are not shared out. While the disk is short of them, [`thrift`] has the log spend fewer.
 
 mod limits;
+mod priming;
 #[cfg(test)]
 mod tests;
 mod thrift;
@@ -21,6 +23,8 @@ mod window;
 use crate::{Settings, jobs::Written};
 use limits::Limits;
 use oncekv_types::Moment;
+pub use priming::BatchSize;
+use priming::Priming;
 use std::time::Duration;
 pub use thrift::{Joining, Thrift};
 use window::Window;
@@ -41,6 +45,7 @@ pub enum User {
     Copies,
     Joining,
     Sorting,
+    Priming,
     Scrub,
 }
 
@@ -98,8 +103,9 @@ pub struct Budget {
     limits: Limits,
     window: Window,
     thrift: Thrift,
+    priming: Priming,
     duty: Duty,
-    shares: [Share; 4],
+    shares: [Share; 5],
     copies_under_way: u32,
     /// Until when sorting stands back.
     crowded_until: Moment,
@@ -119,6 +125,7 @@ impl Budget {
             busy_at: now,
             window: Window::default(),
             thrift: Thrift::default(),
+            priming: Priming::default(),
             duty: Duty::default(),
             shares: Default::default(),
             copies_under_way: 0,
@@ -139,7 +146,8 @@ impl Budget {
     }
 
     /// `load_bytes` were on their way to the disk when the batch began, its own included.
-    pub fn on_batch(&mut self, load_bytes: u64, took: Duration) {
+    pub fn on_batch(&mut self, size: BatchSize, load_bytes: u64, took: Duration) {
+        self.priming.on_batch(size);
         self.window.on_batch(load_bytes, took, self.settings.backlog_bytes);
     }
 
@@ -156,6 +164,7 @@ impl Budget {
         let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).max(Duration::from_millis(1));
         self.saves.tick(elapsed);
         self.traffic.tick(elapsed);
+        self.priming.tick(elapsed);
         self.limits.tick(elapsed, written);
         if self.traffic.per_s > self.settings.idle_bytes_per_s {
             self.busy_at = now;
@@ -165,7 +174,7 @@ impl Budget {
             self.crowded_until = now + Duration::from_millis(300);
         }
         self.time_trial(elapsed);
-        for user in [User::Copies, User::Joining, User::Sorting, User::Scrub] {
+        for user in [User::Copies, User::Joining, User::Sorting, User::Priming, User::Scrub] {
             let bytes_per_s = self.share_of(user);
             self.shares[user as usize].renew(bytes_per_s);
         }
@@ -202,6 +211,8 @@ impl Budget {
                 let share = (0.85 * self.limits.bytes_per_s() - saves).clamp(most * 0.6, most * 1.5);
                 Some(share.max(self.settings.least_copy_bytes_per_s as f64))
             }
+            User::Priming if self.limits.is_saturated() && self.limits.lacks_bytes() => Some(0.0),
+            User::Priming => Some(self.priming.bytes_per_s().unwrap_or(0) as f64 * 1.5),
             User::Scrub => {
                 let share = if self.is_idle() { u64::MAX } else { self.traffic.per_s / 16 };
                 Some(share.max(self.settings.least_scrub_bytes_per_s).min(self.settings.scrub_bytes_per_s) as f64)
@@ -253,6 +264,11 @@ impl Budget {
 
     pub fn thrift(&self) -> Thrift {
         self.thrift
+    }
+
+    /// Whether the log's next file should be filled with zeros first.
+    pub fn wants_priming(&self) -> bool {
+        self.priming.bytes_per_s().is_some_and(|bytes_per_s| bytes_per_s > self.settings.idle_bytes_per_s)
     }
 
     pub fn traffic_bytes_per_s(&self) -> u64 {

@@ -25,12 +25,13 @@ impl Release {
         self.blocked_since
     }
 
-    pub fn keep_ready(&mut self, sorting: bool, Tools { now, space, index, jobs, demand, .. }: &mut Tools) {
+    pub fn keep_ready(&mut self, sorting: bool, Tools { now, space, index, budget, jobs, demand, .. }: &mut Tools) {
         if demand.awaited_bytes > 0 {
             self.awaited_at = Some(*now);
             self.blocked_since.get_or_insert(*now);
         }
         self.blocked_since.take_if(|_| !space.is_growing(SegmentKind::Log));
+        space.prime(*demand, budget, jobs);
         let short = space.supply(*demand, sorting, index, jobs);
         if (self.allowance > 0 || short) && space.give_back(index, jobs) {
             self.allowance = self.allowance.saturating_sub(1);

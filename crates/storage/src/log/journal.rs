@@ -2,8 +2,9 @@
 
 use crate::{
     disk::{BLOCK_BYTES, FileId, Region, Run},
-    model::{Batch, JournalPoint},
+    model::JournalPoint,
 };
+use bytes::Bytes;
 use std::ops::Range;
 
 pub struct Journal {
@@ -58,15 +59,14 @@ impl Journal {
     }
 
     /// Puts the header at the head, or at the front if it would not fit before the end.
-    pub fn append(&mut self, batch: &Batch) -> Run {
-        let header = batch.encode(self.salt);
+    pub fn append(&mut self, batch: u64, header: Bytes) -> Run {
         let len_bytes = (header.len() as u64).next_multiple_of(BLOCK_BYTES);
         let mut at = self.head.offset_bytes;
         if at % self.len_bytes + len_bytes > self.len_bytes {
             self.skipped = at..at.next_multiple_of(self.len_bytes);
             at = self.skipped.end;
         }
-        self.head = JournalPoint { batch: batch.number, offset_bytes: at + len_bytes };
+        self.head = JournalPoint { batch, offset_bytes: at + len_bytes };
         assert!(
             at + len_bytes - self.tail_bytes <= self.len_bytes,
             "a header of {len_bytes} bytes overran the journal"

@@ -12,7 +12,7 @@ pub(crate) mod replay;
 pub use crate::model::{Batch, Entry, GroupLog, Note, Placed};
 use crate::{
     Settings,
-    budget::Budget,
+    budget::{BatchSize, Budget},
     disk::Job,
     garbage::Garbage,
     index::Index,
@@ -46,6 +46,8 @@ struct InFlight {
     notes: Vec<Note>,
     appended: usize,
     last: Lsn,
+    size: BatchSize,
+    /// The most that its blobs could have taken.
     value_bytes: u64,
     /// Its own blobs, and those of the batches that were ahead of it.
     load_bytes: u64,
@@ -227,7 +229,12 @@ impl Log {
         let riders = riders.into_iter().map(|(range, index)| Note::Applied { range, index });
         let notes = riders.chain(queued.into_iter().map(|queued: Queued| queued.into_note(&mut places))).collect();
         let batch = Batch { number, synced: self.journal.synced().batch, notes };
-        runs.push(self.journal.append(&batch));
+        let header = batch.encode(self.journal.salt());
+        let size = BatchSize {
+            blob_bytes: runs.iter().map(|run| run.region.len_bytes).sum(),
+            header_bytes: header.len() as u64,
+        };
+        runs.push(self.journal.append(number, header));
         jobs.start(Job::Write(runs), Task::Batch(number));
 
         self.in_flight.push_back(InFlight {
@@ -235,6 +242,7 @@ impl Log {
             notes: batch.notes,
             appended,
             last,
+            size,
             value_bytes,
             load_bytes: self.in_flight_bytes() + value_bytes,
             started: now,
@@ -267,7 +275,7 @@ impl Log {
                 }
             }
             assert_eq!(self.synced, batch.last);
-            budget.on_batch(batch.load_bytes, now - batch.started);
+            budget.on_batch(batch.size, batch.load_bytes, now - batch.started);
             self.journal.on_sync(batch.end);
         }
         self.void_through.retain(|_, void| *void > self.synced);

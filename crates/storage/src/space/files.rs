@@ -10,10 +10,10 @@ use super::{
 };
 use crate::{
     Result, Settings,
-    disk::{BLOCK_BYTES, DiskError, FileId, Job, JobId, SegmentId, SegmentKind, Usage},
+    disk::{BLOCK_BYTES, DiskError, FileId, Job, JobId, Run, SegmentId, SegmentKind, Usage},
     index::Index,
     jobs::{Jobs, Task},
-    model::Extent,
+    model::{Extent, padded},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,7 +25,10 @@ enum Resize {
     Grow {
         id: SegmentId,
         bytes: u32,
+        is_early: bool,
     },
+    /// Some zeros go into the next file.
+    Prime(SegmentId),
     /// A retired segment has its holes filled in again.
     Revive(SegmentId),
     Punch {
@@ -41,6 +44,8 @@ pub struct Files {
     next_number: u32,
     /// At most one makes a log file, one a sorted file, and one gives space back.
     resizing: Vec<(JobId, Resize)>,
+    /// The part that has no zeros yet of a log file that was made early. The file is reserved until the log needs it.
+    unprimed: Option<Extent>,
     /// Dead blocks of retired segments that the file system hasn't been given back yet.
     unpunched: BTreeMap<SegmentId, Holes>,
     /// Retired segments that may hold more of those.
@@ -57,6 +62,7 @@ impl Files {
             usage: Usage::default(),
             next_number: segments.iter().next_back().map_or(1, |(id, _)| id.number + 1),
             resizing: Vec::new(),
+            unprimed: None,
             unpunched: BTreeMap::new(),
             unsurveyed: segments.retired().filter(has_dead).map(|(id, _)| id).collect(),
             survey: None,
@@ -90,7 +96,7 @@ impl Files {
     pub fn is_growing(&self, kind: SegmentKind) -> bool {
         self.resizing.iter().any(|(_, resize)| match resize {
             Resize::Grow { id, .. } => id.kind == kind,
-            Resize::Revive(_) => kind == SegmentKind::Log,
+            Resize::Prime(_) | Resize::Revive(_) => kind == SegmentKind::Log,
             Resize::Punch { .. } | Resize::Remove(_) => false,
         })
     }
@@ -101,12 +107,12 @@ impl Files {
     }
 
     pub fn is_working_on(&self, segment: SegmentId) -> bool {
-        use Resize::{Grow, Punch, Remove, Revive};
+        use Resize::{Grow, Prime, Punch, Remove, Revive};
         self.survey.as_ref().is_some_and(|survey| survey.id() == segment)
             || self
                 .resizing
                 .iter()
-                .any(|&(_, Grow { id, .. } | Revive(id) | Punch { id, .. } | Remove(id))| id == segment)
+                .any(|&(_, Grow { id, .. } | Prime(id) | Revive(id) | Punch { id, .. } | Remove(id))| id == segment)
     }
 
     /// Whether a file that no account lists any more could not be removed.
@@ -125,6 +131,47 @@ impl Files {
 
     /// Begins a new file, of `least_bytes` or more, if the disk allows.
     pub fn grow(&mut self, kind: SegmentKind, least_bytes: u64, segments: &Segments, jobs: &mut Jobs) -> bool {
+        self.create(kind, least_bytes, false, segments, jobs)
+    }
+
+    /// Begins a log file that is not needed yet, so that there is time to prime it.
+    pub fn grow_early(&mut self, segments: &Segments, jobs: &mut Jobs) {
+        self.create(SegmentKind::Log, 0, true, segments, jobs);
+    }
+
+    pub fn is_all_primed(&self) -> bool {
+        self.unprimed.is_some_and(|rest| rest.len_bytes == 0)
+    }
+
+    /// Writes the next zeros of the early file. Returns how many.
+    pub fn prime(&mut self, jobs: &mut Jobs) -> u64 {
+        let rest = self.unprimed.expect("there is an early file");
+        let step = Extent { len_bytes: rest.len_bytes.min(padded(self.settings.step_bytes as u32 / 2)), ..rest };
+        self.unprimed = Some(Extent::between(rest.segment, step.end_bytes(), rest.end_bytes()));
+        let job = Job::Write(vec![Run { region: step.region(), parts: Vec::new() }]);
+        self.start(Resize::Prime(rest.segment), job, jobs);
+        step.len_bytes.into()
+    }
+
+    pub fn early_file(&self) -> Option<SegmentId> {
+        self.unprimed.map(|rest| rest.segment)
+    }
+
+    /// The caller takes the early file over, however far its zeros have got.
+    pub fn stop_priming(&mut self, id: SegmentId) {
+        // Zeros that are on their way would land on values.
+        assert!(!self.is_working_on(id), "{id:?} is being written to");
+        self.unprimed.take_if(|rest| rest.segment == id);
+    }
+
+    fn create(
+        &mut self,
+        kind: SegmentKind,
+        least_bytes: u64,
+        is_early: bool,
+        segments: &Segments,
+        jobs: &mut Jobs,
+    ) -> bool {
         let wanted = self.usual_segment_bytes(segments).max(least_bytes.next_multiple_of(BLOCK_BYTES));
         let len_bytes = wanted.min(self.growable_bytes(segments).max(0) as u64) / BLOCK_BYTES * BLOCK_BYTES;
         let enough = if kind == SegmentKind::Sorted { least_bytes } else { self.settings.min_segment_bytes / 4 };
@@ -134,7 +181,7 @@ impl Files {
         let id = SegmentId { number: self.next_number, kind };
         self.next_number += 1;
         let job = Job::Create { file: FileId::Segment(id), len_bytes };
-        self.start(Resize::Grow { id, bytes: len_bytes as u32 }, job, jobs);
+        self.start(Resize::Grow { id, bytes: len_bytes as u32, is_early }, job, jobs);
         true
     }
 
@@ -212,15 +259,20 @@ impl Files {
         Ok(())
     }
 
-    /// Returns the segment, if the job has made a new one.
+    /// Returns the segment, if the job has made a new one that is needed now.
     pub fn on_resize(&mut self, job: JobId, result: Result<()>, segments: &mut Segments) -> Result<Option<SegmentId>> {
         let (_, resize) = self.resizing.extract_if(.., |(id, _)| *id == job).next().expect("it was under way");
         match (resize, result) {
-            (Resize::Grow { id, bytes }, Ok(())) => {
-                segments.insert(id, bytes, if id.kind == SegmentKind::Sorted { State::Reserved } else { State::InUse });
+            (Resize::Grow { id, bytes, is_early }, Ok(())) => {
+                let is_reserved = is_early || id.kind == SegmentKind::Sorted;
+                segments.insert(id, bytes, if is_reserved { State::Reserved } else { State::InUse });
                 self.usage.free_bytes = self.usage.free_bytes.saturating_sub(bytes.into());
-                return Ok(Some(id));
+                if !is_early {
+                    return Ok(Some(id));
+                }
+                self.unprimed = Some(Extent::between(id, 0, bytes));
             }
+            (Resize::Prime(_), Ok(()) | Err(DiskError::Full)) => {}
             (Resize::Revive(id), Ok(())) => {
                 let Segment { size, backed, .. } = segments[id];
                 segments.set_backed(id, size);
@@ -233,7 +285,7 @@ impl Files {
                 self.punch(id);
                 self.usage.free_bytes = 0;
             }
-            (Resize::Grow { .. } | Resize::Revive(_), Err(error)) => return Err(error),
+            (Resize::Grow { .. } | Resize::Prime(_) | Resize::Revive(_), Err(error)) => return Err(error),
             (Resize::Punch { id, bytes }, result) => {
                 warn_of(resize, result);
                 segments.set_backed(id, segments[id].backed.saturating_sub(bytes));

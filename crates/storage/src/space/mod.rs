@@ -14,7 +14,7 @@ mod wipe;
 
 use crate::{
     Result, Settings,
-    budget::Thrift,
+    budget::{Budget, Thrift, User},
     disk::{FileInfo, JobId, Run, SegmentId, SegmentKind, Usage},
     index::{Index, View},
     jobs::Jobs,
@@ -157,6 +157,34 @@ impl Space {
             (Some(blocks), State::InUse) => self.open.on_release(blocks),
             (Some(blocks), State::Retired) => self.files.on_release(blocks),
             (None, _) | (_, State::Reserved | State::Kept) => {}
+        }
+    }
+
+    /// Call before [`Space::supply`]. While the budget wants it, this keeps a file ahead of the log, and fills it with
+    /// zeros while the log uses up the others. The log never waits for more than the zeros that are on their way.
+    pub fn prime(&mut self, demand: Demand, budget: &mut Budget, jobs: &mut Jobs) {
+        if self.is_growing(SegmentKind::Log) {
+            return;
+        }
+        let usual_bytes = self.usual_segment_bytes() as i64;
+        let spare_bytes = self.roomy_bytes() - demand.total_bytes();
+        let is_wanted = budget.wants_priming() && spare_bytes >= 0 && demand.awaited_bytes == 0;
+        // Room can fall by half a file at once, when the one being written stops counting as roomy.
+        let is_due = spare_bytes < usual_bytes * 3 / 2;
+        match self.files.early_file() {
+            Some(id) if !is_wanted || self.files.is_all_primed() => {
+                self.files.stop_priming(id);
+                self.files.fill_in(id, &mut self.segments, jobs);
+            }
+            Some(_) if budget.allows(User::Priming) => budget.spend(User::Priming, self.files.prime(jobs)),
+            // Sorting needs the last of the file system's space more, and a file that can be revived comes first.
+            None if is_wanted && is_due && self.growable_bytes() > 4 * usual_bytes => {
+                let revived = self.files.revive(0, &mut self.segments, jobs);
+                if !revived {
+                    self.files.grow_early(&self.segments, jobs);
+                }
+            }
+            _ => {}
         }
     }
 

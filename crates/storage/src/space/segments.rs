@@ -18,7 +18,7 @@ pub enum State {
     /// The log may write to its free blocks.
     #[default]
     InUse,
-    /// It is being filled in key order, or having its holes filled in again. Then it is in use.
+    /// It is being filled in key order or with zeros, or having its holes filled in again. Then it is in use.
     Reserved,
     /// Its dead blocks are not written again, and it is removed once it is empty.
     Retired,

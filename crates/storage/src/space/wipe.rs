@@ -42,6 +42,7 @@ impl Space {
             return None;
         }
         self.sorted.take_if(|room| room.segment == id);
+        self.files.stop_priming(id);
         self.open.close(id);
         let was_retired = self.segments[id].state == State::Retired;
         self.segments.set_state(id, State::Reserved);

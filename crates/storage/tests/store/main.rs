@@ -2,6 +2,7 @@
 
 mod blobs;
 mod opening;
+mod priming;
 mod rig;
 mod salvage;
 mod small;

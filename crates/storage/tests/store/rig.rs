@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use oncekv_storage::{
     Finished, Located, Reading, Record, Result, Room, Settings, Store,
-    disk::{Disk, DiskError, Done, FileId, FileInfo, Job, Pair, Tables, Usage, Witness},
+    disk::{Disk, DiskError, Done, FileId, FileInfo, Job, Pair, Run, Tables, Usage, Witness},
     log::NewEntry,
 };
 use oncekv_types::{BootId, Epoch, Form, Item, Key, Moment, Position, RangeId, Span, Value, Version};
@@ -36,6 +36,7 @@ pub struct Image {
     pub files: BTreeMap<FileId, Vec<u8>>,
     pub rows: Rows,
     pub witness: Option<Witness>,
+    pub is_full: bool,
 }
 
 #[derive(Default)]
@@ -96,7 +97,7 @@ impl Disk for Memory {
     }
 
     fn usage(&self) -> Usage {
-        Usage { free_bytes: 1 << 40, ..Usage::default() }
+        Usage { free_bytes: if self.image().is_full { 0 } else { 1 << 40 }, ..Usage::default() }
     }
 
     fn witness(&self) -> Option<Witness> {
@@ -118,6 +119,9 @@ pub struct Rig {
     /// Of segments.
     pub writes: u64,
     pub reads: u64,
+    /// Writes of blobs that went beyond all that their file has had written.
+    pub fresh_writes: u64,
+    written_to: BTreeMap<FileId, u64>,
     serial: u64,
 }
 
@@ -129,7 +133,18 @@ impl Rig {
     pub fn new(settings: Settings) -> Self {
         let (disk, now) = (Arc::new(Memory::default()), Moment::default());
         let store = Store::open(settings.clone(), disk.clone(), Epoch(1), 1, now).unwrap();
-        Self { store, disk, settings, now, rng: SmallRng::seed_from_u64(1), writes: 0, reads: 0, serial: 0 }
+        Self {
+            store,
+            disk,
+            settings,
+            now,
+            rng: SmallRng::seed_from_u64(1),
+            writes: 0,
+            reads: 0,
+            fresh_writes: 0,
+            written_to: BTreeMap::new(),
+            serial: 0,
+        }
     }
 
     /// As after a kill.
@@ -153,7 +168,9 @@ impl Rig {
             }
             for (id, job) in jobs {
                 if let Job::Write(runs) = &job {
-                    self.writes += runs.iter().filter(|run| run.region.file != FileId::Journal).count() as u64;
+                    for run in runs.iter().filter(|run| run.region.file != FileId::Journal) {
+                        self.count_write(run);
+                    }
                 }
                 if let Job::Read(regions) = &job {
                     self.reads += regions.len() as u64;
@@ -163,6 +180,14 @@ impl Rig {
                 }
             }
         }
+    }
+
+    fn count_write(&mut self, Run { region, parts }: &Run) {
+        let written_to = self.written_to.entry(region.file).or_default();
+        let end_bytes = region.offset_bytes + region.len_bytes;
+        self.writes += 1;
+        self.fresh_writes += u64::from(end_bytes > *written_to && !parts.is_empty());
+        *written_to = end_bytes.max(*written_to);
     }
 
     fn unix_ms(&self) -> u64 {
