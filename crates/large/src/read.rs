@@ -1,7 +1,7 @@
 //! Reads only the pieces that a range touches, a few ahead of the client.
 
 use crate::{
-    Hold, Large, Manifest, PIECE_BYTES,
+    BundleId, Hold, Large, Manifest, PIECE_BYTES, Run,
     calls::patiently,
     layout::{Slice, Summary, is_large},
 };
@@ -82,6 +82,13 @@ impl Large {
         let reader = Reader { large: self.clone(), slices, coming: VecDeque::new(), _hold: hold };
         let Some((first, reader)) = reader.next().await? else { return Ok(Content::Whole(Bytes::new())) };
         Ok(Content::Pieces(stream::iter([Ok(first)]).chain(stream::try_unfold(reader, Reader::next)).boxed()))
+    }
+
+    /// The bytes of a run that no value names yet, a piece at a time.
+    pub fn read_run(&self, bundle: BundleId, run: Run) -> BoxStream<'static, Result<Bytes, Error>> {
+        let (large, all) = (self.clone(), 0..run.size_bytes);
+        let slices = Manifest { runs: vec![run] }.slices(bundle, all);
+        stream::iter(slices).then(move |slice| large.clone().read_slice(slice)).boxed()
     }
 
     async fn read_slice(self, Slice { piece, piece_bytes, wanted }: Slice) -> Result<Bytes, Error> {

@@ -5,7 +5,7 @@ use crate::{
     attributes::{self, ETAG, PART_SIZES, UPLOAD},
     call::{Call, Reply},
     conditions::Conditions,
-    digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, checksum_fields, with_checksum},
+    digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, Digests, checksum_fields, with_checksum},
     error::{failed, is_unknown, too_large},
     write::put,
 };
@@ -13,13 +13,15 @@ use base64::prelude::*;
 use futures_util::{StreamExt, TryStreamExt, future::ready};
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
-use oncekv_large::{CommitError, MAX_LARGE_BYTES, Manifest, Staged};
+use oncekv_large::{CommitError, Content, Digest, MAX_LARGE_BYTES, Manifest, Staged};
 use oncekv_types::{Attributes, Change, Condition, Item, Key, Outcome, Value, Version, Write};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
 use std::time::Duration;
 
 /// For every part but the last, as in S3.
 const MIN_PART_BYTES: u64 = 5 << 20;
+/// The most that a completion reads for a checksum, since it has to answer in time. Release 0.1.0 had no larger objects.
+const MAX_READ_BYTES: u64 = 16 << 20;
 /// The sweep removes whatever is left after this.
 const TIME_TO_TIDY: Duration = Duration::from_secs(2);
 
@@ -82,7 +84,7 @@ impl Call<'_> {
         let algorithm = algorithm_of(&record)?.or(claimed.first().map(|(algorithm, _)| *algorithm));
         let checksum = match algorithm {
             Some(algorithm) if kind == Some(COMPOSITE) => Some((algorithm, composite_checksum(algorithm, &parts))),
-            Some(algorithm) => Some((algorithm, self.whole_checksum(algorithm, &parts).await?)),
+            Some(algorithm) => Some((algorithm, self.whole_checksum(algorithm, upload, &record, &parts).await?)),
             None => None,
         };
         for (algorithm, sum) in claimed {
@@ -194,8 +196,14 @@ impl Call<'_> {
         found.filter(|found| is_same(&found.item)).ok_or_else(invalid_part)
     }
 
-    /// From the parts' own checksums, which only a CRC allows.
-    async fn whole_checksum(&self, algorithm: Algorithm, parts: &Parts) -> S3Result<String> {
+    /// From the parts' own checksums if they allow it, and otherwise from their bytes.
+    async fn whole_checksum(
+        &self,
+        algorithm: Algorithm,
+        upload: &Upload,
+        record: &Item,
+        parts: &Parts,
+    ) -> S3Result<String> {
         let of_part = |(_, part): &(Key, Item)| {
             let own = run_of(part).map_or(part.fingerprint.checksum, |run| run.checksum);
             let sum = match algorithm {
@@ -206,8 +214,31 @@ impl Call<'_> {
         };
         let sums: Option<Vec<_>> = parts.iter().map(of_part).collect();
         let whole = tokio::task::spawn_blocking(move || algorithm.combine(sums?)).await.expect("checksums combine");
-        let name = algorithm.name();
-        whole.ok_or_else(|| s3_error!(InvalidRequest, "for a {name} checksum, name it when the upload is created"))
+        if let Some(whole) = whole {
+            return Ok(whole);
+        }
+        if parts.iter().map(|(_, part)| part_bytes(part)).sum::<u64>() > MAX_READ_BYTES {
+            let (name, limit) = (algorithm.name(), MAX_READ_BYTES >> 20);
+            return Err(s3_error!(
+                InvalidRequest,
+                "for a {name} of over {limit} MiB, name it when the upload is created"
+            ));
+        }
+        let mut digests = Digests::new(Some(algorithm));
+        for (key, part) in parts {
+            let mut chunks = match run_of(part) {
+                Some(run) => self.large().read_run(self.bundle(upload, record.clone()).await?, run),
+                None => Content::Whole(self.read_part(key, part).await?.bytes).into_stream(),
+            };
+            while let Some(chunk) = chunks.try_next().await.map_err(failed)? {
+                let add = move || {
+                    digests.update(&chunk);
+                    digests
+                };
+                digests = tokio::task::spawn_blocking(add).await.expect("a digest takes any bytes");
+            }
+        }
+        Ok(digests.finish().remove(algorithm.header()).expect("it was asked for"))
     }
 }
 

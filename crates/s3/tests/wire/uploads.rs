@@ -1,18 +1,15 @@
 //! However a multipart upload ends, nothing of it stays.
 
 use crate::client::Server;
+use base64::prelude::*;
 use oncekv_types::{Change, Condition, Error, Key, Request, Response, Service, Space, Span, Value, Write};
-use s3s::crypto::{Checksum, Md5};
+use s3s::crypto::{Checksum, Crc32c, Md5, Sha1, Sha256};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 /// The target of an upload that has one part, and the body that would complete it.
 async fn begin(server: &Server) -> (String, String) {
-    let created = server.request("POST", "/docs/a?uploads=").send().await;
-    let target = format!("/docs/a?uploadId={}", created.element("UploadId").unwrap());
-    let part = server.put(&format!("{target}&partNumber=1"), "part").await;
-    let part = format!("<Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part>", part.header("etag").unwrap());
-    (target, format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"))
+    upload(server, &["part"]).await
 }
 
 async fn until_swept(server: &Server) {
@@ -35,6 +32,43 @@ async fn completing_drops_every_part_and_can_be_repeated() {
         assert_eq!(complete.send().await.outcome(), "200");
     }
     assert_eq!((&*server.get("/docs/a").await.body, server.keys_in(Space::Internal)), ("part", 0));
+}
+
+/// Like [`begin`], with these parts.
+async fn upload(server: &Server, bodies: &[&str]) -> (String, String) {
+    let created = server.request("POST", "/docs/a?uploads=").send().await;
+    let (target, mut list) = (format!("/docs/a?uploadId={}", created.element("UploadId").unwrap()), String::new());
+    for (number, body) in (1..).zip(bodies) {
+        let part = server.put(&format!("{target}&partNumber={number}"), body).await;
+        list += &format!("<Part><PartNumber>{number}</PartNumber><ETag>{}</ETag></Part>", part.header("etag").unwrap());
+    }
+    (target, format!("<CompleteMultipartUpload>{list}</CompleteMultipartUpload>"))
+}
+
+#[tokio::test]
+async fn any_checksum_of_up_to_16_mib_may_be_given_only_at_the_completion() {
+    let server = Server::open().await;
+    let first = "0123456".repeat(800_000);
+    let whole = format!("{first}tail").into_bytes();
+    let sums = [
+        ("x-amz-checksum-crc32c", Crc32c::checksum(&whole).to_vec()),
+        ("x-amz-checksum-sha1", Sha1::checksum(&whole).to_vec()),
+        ("x-amz-checksum-sha256", Sha256::checksum(&whole).to_vec()),
+    ];
+    for (header, sum) in sums {
+        let (right, wrong) = (BASE64_STANDARD.encode(&sum), BASE64_STANDARD.encode(vec![0; sum.len()]));
+        let (target, parts) = upload(&server, &[&first, "tail"]).await;
+        for (sum, outcome) in [(&wrong, "400 BadDigest"), (&right, "200")] {
+            let complete = server.request("POST", &target).header(header, sum).body(&*parts);
+            assert_eq!(complete.send().await.outcome(), outcome);
+        }
+        let head = server.request("HEAD", "/docs/a").header("x-amz-checksum-mode", "ENABLED").send().await;
+        assert_eq!(head.header(header).unwrap(), right);
+    }
+
+    let (target, parts) = upload(&server, &[&first, &first, &first]).await;
+    let complete = server.request("POST", &target).header("x-amz-checksum-crc32c", "AAAAAA==").body(parts);
+    assert_eq!(complete.send().await.outcome(), "400 InvalidRequest");
 }
 
 #[tokio::test]
