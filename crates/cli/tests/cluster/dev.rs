@@ -43,6 +43,13 @@ fn dev_stops_its_nodes_and_reopens_with_more() {
 }
 
 #[test]
+fn dev_starts_ten_nodes() {
+    let cluster = Cluster::start("--nodes 10");
+    cluster.node(10).put("k", "kept");
+    assert_eq!(cluster.node(1).get(&kv("k")).text(), "kept");
+}
+
+#[test]
 fn a_drained_node_can_be_stopped_and_forgotten() {
     let cluster = Cluster::start("--nodes 4 --set range.max_size=1MiB");
     for number in 0..40 {

@@ -16,6 +16,11 @@ use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// Each node takes one, and the cluster's claim takes the last.
+const PORTS: u16 = 20;
+/// Another program may have one of the ports.
+const STARTS: usize = 10;
+
 pub fn awkward_keys() -> Vec<String> {
     let short = [
         "a",
@@ -79,28 +84,29 @@ pub struct Cluster {
     pub scheme: &'static str,
     pub binary: PathBuf,
     dev: Option<Child>,
-    /// The last of its ten ports. Holding it keeps other tests off the rest, also while the cluster is stopped.
+    /// The last of its [`PORTS`]. Holding it keeps other tests off the rest, also while the cluster is stopped.
     _claim: TcpListener,
 }
 
 impl Cluster {
     pub fn unstarted() -> Self {
         // Below the ports that the kernel hands out.
-        let mut firsts = std::iter::repeat_with(|| rand::random_range(1300..1399) * 10);
-        let claim = |port| Some((port, TcpListener::bind(("127.0.0.1", port + 9)).ok()?));
+        let mut firsts = std::iter::repeat_with(|| rand::random_range(0..980 / PORTS) * PORTS + 13_000);
+        let claim = |port| Some((port, TcpListener::bind(("127.0.0.1", port + PORTS - 1)).ok()?));
         let (port, _claim) = firsts.find_map(claim).unwrap();
         let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         Self { folder, port, scheme: "http", binary: env!("CARGO_BIN_EXE_oncekv").into(), dev: None, _claim }
     }
 
     pub fn start(arguments: &str) -> Self {
-        loop {
+        for _ in 0..STARTS {
             let mut cluster = Self::unstarted();
             match cluster.try_start(&format!("--set storage.capacity=1GiB {arguments}")) {
                 Ok(()) => return cluster,
                 Err(problem) => assert!(problem.contains("Address already in use"), "{problem}"),
             }
         }
+        panic!("a port was taken {STARTS} times; a cluster has room for {} nodes", PORTS - 1)
     }
 
     pub fn try_start(&mut self, arguments: &str) -> Result<(), String> {

@@ -11,6 +11,8 @@ mod uptime;
 
 pub use door::Door;
 pub use inbox::Inbox;
+#[cfg(test)]
+pub use inbox::Input;
 pub use uptime::Uptime;
 
 use crate::{disk::RealDisk, peers::Peers, threads};

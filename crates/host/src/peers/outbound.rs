@@ -208,3 +208,46 @@ impl Session<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Config,
+        driver::{Input, Uptime},
+    };
+    use bytes::Bytes;
+    use oncekv_types::Unique;
+    use oncekv_wire::Op;
+    use std::time::Instant;
+    use tokio::{net::TcpListener, task::yield_now};
+
+    /// Lets the link's task run first. No time need pass, so no timeout can be the cause.
+    async fn is_broken(inbox: &Inbox) -> bool {
+        for _ in 0..10 {
+            yield_now().await;
+        }
+        let mut inputs = Vec::new();
+        inbox.take(&mut inputs, Instant::now());
+        inputs.iter().any(|input| matches!(input, Input::Event(Event::LinkDown(_), _)))
+    }
+
+    #[tokio::test]
+    async fn a_full_lane_breaks_its_link_and_drops_what_waits() {
+        let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let to = NodeInfo { peer_address: silent.local_addr().unwrap().to_string(), ..NodeInfo::default() };
+        let peers = Peers::new(&Config::new("n1", "test", "unused"), None, Uptime::start(), None);
+        let inbox = Inbox::default();
+        let link = Link::new(peers, to, inbox.clone());
+        let op = Op::ListReceipts { source: Unique::default(), from: Bytes::from(vec![0; 1 << 20]) };
+        let message = Message::Call { id: Unique::default(), op };
+
+        for _ in 0..MAX_QUEUED_BYTES.div_ceil(message.weight_bytes()) {
+            link.send(message.clone());
+        }
+        assert!(!is_broken(&inbox).await);
+        link.send(message);
+        assert!(is_broken(&inbox).await);
+        assert!(link.queues.iter().all(|(_, backlog)| backlog.bytes.load(Relaxed) == 0));
+    }
+}

@@ -2,7 +2,7 @@
 
 use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::{Error, Key, PageSize, Request, Response, Scan, Space, Span};
+use oncekv_types::{Condition, Error, Key, PageSize, Request, Response, Scan, Space, Span, Write};
 
 #[test]
 fn a_full_disk_refuses_puts_serves_the_rest_and_recovers_unaided() {
@@ -20,6 +20,37 @@ fn a_full_disk_refuses_puts_serves_the_rest_and_recovers_unaided() {
             cluster.eventually("still full", |cluster| {
                 cluster.put(0, &Load::key(number * 2), 20_000).map_err(|error| error.to_string())
             });
+        }
+    });
+}
+
+/// Front ends rewrite such records on the way to freeing space.
+#[test]
+fn a_full_disk_takes_only_conditional_rewrites_of_small_internal_records() {
+    tell(Shape::tiny(), |cluster| {
+        let put = |cluster: &mut Cluster, space, size_bytes, condition| {
+            let write = Write { key: Key::new(space, "record"), condition, ..cluster.write("", Some(size_bytes)) };
+            cluster.call(0, Request::Write(write))
+        };
+        let internal = Condition::version(version(put(cluster, Space::Internal, 100, Condition::default())));
+        let user = Condition::version(version(put(cluster, Space::User, 100, Condition::default())));
+        for node in cluster.nodes() {
+            cluster.kill(node);
+            cluster.machines[node].settings.storage.log_reserve_bytes = 8 << 20;
+            cluster.start(node);
+        }
+        cluster.sleep(secs(10));
+        assert_eq!(put(cluster, Space::User, 100, user), Err(Error::NoSpace));
+        assert_eq!(put(cluster, Space::Internal, 100, Condition::default()), Err(Error::NoSpace));
+        assert_eq!(put(cluster, Space::Internal, 9000, internal.clone()), Err(Error::NoSpace));
+        version(put(cluster, Space::Internal, 100, internal));
+        // The last checks count only users' keys.
+        let delete = Write { key: Key::new(Space::Internal, "record"), ..cluster.write("", None) };
+        cluster.call(0, Request::Write(delete)).unwrap();
+        for node in cluster.nodes() {
+            cluster.kill(node);
+            cluster.machines[node].settings.storage.log_reserve_bytes =
+                cluster.shape.settings.storage.log_reserve_bytes;
         }
     });
 }
