@@ -45,9 +45,38 @@ The story of two nodes that hang passed with their rule removed, since the news 
 - If all three replicas were away for a minute and one never returns, the range waits until an empty node takes its name.
 - A clock that is set back during the absence, to within the minute after the last note, makes the absence seem short.
 - Nodes that go on running while cut off, or whose clocks stand still in a pause, were never stopped as `recover` requires.
-- If a range lost all three members, `recover` begins it on a stranger, and the three can confirm each other. Only waiting
-  for every node of the cluster would close that, and one dead node would then keep a whole cluster from starting after a
-  power cut. They still ask four other nodes, and the preview says to erase their folders.
+- `recover` goes by the survivors' routes. If all of them had been down for so long that their replicas were rebuilt elsewhere, the
+  lost nodes no longer count them, and would not ask them.
+
+## When all three members were lost
+
+`recover` then begins the range on a stranger, and the three could confirm each other. With the survivors silent, they served
+stale values. To them it is a cold start with some other nodes down. So the nodes that a start asks must overlap with those
+that `recover` tells.
+
+| Option | Verdict |
+|---|---|
+| A start waits for every node | One node that died long ago would keep the cluster from starting |
+| A start waits for the system range | That range can lose all its members too. And one dead member of it would stop every range |
+| `recover` uses only an empty node under a member's name | The three old disks can still return together |
+| A majority on each side | Three lost of five could not be recovered |
+| A third, and over two thirds | Three lost of four could not be recovered without erasing one of them |
+| **`recover` tells a quarter, and a start asks over three quarters** | Chosen. The loss of any three nodes can be recovered |
+
+Only *keepers* count, the nodes that have replicas. A dead node stops being one once it is repaired, and so holds up no start.
+And a node that joins after the loss is none, which matters since the lost nodes would not ask it. Routes are kept only in
+memory, so each node stores the keepers, and the first descriptor after each recovery of any key. The second also mends an
+older hole: a surviving member that had handed the range on and restarted knew of nothing later.
+
+The first version had a survivor that restarted in the middle of `recover` wait for the lost keepers, so that every range had to
+be forced again. A node that forces a range now stops counting the keepers that were given up, until they answer. It thus doesn't
+notice a second `recover` that is run on those alone, while it is down itself.
+
+In a cluster of four, a cold start now waits for the fourth keeper. Three quarters of the ranges waited for it already, as
+their member. No rule can spare the rest while one survivor may recover. From five nodes on, one keeper may be down; from nine, two.
+
+Where fewer than a quarter are left, an empty node under a lost one's name counts as that keeper. Its old folder has to be
+erased, as `recover` says: with that disk back, the lost nodes have all the answers that they need.
 
 ## Merging incomplete copies
 
@@ -74,3 +103,6 @@ Reading found two more ways in which a merge lost values that another copy had. 
 its key was then removed; the blocks kept for lost rows made that likely on a full disk. A merge now takes those blocks if it needs
 them, and is refused if it still has no room. And a request that was repeated beside a slow merge began a second one, which put
 older rows over those that the first was fetching. A repeat now waits for the first one's answer.
+
+A merge also went on without a member that had stopped since the preview. The request now names the survivors, and is refused
+unless all answer.

@@ -88,7 +88,7 @@ impl Api {
         match &request {
             Routes(span) | StartCheck(span) | DropBases(span) if !span.is_empty() => {}
             PollCheck { .. } | Purge { .. } | Replicas { .. } => {}
-            ForceRange { node, range } if !range.span.is_empty() => {
+            ForceRange { node, range, .. } if !range.span.is_empty() => {
                 tracing::warn!(%node, range = %range.id, "an admin is forcing a range back into service");
             }
             _ => return Err(Failure::bad("bad_body", "this is no request for maintenance")),

@@ -93,6 +93,11 @@ impl Node {
         })
     }
 
+    /// Other nodes, of which replicas here have to hear from some, since all their members were away for long.
+    pub fn awaited_keepers(&self) -> Vec<oncekv_types::NodeId> {
+        self.core.cx().with(|replicas, env| crate::recovery::awaited_keepers(replicas, env))
+    }
+
     /// Those of the values that were last found damaged here.
     pub fn damaged_keys(&self) -> Vec<oncekv_types::Key> {
         self.core.cx().env(|env| env.store.damaged_keys())

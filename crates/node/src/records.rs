@@ -9,8 +9,9 @@ use oncekv_storage::{
     import::Import,
     log::{GroupLog, Lsn},
 };
-use oncekv_types::{Epoch, NodeId, NodeInfo, RangeId, ReplicaId, format};
+use oncekv_types::{Descriptor, Epoch, NodeId, NodeInfo, RangeId, ReplicaId, format};
 use oncekv_wire::{RangeState, Receipt};
+use std::collections::BTreeSet;
 
 /// The first byte of a key in the node's table. An id follows, big-endian.
 #[derive(Clone, Copy)]
@@ -27,6 +28,12 @@ enum Tag {
     Tombstone = b't' as isize,
     /// Under the id 0: [`owes_erasure`].
     Erasure = b'e' as isize,
+    /// By the sum of its id and generation: the descriptor of a range whose keys have been through a forced recovery.
+    Recovered = b'f' as isize,
+    /// Under the id 0: the nodes that have replicas.
+    Keepers = b'k' as isize,
+    /// Under the id 0: those that a forced recovery here went on without, and that have not answered since.
+    GivenUp = b'g' as isize,
 }
 
 impl Tag {
@@ -96,6 +103,30 @@ pub fn present_at_unix_ms(view: &View) -> Result<Option<u64>> {
 
 pub fn save_present_at(store: &mut Store, unix_ms: u64) {
     store.shelve(Shelf::Node, &Tag::PresentAt.key(0), &unix_ms);
+}
+
+pub fn load_recovered(view: &View) -> Result<Vec<Descriptor>> {
+    Tag::Recovered.load(view)
+}
+
+pub fn save_recovered(store: &mut Store, range: &Descriptor) {
+    store.shelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation)), range);
+}
+
+pub fn load_keepers(view: &View) -> Result<Option<BTreeSet<NodeId>>> {
+    view.shelved(Shelf::Node, &Tag::Keepers.key(0))
+}
+
+pub fn save_keepers(store: &mut Store, keepers: &BTreeSet<NodeId>) {
+    store.shelve(Shelf::Node, &Tag::Keepers.key(0), keepers);
+}
+
+pub fn load_given_up(view: &View) -> Result<BTreeSet<NodeId>> {
+    Ok(view.shelved(Shelf::Node, &Tag::GivenUp.key(0))?.unwrap_or_default())
+}
+
+pub fn save_given_up(store: &mut Store, nodes: &BTreeSet<NodeId>) {
+    store.shelve(Shelf::Node, &Tag::GivenUp.key(0), nodes);
 }
 
 pub fn load_replicas(view: &View) -> Result<Vec<SavedReplica>> {

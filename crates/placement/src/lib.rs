@@ -13,6 +13,7 @@ mod estimate;
 mod events;
 mod formats;
 mod history;
+pub mod keepers;
 mod node;
 mod pace;
 mod plan;

@@ -2,7 +2,10 @@
 //!
 //! It changes nothing. The caller carries its requests to any one node, so the command and the simulator share it.
 
-use crate::survivors::{self, Survivor};
+use crate::{
+    keepers::Keepers,
+    survivors::{self, Survivor},
+};
 use oncekv_types::{Answer, ClusterStatus, Descriptor, Error, Health, NodeId, Request, Response, Span, Tally};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -10,6 +13,14 @@ use std::{collections::BTreeSet, time::Duration};
 pub const LONG_ABSENCE: Duration = Duration::from_secs(60);
 /// The lost nodes must stay stopped for this long before a plan is carried out. The margin is for clocks' rates.
 pub const WAIT: Duration = LONG_ABSENCE.saturating_add(Duration::from_secs(5));
+
+/// What a recovery adds to a range's generation and index: enough that nothing of the lost members' can be later.
+pub const LEAP: u64 = 1 << 20;
+
+/// Rises with each recovery of a range's keys.
+pub fn era(generation: u64) -> u64 {
+    generation / LEAP
+}
 
 /// What would become of one range.
 #[derive(Clone, Debug)]
@@ -21,18 +32,29 @@ pub struct Rescue {
     pub kept: Option<Tally>,
     /// Whether incomplete copies are merged instead.
     pub merged: bool,
+    /// The keepers that answered.
+    survivors: Vec<NodeId>,
 }
 
 impl Rescue {
-    /// Whether the range goes on at one of its members. The others ask only their fellow members what became of it.
+    /// Whether the range goes on at one of its members.
     pub fn stays_with_a_member(&self) -> bool {
         self.range.member(NodeId::of(&self.node)).is_some()
     }
 
     /// Carries it out.
     pub fn request(&self) -> Request {
-        Request::ForceRange { node: NodeId::of(&self.node), range: self.range.clone() }
+        let survivors = Some(self.survivors.clone());
+        Request::ForceRange { node: NodeId::of(&self.node), range: self.range.clone(), survivors }
     }
+}
+
+/// So few [`Keepers`] answer that the lost ones, should they all return, would not have to ask any of them.
+#[derive(Debug)]
+pub struct TooFew {
+    /// How many of the `lost` must first be replaced by empty nodes under their names.
+    pub to_replace: usize,
+    pub lost: Vec<String>,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +64,8 @@ pub struct Plan {
     pub unreachable: Vec<String>,
     /// The asked node has no address for some members, so keys of which no range is known have been left out.
     pub partial: bool,
+    /// If set, the plan must not be carried out.
+    pub too_few: Option<TooFew>,
 }
 
 /// Whether this status leaves anything to look for.
@@ -69,15 +93,25 @@ pub async fn plan<E: From<String>>(
     let up: Vec<_> = names.into_iter().filter(|name| !unreachable.contains(name)).collect();
     let (found, lost) = survey(&mut ask, &up).await?;
     let first_up = up.first().filter(|_| lost.is_empty()).ok_or_else(|| format!("{lost:?} stopped answering"))?;
+    // A node that has no replica may have joined since the loss, and the lost ones would never ask it.
+    let mut keepers = Keepers::of(&latest);
+    if !keepers.complete {
+        keepers.nodes.extend(unreachable.iter().map(|name| NodeId::of(name)));
+    }
+    let survivors: Vec<_> = up.iter().map(|name| NodeId::of(name)).filter(|it| keepers.nodes.contains(it)).collect();
+    let too_few = (survivors.len() < keepers.least_told()).then(|| TooFew {
+        to_replace: keepers.least_told() - survivors.len(),
+        lost: unreachable.iter().filter(|name| keepers.nodes.contains(&NodeId::of(name))).cloned().collect(),
+    });
     let rescue = |range: Descriptor| {
         let best = survivors::best(&range, &found);
         let holder = best.or(survivors::best_remains(&range, &found));
         let fits = |node| holder.map_or(range.member(node).is_some(), |holder| holder.node == node);
         let node = up.iter().find(|name| fits(NodeId::of(name))).unwrap_or(first_up).clone();
         let merged = best.is_none() && holder.is_some();
-        Rescue { node, kept: best.map(|it| it.state.tally), merged, range }
+        Rescue { node, kept: best.map(|it| it.state.tally), merged, range, survivors: survivors.clone() }
     };
-    Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial })
+    Ok(Plan { rescues: stuck.into_iter().map(rescue).collect(), unreachable, partial, too_few })
 }
 
 /// The replicas on these nodes, and the nodes that don't answer.

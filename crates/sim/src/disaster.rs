@@ -6,11 +6,10 @@
 
 use crate::{Cluster, Cut, Load, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
-use oncekv_placement::rescue::{self, Rescue};
+use oncekv_placement::rescue::{self, Plan, Rescue};
 use oncekv_types::{NodeId, Request, Response};
 use std::time::Duration;
 
-const NO_MEMBER: &str = "operator: a range forced that has no member left";
 const REBOOT: &str = "operator: a reboot during recovery";
 
 impl Cluster {
@@ -45,7 +44,7 @@ impl Cluster {
         for &node in &dead {
             if self.machines.len() < MAX_NODES && self.dice.chance(percent) {
                 self.join();
-            } else {
+            } else if self.machines[node].destroyed {
                 self.take_over(node);
             }
         }
@@ -59,8 +58,7 @@ impl Cluster {
         self.coverage.add("operator: a range forced by a later recovery", (losses.len() - first) as u64);
         self.accept(&losses);
         self.work_for_a_while();
-        // Where all members were lost, the preview tells the operator to erase their folders.
-        if self.coverage.runs(NO_MEMBER) == 0 && self.dice.chance(70) {
+        if self.dice.chance(70) {
             self.coverage.hit("operator: the survivors are silent as lost disks start");
             for node in self.nodes() {
                 let silence = self.dice.spread(secs(2)..secs(8));
@@ -93,13 +91,33 @@ impl Cluster {
         self.eventually("wrong count", Self::compare_counts);
     }
 
+    /// Recovers whatever can't serve, and has the record go on from what is left.
+    pub fn recover_and_accept(&mut self) {
+        let mut losses = Vec::new();
+        self.eventually("not recovered", |cluster| cluster.recover(Duration::ZERO, &mut losses));
+        self.accept(&losses);
+    }
+
     /// Previews once, and goes ahead. Some nodes crash while they are being forced.
     fn recover(&mut self, agreed: Duration, losses: &mut Vec<Loss>) -> Result<(), String> {
-        for rescue in self.preview_recovery()? {
+        let via = self.any_node();
+        let plan = self.plan_recovery(via)?;
+        if let Some(too_few) = plan.too_few.filter(|_| !plan.rescues.is_empty()) {
+            self.coverage.hit("operator: too few nodes are left to recover");
+            for name in too_few.lost.iter().take(too_few.to_replace) {
+                let node = self.number(NodeId::of(name));
+                if self.machines[node].destroyed {
+                    self.take_over(node);
+                }
+            }
+            return Err(format!("{too_few:?}"));
+        }
+        for rescue in plan.rescues {
             let (node, kept) = (self.number(NodeId::of(&rescue.node)), rescue.kept.is_some());
             tracing::info!("force {rescue:?}");
             self.coverage.hit(if kept { "operator: a copy forced" } else { "operator: an empty range forced" });
-            self.coverage.add(NO_MEMBER, (!rescue.stays_with_a_member()).into());
+            self.coverage
+                .add("operator: a range forced that has no member left", (!rescue.stays_with_a_member()).into());
             losses.push(Loss { span: rescue.range.span.clone(), back_to: kept.then_some(agreed) });
             let force = self.submit(node, rescue.request());
             if self.dice.chance(10) {
@@ -127,15 +145,19 @@ impl Cluster {
     }
 
     pub fn preview_recovery_at(&mut self, via: usize) -> Result<Vec<Rescue>, String> {
+        Ok(self.plan_recovery(via)?.rescues)
+    }
+
+    pub fn plan_recovery(&mut self, via: usize) -> Result<Plan, String> {
         let Ok(Response::Status(status)) = self.call(via, Request::Status) else { return Err("no status".into()) };
         if !rescue::is_needed(&status) {
-            return Ok(Vec::new());
+            return Ok(Plan::default());
         }
         let ask = async |requests: Vec<Request>| {
             let calls: Vec<_> = requests.into_iter().map(|request| self.submit(via, request)).collect();
             Ok::<_, String>(calls.into_iter().map(|call| self.wait(call)).collect())
         };
-        Ok(rescue::plan(ask).now_or_never().expect("the cluster runs while it is asked")?.rescues)
+        rescue::plan(ask).now_or_never().expect("the cluster runs while it is asked")
     }
 
     /// Checks what is left against the losses that were announced, and has the record go on from there.

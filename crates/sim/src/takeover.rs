@@ -35,6 +35,9 @@ impl Cluster {
             Some(true) => Some("operator: dead voter, and a reboot"),
             _ if nodes().any(needs_it) => Some("operator: dead voter of only two"),
             Some(false) => Some("operator: dead non-voter, and a reboot"),
+            None if nodes().any(|node| node.awaited_keepers().contains(&dead)) => {
+                Some("operator: dead keeper, and a reboot of all members")
+            }
             None => None,
         }
     }

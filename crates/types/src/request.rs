@@ -251,6 +251,10 @@ pub enum Request {
         node: NodeId,
         #[n(1)]
         range: Descriptor,
+        /// The nodes on which the operator counts. It is refused unless all of them answer, and done once each has a
+        /// durable note of it. Release 0.2.0 sends none, and the members that are up then stand in.
+        #[n(2)]
+        survivors: Option<Vec<NodeId>>,
     },
     /// As `Get`, with the value only if it fits. So the caller can set memory aside before it is read.
     #[n(12)]

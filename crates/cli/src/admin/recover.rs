@@ -8,10 +8,10 @@ use crate::{
     connect::Cluster,
     output::{bytes, counted, say, warn},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_client::Error;
-use oncekv_placement::rescue::{self, Rescue};
+use oncekv_placement::rescue::{self, Rescue, TooFew};
 use oncekv_types::{Answer, RangeId, Request, Tally, checksum};
 use serde::Serialize;
 use serde_json::json;
@@ -75,7 +75,8 @@ impl Options {
         );
         for step in &plan.steps {
             let force = step.request.clone();
-            cluster.maintain(force).await.with_context(|| format!("{}; preview again for what is left", step.keys))?;
+            let advice = || format!("{}; make sure that the other nodes are up, and preview again", step.keys);
+            cluster.maintain(force).await.with_context(advice)?;
         }
         let recovered = counted(plan.steps.len() as u64, "range");
         cluster.report(
@@ -93,6 +94,13 @@ impl Options {
 impl Plan {
     async fn make(cluster: &Cluster) -> Result<Self> {
         let plan = rescue::plan(async |requests| ask(cluster, requests).await).await.map_err(anyhow::Error::msg)?;
+        if let Some(TooFew { to_replace, lost }) = plan.too_few.filter(|_| !plan.rescues.is_empty()) {
+            bail!(
+                "too few nodes are left: the lost ones could come back and serve their old ranges without them. Erase \
+                 the folders of {to_replace} of {}, start them under the same names, and preview `oncekv recover` again",
+                lost.join(", ")
+            );
+        }
         let step = |rescue: Rescue| {
             let keys = match rescue.range.id {
                 RangeId::SYSTEM => "the lists of nodes, access keys and buckets".into(),
@@ -151,10 +159,6 @@ impl Plan {
             lines.push(
                 "Otherwise make sure that they are stopped: while they are cut off, they may still be serving.".into(),
             );
-        }
-        if self.steps.iter().any(|step| step.orphaned) {
-            lines
-                .push("Some ranges have no member left. Erase the lost nodes' folders before they start again.".into());
         }
         lines.push(format!("To go ahead: oncekv recover --accept-data-loss {}", self.code()));
         lines.join("\n")

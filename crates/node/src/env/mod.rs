@@ -1,6 +1,7 @@
 //! What every part of a node stands on. Each field guards its own state.
 
 mod clock;
+mod lasting_routes;
 mod peers;
 mod routes;
 mod store;
@@ -9,7 +10,8 @@ mod waits;
 
 use crate::{Effect, Now, Settings, Start, task::Fail};
 use clock::Clock;
-use oncekv_placement::FormatKeeper;
+use lasting_routes::LastingRoutes;
+use oncekv_placement::{FormatKeeper, keepers::Keepers};
 use oncekv_storage::{Result, Store, disk::Disk};
 use oncekv_types::{BootId, ClusterTime, Epoch, Error, Format, Formats, Key, Limit, NodeId, Route, Unique};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
@@ -30,6 +32,7 @@ pub struct Env {
     pub store: StoreHandle,
     pub peers: Peers,
     pub routes: Routes,
+    pub lasting_routes: LastingRoutes,
     pub waiters: Waiters,
     pub waits: Waits,
     pub formats: FormatKeeper,
@@ -50,6 +53,7 @@ impl Env {
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
+        let lasting_routes = LastingRoutes::load(store.view())?;
         let (store, custody) = StoreHandle::new(store);
         let env = Self {
             id,
@@ -60,6 +64,7 @@ impl Env {
             store,
             peers,
             routes,
+            lasting_routes,
             waiters,
             waits: Waits::default(),
             formats,
@@ -99,8 +104,24 @@ impl Env {
 
     pub fn learn(&mut self, route: &Route) {
         if self.routes.learn(route) {
+            self.lasting_routes.learn(&mut self.store.0, &route.range);
             self.waiters.on_news();
         }
+    }
+
+    /// Has any change in the [`Self::keepers`] made durable. It walks all routes.
+    pub fn save_keepers(&mut self) {
+        self.lasting_routes.save_keepers(&mut self.store.0, &self.routes, &self.peers);
+    }
+
+    pub fn keepers(&self) -> Keepers {
+        self.lasting_routes.keepers(&self.routes, &self.peers)
+    }
+
+    /// The rest no longer count until they answer again. The next checkpoint makes that durable.
+    pub fn give_up_keepers_but(&mut self, survivors: &[NodeId]) {
+        let lost = self.keepers().nodes.into_iter().filter(|node| *node != self.id && !survivors.contains(node));
+        self.lasting_routes.give_up(&mut self.store.0, lost);
     }
 
     pub fn learn_formats(&mut self, formats: Formats) {

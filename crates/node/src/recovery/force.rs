@@ -5,12 +5,14 @@ use crate::{
     cx::Cx,
     records::page,
     replicas::{self, Replicas},
-    task::{Fail, Served, Shared, survive},
+    task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared, survive},
 };
 use futures_channel::oneshot::{self, Sender};
+use futures_util::future::try_join_all;
+use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_storage::View;
-use oncekv_types::{Descriptor, Error, NodeId, RangeId, ReplicaState, Response, Span};
+use oncekv_types::{Descriptor, Error, NodeId, RangeId, ReplicaState, Response, Route, Span};
 use oncekv_wire::{Message, Op, Refusal, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -48,14 +50,14 @@ impl Forcing {
         Self { cx, repair, repeats: Shared::default() }
     }
 
-    pub async fn force(&self, lost: Descriptor) -> Served<Response> {
+    pub async fn force(&self, lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
         let range = lost.id;
         let (repeat, first_answer) = oneshot::channel();
         if self.repeats.with(|repeats| repeats.get_mut(&range).map(|waiting| waiting.push(repeat))).is_some() {
             return first_answer.await.map_err(|_| Fail::Lost)?.map_err(Fail::Refused);
         }
         self.repeats.with(|repeats| repeats.insert(range, Vec::new()));
-        let answer = force(&self.cx, &self.repair, lost).await;
+        let answer = force(&self.cx, &self.repair, lost, survivors).await;
         for repeat in self.repeats.with(|repeats| repeats.remove(&range)).unwrap_or_default() {
             match &answer {
                 Ok(response) => _ = repeat.send(Ok(response.clone())),
@@ -67,7 +69,12 @@ impl Forcing {
     }
 }
 
-async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Response> {
+async fn force(cx: &Cx, repair: &Repair, lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
+    let others = cx.env(|env| {
+        let mut nodes = survivors.clone().unwrap_or_else(|| lost.nodes().filter(|&it| env.peers.is_up(it)).collect());
+        nodes.retain(|&node| node != env.id);
+        nodes
+    });
     // Ranges are forced in key order, so that replica goes once this node hears what became of its range.
     let deadline = cx.now() + ROUTE_WITHIN;
     while cx.now() < deadline && cx.with(|replicas, _| replicas::force::is_in_the_way(replicas, &lost)) {
@@ -86,9 +93,11 @@ async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Response> {
         Some((shape, false)) => await_synced(cx, lost.id, shape).await?,
         None => {}
     }
+    let roll_call = others.iter().map(|&node| cx.call(node, Op::LaterRoutes(Vec::new()), cx.now() + FIND_WITHIN));
+    survive(try_join_all(roll_call).await)?.ok_or(Error::Unavailable)?;
     if !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
-        for member in lost.nodes().filter(|&node| cx.env(|env| node != env.id && env.peers.is_up(node))) {
-            // Going on without a member that is up would give up what only it has.
+        for member in lost.nodes().filter(|node| others.contains(node)) {
+            // Going on without a member that the operator counts on would give up what only it has.
             match survive(gather(cx, repair, member, &lost.span).await)? {
                 Some(Stored::All) => {}
                 Some(Stored::NotAll) => return Err(Error::NoSpace.into()),
@@ -97,18 +106,32 @@ async fn force(cx: &Cx, repair: &Repair, lost: Descriptor) -> Served<Response> {
         }
     }
     let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost))?;
+    if let Some(survivors) = &survivors {
+        cx.env(|env| env.give_up_keepers_but(survivors));
+    }
     while cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| !replica.standing().takes_entries())) {
         cx.tick().await;
     }
-    // A member that is up would otherwise tell a lost one that returns that the old range still exists.
-    cx.with(|replicas, env| {
-        if let Some(replica) = replicas.get(range) {
-            for member in Vec::from_iter(lost.nodes().filter(|&node| node != env.id)) {
-                env.peers.send(member, Message::Route(replica.group().route()));
-            }
-        }
-    });
+    let route =
+        cx.with(|replicas, _| replicas.get(range).map(|own| own.group().route())).ok_or(Error::OutcomeUnknown)?;
+    try_join_all(others.iter().map(|&node| tell(cx, node, &route))).await?;
     Ok(Response::Done)
+}
+
+/// Waits until the node has a durable note of the new range. It would otherwise tell a lost node that returns that it
+/// knows of nothing later than the old one.
+async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
+    let end_of_last_era = era(route.range.generation) * LEAP - 1;
+    let question = Op::LaterRoutes(vec![(route.range.span.start.clone(), end_of_last_era)]);
+    let deadline = cx.now() + ANSWER_WITHIN;
+    while cx.now() < deadline {
+        cx.env(|env| env.peers.send(node, Message::Route(route.clone())));
+        match survive(cx.call(node, question.clone(), deadline).await)? {
+            Some(Reply::Routes(later)) if !later.is_empty() => return Ok(()),
+            _ => cx.tick().await,
+        }
+    }
+    Err(Error::OutcomeUnknown.into())
 }
 
 fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {

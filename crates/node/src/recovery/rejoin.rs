@@ -4,7 +4,8 @@
 //! the node has asked its peers what has become of the range, and one of these holds:
 //!
 //! - The node was away for less than [`LONG_ABSENCE`], which is less than `recover` waits.
-//! - Every other member has answered, so the one that an operator would have kept has too.
+//! - Every other member has answered, so the one that an operator would have kept has too. In case there was none to
+//!   keep, so have enough [`Keepers`] that `recover` would have told one.
 //! - A member answers whose own replica is not silent.
 //!
 //! Later it asks the same about any range that has no leader. See `journal/given-up-nodes.md`.
@@ -17,9 +18,12 @@ use crate::{
     task::{FIND_WITHIN, Served, survive},
 };
 use futures_util::future::try_join_all;
-use oncekv_placement::rescue::LONG_ABSENCE;
+use oncekv_placement::{
+    keepers::Keepers,
+    rescue::{LONG_ABSENCE, era},
+};
 use oncekv_replication::Surroundings;
-use oncekv_types::{Key, Member, Moment, NodeId, RangeId, RouteTable};
+use oncekv_types::{Key, Member, Moment, NodeId, RangeId, Route, RouteTable};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{
@@ -30,7 +34,7 @@ use std::{
 const PATIENCE: Duration = Duration::from_secs(1);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 const WARN_AFTER_ROUNDS: u32 = 15;
-/// How many peers are asked about every range, for those whose members were all given up.
+/// How many peers are asked about every range, even if no range has to hear from the keepers.
 const SAMPLED_PEERS: usize = 4;
 
 /// Call before the node's clock is set to `now`. A process that hung is no different from one that was stopped.
@@ -73,7 +77,8 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     if ranges.is_empty() {
         return Ok(true);
     }
-    let mut questions = cx.with(|replicas, env| questions(replicas, env));
+    let informants = cx.with(|replicas, env| informants(replicas, env));
+    let mut questions = cx.with(|replicas, env| questions(replicas, env, &informants));
     let mut patience = PATIENCE;
     if round == Round::Later {
         questions.retain(|&node, _| cx.env(|env| env.peers.is_up(node)));
@@ -82,10 +87,11 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     let ask = |(node, ranges)| async move { Served::Ok(ask(cx, node, ranges, patience).await?.then_some(node)) };
     let answered: BTreeSet<_> = try_join_all(questions.into_iter().map(ask)).await?.into_iter().flatten().collect();
     cx.with(membership::remove_obsolete);
-    let answered = &answered;
+    let keepers = cx.env(|env| env.keepers());
+    let answers = &Answers { answered, informants, keepers };
     let settle = |range| async move {
         let was_away_briefly = matches!(round, Round::First { long_from } if cx.now() < long_from);
-        let exists = was_away_briefly || still_exists(cx, range, answered).await?;
+        let exists = was_away_briefly || still_exists(cx, range, answers).await?;
         // Otherwise the answers may be from before another absence.
         let confirmed = exists && cx.now() - began < LONG_ABSENCE;
         if confirmed {
@@ -96,12 +102,23 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     Ok(!try_join_all(ranges.into_iter().map(settle)).await?.contains(&false))
 }
 
-/// Those that have `answered` know of no range that has taken its place.
-async fn still_exists(cx: &Cx, range: RangeId, answered: &BTreeSet<NodeId>) -> Served<bool> {
+/// Of one round. A node was asked about the ranges that it is a member of, or about all if it is among the `informants`.
+struct Answers {
+    answered: BTreeSet<NodeId>,
+    informants: BTreeSet<NodeId>,
+    keepers: Keepers,
+}
+
+/// Those that have answered know of no range that has taken its place.
+async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool> {
+    let (Answers { answered, informants, keepers }, me) = (answers, cx.env(|env| env.id));
     let Some(mut others) = cx.with(|replicas, env| replicas.get(range).map(|own| other_members(own, env))) else {
         return Ok(false);
     };
-    if others.iter().all(|member| answered.contains(&member.node)) {
+    let was_asked = |node| informants.contains(&node) || others.iter().any(|member| member.node == node);
+    if others.iter().all(|member| answered.contains(&member.node))
+        && keepers.is_heard(|node| node == me || (was_asked(node) && answered.contains(&node)))
+    {
         return Ok(true);
     }
     others.retain(|member| answered.contains(&member.node));
@@ -128,8 +145,21 @@ pub fn awaited(replicas: &Replicas, env: &Env) -> Vec<Member> {
     members.filter(|member| !env.peers.is_up(member.node)).collect()
 }
 
+/// Whether a silent replica here has all its fellow members up.
+fn needs_keepers(replicas: &Replicas, env: &Env) -> bool {
+    replicas.unconfirmed().any(|replica| other_members(replica, env).iter().all(|it| env.peers.is_up(it.node)))
+}
+
+/// The keepers that are down, if silent replicas here wait for some of them.
+pub fn awaited_keepers(replicas: &Replicas, env: &Env) -> Vec<NodeId> {
+    let keepers = env.keepers();
+    let waits = needs_keepers(replicas, env) && !keepers.is_heard(|node| env.peers.is_up(node));
+    keepers.nodes.into_iter().filter(|&node| waits && !env.peers.is_up(node)).collect()
+}
+
 fn warn_of_wait(replicas: &Replicas, env: &Env) {
-    let awaited: BTreeSet<_> = awaited(replicas, env).iter().map(|member| member.node).collect();
+    let members = awaited(replicas, env).into_iter().map(|member| member.node);
+    let awaited: BTreeSet<_> = members.chain(awaited_keepers(replicas, env)).collect();
     let nodes: Vec<_> = env.peers.iter().filter(|(node, _)| awaited.contains(node)).map(|(_, it)| &it.name).collect();
     tracing::warn!(
         ?nodes,
@@ -138,14 +168,22 @@ fn warn_of_wait(replicas: &Replicas, env: &Env) {
     );
 }
 
+/// The peers to ask about every range.
+fn informants(replicas: &Replicas, env: &mut Env) -> BTreeSet<NodeId> {
+    let mut nodes = BTreeSet::from_iter(env.peers.iter().map(|(node, _)| node).sample(&mut env.rng, SAMPLED_PEERS));
+    if needs_keepers(replicas, env) {
+        nodes.extend(env.keepers().nodes.into_iter().filter(|&node| node != env.id));
+    }
+    nodes
+}
+
 /// For each peer, the first keys and generations of the ranges to ask it about.
-fn questions(replicas: &Replicas, env: &mut Env) -> BTreeMap<NodeId, Vec<(Key, u64)>> {
-    let sampled = env.peers.iter().map(|(node, _)| node).sample(&mut env.rng, SAMPLED_PEERS);
+fn questions(replicas: &Replicas, env: &mut Env, informants: &BTreeSet<NodeId>) -> BTreeMap<NodeId, Vec<(Key, u64)>> {
     let mut questions = BTreeMap::<_, Vec<_>>::new();
     for replica in replicas.unconfirmed() {
         let range = replica.range();
         let members = other_members(replica, env).into_iter().map(|member| member.node);
-        for node in BTreeSet::from_iter(members.chain(sampled.iter().copied())) {
+        for node in BTreeSet::from_iter(members.chain(informants.iter().copied())) {
             env.peers.watch(node);
             questions.entry(node).or_default().push((range.span.start.clone(), range.generation));
         }
@@ -185,9 +223,21 @@ pub async fn ask_about_leaderless_forever(cx: Cx) -> Served<()> {
     }
 }
 
-/// A peer's part.
-pub fn later_routes(env: &Env, ranges: &[(Key, u64)]) -> Reply {
-    let later =
-        |(start, generation): &(Key, u64)| env.routes.find(start).filter(|it| it.range.generation > *generation);
-    Reply::Routes(ranges.iter().filter_map(later).cloned().collect())
+/// A peer's part. It answers once the recoveries that it knows of would outlast a restart.
+pub async fn later_routes(cx: &Cx, ranges: &[(Key, u64)]) -> Reply {
+    let (routes, checkpoint) = cx.env(|env| {
+        let routes = ranges.iter().filter_map(|(start, generation)| later_route(env, start, *generation));
+        (routes.collect(), env.lasting_routes.checkpoint())
+    });
+    while cx.env(|env| env.store.checkpointed()) < checkpoint {
+        cx.tick().await;
+    }
+    Reply::Routes(routes)
+}
+
+fn later_route(env: &Env, start: &Key, generation: u64) -> Option<Route> {
+    let current = env.routes.find(start).filter(|route| route.range.generation > generation);
+    let recovered = env.lasting_routes.recovered_since(start, era(generation));
+    let recovered = recovered.map(|range| Route { range: range.clone(), term: 0, leader: None });
+    recovered.into_iter().chain(current.cloned()).max_by_key(|route| route.range.generation)
 }

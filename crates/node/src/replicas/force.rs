@@ -8,14 +8,12 @@ use super::{
     table::{NEVER_AGAIN, Replicas},
 };
 use crate::{env::Env, task::Served};
+use oncekv_placement::rescue::LEAP;
 use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Located, Place, Record, Result};
 use oncekv_types::{AsOf, Descriptor, Error, Item, Key, Member, Position, RangeId, ReplicaId, Role, Span};
 use oncekv_wire::{Merge, RangeState};
 use rand::RngExt;
-
-/// Far enough that no descriptor or entry of the lost members can be later.
-pub(super) const LEAP: u64 = 1 << 20;
 
 /// Whether a replica here still holds the lost range's first key, from before that range split off.
 pub fn is_in_the_way(replicas: &Replicas, lost: &Descriptor) -> bool {

@@ -2,12 +2,12 @@
 
 use super::{
     count::Count,
-    force::LEAP,
     replica::{Phase, Replica},
     standing::Title,
     table::{NEVER_AGAIN, Replicas},
 };
 use crate::{env::Env, records};
+use oncekv_placement::rescue::LEAP;
 use oncekv_storage::Result;
 use oncekv_types::{Descriptor, Position, ReplicaId, Route, RouteTable};
 use oncekv_wire::{Body, Merge, RangeState};

@@ -11,9 +11,13 @@ use oncekv_types::Moment;
 use std::time::Duration;
 
 const SAVE_EVERY_TICKS: u64 = 50;
+const KEEPERS_EVERY_TICKS: u64 = 10;
 
 /// Call each tick.
 pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
+    if env.peers.tick().is_multiple_of(KEEPERS_EVERY_TICKS) {
+        env.save_keepers();
+    }
     if replicas.unconfirmed().next().is_some() {
         return Ok(());
     }

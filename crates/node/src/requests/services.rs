@@ -135,7 +135,7 @@ impl Services {
                 let outcome = self.leader.lead(Attempt { range, term, version, write, waited_ms, expiry }).await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
-            Op::LaterRoutes(ranges) => Ok(self.cx.env(|env| recovery::later_routes(env, &ranges))),
+            Op::LaterRoutes(ranges) => Ok(recovery::later_routes(&self.cx, &ranges).await),
             Op::Locate(key) => Err(self.cx.elsewhere(&key)),
             Op::ReadState(range) => {
                 self.cx.with(|replicas, _| reads::answer_state(replicas, range)).map_err(Fail::Refused)
@@ -215,7 +215,7 @@ impl Services {
                 Ok(Response::Done)
             }
             Request::Table { table, own, .. } => Ok(self.leader.permits.with(|permits| permits.report(table, own))),
-            Request::ForceRange { range, .. } => self.forcing.force(range).await,
+            Request::ForceRange { range, survivors, .. } => self.forcing.force(range, survivors).await,
         }
     }
 

@@ -38,6 +38,19 @@ fn one_recovery_is_enough_though_the_power_is_cut_just_after_each_range() {
 }
 
 #[test]
+fn a_recovered_range_does_not_wait_for_the_lost_nodes_after_a_reboot() {
+    tell(Shape::tiny(), |cluster| {
+        let rescues = lose_two_of_three(cluster);
+        let first = rescues.iter().find(|it| it.range.span.contains(&Key::user(&Load::key(0)).unwrap())).unwrap();
+        assert_eq!(cluster.call(0, force(first)), Ok(Response::Done));
+        cluster.cut_power(0);
+        cluster.start(0);
+        version(cluster.get(0, &Load::key(0)));
+        cluster.recover_and_accept();
+    });
+}
+
+#[test]
 fn a_crash_in_the_middle_leaves_each_range_recovered_or_as_it_was() {
     for delay_ms in [5, 20, 40, 80, 120, 200] {
         tell(Shape { disk_time: ms(10)..ms(30), ..Shape::tiny() }, |cluster| {
@@ -244,4 +257,90 @@ fn an_empty_node_does_not_vouch_for_a_disk_that_was_given_up() {
             _ => restart(cluster, node),
         });
     });
+}
+
+/// Gives up all members of the range of `k`. Returns the lost nodes and the others.
+fn lose_every_member(cluster: &mut Cluster) -> ([usize; 3], Vec<usize>) {
+    fill(cluster, 0, 0..48, 9000);
+    cluster.sleep(secs(30));
+    cluster.wait_until_healthy();
+    let lost = members(cluster, "k");
+    version(cluster.put(0, "k", 9000));
+    cluster.sleep(secs(1));
+    lost.into_iter().for_each(|node| cluster.give_up(node));
+    cluster.sleep(rescue::WAIT);
+    (lost, cluster.nodes().filter(|node| !lost.contains(node)).collect())
+}
+
+#[test]
+fn three_that_were_all_given_up_do_not_confirm_each_other() {
+    for nodes in [4, 5, 7] {
+        tell(Shape { nodes, ..Shape::tiny() }, |cluster| {
+            let (lost, survivors) = lose_every_member(cluster);
+            assert!(cluster.plan_recovery(survivors[0]).unwrap().too_few.is_none());
+            cluster.recover_and_accept();
+            let holders = members_holding(cluster, &survivors, "k");
+            survivors.iter().for_each(|&node| cluster.cut_power(node));
+            lost.into_iter().for_each(|node| cluster.resurrect(node));
+            let serve_nothing = |cluster: &mut Cluster| {
+                cluster.sleep(secs(3));
+                for node in lost {
+                    assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
+                }
+            };
+            serve_nothing(cluster);
+            // It has no replica of the new range, and no routes but those on its disk.
+            if let Some(&stranger) = survivors.iter().find(|node| !holders.contains(node)) {
+                cluster.start(stranger);
+                serve_nothing(cluster);
+                assert_eq!(members_holding(cluster, &lost, "k"), [0; 0]);
+            }
+            survivors.iter().for_each(|&node| cluster.start(node));
+            cluster.eventually("no progress", |cluster| cluster.get(lost[0], "k").map_err(|error| error.to_string()));
+        });
+    }
+}
+
+/// Those of the nodes that have a replica of the key's range.
+fn members_holding(cluster: &mut Cluster, nodes: &[usize], key: &str) -> Vec<usize> {
+    let key = Key::user(key).unwrap();
+    let mut holds = |node| match cluster.call(node, Request::Replicas { node: cluster.id(node) }) {
+        Ok(Response::Replicas(states)) => states.iter().any(|state| state.range.span.contains(&key)),
+        other => panic!("n{node} gave {other:?}"),
+    };
+    nodes.iter().copied().filter(|&node| holds(node)).collect()
+}
+
+#[test]
+fn one_survivor_of_five_is_too_few_though_new_nodes_have_joined() {
+    tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
+        let (lost, survivors) = lose_every_member(cluster);
+        cluster.give_up(survivors[1]);
+        cluster.join();
+        cluster.sleep(secs(5));
+        assert_eq!(cluster.plan_recovery(survivors[0]).unwrap().too_few.unwrap().to_replace, 1);
+        lost.into_iter().chain([survivors[1]]).for_each(|node| cluster.resurrect(node));
+    });
+}
+
+#[test]
+fn a_cold_start_waits_neither_for_one_stranger_of_five_nor_for_nodes_that_have_no_replicas() {
+    for (nodes, is_repaired) in [(5, false), (4, true)] {
+        tell(Shape { nodes, ..Shape::tiny() }, |cluster| {
+            fill(cluster, 0, 0..48, 9000);
+            cluster.sleep(secs(30));
+            cluster.wait_until_healthy();
+            let members = members(cluster, "k");
+            let written = version(cluster.put(0, "k", 9000));
+            let dead = cluster.nodes().find(|node| !members.contains(node)).unwrap();
+            cluster.kill(dead);
+            if is_repaired {
+                cluster.sleep(secs(90));
+            }
+            cluster.nodes().for_each(|node| cluster.cut_power(node));
+            cluster.sleep(rescue::WAIT);
+            cluster.nodes().filter(|&node| node != dead).for_each(|node| cluster.start(node));
+            assert_eq!(version(cluster.get(members[0], "k")), written);
+        });
+    }
 }

@@ -143,6 +143,24 @@ fn a_merge_without_room_for_what_the_others_have_is_refused_and_loses_nothing() 
 }
 
 #[test]
+fn a_merge_is_refused_if_a_member_has_gone_down_since_the_preview() {
+    tell(Shape::default(), |cluster| {
+        load(cluster);
+        lose_a_third_each(cluster, KEYS);
+        let rescue = cluster.preview_recovery().unwrap().into_iter().find(|rescue| rescue.merged).unwrap();
+        let holder = cluster.number(oncekv_types::NodeId::of(&rescue.node));
+        let others = [(holder + 1) % 3, (holder + 2) % 3];
+        others.into_iter().for_each(|node| cluster.kill(node));
+        cluster.sleep(secs(2));
+        assert_eq!(cluster.call(holder, rescue.request()), Err(Error::Unavailable));
+        others.into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(5));
+        recover(cluster);
+        (0..KEYS).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+    });
+}
+
+#[test]
 fn a_slow_merge_that_is_asked_for_again_keeps_the_later_values() {
     for lagging in 0..3 {
         tell(Shape::default(), |cluster| {

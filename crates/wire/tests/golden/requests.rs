@@ -98,7 +98,7 @@ fn requests() {
         Request::StartCheck(span()),
         Request::PollCheck { node, check: UNIQUE, series: None },
         Request::Replicas { node },
-        Request::ForceRange { node, range: descriptor() },
+        Request::ForceRange { node, range: descriptor(), survivors: None },
         Request::GetWithin { key: key(), room_bytes: 1, range: None },
         Request::RequireFormat(Format(3)),
         Request::ShareTable(table()),
@@ -201,4 +201,10 @@ fn edits() {
     golden.variants([Misfit::Absent, Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest, Misfit::OldFormat]);
     golden.variants([Algorithm::Md5, Algorithm::Sha256, Algorithm::Sha512]);
     insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_force_that_names_the_survivors() {
+    let force = Request::ForceRange { node: NodeId(1), range: descriptor(), survivors: Some(vec![NodeId(2)]) };
+    insta::assert_snapshot!(Golden::default().record(force).to_string());
 }
