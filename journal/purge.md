@@ -59,4 +59,9 @@ idle index is never merged, so its bytes stayed. These were reasoned, not measur
 | Have the command wait, or fail | Every `rm` followed by `purge` would take 12 minutes |
 | **Each node erases again once they have expired** | Chosen. It costs a second rewrite of the index |
 
+A replica that moved meanwhile took the receipts to a node that owed nothing, and `purge` said OK with no word of any of this. Each
+page of copied receipts now names those that a purge has left, and the copier owes their erasure too. To erase after every copy
+would have cost a rewrite of the index for each move. Within a minute of a purge all copied receipts count, since one of the two
+nodes may not have listed its own yet. A gauge has the count, and the command prints it.
+
 The manifest was also overwritten in place and never cut, so the end of a longer one could keep a key at which a merge had paused.

@@ -5,6 +5,7 @@
 //! simulator share this order.
 
 use oncekv_types::{NodeId, PurgeProgress, Request, Response, Span};
+use std::collections::BTreeSet;
 
 /// It repeats a call for as long as that may help. Its errors are for an operator.
 #[expect(async_fn_in_trait, reason = "a purge runs on its caller's task")]
@@ -49,7 +50,7 @@ pub struct Outcome {
     pub rewritten: u64,
     /// The names of nodes.
     pub purged: Vec<String>,
-    /// With none, no node holds what was deleted or overwritten before the purge began.
+    /// With none, no node holds a value that was deleted or overwritten before the purge began.
     pub problems: Vec<Problem>,
 }
 
@@ -58,11 +59,21 @@ pub async fn run(carrier: &mut impl Carrier, id: u64) -> Result<Outcome, String>
     let mut outcome = Outcome::default();
     outcome.problems.extend(carrier.collect_pieces().await.err().map(Problem::Pieces));
     drop_bases(carrier, &mut outcome).await?;
-    // A node that joins later gets only values that are current.
-    let Nodes { up, down, complete } = carrier.nodes().await?;
-    outcome.problems.extend((!complete).then_some(Problem::UnknownNodes));
-    outcome.problems.extend(down.into_iter().map(|node| Problem::Unreachable { node }));
-    erase(carrier, up, id, &mut outcome).await;
+    // A node that joins meanwhile may copy names before any other node knows of the purge. Later ones are told of it.
+    let mut seen = BTreeSet::new();
+    loop {
+        let Nodes { mut up, mut down, complete } = carrier.nodes().await?;
+        if !complete && !outcome.problems.contains(&Problem::UnknownNodes) {
+            outcome.problems.push(Problem::UnknownNodes);
+        }
+        up.retain(|name| seen.insert(name.clone()));
+        down.retain(|name| seen.insert(name.clone()));
+        outcome.problems.extend(down.into_iter().map(|node| Problem::Unreachable { node }));
+        if up.is_empty() {
+            break;
+        }
+        erase(carrier, up, id, &mut outcome).await;
+    }
     outcome.purged.sort();
     Ok(outcome)
 }

@@ -102,6 +102,17 @@ fn purge_leaves_no_dead_value_in_any_file_and_names_the_nodes_that_are_down() {
 }
 
 #[test]
+fn purge_says_which_nodes_keep_names_for_now() {
+    let cluster = Cluster::start("");
+    cluster.node(1).put("ada", "value");
+    assert!(!cluster.run("purge").text().contains("Left"));
+    assert_eq!(cluster.node(1).send("DELETE", &kv("ada"), &[("Idempotency-Key", "once")], b"").status, 204);
+    let said = cluster.run("purge");
+    assert!(said.text().contains("(1 on n1, 1 on n2, 1 on n3). These expire in about 12 minutes"), "{}", said.text());
+    assert_eq!(cluster.run("purge --json").json()["names_left"], json!({ "n1": 1, "n2": 1, "n3": 1 }));
+}
+
+#[test]
 fn purge_erases_the_pieces_of_a_put_whose_node_was_killed() {
     let mut cluster = Cluster::start("");
     let value = noise(20 << 20);

@@ -64,11 +64,6 @@ impl StoreHandle {
         self.0.start_erasing_names();
     }
 
-    /// See [`crate::records::owes_erasure`].
-    pub fn note_owed_erasure(&mut self, is_owed: bool) {
-        crate::records::save_owed_erasure(&mut self.0, is_owed);
-    }
-
     pub fn room(&mut self, bytes: u64) -> Room {
         self.0.room(bytes)
     }

@@ -4,12 +4,7 @@
 //! erasure that leaves receipts of deleted keys is followed by a second once those have expired. The node keeps a note that
 //! it owes one, in case it restarts meanwhile.
 
-use crate::{
-    cx::Cx,
-    records,
-    replicas::receipts,
-    task::{Served, Shared},
-};
+use crate::{cx::Cx, records, replicas::receipts, task::Served};
 use futures_util::lock::Mutex;
 use oncekv_storage::{Erasing, Result, View};
 use oncekv_types::{Span, checksum};
@@ -18,30 +13,29 @@ use std::{collections::BTreeSet, sync::Arc};
 pub struct Erasures {
     cx: Cx,
     turn: Mutex<()>,
-    /// The checksums of the receipts' keys that the second erasure waits for. `None` unless it does wait.
-    awaited: Shared<Option<Arc<BTreeSet<u64>>>>,
 }
 
 impl Erasures {
     pub fn start(cx: Cx) -> Arc<Self> {
-        let this = Arc::new(Self { cx, turn: Mutex::new(()), awaited: Shared::default() });
+        let this = Arc::new(Self { cx, turn: Mutex::new(()) });
         let resumed = this.clone();
         this.cx.spawn(async move {
             if resumed.cx.env(|env| records::owes_erasure(env.store.view()))? {
                 let _turn = resumed.turn.lock().await;
-                resumed.erase_names_after(resumed.read(receipts_of_deleted_keys).await?);
+                let left = resumed.read(receipts_of_deleted_keys).await?;
+                resumed.cx.env(|env| env.doom_names(left));
             }
-            Ok(())
+            resumed.erase_names_forever().await
         });
         this
     }
 
     /// Erases what is dead. It gives the reason if that fails, and `show`s what it is doing until then.
-    pub async fn erase(self: &Arc<Self>, show: impl Fn(&'static str)) -> Served<std::result::Result<(), String>> {
+    pub async fn erase(&self, show: impl Fn(&'static str)) -> Served<std::result::Result<(), String>> {
         let _turn = self.turn.lock().await;
         let left = self.read(receipts_of_deleted_keys).await?;
         if !left.is_empty() {
-            self.erase_names_after(left);
+            self.cx.env(|env| env.doom_names(left));
         }
         self.cx.env(|env| env.store.start_erasing());
         Ok(self.ending(show).await)
@@ -58,30 +52,20 @@ impl Erasures {
         }
     }
 
-    fn erase_names_after(self: &Arc<Self>, receipts: BTreeSet<u64>) {
-        self.cx.env(|env| env.store.note_owed_erasure(true));
-        if self.awaited.with(|awaited| awaited.replace(receipts.into())).is_none() {
-            self.cx.spawn(self.clone().erase_names());
-        }
-    }
-
-    async fn erase_names(self: Arc<Self>) -> Served<()> {
+    async fn erase_names_forever(&self) -> Served<()> {
         loop {
             self.cx.sleep(self.cx.env(|env| env.settings.receipt_life) / 10).await;
             let _turn = self.turn.lock().await;
-            let awaited = self.awaited.with(|awaited| awaited.clone()).expect("only this task ends the wait");
+            let Some(doomed) = self.cx.env(|env| env.doomed_names.receipts().cloned()) else { continue };
+            let awaited = doomed.clone();
             if self.read(move |view| has_any(view, &awaited)).await? {
                 continue;
             }
             self.cx.env(|env| env.store.start_erasing_names());
-            match self.ending(|_| ()).await {
-                Ok(()) => {
-                    tracing::info!("the names that the last purge had to leave are erased");
-                    self.awaited.with(|awaited| *awaited = None);
-                    self.cx.env(|env| env.store.note_owed_erasure(false));
-                    return Ok(());
-                }
-                Err(reason) => tracing::warn!(reason, "the names that the last purge had to leave are not erased yet"),
+            if let Err(reason) = self.ending(|_| ()).await {
+                tracing::warn!(reason, "the names that the last purge had to leave are not erased yet");
+            } else if self.cx.env(|env| env.note_names_erased(&doomed)) {
+                tracing::info!("the names that the last purge had to leave are erased");
             }
         }
     }

@@ -37,6 +37,7 @@ impl Purges {
 
     /// Begins the purge if it is new and no other is under way, and waits a little for it to end.
     pub async fn poll(self: &Arc<Self>, id: u64) -> PurgeProgress {
+        self.cx.env(|env| env.doomed_names.note_purge(env.now.moment));
         let deadline = self.cx.now() + POLL_FOR;
         loop {
             let progress = self.find_or_begin(id);

@@ -129,7 +129,8 @@ impl Snapshots {
             let expires = self.cx.now() + AFTERWARDS;
             self.open.with(|open| open.get_mut(&id).map(|ended| (ended.expires, ended.reader) = (expires, None)));
         }
-        Ok(Reply::Receipts { receipts, next })
+        let doomed = self.cx.env(|env| env.doomed_names.among(env.now.moment, receipts.iter().map(|(key, _)| key)));
+        Ok(Reply::Receipts { receipts, next, doomed: Some(doomed) })
     }
 
     /// Also gives the length of a page.

@@ -130,6 +130,31 @@ fn a_name_that_a_receipt_kept_goes_once_that_has_expired_even_after_a_reboot() {
     });
 }
 
+#[test]
+fn a_name_goes_from_the_nodes_that_its_replicas_move_to_after_the_purge() {
+    const NAME: &str = "ada/a-name-that-tells-too-much";
+    for (nodes, delay) in [(3, secs(90)), (4, secs(90)), (4, secs(0))] {
+        tell(Shape { nodes, ..Shape::default() }, |cluster| {
+            let delete = Write { idempotency_key: Some("once".into()), ..cluster.write(NAME, None) };
+            insist(cluster, Request::Write(delete));
+            let [_, _, drained] = members(cluster, NAME);
+            purge(cluster);
+            cluster.sleep(delay);
+            if nodes == 3 {
+                cluster.join();
+            }
+            cluster.set_draining(drained, true);
+            cluster.sleep(secs(60));
+            assert!(!members(cluster, NAME).contains(&drained));
+            let owing =
+                |cluster: &Cluster| cluster.nodes().filter(|&it| cluster.metrics(it).names_to_erase > Some(0)).count();
+            assert!(owing(cluster) >= 3);
+            cluster.sleep(secs(20 * 60));
+            assert_eq!((holders(cluster, NAME.as_bytes()), owing(cluster)), (Vec::new(), 0));
+        });
+    }
+}
+
 /// The node doesn't learn of the deletes until it has been purging for a while.
 fn purge_one_that_is_misled(drained: bool) {
     tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
