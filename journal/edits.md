@@ -49,19 +49,29 @@ much as puts while a member is down.
 
 ## Measured
 
-Three nodes and the client on one VM of 32 cores, on a shared host, in single runs of about 20 s. `autosave --edits` on reference
-disks, with 512 workers unless it says otherwise. Bytes are the kernel's count, for each save and replica.
+Three nodes and the client on one VM of 32 cores, in single runs of 6 to 28 s, on reference disks and with 512 workers unless a
+row says otherwise. Bytes are the kernel's count, for each save and replica. The tail is that of a 9 KB base.
 
-| Tail for a 9 KB base | Journal | Saves a second | Bytes | Of them the index | Peak MiB |
+| Workload | Tail | Journal | Saves a second | Bytes | Peak MiB |
 |---|---|---|---|---|---|
-| 2 KB | 16 MiB | 29,000 | 2,320 | 1,400 | 522 |
-| 2 KB, with 128 workers | 16 MiB | 15,800 | 2,540 | 1,100 | 469 |
-| 4 KB | 64 MiB | 30,200 | 1,950 | 980 | 609 |
+| `autosave`, whole | | 32 MiB | 22,200 | 2,440 | 550 |
+| **`autosave --edits`** | **2 KB** | **32 MiB** | **29,000** | **1,790** | 553 |
+| The same | 1.3 KB | 32 MiB | 27,900 | 1,800 | 549 |
+| The same | 2 KB | 16 MiB | 29,000 | 2,320 | 522 |
+| The same | 4 KB | 64 MiB | 30,200 | 1,950 | 609 |
+| With 128 workers | 2 KB | 16 MiB | 15,800 | 2,540 | 469 |
+| With idempotency keys | 2 KB | 32 MiB | 22,000 | 2,040 | 545 |
+| In memory, with 1,024 workers, by the nodes' count | 2 KB | 32 MiB | 32,700 | 1,540 | 592 |
+| `appends`, of 400 bytes | 2 KB | 32 MiB | 31,300 | 1,830 | 529 |
+| `appends` to one key at a time, with 64 workers | 2 KB | 32 MiB | 5,500 | 1,690 | 135 |
 
-- The node's loop is the limit, at 0.93 of a core. Its profile is flat, and no part of it is the edits' own. The disks
-  were at 70% of their bytes and 65% of their writes, and read 1,070 times a second.
-- We had expected the folds to cost most. It is the index: a checkpoint comes whenever the journal is half full, which is
-  before most open drafts have been saved twice, so nearly every save writes its whole row. A longer journal helps, and costs memory.
+- Both goals for speed are missed. Each node's loop is busy for 0.95 of the time, at about 32 µs a save. Its profile is flat, and
+  little of it is the edits' own. The disks were at half of their bytes, 70% of their writes and a third of their reads.
+- We had expected the folds to cost most. With a journal of 16 MiB it was the index, at 1,400 bytes a save. A checkpoint comes
+  whenever the journal is half full, which was before most open drafts had been saved twice. With 32 MiB the index takes 700.
+- With 512 workers a node goes over its 512 MiB, whether the saves are whole or not.
+- We tried a tail four times as long for a key that had changed since the last checkpoint. In short runs of appends it wrote
+  1,590 bytes against 1,530, and to one key 1,340 against 1,030. It was not kept.
 
 ## What the checks show
 
