@@ -77,7 +77,8 @@ The limit is 512 MiB a node. Peaks are in MiB.
 | A table at the blob's end, with a checksum of its own | Not built. Stale blocks from another value would pass |
 | **A table at the blob's end, with the blob's running checksum at each frame** | Kept. The checksum in the index vouches for it, and release 0.2.0 reads the blob as it is |
 
-Frames of 256 KiB store 0.182 of a 2 MB text, where one frame stored 0.174. A value that is stored plain has no table, so a range
+It now takes 1.9 to 3.1 ms through HTTP, delta or not. Those are medians of 40, from an unoptimised build on a busy machine, with folders in
+memory. Frames of 256 KiB store 0.182 of a 2 MB text, where one frame stored 0.174. A value that is stored plain has no table, so a range
 of it still reads it whole.
 
 ## More drafts than the cache holds
@@ -92,3 +93,16 @@ out of reads long before bytes. This is a model of one leader's 56 MiB:
 | Time times size squared | 5.6% | 25% |
 
 A delta from a signature of the base would need no read, but it can't be decoded and compared without the base. So it was not built.
+
+Three more changes came with that. A delta is checked in place. A key whose last delta shows that a new base is due gets one with no
+try. And a small value goes whole while reads are late. We measured them only together: 32 quiet cores, 128 workers, one run of 22 s each.
+
+| | MB/s | Written | Reads a second on one disk | CPU, s/GB |
+|---|---|---|---|---|
+| `autosave-wide`, before | 483 | 0.075 | 2,320 | 20.4 |
+| After | 491 | 0.077 | 1,690 | 19.8 |
+| `autosave`, before | 487 | 0.072 | 635 | 20.7 |
+| After | 522 | 0.073 | 638 | 18.1 |
+
+We expected reads to hold back the first, and CPU the second. Neither did: the nodes used ten of the 32 cores, and both workloads
+end near the same speed. A put takes 8 to 9 ms, with the disks at 2,300 to 3,300 writes a second, where the cap is 3,000.
