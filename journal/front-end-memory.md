@@ -73,7 +73,7 @@ another 497 MB, so the files did not reach the disk.
 4,000 of them, each after one put, took 715 MiB: hyper keeps its read buffer at the size that the put grew it to. A smaller
 buffer would cost system calls for every large body, and would lower the limit on a request's head. So while over 256
 connections are open, each is taken away from hyper between requests. With puts of 200 KB the node now peaks at 121 to 170 MiB,
-and at 239 MiB with TLS as one of three.
+and at 239 MiB with TLS as one of three. Since then, [512 may keep theirs for a moment](connections.md).
 
 ## A wrong guess: counting a value once it has arrived
 

@@ -40,8 +40,7 @@ impl Gate {
     {
         let gate = self.clone();
         let mut listener = DatingListener::new(listener, self);
-        // Only the lobby's size limits a turn. The runtime's share would let the kernel's queue overflow in a rush, and
-        // each client that meets that waits a second or more.
+        // Only the lobby's size limits a turn: in a rush, a client that finds the kernel's queue full waits a second.
         self.tasks.spawn(unconstrained(async move {
             loop {
                 let in_lobby = gate.lobby.clone().acquire_owned().await.expect("it is never closed");
