@@ -63,7 +63,7 @@ impl Settings {
         Self {
             capacity_bytes,
             inline_bytes: KIB,
-            journal_bytes: if roomy { 64 * MIB } else { share(256, 2 * MIB, 16 * MIB) },
+            journal_bytes: if roomy { 64 * MIB } else { share(128, 2 * MIB, 32 * MIB) },
             min_segment_bytes: share(256, MIB, 4 * MIB),
             max_segment_bytes: share(64, 4 * MIB, 256 * MIB),
             batch_bytes: 4 * MIB,

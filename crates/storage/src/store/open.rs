@@ -27,13 +27,23 @@ use std::sync::Arc;
 
 impl Store {
     /// Blocks. `fresh_epoch` and `salt` are random, and the epoch is used only if the disk can't be proved current.
-    pub fn open(settings: Settings, disk: Arc<dyn Disk>, fresh_epoch: Epoch, salt: u64, now: Moment) -> Result<Self> {
+    pub fn open(
+        mut settings: Settings,
+        disk: Arc<dyn Disk>,
+        fresh_epoch: Epoch,
+        salt: u64,
+        now: Moment,
+    ) -> Result<Self> {
         let mut index = Index::new(disk.tables());
         let (mut last, loss) = (index.view().checkpoint()?, Loss::load(index.view())?);
         let witness = disk.witness().filter(|witness| witness.epoch == last.epoch && witness.checkpoint <= last.number);
         let files = disk.files()?;
 
         let journal_bytes = files.iter().find(|info| info.file == FileId::Journal).map_or(0, |info| info.len_bytes);
+        // A node that has run with a shorter journal must still start on a full file system.
+        if last.journal_bytes > 0 && settings.journal_bytes > last.journal_bytes + disk.usage().free_bytes / 2 {
+            settings.journal_bytes = last.journal_bytes;
+        }
         let witnessed = witness.filter(|witness| witness.checkpoint == last.number).map_or(0, |witness| witness.batch);
         let mut groups = Groups::load(index.view())?;
         if loss.is_total() || loss.touches_table(Table::Spares) {

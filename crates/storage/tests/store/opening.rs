@@ -73,3 +73,14 @@ fn imported_values_are_read_where_they_lie_and_the_epoch_goes_on() {
     assert_eq!((rig.store.epoch(), rig.store.metrics().missing_values), (Epoch(77), 1));
     assert_eq!(rig.read([rig.record(&key(0)).locate(&key(0))]), [Some(value)]);
 }
+
+#[test]
+fn a_journal_grows_only_at_a_start_that_has_room_for_it() {
+    let mut rig = Rig::new(Settings::new(64 * MIB));
+    rig.settings.journal_bytes = 4 * MIB;
+    for (is_full, len_bytes) in [(true, 2 * MIB), (false, 4 * MIB)] {
+        rig.disk.image().is_full = is_full;
+        rig.reopen().unwrap();
+        assert_eq!(rig.disk.image().files[&FileId::Journal].len() as u64, len_bytes);
+    }
+}
