@@ -45,8 +45,8 @@ The story of two nodes that hang passed with their rule removed, since the news 
 - If all three replicas were away for a minute and one never returns, the range waits until an empty node takes its name.
 - A clock that is set back during the absence, to within the minute after the last note, makes the absence seem short.
 - Nodes that go on running while cut off, or whose clocks stand still in a pause, were never stopped as `recover` requires.
-- `recover` goes by the survivors' routes. If all of them had been down for so long that their replicas were rebuilt elsewhere, the
-  lost nodes no longer count them, and would not ask them.
+- `recover` goes by the survivors' routes. A node that has been forgotten is no longer asked. Nor is one asked by nodes that joined
+  after its replicas had been rebuilt elsewhere. If it is then the only survivor, the lost nodes can confirm each other.
 
 ## When all three members were lost
 
@@ -56,19 +56,22 @@ that `recover` tells.
 
 | Option | Verdict |
 |---|---|
-| A start waits for every node | One node that died long ago would keep the cluster from starting |
+| A start waits for every node | One dead node would keep a cluster of any size from starting |
 | A start waits for the system range | That range can lose all its members too. And one dead member of it would stop every range |
 | `recover` uses only an empty node under a member's name | The three old disks can still return together |
 | A majority on each side | Three lost of five could not be recovered |
 | A third, and over two thirds | Three lost of four could not be recovered without erasing one of them |
 | **`recover` tells a quarter, and a start asks over three quarters** | Chosen. The loss of any three nodes can be recovered |
 
-Only *keepers* count, the nodes that have replicas. A dead node stops being one once it is repaired, and so holds up no start.
-And a node that joins after the loss is none, which matters since the lost nodes would not ask it. Routes are kept only in
+Only *keepers* count, the nodes that have replicas. A node that joins after the loss is none, which matters since the lost nodes would not ask it. Routes are kept only in
 memory, so each node stores the keepers, and the first descriptor after each recovery of any key. The second also mends an
 older hole: a surviving member that had handed the range on and restarted knew of nothing later.
 
-The first version had a survivor that restarted in the middle of `recover` wait for the lost keepers, so that every range had to
+At first a dead node stopped counting once it was repaired. In 2 of 1,750 runs that lose nodes, such a node had only been cut off,
+was the survivor, and recovered by its old routes. So a former keeper counts until it answers or is forgotten, with the quarter
+that it last knew of. One dead node thus holds up a cold start only if it knew of four keepers or fewer.
+
+The first version also had a survivor that restarted in the middle of `recover` wait for the lost keepers, so that every range had to
 be forced again. A node that forces a range now stops counting the keepers that were given up, until they answer. It thus doesn't
 notice a second `recover` that is run on those alone, while it is down itself.
 

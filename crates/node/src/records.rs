@@ -11,7 +11,7 @@ use oncekv_storage::{
 };
 use oncekv_types::{Descriptor, Epoch, NodeId, NodeInfo, RangeId, ReplicaId, format};
 use oncekv_wire::{RangeState, Receipt};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The first byte of a key in the node's table. An id follows, big-endian.
 #[derive(Clone, Copy)]
@@ -30,7 +30,7 @@ enum Tag {
     Erasure = b'e' as isize,
     /// By the sum of its id and generation: the descriptor of a range whose keys have been through a forced recovery.
     Recovered = b'f' as isize,
-    /// Under the id 0: the nodes that have replicas.
+    /// Under the id 0: [`oncekv_placement::keepers::Keepers::last_known`].
     Keepers = b'k' as isize,
     /// Under the id 0: those that a forced recovery here went on without, and that have not answered since.
     GivenUp = b'g' as isize,
@@ -113,11 +113,11 @@ pub fn save_recovered(store: &mut Store, range: &Descriptor) {
     store.shelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation)), range);
 }
 
-pub fn load_keepers(view: &View) -> Result<Option<BTreeSet<NodeId>>> {
+pub fn load_keepers(view: &View) -> Result<Option<BTreeMap<NodeId, usize>>> {
     view.shelved(Shelf::Node, &Tag::Keepers.key(0))
 }
 
-pub fn save_keepers(store: &mut Store, keepers: &BTreeSet<NodeId>) {
+pub fn save_keepers(store: &mut Store, keepers: &BTreeMap<NodeId, usize>) {
     store.shelve(Shelf::Node, &Tag::Keepers.key(0), keepers);
 }
 

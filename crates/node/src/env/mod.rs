@@ -115,7 +115,7 @@ impl Env {
 
     /// Has any change in the [`Self::keepers`] made durable. It walks all routes.
     pub fn save_keepers(&mut self) {
-        self.lasting_routes.save_keepers(&mut self.store.0, &self.routes, &self.peers);
+        self.lasting_routes.save_keepers(&mut self.store.0, &self.routes, &mut self.peers);
     }
 
     pub fn keepers(&self) -> Keepers {
@@ -124,7 +124,11 @@ impl Env {
 
     /// The rest no longer count until they answer again. The next checkpoint makes that durable.
     pub fn give_up_keepers_but(&mut self, survivors: &[NodeId]) {
-        let lost = self.keepers().nodes.into_iter().filter(|node| *node != self.id && !survivors.contains(node));
+        let lost = self
+            .keepers()
+            .present_and_former()
+            .into_iter()
+            .filter(|node| *node != self.id && !survivors.contains(node));
         self.lasting_routes.give_up(&mut self.store.0, lost);
     }
 

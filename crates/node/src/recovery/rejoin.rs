@@ -154,7 +154,7 @@ fn needs_keepers(replicas: &Replicas, env: &Env) -> bool {
 pub fn awaited_keepers(replicas: &Replicas, env: &Env) -> Vec<NodeId> {
     let keepers = env.keepers();
     let waits = needs_keepers(replicas, env) && !keepers.is_heard(|node| env.peers.is_up(node));
-    keepers.nodes.into_iter().filter(|&node| waits && !env.peers.is_up(node)).collect()
+    keepers.present_and_former().into_iter().filter(|&node| waits && !env.peers.is_up(node)).collect()
 }
 
 fn warn_of_wait(replicas: &Replicas, env: &Env) {
@@ -172,7 +172,7 @@ fn warn_of_wait(replicas: &Replicas, env: &Env) {
 fn informants(replicas: &Replicas, env: &mut Env) -> BTreeSet<NodeId> {
     let mut nodes = BTreeSet::from_iter(env.peers.iter().map(|(node, _)| node).sample(&mut env.rng, SAMPLED_PEERS));
     if needs_keepers(replicas, env) {
-        nodes.extend(env.keepers().nodes.into_iter().filter(|&node| node != env.id));
+        nodes.extend(env.keepers().present_and_former().into_iter().filter(|&node| node != env.id));
     }
     nodes
 }

@@ -3,7 +3,7 @@
 use crate::{fill, members, tell, time_to_write, version};
 use oncekv_placement::rescue::{self, Rescue};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Key, RangeId, Request, Response};
+use oncekv_types::{Error, Key, RangeId, Request, Response, Route};
 
 /// Leaves node 0 with two empty companions, and returns the preview.
 fn lose_two_of_three(cluster: &mut Cluster) -> Vec<Rescue> {
@@ -293,7 +293,12 @@ fn three_that_were_all_given_up_do_not_confirm_each_other() {
             if let Some(&stranger) = survivors.iter().find(|node| !holders.contains(node)) {
                 cluster.start(stranger);
                 serve_nothing(cluster);
-                assert_eq!(members_holding(cluster, &lost, "k"), [0; 0]);
+                for node in lost {
+                    let is_recovered = |route: &Route| {
+                        route.range.span.contains(&Key::user("k").unwrap()) && rescue::era(route.range.generation) > 0
+                    };
+                    assert!(cluster.routes(node).iter().any(is_recovered), "n{node} has not been told");
+                }
             }
             survivors.iter().for_each(|&node| cluster.start(node));
             cluster.eventually("no progress", |cluster| cluster.get(lost[0], "k").map_err(|error| error.to_string()));
@@ -324,9 +329,9 @@ fn one_survivor_of_five_is_too_few_though_new_nodes_have_joined() {
 }
 
 #[test]
-fn a_cold_start_waits_neither_for_one_stranger_of_five_nor_for_nodes_that_have_no_replicas() {
-    for (nodes, is_repaired) in [(5, false), (4, true)] {
-        tell(Shape { nodes, ..Shape::tiny() }, |cluster| {
+fn a_cold_start_waits_for_no_single_stranger_of_five() {
+    for is_repaired in [false, true] {
+        tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
             fill(cluster, 0, 0..48, 9000);
             cluster.sleep(secs(30));
             cluster.wait_until_healthy();
@@ -341,6 +346,35 @@ fn a_cold_start_waits_neither_for_one_stranger_of_five_nor_for_nodes_that_have_n
             cluster.sleep(rescue::WAIT);
             cluster.nodes().filter(|&node| node != dead).for_each(|node| cluster.start(node));
             assert_eq!(version(cluster.get(members[0], "k")), written);
+        });
+    }
+}
+
+/// By its own routes the survivor is still a member.
+#[test]
+fn nor_do_nodes_that_had_rebuilt_the_survivor_s_replicas_elsewhere() {
+    for nodes in [3, 4] {
+        tell(Shape { nodes, ..Shape::tiny() }, |cluster| {
+            fill(cluster, 0, 0..48, 9000);
+            cluster.sleep(secs(30));
+            cluster.wait_until_healthy();
+            let [survivor, ..] = members(cluster, "k");
+            version(cluster.put(0, "k", 9000));
+            cluster.sleep(secs(1));
+            cluster.isolate(survivor, Cut::Drop);
+            cluster.sleep(secs(3));
+            let spare = cluster.join();
+            cluster.isolate(survivor, Cut::Drop);
+            cluster.sleep(secs(90));
+            let lost = Vec::from_iter(cluster.nodes().filter(|&node| node != survivor));
+            lost.iter().for_each(|&node| cluster.give_up(node));
+            cluster.heal_network();
+            cluster.sleep(rescue::WAIT);
+            cluster.recover_and_accept();
+            cluster.kill(survivor);
+            lost.iter().for_each(|&node| cluster.resurrect(node));
+            cluster.sleep(secs(5));
+            assert_eq!(cluster.get(spare, "k"), Err(Error::Unavailable));
         });
     }
 }
