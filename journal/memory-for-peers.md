@@ -5,7 +5,7 @@ room, nothing bounded what a replica read and decoded for its peers, and answers
 they were dropped without a word. 4,096 idle connections shut everybody else out.
 
 These are the highest peaks of any node, in debug builds, with the nodes and their clients on four busy cores. The runs on up to
-nine nodes are the tests in `crates/cli/tests/cluster/overload.rs`.
+nine nodes are the tests in `crates/cli/tests/crowds/overload.rs`.
 
 | Crowd | Before | After |
 |---|---|---|

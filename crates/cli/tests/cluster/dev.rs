@@ -5,14 +5,21 @@ use crate::{
     http::kv,
 };
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
-use std::process::{Child, Stdio};
+use std::{
+    fs::File,
+    net::TcpStream,
+    process::{Child, Stdio},
+    thread,
+    time::Duration,
+};
 
 /// A node started by hand.
 pub struct Served(Child);
 
 impl Served {
     pub fn start(cluster: &Cluster, node: u16) -> Self {
-        Self(cluster.command(&format!("serve --config data/n{node}.toml")).stderr(Stdio::null()).spawn().unwrap())
+        let log = File::options().create(true).append(true).open(cluster.path(&format!("data/n{node}.log"))).unwrap();
+        Self(cluster.command(&format!("serve --config data/n{node}.toml")).stderr(log).spawn().unwrap())
     }
 }
 
@@ -71,7 +78,7 @@ fn a_drained_node_can_be_stopped_and_forgotten() {
 fn a_rolling_restart_fails_no_request() {
     let cluster = Cluster::start("");
     let mut bench = cluster.command("bench --size 8KB --load 1MB --rate 100 --duration 10m --json");
-    let mut bench = Served(bench.stdout(std::fs::File::create(cluster.path("bench.json")).unwrap()).spawn().unwrap());
+    let mut bench = Served(bench.stdout(File::create(cluster.path("bench.json")).unwrap()).spawn().unwrap());
     let seconds = || cluster.read("bench.json").matches("steady").count();
     let mut served = Vec::new();
     for node in 1..=3 {
@@ -140,7 +147,7 @@ fn a_node_founds_a_cluster_only_after_init() {
 fn a_node_outlives_a_hang_up_and_a_log_that_cannot_be_written() {
     let mut cluster = Cluster::start("--nodes 1 --set log.level=trace");
     assert!(cluster.stop());
-    let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let full_disk = File::options().write(true).open("/dev/full").unwrap();
     let (_, closed) = std::io::pipe().unwrap();
     let (_unread, mut stuffed) = std::io::pipe().unwrap();
     let capacity = rustix::pipe::fcntl_getpipe_size(&stuffed).unwrap();
@@ -153,4 +160,19 @@ fn a_node_outlives_a_hang_up_and_a_log_that_cannot_be_written() {
         kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
         until("it has stopped cleanly", || node.0.try_wait().unwrap().is_some_and(|exit| exit.success()));
     }
+}
+
+#[test]
+fn a_node_that_a_balancer_watches_says_that_it_stops_while_it_still_serves() {
+    let cluster = Cluster::start("--nodes 1");
+    let node = cluster.node(1);
+    assert_eq!([node.get("/readyz").status, node.get("/readyz").status], [200, 200]);
+    kill_process(cluster.pid(1), Signal::TERM).unwrap();
+    until("/readyz fails", || node.get("/readyz").status == 503);
+    for _ in 0..2 {
+        thread::sleep(Duration::from_secs(2));
+        assert_eq!(node.get("/readyz").status, 503);
+        node.put("late", "but served");
+    }
+    until("the port closes", || TcpStream::connect(("127.0.0.1", node.port)).is_err());
 }

@@ -3,8 +3,8 @@
 use crate::{
     harness::Cluster,
     http::{Node, kv},
+    take_the_machine,
 };
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{
     collections::BTreeMap,
     io,
@@ -43,8 +43,6 @@ fn url(port: u16, target: &str) -> String {
 
 /// Has each client ask again and again, beside a bystander's small puts and gets through every node.
 fn crowd(cluster: &Cluster, nodes: u16, clients: u16, ask: impl Fn(&ureq::Agent, Node) -> String + Sync) {
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let (outcomes, end) = (Mutex::new(BTreeMap::<String, u64>::new()), Instant::now() + CROWD_TIME);
     let note = |outcome: String| *outcomes.lock().unwrap().entry(outcome).or_default() += 1;
     let client = |number: u16| {
@@ -93,6 +91,7 @@ fn fill_folder(cluster: &Cluster, headers: &[(&str, &str)]) {
 
 #[test]
 fn three_thousand_clients_list_a_bucket() {
+    let _machine = take_the_machine();
     let cluster = Cluster::start("--nodes 4");
     fill_folder(&cluster, &[("x-amz-meta-camera", "pinhole"), ("x-amz-meta-place", "harbour")]);
     crowd(&cluster, 1, 3000, |agent, node| {
@@ -102,6 +101,7 @@ fn three_thousand_clients_list_a_bucket() {
 
 #[test]
 fn two_thousand_clients_list_keys_with_long_attributes() {
+    let _machine = take_the_machine();
     let cluster = Cluster::start("--nodes 4");
     fill_folder(&cluster, &[("x-amz-meta-caption", &"c".repeat(1000))]);
     crowd(&cluster, 1, 2000, |agent, node| {
@@ -114,6 +114,7 @@ fn two_thousand_clients_list_keys_with_long_attributes() {
 
 #[test]
 fn one_large_text_is_read_through_many_nodes() {
+    let _machine = take_the_machine();
     let cluster = Cluster::start("--nodes 9");
     cluster.node(1).put("popular", text(16 << 20));
     crowd(&cluster, 9, 180, |agent, node| outcome(agent.get(url(node.port, &kv("popular"))).call()));
@@ -121,12 +122,14 @@ fn one_large_text_is_read_through_many_nodes() {
 
 #[test]
 fn one_large_text_is_written_through_many_nodes() {
+    let _machine = take_the_machine();
     let (cluster, text) = (Cluster::start("--nodes 9"), text(16 << 20));
     crowd(&cluster, 9, 180, |agent, node| outcome(agent.put(url(node.port, &kv("popular"))).send(&text)));
 }
 
 #[test]
 fn six_hundred_clients_scan_large_texts() {
+    let _machine = take_the_machine();
     let (cluster, text) = (Cluster::start("--nodes 6"), text(2_000_000));
     for number in 0..20 {
         cluster.node(1).put(&format!("texts/{number}"), &text);

@@ -1,10 +1,10 @@
 //! Many idle or slow clients are all served, within a node's memory.
 
 use crate::{
-    harness::{Cluster, until},
+    harness::Cluster,
     http::{Node, kv},
+    take_the_machine,
 };
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use std::{
     io::{BufRead, BufReader, Write},
     net::TcpStream,
@@ -27,8 +27,7 @@ fn begin_put(port: u16, target: &str, size_bytes: usize) -> TcpStream {
 
 #[test]
 fn idle_connections_take_little_memory_and_stay_usable() {
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let _machine = take_the_machine();
     let (cluster, value) = (Cluster::start("--nodes 1"), vec![7; 200_000]);
     let put = |number: usize| {
         let mut socket = begin_put(cluster.port, &format!("/v1/kv/{}", number % 100), value.len());
@@ -53,6 +52,7 @@ fn idle_connections_take_little_memory_and_stay_usable() {
 
 #[test]
 fn two_hundred_slow_uploads_are_all_stored_through_either_api() {
+    let _machine = take_the_machine();
     let cluster = Cluster::start("--nodes 1");
     let node = cluster.node(1);
     node.s3(Node::OPEN, "PUT", "/photos", &[], b"");
@@ -79,19 +79,4 @@ fn two_hundred_slow_uploads_are_all_stored_through_either_api() {
         cluster.run("rm -r photos/").text();
     }
     cluster.check_memory(1);
-}
-
-#[test]
-fn a_node_that_a_balancer_watches_says_that_it_stops_while_it_still_serves() {
-    let cluster = Cluster::start("--nodes 1");
-    let node = cluster.node(1);
-    assert_eq!([node.get("/readyz").status, node.get("/readyz").status], [200, 200]);
-    kill_process(cluster.pid(1), Signal::TERM).unwrap();
-    until("/readyz fails", || node.get("/readyz").status == 503);
-    for _ in 0..2 {
-        thread::sleep(Duration::from_secs(2));
-        assert_eq!(node.get("/readyz").status, 503);
-        node.put("late", "but served");
-    }
-    until("the port closes", || TcpStream::connect(("127.0.0.1", node.port)).is_err());
 }
