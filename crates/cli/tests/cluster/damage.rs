@@ -31,7 +31,7 @@ fn put_all(cluster: &Cluster, pair: impl Fn(usize) -> (String, Vec<u8>) + Sync) 
     });
 }
 
-/// Returns it stopped, with every key in its index's tables.
+/// Returns it stopped, with every key in its index's tables, and all in one range.
 fn loaded(nodes: &str) -> Cluster {
     let mut cluster = Cluster::start(nodes);
     put_all(&cluster, |number| (key(number), value(number)));
@@ -39,6 +39,8 @@ fn loaded(nodes: &str) -> Cluster {
         cluster.stop();
         cluster.try_start(nodes).unwrap();
         cluster.until_status("it is healthy", |status| status["health"] == "healthy");
+        // A load that lasts some seconds splits its range. Each part might then have an intact copy somewhere.
+        cluster.until_status("the keys are in one range, beside the system's", |status| status["ranges"] == 2);
     }
     cluster.stop();
     cluster
