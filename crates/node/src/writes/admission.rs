@@ -3,6 +3,7 @@
 //! Every wait has a [`Limit`] as its reason, which a refusal names and the metrics count.
 
 use super::{
+    backlog::Backlog,
     flight::Flight,
     terms::{Unflushed, has_expired},
 };
@@ -78,7 +79,7 @@ struct Round {
 
 pub struct Admission {
     queue: VecDeque<Waiting>,
-    bytes: u64,
+    backlog: Backlog,
     flight: Flight,
     /// What a write last had to wait for.
     limit: Limit,
@@ -88,7 +89,13 @@ pub struct Admission {
 
 impl Default for Admission {
     fn default() -> Self {
-        Self { queue: VecDeque::new(), bytes: 0, flight: Flight::default(), limit: Limit::Disk, flushes: 0 }
+        Self {
+            queue: VecDeque::new(),
+            backlog: Backlog::default(),
+            flight: Flight::default(),
+            limit: Limit::Disk,
+            flushes: 0,
+        }
     }
 }
 
@@ -101,10 +108,10 @@ impl Admission {
         self.flushes += u64::from(write.command.condition == Condition::never());
         let (fate, receiver) = oneshot::channel();
         let waiting = Waiting { write, fate, queued_at: env.now.moment, waits_for: None };
-        if self.bytes > env.settings.waiting_bytes {
+        if self.backlog.turns_away(waiting.weight(), env.settings.waiting_bytes) {
             waiting.fate.send(Fate::Refused(Error::Overloaded(self.limit))).ok();
         } else {
-            self.bytes += waiting.weight();
+            self.backlog.add(waiting.weight());
             let place = self.queue.partition_point(|other| other.write.since <= waiting.write.since);
             self.queue.insert(place, waiting);
         }
@@ -147,7 +154,7 @@ impl Admission {
             if now > waiting.queued_at {
                 env.waits.add(limit, now - waiting.queued_at);
             }
-            self.bytes -= waiting.weight();
+            self.backlog.remove(waiting.weight());
             match verdict {
                 Verdict::End(fate) => drop(waiting.fate.send(fate)),
                 Verdict::Propose { disk_bytes } if !is_overdue => {
@@ -163,7 +170,8 @@ impl Admission {
         for waiting in passed_over.into_iter().rev() {
             self.queue.push_front(waiting);
         }
-        assert!(self.bytes == 0 || !self.queue.is_empty(), "an empty queue is counted as {} bytes", self.bytes);
+        let bytes = self.backlog.bytes();
+        assert!(bytes == 0 || !self.queue.is_empty(), "an empty queue is counted as {bytes} bytes");
         for (range, writes) in batches {
             settle::propose_writes(replicas, env, range, writes);
         }

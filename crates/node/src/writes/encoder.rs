@@ -7,7 +7,10 @@
 //! on a base is made only once all members hold the base. One damaged copy and one node away then still leave a copy.
 //! See `journal/damaged-bases.md`.
 
-use super::bases::{BaseCache, BaseReads, Odds, Replacing};
+use super::{
+    backlog::Backlog,
+    bases::{BaseCache, BaseReads, Odds, Replacing},
+};
 use crate::{
     cx::Cx,
     replicas::Replica,
@@ -37,8 +40,8 @@ struct State {
     odds: Odds,
     replacing: Replacing,
     base_reads: BaseReads,
-    /// Of the values that are being encoded.
-    busy_bytes: u64,
+    /// The values that are being encoded.
+    busy: Backlog,
 }
 
 /// A put's value, and which forms may suit it.
@@ -73,7 +76,7 @@ impl Encoder {
             odds: Odds::default(),
             replacing: Replacing::default(),
             base_reads: BaseReads::default(),
-            busy_bytes: 0,
+            busy: Backlog::default(),
         };
         Self { cx, state: Shared::new(state) }
     }
@@ -124,15 +127,15 @@ impl Encoder {
 
     async fn encode(&self, put: Subject<'_>) -> Served<Encoded> {
         let most_bytes = self.cx.env(|env| env.settings.waiting_bytes);
-        if self.state.with(|state| state.busy_bytes > most_bytes) {
+        if self.state.with(|state| state.busy.turns_away(put.value.size_bytes(), most_bytes)) {
             return match put.looks_compressible {
                 true => Err(Error::Overloaded(Limit::Processor).into()),
                 false => Ok(self.whole(&put).await),
             };
         }
-        self.state.with(|state| state.busy_bytes += put.value.size_bytes());
+        self.state.with(|state| state.busy.add(put.value.size_bytes()));
         let encoded = self.choose_form(&put).await;
-        self.state.with(|state| state.busy_bytes -= put.value.size_bytes());
+        self.state.with(|state| state.busy.remove(put.value.size_bytes()));
         Ok(encoded?)
     }
 

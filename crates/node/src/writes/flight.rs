@@ -3,39 +3,38 @@
 //! A write that has been proposed or forwarded can't be taken back. Behind slow followers or links it would time out
 //! with its outcome unknown, where one that still waits can be refused.
 
+use super::backlog::Backlog;
 use oncekv_types::{Moment, Version};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// Each tick.
 const FADE: f64 = 0.8;
-const DWARFED_BY: u64 = 64;
 
 #[derive(Default)]
 pub struct Flight {
     open: FxHashMap<Version, (Moment, u64)>,
-    open_bytes: u64,
+    backlog: Backlog,
     answered_bytes: f64,
 }
 
 impl Flight {
     pub fn is_full(&self, least_bytes: u64) -> bool {
-        self.open_bytes > least_bytes.max(self.answered_bytes as u64)
+        self.backlog.bytes() > least_bytes.max(self.answered_bytes as u64)
     }
 
-    /// Whether a write is so much smaller than those under way that holding it back would gain nothing.
     pub fn dwarfs(&self, bytes: u64) -> bool {
-        bytes * self.open.len() as u64 * DWARFED_BY < self.open_bytes
+        self.backlog.dwarfs(bytes)
     }
 
     pub fn begin(&mut self, version: Version, bytes: u64, now: Moment) {
         self.open.insert(version, (now, bytes));
-        self.open_bytes += bytes;
+        self.backlog.add(bytes);
     }
 
     pub fn end(&mut self, version: Version) {
         if let Some((_, bytes)) = self.open.remove(&version) {
-            self.open_bytes -= bytes;
+            self.backlog.remove(bytes);
             self.answered_bytes += bytes as f64;
         }
     }
@@ -43,8 +42,9 @@ impl Flight {
     /// Writes older than `counts_for` no longer hold others up.
     pub fn tick(&mut self, now: Moment, counts_for: Duration) {
         self.answered_bytes *= FADE;
-        let old = self.open.extract_if(|_, (since, _)| now - *since > counts_for);
-        self.open_bytes -= old.map(|(_, (_, bytes))| bytes).sum::<u64>();
+        for (_, (_, bytes)) in self.open.extract_if(|_, (since, _)| now - *since > counts_for) {
+            self.backlog.remove(bytes);
+        }
     }
 }
 

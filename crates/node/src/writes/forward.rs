@@ -56,9 +56,18 @@ impl Forwarder {
 
     pub async fn write_before(&self, write: Write, expiry: ClusterTime) -> Served<Outcome> {
         let (own_id, began) = self.cx.env(|env| (env.id, env.now.moment));
+        let mut find_by = began + FIND_WITHIN;
+        let mut refused_by = None;
         loop {
-            let lead @ Lead { range, term, node: leader, .. } =
-                self.router.find_leader(&write.key, began + FIND_WITHIN).await?;
+            let lead @ Lead { range, term, node: leader, .. } = self.router.find_leader(&write.key, find_by).await?;
+            // Another attempt might not end in time. But a range that has a new leader is not unavailable.
+            if let Some(refused_by) = refused_by.filter(|_| self.cx.now() > began + FIND_WITHIN) {
+                if lead != refused_by {
+                    return Err(Error::Overloaded(Limit::RangeChange).into());
+                }
+                self.router.await_other_route(&write.key, lead, find_by).await?;
+                continue;
+            }
             // The leader decides this, but one of release 0.2.0 would not.
             if self.cx.env(|env| has_expired(env, Some(expiry))) {
                 return Err(Error::Unavailable.into());
@@ -76,7 +85,8 @@ impl Forwarder {
                 continue;
             }
             let version = self.cx.env(|env| env.unique());
-            let waited_ms = (self.cx.now() - began).as_millis() as u32;
+            let waited = self.cx.now() - began;
+            let waited_ms = waited.as_millis() as u32;
             let attempt = Attempt { range, term, version, write: write.clone(), waited_ms, expiry: Some(expiry) };
             let result = match leader == own_id {
                 true => self.leader.lead(attempt).await,
@@ -84,7 +94,14 @@ impl Forwarder {
             };
             match result {
                 Err(Fail::Refused(Refusal::Elsewhere(_))) => {
-                    self.router.await_other_route(&write.key, lead, began + FIND_WITHIN).await?;
+                    refused_by = Some(lead);
+                    // A busy leader may have kept it for all the time that there was to find the next.
+                    if waited < WAIT_AT_MOST {
+                        find_by = find_by.max(self.cx.now() + (FIND_WITHIN - WAIT_AT_MOST)).min(began + ANSWER_WITHIN);
+                    }
+                    if self.cx.now() <= began + FIND_WITHIN {
+                        self.router.await_other_route(&write.key, lead, find_by).await?;
+                    }
                 }
                 // The leader had no room to keep it waiting, so it waits here.
                 Err(Fail::Refused(Refusal::Failed(Error::Overloaded(Limit::Memory))))

@@ -107,7 +107,7 @@ impl Leader {
     }
 
     fn ask(self: &Arc<Self>, key: &Key, edit: Asked) -> Served<()> {
-        if self.turns.waiting_bytes() > self.cx.env(|env| env.settings.waiting_bytes) / 2 {
+        if self.turns.turns_away(&edit, self.cx.env(|env| env.settings.waiting_bytes) / 2) {
             return Err(Error::Overloaded(Limit::Contention).into());
         }
         if self.turns.join(key, edit) {

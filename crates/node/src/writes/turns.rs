@@ -4,7 +4,7 @@
 //! edits right: it is what lets them succeed on a busy key. Puts and deletes share a turn, and edits take theirs in
 //! rounds, with all that have been waiting.
 
-use super::editor::Asked;
+use super::{backlog::Backlog, editor::Asked};
 use crate::task::Shared;
 
 use futures_channel::oneshot::{self, Receiver, Sender};
@@ -19,7 +19,7 @@ struct State {
     /// How many puts and deletes each key has under way.
     sharers: HashMap<Key, u32>,
     edited: HashMap<Key, Line>,
-    waiting_bytes: u64,
+    waiting: Backlog,
 }
 
 struct Line {
@@ -54,15 +54,15 @@ impl Turns {
         Share { turns: self, key: key.clone() }
     }
 
-    /// The memory that waiting edits take.
-    pub fn waiting_bytes(&self) -> u64 {
-        self.0.with(|state| state.waiting_bytes)
+    /// `most_bytes` bounds the memory that waiting edits take.
+    pub fn turns_away(&self, edit: &Asked, most_bytes: u64) -> bool {
+        self.0.with(|state| state.waiting.turns_away(edit.weight_bytes(), most_bytes))
     }
 
     /// Returns whether it is the key's first, so that the caller must see to the rounds.
     pub fn join(&self, key: &Key, edit: Asked) -> bool {
         self.0.with(|state| {
-            state.waiting_bytes += edit.weight_bytes();
+            state.waiting.add(edit.weight_bytes());
             if let Some(line) = state.edited.get_mut(key) {
                 line.edits.push_back(edit);
                 return false;
@@ -92,7 +92,7 @@ impl Turns {
             let edits = &mut state.line(key).edits;
             let edit = edits.pop_front()?;
             let has_more = !edits.is_empty();
-            state.waiting_bytes -= edit.weight_bytes();
+            state.waiting.remove(edit.weight_bytes());
             Some((edit, has_more))
         })
     }

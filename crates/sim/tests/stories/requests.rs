@@ -1,8 +1,11 @@
 //! Retries, races and scans, across changes of leader.
 
-use crate::{members, tell, time_to_write, version};
+use crate::{members, route, tell, time_to_write, version};
 use oncekv_sim::{Cut, Load, Shape, ms, secs, us};
-use oncekv_types::{Condition, Error, NameHash, Outcome, Permit, Request, Response, TableCopy, Write};
+use oncekv_storage::disk::Job;
+use oncekv_types::{
+    Condition, Error, Key, Limit, NameHash, Order, Outcome, Permit, Request, Response, Space, TableCopy, Write,
+};
 
 #[test]
 fn a_retry_under_a_new_leader_gets_the_first_answer_and_overwrites_nothing() {
@@ -113,4 +116,49 @@ fn a_leader_refuses_a_permit_that_it_knows_to_be_void_and_owns_up_to_those_that_
         assert_eq!(version(cluster.get(stale, "k")), last);
         version(cluster.call(stale, put(bob, 2)));
     });
+}
+
+#[test]
+fn a_write_whose_time_ran_out_on_a_busy_leader_that_handed_over_is_not_told_that_nobody_leads() {
+    let mut shape = Shape::default();
+    shape.settings.storage.cache_bytes = 0;
+    tell(shape, |cluster| {
+        cluster.script.orders = Some(Vec::new());
+        version(cluster.put(0, "k", 20_000));
+        let [leader, heir, other] = members(cluster, "k");
+        let range = route(cluster, &Key::new(Space::User, "k")).range.id;
+        cluster.sleep(secs(1));
+        // Too long for a tail, so the leader has to read the value.
+        let append = cluster.append("k", 100_000);
+        cluster.script.drag = Some(Box::new(|_, job| ms(if matches!(job, Job::Read(_)) { 4500 } else { 0 })));
+        let sent = cluster.submit(other, Request::Write(append));
+        cluster.sleep(ms(100));
+        cluster.script.orders = Some(vec![Order::Lead { range, to: cluster.id(heir) }]);
+        assert_eq!(cluster.wait(sent), Err(Error::Overloaded(Limit::RangeChange)));
+        assert_ne!(members(cluster, "k")[0], leader);
+        cluster.script = Default::default();
+    });
+}
+
+#[test]
+fn a_leader_that_is_full_of_large_puts_refuses_no_small_one() {
+    // Text fills the line for the processors, and noise the one for the disk.
+    for is_text in [true, false] {
+        let mut shape = Shape::default();
+        shape.settings.waiting_bytes = 1 << 20;
+        tell(shape, |cluster| {
+            let [leader, ..] = members(cluster, "k");
+            let mut submit = |size_bytes| {
+                let write = match is_text {
+                    true => cluster.save_draft("k", Some(size_bytes)),
+                    false => cluster.write("k", Some(size_bytes)),
+                };
+                cluster.submit(leader, Request::Write(write))
+            };
+            let crowd = [1 << 20; 24].map(&mut submit);
+            let bystander = submit(8000);
+            version(cluster.wait(bystander));
+            assert!(crowd.map(|id| cluster.wait(id)).iter().any(|answer| matches!(answer, Err(Error::Overloaded(_)))));
+        });
+    }
 }
