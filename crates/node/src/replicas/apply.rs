@@ -24,7 +24,12 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
             replica.watchers.void_before(position.term);
         }
         let place = env.store.writable(custody).take_entry(range, position.index);
-        let Some(proposal) = Proposal::decode(&command) else { continue };
+        let proposal = Proposal::decode(&command);
+        // A merge brings in writes of another log, so it is left as a gap.
+        if replica.group.is_leader() && !matches!(proposal, Some(Proposal { command: Command::Absorb { .. }, .. })) {
+            replica.recent.note(position.index, proposal.as_ref().map(|proposal| proposal.id));
+        }
+        let Some(proposal) = proposal else { continue };
         let watcher = replica.watchers.take(proposal.id);
         let fate = apply(replicas, env, range, position, proposal, place)?;
         if let Some(watcher) = watcher {

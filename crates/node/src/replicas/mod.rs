@@ -21,6 +21,7 @@ pub mod open;
 pub mod presence;
 pub mod receipts;
 pub mod receive;
+mod recent;
 mod replica;
 mod salvage;
 pub mod settle;

@@ -4,18 +4,17 @@ use super::{
     changes::Changes,
     count::Count,
     meter::Meter,
+    recent::Recent,
     standing::{Standing, Title},
     watchers::Watchers,
 };
-use oncekv_replication::{Command, Group, Proposal};
+use oncekv_replication::Group;
 use oncekv_types::{AsOf, Descriptor, Key, Moment, NodeId, Role, Route, Unique, Version};
 use oncekv_wire::{Basis, Merge, RangeState};
 use std::{fmt, time::Duration};
 
 /// Entries that have waited this long, with none committing, are stuck. A change is then proposed again.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// The most entries that are searched for one that a member may lack.
-const LOOK_BACK: u64 = 1024;
 
 /// ```text
 /// Empty ──► Copying ──► AwaitingCheckpoint ──► Live
@@ -60,6 +59,7 @@ pub struct Replica {
     pub(super) group: Group,
     pub(super) changes: Changes,
     pub(super) meter: Meter,
+    pub(super) recent: Recent,
     pub(super) watchers: Watchers,
     title: Title,
     phase: Phase,
@@ -92,6 +92,7 @@ impl Replica {
             group,
             changes: Changes::default(),
             meter: Meter::default(),
+            recent: Recent::default(),
             watchers: Watchers::default(),
             title: Title::Confirmed,
             phase,
@@ -236,13 +237,7 @@ impl Replica {
         let members = self.range().members.iter().filter(|member| !matches!(member.role, Role::Learner { .. }));
         let applied = self.group.applied().index;
         let held = members.map(|member| self.group.matched(member.node)).fold(applied, u64::min);
-        if !self.group.is_leader() || held < self.group.trimmed().index || applied - held > LOOK_BACK {
-            return false;
-        }
-        // A merge brings in writes of another log.
-        let may_be_it =
-            |proposal: Proposal| proposal.id == version || matches!(proposal.command, Command::Absorb { .. });
-        !self.group.applied_after(held).filter_map(|(_, command)| Proposal::decode(command)).any(may_be_it)
+        self.group.is_leader() && self.recent.excludes(version, held, applied)
     }
 
     /// Whether it leads, and no change of bounds or members that it has proposed is still likely to apply.

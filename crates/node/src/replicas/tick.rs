@@ -46,6 +46,9 @@ impl Ticker {
             replica.watchers.expire(now);
             replica.note_progress(now, false);
             if each_second {
+                if !replica.group.is_leader() {
+                    replica.recent = Default::default();
+                }
                 replica.meter.roll(replica.is_live());
                 replica.changes.each_second(&replica.group, &env.peers);
                 partners.extend(replica.group.partners());
