@@ -77,8 +77,8 @@ The limit is 512 MiB a node. Peaks are in MiB.
 | A table at the blob's end, with a checksum of its own | Not built. Stale blocks from another value would pass |
 | **A table at the blob's end, with the blob's running checksum at each frame** | Kept. The checksum in the index vouches for it, and release 0.2.0 reads the blob as it is |
 
-It now takes 1.9 to 3.1 ms through HTTP, delta or not. Those are medians of 40, from an unoptimised build on a busy machine, with folders in
-memory. Frames of 256 KiB store 0.182 of a 2 MB text, where one frame stored 0.174. A value that is stored plain has no table, so a range
+It now takes 1.5 to 1.9 ms through HTTP, delta or not: medians of 40, on a quiet machine with an uncapped disk.
+Frames of 256 KiB store 0.182 of a 2 MB text, where one frame stored 0.174. A value that is stored plain has no table, so a range
 of it still reads it whole.
 
 ## More drafts than the cache holds
@@ -106,3 +106,17 @@ try. And a small value goes whole while reads are late. We measured them only to
 
 We expected reads to hold back the first, and CPU the second. Neither did: the nodes used ten of the 32 cores, and both workloads
 end near the same speed. A put takes 8 to 9 ms, with the disks at 2,300 to 3,300 writes a second, where the cap is 3,000.
+
+So we changed one thing at a time, on another quiet machine, in single runs of 16 s:
+
+| `autosave` | MB/s | Written | Put p50; p99, ms |
+|---|---|---|---|
+| As it is | 552 | 0.071 | 7.3; 35 |
+| Uncapped disks | 621 | 0.071 | 7.3; 13 |
+| 256 workers | 762 | 0.069 | 10.2; 51 |
+| `autosave-wide` with 256 workers, in about 480 MiB a node | 756 | 0.073 | 10.9; 43 |
+| Batches never spaced out; spaced out only nearer the cap | 546; 547 | 0.071 | 7.2; 37 to 38 |
+| A new base only once deltas have cost three times as much as it | 602 | 0.066 | 7.5; 13 |
+
+With 128 workers the limit is a put's latency, which no cap explains. The last row is not kept yet: so short a run ends before the
+bases that it puts off, and steadily growing deltas would then cost about 15% more bytes.
