@@ -29,8 +29,13 @@ SHAPES = {
     "lone": "--workload=documents --workers=1",
     "crowd": "--workload=drafts --workers=256",
 }
-# Gigabytes to overwrite, for each of --steady-gb.
-TEXTS = {"autosave": 3, "text-drafts": 2.5, "half-text": 2}
+# Each text's arguments, and the gigabytes to overwrite for each of --steady-gb.
+TEXTS = {
+    "autosave": ("--workload=autosave", 3),
+    "autosave-wide": ("--workload=autosave --sessions=70000", 6),
+    "text-drafts": ("--workload=text-drafts", 2.5),
+    "half-text": ("--workload=half-text", 2),
+}
 WORKERS = "--workers=128"
 # Operations a second that put 70 MB/s, when 70% of them are puts.
 RATES = {"documents": 667, "drafts": 2500}
@@ -49,25 +54,28 @@ def saves(shape: str, cluster: Cluster) -> str:
         return f"{SHAPES[shape]} {keys} {sizes(cluster)} {WORKERS}"
     if not cluster.options.text:
         raise SystemExit(f"{shape} needs --text")
-    return f"--workload={shape} --text={cluster.options.text} {sizes(cluster, longer=TEXTS[shape])} {WORKERS}"
+    workload, longer = TEXTS[shape]
+    return f"{workload} --text={cluster.options.text} {sizes(cluster, longer=longer)} {WORKERS}"
 
 
-def flat_out(shape: str, cluster: Cluster) -> Results:
+def save(shape: str, rate: int | None, cluster: Cluster) -> Results:
+    """In an open loop at this many operations a second, or else as fast as it can."""
     arguments = saves(shape, cluster)
     cluster.start()
-    return cluster.bench(arguments)
+    return cluster.bench(f"{arguments} --rate={rate}" if rate else arguments)
+
+
+def at_given_rate(shape: str, cluster: Cluster) -> Results:
+    return save(shape, cluster.options.rate, cluster)
 
 
 def at_70_percent(shape: str, cluster: Cluster) -> Results:
     """Finds the highest rate, and then holds 70% of it on a fresh cluster."""
     with Cluster(cluster.options) as first:
-        most = flat_out(shape, first)
+        most = save(shape, None, first)
     if "FAILED" in most:
         return most
-    cluster.start()
-    return {"flat-out": most["steady"]} | cluster.bench(
-        f"{saves(shape, cluster)} --rate={round(0.7 * most['steady']['ops_per_s'])}"
-    )
+    return {"flat-out": most["steady"]} | save(shape, round(0.7 * most["steady"]["ops_per_s"]), cluster)
 
 
 def full_of_text(cluster: Cluster) -> Results:
@@ -111,7 +119,8 @@ def edits(workload: str, start: Callable[[Cluster], None], cluster: Cluster) -> 
     start(cluster)
     shape = f"--workload={workload} --{source}={getattr(cluster.options, source)}"
     load_bytes = cluster.gigabytes(FULL[37 if source == "versions" else 75])
-    return cluster.bench(f"{shape} --load={load_bytes} --duration={cluster.options.seconds or 40}s --workers=512")
+    pace = f"--workers=512 --rate={cluster.options.rate}" if cluster.options.rate else "--workers=512"
+    return cluster.bench(f"{shape} --load={load_bytes} --duration={cluster.options.seconds or 40}s {pace}")
 
 
 def many_keys(cluster: Cluster) -> Results:
@@ -220,7 +229,7 @@ CASES: dict[str, Callable[[Cluster], Results]] = {
     "appends": partial(edits, "appends", Cluster.start),
     "versions": partial(edits, "versions", Cluster.start),
     "versions-edits": partial(edits, "versions --edits", Cluster.start),
-    **{s: partial(flat_out, s) for s in SAVES},
+    **{s: partial(at_given_rate, s) for s in SAVES},
     **{f"{s}-70": partial(at_70_percent, s) for s in SAVES},
     **{f"{s}-memory": partial(in_memory, s) for s in ("8KiB", "drafts")},
     **{f"{s}-{k}-{p}": partial(steady, s, k, p) for s in SHAPES for k in KEYS for p in FULL},

@@ -70,7 +70,7 @@ def main() -> None:
     )
     parser.add_argument("--endpoint", help="for the scale and loss cases: a running, empty cluster with such disks")
     parser.add_argument("--clients", type=int, default=1, help="with --endpoint: how many machines run this at once")
-    parser.add_argument("--rate", type=int, help="for the loss cases: operations a second, from this client")
+    parser.add_argument("--rate", type=int, help="for saves, edits and losses: an open loop, in operations a second")
     parser.add_argument("--steady-gb", type=float, default=10, help="how much to overwrite, on a disk of 4 GiB")
     parser.add_argument("--seconds", type=int, help="end the overwriting after this long")
     parser.add_argument("--save", type=Path, metavar="DIR", help="keep every figure, in DIR/CASE.json")
