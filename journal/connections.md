@@ -43,7 +43,6 @@ That is 17% less when busy, and 5% when not. While the machine was at its slowes
 | A task that wakes itself is polled again at once, and wakes no other thread | Not shown: 1.49, 1.51, 1.49 without it, and 1.40, 1.46, 1.51 with it. There were only two threads, and no idle core |
 | 512 connections keep their buffers for 0.5 s, however many are open. Before, none did once 256 were open | Not shown: 1.44, 1.43, 1.45 without it |
 | Timers stay set from one request to the next; a request's future takes 5 KB, not 13; the budget's tables are hashed; a lane's batch is encoded into one buffer, and reported as drained once; heads are decoded where they lie | The rest. They were not measured apart |
-| The listener takes up to 1,024 connections in a turn, not 64 | Not shown: the kernel's queue overflowed in two first loads of three before, and in one after |
 
 ## Shared connections
 
@@ -70,6 +69,7 @@ would gain where packets are costly or get lost, so that is still open.
 | One connection thread, not two | 1.29, 1.24, 1.28 when busy, and 1.06, 1.08, 1.07 for `autosave`, with half the context switches. But that p99 was 85, 20 and 194 ms, against 11, 7 and 15. Not kept. `--threads 1` gives it |
 | A thread naps for 200 µs before it sleeps, so that events come together | No gain: 1.45, 1.42, 1.43 for `autosave` |
 | A read buffer of 128 KiB for each lane, not 16 | 1.40, 1.35, 1.43. Too little for 46 MB on 120 nodes |
+| The listener takes up to 1,024 connections in a turn, not 64 | No clear gain: the kernel's queue overflowed in two first loads of three without it, and in one with it. The first loads under "After" and "HTTP/1.1" had it |
 | Delaying TCP's acknowledgements on the control lane | Rejected on paper: the sender would probe for loss, or stall on its window |
 
 ## The wrong guess

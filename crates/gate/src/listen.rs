@@ -16,7 +16,6 @@ use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
     sync::OwnedSemaphorePermit,
-    task::coop::unconstrained,
     time::{sleep, timeout},
 };
 use tokio_io_timeout::TimeoutWriter;
@@ -40,8 +39,7 @@ impl Gate {
     {
         let gate = self.clone();
         let mut listener = DatingListener::new(listener, self);
-        // Only the lobby's size limits a turn: in a rush, a client that finds the kernel's queue full waits a second.
-        self.tasks.spawn(unconstrained(async move {
+        self.tasks.spawn(async move {
             loop {
                 let in_lobby = gate.lobby.clone().acquire_owned().await.expect("it is never closed");
                 // Connections that the kernel has already accepted are served, also when stopping.
@@ -61,7 +59,7 @@ impl Gate {
                     }
                 }
             }
-        }));
+        });
     }
 
     async fn admit<H, F, B>(
