@@ -104,6 +104,7 @@ class Cluster(ExitStack):
         """Each phase's figures. Its `series` has those of each second, and its `counts` each disk's."""
         probes = [f"--disk={disk.path}" for disk in self.disks] + [f"--pid={pid}" for pid in self.pids]
         words = ["bench", "--keep", "--json", f"--endpoint={self.endpoint}", *probes, *arguments.split()]
+        before = [disk.counts() for disk in self.disks]
         process = self.spawn(*words, client=True)
         phases: dict[str, Figures] = {}
         series: list[Figures] = []
@@ -113,7 +114,11 @@ class Cluster(ExitStack):
                 series.append(figures)
                 each_second(figures)
             else:
-                phases[figures["phase"]], series = figures | {"series": series}, []
+                pairs = zip(before, figures["counts"], strict=True)
+                written = (last["written_bytes"] - first["written_bytes"] for first, last in pairs)
+                phases[figures["phase"]] = figures | {"series": series, "worst_disk_bytes": max(written, default=0)}
+                before = figures["counts"]
+                series = []
         if process.wait() != 0:
             phases["FAILED"] = {"arguments": arguments}
         return phases

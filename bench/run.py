@@ -28,6 +28,7 @@ def describe(figures: Figures) -> str:
         used = [max(disk["used_bytes"] for disk in series[at]["counts"]) / 1e9 for at in (len(series) // 2, -1)]
         words += [
             f"{figures['put_mb_per_s']:.1f}MB/s written={figures['written_per_acked_byte']}",
+            f"worst={figures['worst_disk_bytes'] / figures['acked_bytes']:.3f}",
             f"iops={per_second(series, 'writes'):.0f} cpu={figures['cpu_s_per_acked_gb']}",
             f"gap={figures['longest_put_gap_ms']:.0f} GB={used[0]:.2f}>{used[1]:.2f}",
         ]
