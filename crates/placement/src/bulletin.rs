@@ -8,17 +8,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// The most entries in one update. A route's bounds can take 2 KiB.
 const PIECE: usize = 512;
-/// What all readers together get. Every change goes to every node, so a large cluster could ask for far more than one
+/// What the readers that need much get together. Every change goes to every node, so a large cluster could ask for far more than one
 /// thread can send. Routes then arrive late, which costs hops.
 const ENTRIES_PER_S: u128 = 200_000;
 const LEAST_PIECE: usize = 16;
 
-/// Whether a reader that has got this many entries is among those that must share the ration.
-pub fn is_much(entries: usize) -> bool {
-    entries >= LEAST_PIECE
-}
-
-/// How many entries one of `readers` that need much gets, after a `pause` since its last piece.
+/// How many entries one of `readers` gets, after a `pause` since its last piece.
 pub fn ration(pause: Duration, readers: usize) -> usize {
     ((pause.as_millis() * ENTRIES_PER_S / 1000 / readers as u128) as usize).clamp(LEAST_PIECE, PIECE)
 }

@@ -114,10 +114,7 @@ impl Coordinator {
         let has_base = report.base.is_none_or(|(coordinator, serial)| {
             coordinator == self.id && last.is_some_and(|last| last.synced && last.serial >= serial)
         });
-        let ration = bulletin::ration(
-            last.map_or(Duration::from_secs(1), |_| now - self.atlas.nodes.all[slot].heard),
-            self.readers,
-        );
+        let pause = last.map_or(Duration::from_secs(1), |_| now - self.atlas.nodes.all[slot].heard);
         let mut orders = Vec::new();
         if !overtaken {
             let cold_load = plan::cold_load(&self.atlas, &self.outlook, &self.settings);
@@ -128,8 +125,8 @@ impl Coordinator {
         }
         let accepted = has_base && self.atlas.nodes.all[slot].is_synced();
 
-        let (subjects, cursor) = self.atlas.bulletin.read(cursor, ration);
-        self.atlas.nodes.all[slot].needs_routes = bulletin::is_much(subjects.len());
+        let (subjects, cursor) = self.atlas.bulletin.read(cursor, bulletin::ration(pause, self.readers));
+        self.atlas.nodes.all[slot].needs_routes = subjects.len() >= bulletin::ration(pause, self.atlas.nodes.all.len());
         let (routes, nodes, forgotten) = Default::default();
         let mut update = Update {
             routes,

@@ -80,7 +80,7 @@ pub struct Node {
     pub stuck_until: Moment,
     /// Whether it leads a range that another node would better lead.
     pub leads_too_much: Streak,
-    /// Whether its last update had many routes.
+    /// Whether its last update had at least an equal share of the ration of routes.
     pub needs_routes: bool,
     /// Whether the last look at its ranges found nothing to do.
     pub calm: bool,

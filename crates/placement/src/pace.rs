@@ -8,7 +8,7 @@
 //! last. Each relapse makes it wait longer for the next try.
 
 use crate::{Settings, node::Node, streak::Streak};
-use oncekv_types::{Delays, Moment, REPLICAS, Slowness};
+use oncekv_types::{Delays, Moment, REPLICAS, RangeId, Slowness};
 use std::time::Duration;
 
 /// A delay is long if it is this many times the median, and this much more.
@@ -77,6 +77,8 @@ pub struct Norm {
     load: u64,
     /// A node with more work is burdened.
     most_work: u64,
+    /// So is the one that runs placement, while it sends many routes to several nodes.
+    are_routes_spreading: bool,
     /// How much load stands behind each byte that is written.
     load_per_byte: f64,
     is_behind: bool,
@@ -106,11 +108,16 @@ impl Norm {
             }) as f64,
             load: median(&|node| node.holds.load),
             most_work: (median(&work) as f64 * BURDENED) as u64 + settings.trifle_load(),
+            are_routes_spreading: timed().filter(|node| node.needs_routes).count() > 1,
             load_per_byte: median(&|node| node.holds.load) as f64
                 / median(&|node| node.pace.output.bytes_per_s as u64).max(1) as f64,
             is_behind: median(&|node| u64::from(is_behind(node))) > 0,
             may_name_more: timed().count() - well.len() < timed().count() / REPLICAS,
         })
+    }
+
+    fn is_burdened(&self, node: &Node) -> bool {
+        work(node) > self.most_work || (self.are_routes_spreading && node.claims.contains(&RangeId::SYSTEM))
     }
 }
 
@@ -209,7 +216,7 @@ impl Pace {
         let sign = norm.filter(|_| is_continuous).and_then(|norm| self.sign(node, &norm));
         self.has_caught_up = is_continuous && node.recovered && (self.has_caught_up || node.behind.count == 0);
         self.looks_slow.note(now, sign.is_some());
-        let is_excused = sign == Some(Slowness::Late) && norm.is_some_and(|norm| work(node) > norm.most_work);
+        let is_excused = sign == Some(Slowness::Late) && norm.is_some_and(|norm| norm.is_burdened(node));
         self.looks_faulty.note(now, sign.is_some() && !is_excused);
         self.looks_well.note(now, sign.is_none());
         self.overrun.note(now, node.metrics.backlogged || (self.has_caught_up && is_behind(node)));

@@ -421,6 +421,24 @@ fn a_node_that_is_late_under_a_burden_is_named_only_if_that_lasts() {
 }
 
 #[test]
+fn the_node_that_runs_placement_may_be_late_while_it_spreads_routes() {
+    let mut story = Story::new(4);
+    story.reporters[0].drop_range(everything().route.range.id);
+    for number in 0..10_000 {
+        let mut report = range(number + 2, nth_span(number, 10_000), 1, &[0]);
+        if number == 0 {
+            report.route.range.id = RangeId::SYSTEM;
+        }
+        story.reporters[0].set_range(report);
+    }
+    for node in 0..4 {
+        story.set_round_trip_ms(node, if node == 0 { 100 } else { 1 });
+    }
+    assert_eq!(story.slowness_after(10), None);
+    assert_eq!(story.slowness_after(15), Some(Slowness::Late));
+}
+
+#[test]
 fn a_slow_node_hands_over_a_range_that_is_moving_but_not_to_its_learner() {
     let mut story = Story::evenly_loaded();
     let mut moving = even_range(0, 10 << 20);
