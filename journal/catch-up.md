@@ -63,9 +63,27 @@ healthy. So they include its replay of the journal, and whatever else the nodes 
 | bd9c3c8 | 200,000 | 1.1, 1.4 | 0.39, 0.38 | 26, 41 | 1, 2 | 0.5, 1.1 |
 | bd9c3c8 | 2,000,000 | 1.4, 1.9 | 0.38, 0.38 | 69, 63 | 98, 34 | 2.6, 2.1 |
 
-"Before" is an earlier build, which differs in other ways too. Time and traffic meet the goal. Reads don't at these sizes:
-over all three nodes they grew 3.7 times, and CPU 3 times. The likely cause is that the smaller index fits in the node's
-cache, while each lookup in the larger reads blocks. That was not shown, and ten million keys were not run.
+"Before" is an earlier build, which differs in other ways too. Over all three nodes, reads grew 3.7 times. We blamed the index's cache,
+but the runs below point at two things that are no part of catching up. A node that is killed just after the load replays the load's end. And the
+overwrites split ranges, whose halves every node then counts; larger ranges take longer, up to their limit of a million keys.
+
+### Ten million keys
+
+Three nodes and the client had a machine of eight cores to themselves. 10,000 keys are overwritten 12 times each. The script now waits for a checkpoint
+before the kill, and 3 s before the restart. The first two rows are from it, and the others from rounds of the same steps on one loaded cluster.
+
+| Keys | Wait before the restart | Seconds | Received, MB | Read by all three, MB |
+|---|---|---|---|---|
+| 1,000,000 | 3 s | 1.1 | 2.2 | 49 |
+| 10,000,000 | 3 s | 1.3 | 2.2 | 83 |
+| 1,000,000 | 3 s, three rounds | 0.8 | 2.0 | 45 to 53 |
+| 10,000,000 | 3 s, three rounds | 1.1 to 1.3 | 2.0 | 80 to 91 |
+| 1,000,000 | None, 28 rounds | 0.7 to 1.4 | 2.0 to 2.2, and once 21 | 39 to 81, and 154 just after the load |
+| 10,000,000 | None, three rounds | 1.2 to 1.4 | 2.0 | 130 to 169 |
+
+So catch-up itself meets the goal. What still grows is one block of the index for each changed key, of which fewer share a block in a larger index.
+With the counting of fresh halves, reads grow about 2.7 times. In one round of all these, about 100,000 keys were listed in full. A merge
+at the time of the kill would do that, but we have not shown it.
 
 In 25 s of healthy loading, a profile of one node had 12,000 samples: 3 in trimming the log, and none in a function of the record.
 

@@ -60,6 +60,24 @@ Now loads travel with tallies, figures change the sums in place, cold ranges get
 The 1.6 cores that we first gave were wall time on a busy machine: the same code took 0.96 on a quieter one. The model now counts CPU time,
 and gives 0.35.
 
+## Leaders under bursts
+
+Four nodes served values of 18 MB to four clients that paused between requests. Each burst made some node the busiest, and placement ordered
+455 to 522 hand-overs a minute, up to 15 for one range. Longer averages in the meter would also delay the splits of a new load, and a longer rest for
+a range would only send its neighbours instead. Now a hand-over is at once only if it evens out the numbers of leaders, which can't go round in a circle.
+One for load alone waits until that has lasted 10 s. Two runs gave 96 and 106, at most 5 for one range, beside some 330 splits, merges and moves. A first load of 12
+machines took 8.6 s with the wait and 8.5 s without, in four runs each.
+
+## 24,000 ranges
+
+120 nodes ran on 20 machines of four cores, with `range.max_size = "1MiB"` and 18 GB of values.
+
+| Seen | Cause | Change |
+|---|---|---|
+| A new coordinator's first status had 5,323 ranges unavailable | It had yet to take in the reports | A status waits for that |
+| The first status after a restart had that node down, and its ranges unavailable | The call's first ping brought the news of the restart, which ends open calls | A node that is up is asked again |
+| A restarted node took 15 s to learn the routes | It got 1/120 of the ration, though nobody else needed any | Only those that need much share it: 5 s |
+
 ## What failed
 
 | Seen | Cause | Change |

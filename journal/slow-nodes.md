@@ -27,6 +27,12 @@ replicas back are the test. They come one at a time, and each relapse doubles th
 - *Compare output with the others' recent peak.* When all disks slow down together, all are under their peak, and the simulator named one.
   A saturated disk now counts with what it writes at present.
 - *Pings show a starved processor.* A node pings only while it runs, so it was named for its disk. The lateness of its ticks is now added.
+- *Only a faulty node answers late.* So does one that a new load lands on. On 24 machines five healthy nodes were named at once. On 12, with
+  10,000 writers of text, four runs of four named one or two. A node with a fifth more work than the median now gets 20 s, and none was
+  named in 12 runs. Asking that it also do little would have missed a late node in an open loop. The price is that a late node with a hot key waits 20 s too.
+  With 24,000 ranges, placement's own node was named for spreading a new load's routes, so it gets the same time.
+- *A slow node's ranges are free to hand over.* Those that were moving were not, until their copies ended. That is the likely cause of
+  a leadership that one kept for 50 s. They now hand over too.
 - Giving back eight small replicas at once overran the disk again, and put p99 was 2 s meanwhile.
 
 ## Results

@@ -6,15 +6,16 @@ use crate::{
     env::{Env, StoreHandle},
     replicas::Replicas,
     routing::{Router, Who, response},
-    task::{Served, Shared, survive},
+    task::{Fail, Served, Shared, survive},
     writes::Forwarder,
 };
 use futures_util::future::join_all;
 use oncekv_placement::{Coordinator, status_from_reports};
+use oncekv_replication::Surroundings;
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
-    Attributes, Change, ClusterStatus, Condition, Key, NodeId, NodeInfo, Position, RangeId, Report, Request, Response,
-    Span, Value, Write, drain_key, format, node_key,
+    Attributes, Change, ClusterStatus, Condition, Key, Moment, NodeId, NodeInfo, Position, RangeId, Report, Request,
+    Response, Span, Value, Write, drain_key, format, node_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -118,7 +119,7 @@ impl Coordination {
         let nodes: Vec<_> =
             self.cx.env(|env| env.peers.iter().map(|(_, info)| info).chain([&env.settings.info]).cloned().collect());
         let (deadline, mut reports) = (self.cx.now() + POLL_WITHIN, Vec::new());
-        for reply in join_all(nodes.iter().map(|node| self.cx.call(node.id(), Op::Describe, deadline))).await {
+        for reply in join_all(nodes.iter().map(|node| self.ask(node.id(), Op::Describe, deadline))).await {
             if let Some(Reply::Report(report)) = survive(reply)? {
                 reports.push(*report);
             }
@@ -140,11 +141,21 @@ impl Coordination {
         }
     }
 
+    /// A node that shares no range with this one is pinged only when it is called. If it has restarted since the last
+    /// time, that news ends the call, though the node is well. So a node that is up is asked once more.
+    async fn ask(&self, node: NodeId, op: Op, deadline: Moment) -> Served<Reply> {
+        match survive(self.cx.call(node, op.clone(), deadline).await)? {
+            Some(reply) => Ok(reply),
+            None if self.cx.env(|env| env.peers.is_up(node)) => self.cx.call(node, op, deadline).await,
+            None => Err(Fail::Lost),
+        }
+    }
+
     /// Has every node report first, so that the verdict is never one from before a fault.
     async fn poll(&self) -> Served<ClusterStatus> {
         let nodes: Vec<_> = self.with_running(|running| running.roster.keys().copied().collect())?;
         let deadline = self.cx.now() + POLL_WITHIN;
-        let replies = join_all(nodes.iter().map(|&node| self.cx.call(node, Op::ReportNow, deadline))).await;
+        let replies = join_all(nodes.iter().map(|&node| self.ask(node, Op::ReportNow, deadline))).await;
         let mut unanswered = Vec::new();
         for (node, reply) in nodes.into_iter().zip(replies) {
             unanswered.extend(survive(reply)?.is_none().then_some(node));

@@ -126,3 +126,21 @@ fn values_that_take_no_space_split_no_range() {
         assert_eq!((status.ranges, status.live_bytes), (ranges, 20_000_000));
     });
 }
+
+#[test]
+fn the_first_status_after_a_restart_counts_a_node_that_placement_did_not_ping() {
+    tell(Shape { nodes: 8, ..Shape::default() }, |cluster| {
+        for _ in 0..3 {
+            let nodes = cluster.wait_until_healthy().nodes;
+            let idle: Vec<_> = cluster.nodes().filter(|&node| nodes[node].replicas == 0).collect();
+            assert!(!idle.is_empty());
+            cluster.sleep(secs(15));
+            for node in idle {
+                cluster.kill(node);
+                cluster.start(node);
+            }
+            cluster.sleep(secs(15));
+            assert!(cluster.status(0).unwrap().nodes.iter().all(|node| node.up));
+        }
+    });
+}
