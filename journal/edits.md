@@ -44,6 +44,10 @@ The price is that S3 gives no CRC64NVME until the next fold.
 No coder touches a patch on its way into a tail. A fold is where a bug could reach all three copies, so it makes the value in two
 independent ways and compares them.
 
+That checksum depends on how the value is stored, which a version doesn't name: a purge's rewrite keeps the version, and folds the
+tail. We first counted on turns to keep the two apart. But a new leader may plan an edit before it has applied the last one's
+rewrite, and the item then matched its checksum on no replica. So an edit is also void unless its checksum follows from the item's.
+
 A tail is begun only on a blob that all members hold, for the reason in [damaged bases](damaged-bases.md). So edits cost as
 much as puts while a member is down.
 

@@ -152,6 +152,7 @@ pub enum Effect {
     Nothing,
     #[n(1)]
     Refuse(#[n(0)] Misfit),
+    /// It is also void if a rewrite has folded the tail that it was made for.
     #[n(2)]
     Extend(#[n(0)] Extension),
     /// That of the command's put.

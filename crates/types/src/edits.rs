@@ -224,9 +224,19 @@ impl Item {
 
     /// For a patch that leaves the value with this size.
     pub fn extension(&self, patch: Bytes, size_bytes: u32, unix_ms: u64) -> Extension {
-        let Fingerprint { checksum, .. } = self.fingerprint.after_append(&patch).after_append(b"\n");
+        let checksum = self.checksum_with(&patch);
         let dropped = self.attributes.keys().filter(|name| is_derived(name)).cloned().collect();
         Extension { patch, fingerprint: Fingerprint { size_bytes, checksum }, unix_ms, dropped }
+    }
+
+    /// Whether the extension was made for the item as it is stored. Its version doesn't tell: a purge's rewrite keeps
+    /// that, and folds the tail that the extension's checksum goes on from.
+    pub fn takes(&self, extension: &Extension) -> bool {
+        self.checksum_with(&extension.patch) == extension.fingerprint.checksum
+    }
+
+    fn checksum_with(&self, patch: &[u8]) -> u64 {
+        self.fingerprint.after_append(patch).after_append(b"\n").checksum
     }
 
     /// It has the same blobs.

@@ -171,7 +171,9 @@ fn decide(
         match (edit.effect, old_item) {
             _ if edit.from != current => return Decision::Void,
             (Effect::Put, _) => {}
-            (Effect::Extend(extension), Some(item)) => return Decision::Store(item.extended(version, &extension)),
+            (Effect::Extend(extension), Some(item)) if item.takes(&extension) => {
+                return Decision::Store(item.extended(version, &extension));
+            }
             (Effect::Refuse(misfit), _) => return Decision::Refuse(Outcome::Misfit(misfit)),
             (Effect::Nothing | Effect::Extend(_), _) => return Decision::Void,
         }

@@ -171,7 +171,8 @@ impl Editor {
             true => MAX_TAIL_BYTES,
             false => MAX_TAIL_BYTES.min((copies * patch.edits.size_bytes()) as usize),
         };
-        if has_more && patch.claims.is_empty() {
+        // Those behind it may all do nothing, and leave this tail for good. An append's hides no removed bytes.
+        if has_more && patch.reach.is_append && patch.claims.is_empty() {
             return most_bytes;
         }
         let has_shrunk = 2 * size_bytes < item.formed_fingerprint().size_bytes.into();

@@ -1,9 +1,10 @@
 //! Edits and appends, which join their key's tail until that is folded.
 
-use crate::{members, tell, time_to_write, version};
+use crate::{members, route, tell, time_to_write, version};
 use bytes::Bytes;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs, us};
-use oncekv_types::{Error, Item, Key, Request, Response, Space, Span, Version};
+use oncekv_types::{Condition, Error, Item, Key, Request, Response, Space, Span, Version, Write};
+use oncekv_wire::{Body, Message};
 
 fn uncached() -> Shape {
     let mut shape = Shape::default();
@@ -134,6 +135,52 @@ fn a_purge_drops_the_base_of_a_key_that_is_always_being_edited() {
         let answer = cluster.call(1, Request::DropBases(Span::all().from(&Key::new(Space::User, &key))));
         assert!(matches!(answer, Ok(Response::Step(_))), "it got {answer:?}");
         cluster.set_load(None);
+    });
+}
+
+#[test]
+fn an_edit_that_was_planned_before_a_purge_s_rewrite_had_applied_leaves_its_key_readable() {
+    tell(uncached(), |cluster| {
+        let [old_leader, ..] = members(cluster, "k");
+        let draft = Draft::put(cluster, old_leader, 40_000).edit(cluster, old_leader);
+        assert!(read(cluster, old_leader).0.tail.is_some());
+        let key = Key::new(Space::User, "k");
+        let range = route(cluster, &key).range.id;
+        // The followers store the rewrite, but neither this leader nor the next can commit it.
+        cluster.script.censor = Some(Box::new(
+            move |_, _, message| matches!(message, Message::Group(it) if it.range == range && matches!(it.body, Body::Appended { .. })),
+        ));
+        cluster.submit(old_leader, Request::DropBases(Span::all().from(&key)));
+        cluster.sleep(ms(200));
+        cluster.kill(old_leader);
+        let [leader, ..] = members(cluster, "k");
+        let (write, text) = cluster.edit("k", draft.version, &draft.text, 100);
+        let edit = cluster.submit(leader, Request::Write(write));
+        cluster.sleep(ms(50));
+        cluster.script.censor = None;
+        version(cluster.wait(edit));
+        assert!(read(cluster, leader).1 == text);
+        cluster.start(old_leader);
+    });
+}
+
+#[test]
+fn an_edit_that_wins_a_race_keeps_no_tail_that_it_would_not_keep_alone() {
+    let mut shape = Shape::default();
+    shape.settings.compression.deltas = false;
+    tell(shape, |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        let [old, draft] = [(); 2].map(|()| Draft::put(cluster, leader, 40_000));
+        // Both wait for their round behind this write, which fails.
+        let stale = Write { condition: Condition::version(old.version), ..cluster.write("k", None) };
+        cluster.submit(leader, Request::Write(stale));
+        let rivals = [(); 2].map(|()| {
+            let (write, _) = cluster.edit("k", draft.version, &draft.text, 100);
+            cluster.submit(leader, Request::Write(write))
+        });
+        assert!(rivals.into_iter().all(|rival| cluster.wait(rival).is_ok()));
+        let (item, _) = read(cluster, leader);
+        assert!(item.version != draft.version && item.tail.is_none());
     });
 }
 
