@@ -81,4 +81,4 @@ row says otherwise. Bytes are the kernel's count, for each save and replica. The
 
 The history checker takes an edit as a conditional put of the value that its client expects. An append's client can't know
 that, so each append marks its bytes, and readers find the order in the value. The simulator catches two planted bugs:
-`apply-edit-to-any-version` at seed 4, as `NotLinearizable`, and `round-forgets-an-edit` at seed 1, as an unreadable key.
+`apply-edit-to-any-version` at seed 0, and `round-forgets-an-edit` at seed 16, both as `NotLinearizable`.
