@@ -17,7 +17,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 BINARY = os.environ.get("ONCEKV", Path(__file__).parents[4] / "target/debug/oncekv")
-FIRST_PORT = int(os.environ.get("ONCEKV_TEST_PORT", "18000"))
+FIRST_PORT = int(os.environ.get("ONCEKV_TEST_PORT", "24000"))
 MIB = 1 << 20
 S3_OFFSET = 1000
 DOMAIN = "s3.oncekv.test"
