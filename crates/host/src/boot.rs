@@ -5,11 +5,13 @@ use crate::{
     config::LEAST_CAPACITY,
     discovery,
     disk::{self, RealDisk},
-    driver::{Door, Driver, Inbox, Uptime},
+    driver::{Door, Driver},
     folder::{Charter, Folder},
     founding::{self, Membership},
+    inbox::Inbox,
     peers::Peers,
     tls::Certificates,
+    uptime::Uptime,
 };
 use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};

@@ -4,7 +4,6 @@ use crate::{
     Config,
     disk::{self, DiskId},
     files::{self, Depth, sync_folder},
-    migration,
     twin::Twin,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -23,8 +22,15 @@ use std::{
 
 /// An empty file that `oncekv init` leaves. It lets the folder found a cluster, and goes once the folder has one.
 const FOUNDER_MARK: &str = "founder";
+/// Where the conversion from format 1 builds the index that takes the old one's place.
+pub const NEW_INDEX: &str = "index-2";
 /// A process that has been killed keeps its folder and ports until its last writes have ended.
 const EXIT_TIME: Duration = Duration::from_secs(1);
+
+/// Whether the folder is in format 2, but its index is still the old one.
+pub fn is_half_converted(path: &Path) -> bool {
+    path.join(NEW_INDEX).exists()
+}
 
 /// Drawn at random when a cluster is founded, so that clusters with the same name stay apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -150,7 +156,7 @@ impl Folder {
     pub fn visit(path: &Path) -> Result<Self> {
         let _lock = lock(path)?;
         let identity = read_identity(path)?.with_context(|| format!("{} is not a node's folder", path.display()))?;
-        ensure!(!migration::is_unfinished(path), "{} is being converted; `oncekv serve` finishes that", path.display());
+        ensure!(!is_half_converted(path), "{} is being converted; `oncekv serve` finishes that", path.display());
         Ok(Self { path: path.into(), latest: identity.clone().into(), identity, _lock })
     }
 

@@ -10,11 +10,13 @@ pub mod disk;
 mod driver;
 mod folder;
 mod founding;
+mod inbox;
 mod inspect;
 mod migration;
 mod peers;
 mod secrets;
 mod tls;
+mod uptime;
 
 pub use config::Config;
 pub use inspect::{FolderReport, inspect, save_remnants};
@@ -23,7 +25,7 @@ pub use tls::Certificates;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use boot::Site;
-use driver::{Door, Uptime};
+use driver::Door;
 use folder::Folder;
 use oncekv_node::Event;
 use oncekv_system::{errors, files, pool, seal, threads, twin};
@@ -35,6 +37,7 @@ use tokio::{
     task::spawn_blocking,
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
+use uptime::Uptime;
 
 /// A running node. Dropping it begins a clean stop.
 pub struct Host {

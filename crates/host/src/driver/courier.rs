@@ -1,8 +1,8 @@
 //! Carries out the effects of the node's loop. It runs among the sockets' tasks, where waking one is cheap.
 
-use super::inbox::Inbox;
 use crate::{
     disk::RealDisk,
+    inbox::Inbox,
     peers::{Link, Peers},
     pool::Pool,
 };

@@ -1,6 +1,6 @@
 //! The [`Service`] that front ends call. It outlives each boot of the node, and answers in time whatever that does.
 
-use super::Inbox;
+use crate::inbox::Inbox;
 use oncekv_node::Event;
 use oncekv_types::{Answer, Error, Moment, Request, Service};
 use std::{pin::Pin, time::Duration};

@@ -5,17 +5,11 @@
 
 mod courier;
 mod door;
-mod inbox;
 mod turns;
-mod uptime;
 
 pub use door::Door;
-pub use inbox::Inbox;
-#[cfg(test)]
-pub use inbox::Input;
-pub use uptime::Uptime;
 
-use crate::{disk::RealDisk, peers::Peers, threads};
+use crate::{disk::RealDisk, inbox::Inbox, peers::Peers, threads, uptime::Uptime};
 use anyhow::Result;
 use courier::Courier;
 use oncekv_node::Node;

@@ -1,12 +1,12 @@
 //! The node's loop. Each turn feeds in everything that waits, flushes once, and hands on the effects. So the busier
 //! the node is, the larger its batches become.
 
-use super::{
-    Uptime,
-    courier::Bag,
+use super::courier::Bag;
+use crate::{
+    disk::RealDisk,
     inbox::{Inbox, Input},
+    uptime::Uptime,
 };
-use crate::disk::RealDisk;
 use oncekv_node::{Effect, Event, Node, Now, RequestId, TICK};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::{Answer, Moment};

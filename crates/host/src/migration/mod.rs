@@ -15,7 +15,7 @@ use crate::{
     disk::{Ballast, DiskId, INDEX, WitnessFile},
     errors::if_present,
     files::sync_folder,
-    folder::{self, Charter, ClusterId, Identity},
+    folder::{self, Charter, ClusterId, Identity, NEW_INDEX, is_half_converted},
     peers::runs_format_1,
     tls::Certificates,
 };
@@ -35,8 +35,6 @@ use std::{
     sync::Arc,
 };
 use tokio::task::spawn_blocking;
-
-const NEW_INDEX: &str = "index-2";
 
 /// Does nothing unless the folder is in format 1, or an earlier attempt was cut short.
 pub async fn run(config: &Config, tls: Option<&Certificates>) -> Result<()> {
@@ -61,11 +59,6 @@ pub async fn run(config: &Config, tls: Option<&Certificates>) -> Result<()> {
         }
     })
     .await?
-}
-
-/// Whether the folder is in format 2, but its index is still the old one.
-pub fn is_unfinished(path: &Path) -> bool {
-    path.join(NEW_INDEX).exists()
 }
 
 /// The two formats can't talk, so a node that went ahead alone would be of no use, and could not go back.
@@ -95,7 +88,7 @@ impl Migration {
         let failed = || format!("cannot read the identity in {}", path.display());
         let Some(bytes) = file.read().with_context(failed)? else { return Ok(None) };
         if bytes[0] != 1 {
-            if is_unfinished(path) {
+            if is_half_converted(path) {
                 // Its other copy may still be in format 1, and neither may be synced.
                 file.write(&bytes).with_context(|| format!("cannot write to {}", path.display()))?;
                 replace_index(path)?;

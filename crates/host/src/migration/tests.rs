@@ -123,6 +123,6 @@ async fn a_damaged_index_or_another_node_s_folder_is_refused_and_left_alone() {
     for (config, words) in [(&sample.config, "a block is damaged"), (&stranger, "belongs to node")] {
         let error = format!("{:#}", run(config, None).await.unwrap_err());
         assert!(error.contains(words), "{error}");
-        assert!((sample.files(""), sample.files(INDEX)) == before && !is_unfinished(&sample.config.dir));
+        assert!((sample.files(""), sample.files(INDEX)) == before && !is_half_converted(&sample.config.dir));
     }
 }

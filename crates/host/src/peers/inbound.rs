@@ -5,7 +5,7 @@ use super::{
     hello::{self, Card, Hello, Purpose, Refusal, Reply, Welcome},
     socket::{self, Stream},
 };
-use crate::driver::Inbox;
+use crate::inbox::Inbox;
 use anyhow::{Context, Result};
 use oncekv_node::Event;
 use oncekv_types::NodeInfo;

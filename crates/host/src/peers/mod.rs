@@ -14,9 +14,10 @@ pub use outbound::Link;
 use crate::{
     Config,
     config::Address,
-    driver::{Inbox, Uptime},
     folder::{Charter, ClusterId},
+    inbox::Inbox,
     tls::Certificates,
+    uptime::Uptime,
 };
 use anyhow::{Context, Result};
 use hello::{Hello, Purpose, Welcome};

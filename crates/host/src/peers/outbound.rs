@@ -1,7 +1,7 @@
 //! Sends messages to one peer. If any lane breaks, all are closed, what waits is dropped, and the node is told.
 
 use super::{Peers, frame::Batch, hello::Purpose};
-use crate::driver::Inbox;
+use crate::inbox::Inbox;
 use anyhow::{Result, anyhow, bail};
 use futures_util::future::try_join_all;
 use oncekv_node::Event;
@@ -212,10 +212,7 @@ impl Session<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        Config,
-        driver::{Input, Uptime},
-    };
+    use crate::{Config, inbox::Input, uptime::Uptime};
     use bytes::Bytes;
     use oncekv_types::Unique;
     use oncekv_wire::Op;
