@@ -51,7 +51,7 @@ The expiry would stop a late manifest too, but then a value's pieces would rest 
 | A ticket from the leader, taken before the seal | Each front end has to seal and write again when a leader changes |
 | **The leader reads the sealed record, and proposes only if no flush, election or split came between** | Chosen. A void attempt is tried again like any other, and nothing new is stored |
 
-A collector marks the record as broken, flushes the key through its log, and settles the record (`node/writes/terms.rs`). It costs a large
+A collector marks the record as broken, flushes the key through its log, and settles the record (`node/writes/preconditions.rs`). It costs a large
 put one more read. The pieces of a writer that died as it committed now go in a minute instead of six, and `purge` can erase them instead
 of failing. A leader of 0.2.0 ignores the guard, so the old wait stays until format 3 is active.
 

@@ -3,7 +3,7 @@
 //! A tail may hold hundreds, so its reader rearranges pieces and copies the bytes once. That changes nothing that is
 //! stored. Before a tail is folded, its patches are also made one by one, by plain copying, and both ways must agree.
 
-use crate::{decode, step::Step, vouch};
+use crate::{decode, passes_check, step::Step};
 use oncekv_types::{Edit, Item, Value};
 use std::collections::VecDeque;
 
@@ -92,7 +92,7 @@ pub fn patch(item: &Item, blobs: &[Value], mut patch: &[u8]) -> Option<Value> {
         splice(&mut value, &mut patches)?;
         patches = patches.strip_prefix(b"\n")?;
     }
-    if !vouch(pieces.equals(formed.bytes(), &value)) {
+    if !passes_check(pieces.equals(formed.bytes(), &value)) {
         return None;
     }
     splice(&mut value, &mut patch)?;

@@ -3,7 +3,7 @@
 //! The blob is the frames, and then their table as a skippable frame. So to any Zstandard decoder it is just the value.
 //! For each frame the table has where it ends (4 bytes), and the checksum of the blob up to there (8), both
 //! little-endian. Carrying the last of those on over the table gives the blob's own checksum, which the index has. That
-//! vouches for the table, and the table for each frame.
+//! covers the table, and the table each frame.
 
 use crate::compress::{with_expanded, with_frame};
 use bytes::Bytes;

@@ -106,7 +106,7 @@ pub fn compress(value: &Value) -> Encoded {
     let bytes = value.bytes();
     let frame = frames::compress(bytes, bytes.len() - bytes.len() / 8);
     let gives_value = |frame: &Bytes| compress::with_expanded(frame, bytes.len(), |back| back == bytes) == Some(true);
-    match frame.filter(|frame| vouch(gives_value(frame))).map(Value::new) {
+    match frame.filter(|frame| passes_check(gives_value(frame))).map(Value::new) {
         Some(blob) => Encoded { form: Form::Compressed { stored: blob.fingerprint() }, blob },
         None => Encoded { blob: value.clone(), form: Form::Plain },
     }
@@ -119,7 +119,7 @@ pub fn differ(value: &Value, ancestry: Ancestry, base_blob: &[u8]) -> Difference
     let (Ancestry { base, spent_bytes, deltas, .. }, bytes) = (ancestry, value.bytes());
     let found = with_base(base, base_blob, |old| {
         let Some(delta) = delta::encode(old, bytes) else { return Difference::Unrelated };
-        if delta.len() > ancestry.worth_bytes(bytes.len()) || !vouch(delta::gives(old, &delta, bytes)) {
+        if delta.len() > ancestry.worth_bytes(bytes.len()) || !passes_check(delta::gives(old, &delta, bytes)) {
             return Difference::Drifted;
         }
         let blob = Value::new(delta);
@@ -164,7 +164,7 @@ fn with_base<T>(base: Base, blob: &[u8], read: impl FnOnce(&[u8]) -> T) -> Optio
     }
 }
 
-fn vouch(decodes: bool) -> bool {
+fn passes_check(decodes: bool) -> bool {
     if !decodes {
         tracing::error!(
             "a value didn't come back from its encoded form, which was not used; suspect this machine's memory"

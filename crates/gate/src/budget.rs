@@ -56,7 +56,7 @@ struct State {
 }
 
 /// A share of the memory budget, given back when dropped.
-pub struct Lease {
+pub struct Reservation {
     budget: Arc<Budget>,
     line: Line,
     ticket: Ticket,
@@ -90,18 +90,18 @@ impl Budget {
         (self.total_bytes / 2).saturating_sub(self.used_bytes())
     }
 
-    /// An empty lease. Its place in line is that of this moment, whenever it grows.
-    pub fn lease(self: &Arc<Self>, line: Line) -> Lease {
+    /// An empty reservation. Its place in line is that of this moment, whenever it grows.
+    pub fn reservation(self: &Arc<Self>, line: Line) -> Reservation {
         let ticket = self.state().ledger.draw();
-        Lease { budget: self.clone(), line, ticket }
+        Reservation { budget: self.clone(), line, ticket }
     }
 
-    pub async fn reserve(self: &Arc<Self>, line: Line, bytes: usize) -> Result<Lease, Error> {
-        self.lease(line).filled(bytes, patience(bytes)).await
+    pub async fn reserve(self: &Arc<Self>, line: Line, bytes: usize) -> Result<Reservation, Error> {
+        self.reservation(line).filled(bytes, patience(bytes)).await
     }
 }
 
-impl Lease {
+impl Reservation {
     pub(crate) fn try_resize(&mut self, bytes: usize) -> bool {
         self.budget.state().ledger.try_resize(self.line, self.ticket, bytes)
     }
@@ -114,7 +114,7 @@ impl Lease {
         }
     }
 
-    /// Unless the memory is granted, the lease stays in line until it is dropped.
+    /// Unless the memory is granted, the reservation stays in line until it is dropped.
     pub(crate) async fn wait_for(&mut self, bytes: usize, patience: Duration, can_spool: bool) -> Wait {
         let granted = {
             let ledger = &mut self.budget.state().ledger;
@@ -150,7 +150,7 @@ impl Lease {
         Wait::Granted
     }
 
-    /// From now on it is up to `caller` how long the lease is held. `cut_off` must make it let go.
+    /// From now on it is up to `caller` how long the reservation is held. `cut_off` must make it let go.
     pub(crate) fn begin_transfer(&mut self, caller: &Caller, cut_off: CancellationToken) {
         self.budget.state().transfers.begin(self.ticket, caller, cut_off);
     }
@@ -164,7 +164,7 @@ impl Lease {
     }
 }
 
-impl Drop for Lease {
+impl Drop for Reservation {
     fn drop(&mut self) {
         let mut state = self.budget.state();
         state.transfers.end(self.ticket);

@@ -1,6 +1,6 @@
 //! Response bodies: counted against the memory budget until their last byte has left.
 
-use crate::{Caller, Gate, Lease, budget::patience, ledger::Line};
+use crate::{Caller, Gate, Reservation, budget::patience, ledger::Line};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, header};
 use oncekv_types::{ByteRange, Error, Item, Key, Limit, MAX_VALUE_BYTES, Request, Response, Service, Value};
@@ -40,19 +40,19 @@ impl Download {
     }
 }
 
-struct Leased {
+struct Reserved {
     bytes: Bytes,
-    _lease: Arc<Lease>,
+    _reservation: Arc<Reservation>,
 }
 
-impl AsRef<[u8]> for Leased {
+impl AsRef<[u8]> for Reserved {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
 }
 
-pub(crate) fn leased(bytes: Bytes, lease: Arc<Lease>) -> Bytes {
-    Bytes::from_owner(Leased { bytes, _lease: lease })
+pub(crate) fn reserved(bytes: Bytes, reservation: Arc<Reservation>) -> Bytes {
+    Bytes::from_owner(Reserved { bytes, _reservation: reservation })
 }
 
 impl Gate {
@@ -89,10 +89,10 @@ impl Gate {
             None => Need { bytes: 0, whole: true },
         };
         let guess_bytes = expected_bytes.unwrap_or_else(|| self.guess(GET_SHARE));
-        let (found, lease) = self.fetch(caller, guess_bytes, Duration::ZERO, read, need).await?;
+        let (found, reservation) = self.fetch(caller, guess_bytes, Duration::ZERO, read, need).await?;
         let Some((item, Some(value), _)) = found else { return Ok(None) };
         let start = if value.size_bytes() < item.size_bytes() { asked(&item).start } else { 0 };
-        Ok(Some(Download { item, bytes: leased(value.bytes().clone(), lease), start }))
+        Ok(Some(Download { item, bytes: reserved(value.bytes().clone(), reservation), start }))
     }
 
     /// This share of the spare memory.
@@ -109,22 +109,22 @@ impl Gate {
         least_patience: Duration,
         read: impl Fn(u32) -> F,
         need: impl Fn(&T) -> Need,
-    ) -> Result<(T, Arc<Lease>), Error> {
-        // One lease keeps its place in line, and all its waits together last no longer than one may.
-        let (mut lease, began) = (self.budget.lease(Line::Reads), Instant::now());
+    ) -> Result<(T, Arc<Reservation>), Error> {
+        // One reservation keeps its place in line, and all its waits together last no longer than one may.
+        let (mut reservation, began) = (self.budget.reservation(Line::Reads), Instant::now());
         for _ in 0..ATTEMPTS {
-            lease = lease
+            reservation = reservation
                 .filled(room_bytes, patience(room_bytes).max(least_patience).saturating_sub(began.elapsed()))
                 .await?;
             let found = read(room_bytes as u32).await?;
             let need = need(&found);
-            if need.whole && lease.try_resize(need.bytes) {
-                lease.begin_transfer(caller, caller.link.hang_up.clone());
-                return Ok((found, Arc::new(lease)));
+            if need.whole && reservation.try_resize(need.bytes) {
+                reservation.begin_transfer(caller, caller.link.hang_up.clone());
+                return Ok((found, Arc::new(reservation)));
             }
             room_bytes = need.bytes;
             drop(found);
-            lease.try_resize(0);
+            reservation.try_resize(0);
         }
         Err(Error::Overloaded(Limit::Memory))
     }

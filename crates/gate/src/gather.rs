@@ -4,7 +4,7 @@
 //! memory again once it is whole. One that is short because the disks are behind is left unread, to hold its client back.
 
 use crate::{
-    Caller, Gate, Lease,
+    Caller, Gate, Reservation,
     budget::{Wait, patience},
     ledger::Line,
 };
@@ -52,26 +52,26 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Chunks<S> {
 }
 
 impl Gate {
-    /// Reads a whole value, into a buffer of just its size. Keep the lease until the store has answered.
+    /// Reads a whole value, into a buffer of just its size. Keep the reservation until the store has answered.
     pub async fn gather<E>(
         &self,
         caller: &Caller,
         chunks: impl Stream<Item = Result<Bytes, E>>,
         declared_bytes: Option<u64>,
-    ) -> Result<(Bytes, Lease), UploadError<E>> {
+    ) -> Result<(Bytes, Reservation), UploadError<E>> {
         let declared_bytes = match declared_bytes {
             Some(bytes) if bytes > MAX_VALUE_BYTES as u64 => return Err(UploadError::TooLarge),
             declared => declared.map(|bytes| bytes as usize),
         };
         let mut chunks = Chunks { stream: pin!(chunks), declared_bytes, seen_bytes: 0 };
-        let mut lease = self.budget.lease(Line::Uploads);
-        let (bytes, is_whole) = into_memory(caller, &mut chunks, &mut lease).await?;
-        let (value, mut lease) = match is_whole {
-            true => (bytes, lease),
-            false => Box::pin(self.through_spool(caller, &mut chunks, bytes, lease)).await?,
+        let mut reservation = self.budget.reservation(Line::Uploads);
+        let (bytes, is_whole) = into_memory(caller, &mut chunks, &mut reservation).await?;
+        let (value, mut reservation) = match is_whole {
+            true => (bytes, reservation),
+            false => Box::pin(self.through_spool(caller, &mut chunks, bytes, reservation)).await?,
         };
-        lease.arrived(value.len());
-        Ok((value, lease))
+        reservation.arrived(value.len());
+        Ok((value, reservation))
     }
 
     async fn through_spool<E>(
@@ -79,20 +79,22 @@ impl Gate {
         caller: &Caller,
         chunks: &mut Chunks<impl Stream<Item = Result<Bytes, E>> + Unpin>,
         so_far: Bytes,
-        lease: Lease,
-    ) -> Result<(Bytes, Lease), UploadError<E>> {
+        reservation: Reservation,
+    ) -> Result<(Bytes, Reservation), UploadError<E>> {
         let refused = |error: io::Error| {
             tracing::debug!(%error, "a slow upload can't be spooled");
             UploadError::Overloaded
         };
         let mut spooled = self.spool.begin(so_far).await.map_err(refused)?;
-        drop(lease);
+        drop(reservation);
         while let Some(chunk) = chunks.next().await? {
             spooled = spooled.append(chunk).await.map_err(refused)?;
         }
-        let (lease, patience) = (self.budget.lease(Line::Uploads), caller.clock.left().saturating_sub(TIME_TO_STORE));
-        let lease = lease.filled(spooled.len_bytes(), patience).await.map_err(|_| UploadError::Overloaded)?;
-        Ok((spooled.read().await.map_err(refused)?, lease))
+        let (reservation, patience) =
+            (self.budget.reservation(Line::Uploads), caller.clock.left().saturating_sub(TIME_TO_STORE));
+        let reservation =
+            reservation.filled(spooled.len_bytes(), patience).await.map_err(|_| UploadError::Overloaded)?;
+        Ok((spooled.read().await.map_err(refused)?, reservation))
     }
 }
 
@@ -100,20 +102,20 @@ impl Gate {
 async fn into_memory<E>(
     caller: &Caller,
     chunks: &mut Chunks<impl Stream<Item = Result<Bytes, E>> + Unpin>,
-    lease: &mut Lease,
+    reservation: &mut Reservation,
 ) -> Result<(Bytes, bool), UploadError<E>> {
     let mut room_bytes = chunks.declared_bytes.unwrap_or(0);
-    if !has_room(caller, lease, room_bytes).await? {
+    if !has_room(caller, reservation, room_bytes).await? {
         return Ok((Bytes::new(), false));
     }
     let (mut value, too_slow) = (ValueBuffer::with_capacity(room_bytes), CancellationToken::new());
-    lease.begin_transfer(caller, too_slow.clone());
+    reservation.begin_transfer(caller, too_slow.clone());
     let read = async {
         while let Some(chunk) = chunks.next().await? {
             value.end().put_slice(&chunk);
             if chunks.seen_bytes > room_bytes {
                 room_bytes = chunks.seen_bytes.next_power_of_two();
-                if !has_room(caller, lease, room_bytes).await? {
+                if !has_room(caller, reservation, room_bytes).await? {
                     return Ok(false);
                 }
             }
@@ -125,9 +127,9 @@ async fn into_memory<E>(
 }
 
 /// False if slow clients hold the memory.
-async fn has_room<E>(caller: &Caller, lease: &mut Lease, bytes: usize) -> Result<bool, UploadError<E>> {
+async fn has_room<E>(caller: &Caller, reservation: &mut Reservation, bytes: usize) -> Result<bool, UploadError<E>> {
     let patience = patience(bytes).saturating_sub(caller.clock.spent());
-    match lease.wait_for(bytes, patience, true).await {
+    match reservation.wait_for(bytes, patience, true).await {
         Wait::Granted => Ok(true),
         Wait::BehindSlowClients => Ok(false),
         Wait::TooLong => Err(UploadError::Overloaded),

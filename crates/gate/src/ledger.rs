@@ -19,7 +19,7 @@ const KEPT_QUEUED_SHARE: usize = 8 * QUEUED_SHARE;
 /// Only this many of a line's newest may go out of turn, which bounds the work for each change.
 const NEWEST: usize = 32;
 
-/// Names a lease. A lower ticket was drawn earlier.
+/// Names a reservation. A lower ticket was drawn earlier.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Ticket(u64);
 
@@ -99,7 +99,7 @@ impl Ledger {
         self.in_turn_limit_bytes().saturating_sub(self.next().map_or(0, |(.., bytes)| bytes))
     }
 
-    /// Fails only for a lease that grows, and would have to wait.
+    /// Fails only for a reservation that grows, and would have to wait.
     pub fn try_resize(&mut self, line: Line, ticket: Ticket, bytes: usize) -> bool {
         if bytes > self.held_bytes(ticket) {
             let has_turn = self.is_open(line) && self.next().is_none();
@@ -111,7 +111,7 @@ impl Ledger {
         true
     }
 
-    /// The receiver hears once the lease has been resized.
+    /// The receiver hears once the reservation has been resized.
     pub fn join(&mut self, line: Line, ticket: Ticket, bytes: usize) -> oneshot::Receiver<()> {
         let (granted, receiver) = oneshot::channel();
         self.lines[line as usize].insert(ticket, Waiter { bytes, granted });
@@ -119,7 +119,7 @@ impl Ledger {
         receiver
     }
 
-    /// Gives up the lease's share, and its place in line.
+    /// Gives up the reservation's share, and its place in line.
     pub fn leave(&mut self, line: Line, ticket: Ticket) {
         self.lines[line as usize].remove(&ticket);
         self.set_queued(ticket, false);

@@ -20,7 +20,7 @@ mod spool;
 mod transfers;
 mod upload;
 
-pub use budget::Lease;
+pub use budget::Reservation;
 pub use connection::Caller;
 pub use deadline::in_time;
 pub use download::{Download, sandbox};
@@ -132,7 +132,7 @@ impl Gate {
     }
 
     /// Room for bytes that a front end holds for itself. It may wait a few seconds, and fail with `Overloaded`.
-    pub async fn reserve(&self, bytes: usize) -> Result<Lease, oncekv_types::Error> {
+    pub async fn reserve(&self, bytes: usize) -> Result<Reservation, oncekv_types::Error> {
         self.budget.reserve(Line::Reads, bytes).await
     }
 }

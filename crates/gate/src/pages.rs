@@ -1,8 +1,8 @@
 //! A scan as a series of pages. The next is fetched while one is sent, and a scan that nobody wants is closed.
 
 use crate::{
-    Caller, Gate, Lease,
-    download::{LEAST_GUESS_BYTES, Need, leased},
+    Caller, Gate, Reservation,
+    download::{LEAST_GUESS_BYTES, Need, reserved},
 };
 use bytes::Bytes;
 use oncekv_types::{Cursor, Error, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
@@ -27,17 +27,17 @@ const ENTRY_BYTES: usize = 1 << 10;
 /// Some of a scan's entries, in order.
 pub struct Batch {
     pub entries: Vec<ScanEntry>,
-    lease: Arc<Lease>,
+    reservation: Arc<Reservation>,
 }
 
 /// A batch's share of the memory budget, for an answer that is written after the entries are gone.
 #[derive(Clone)]
-pub struct Share(Arc<Lease>);
+pub struct Share(Arc<Reservation>);
 
 impl Share {
     /// Makes `bytes` keep it until they have been sent.
     pub fn hold(self, bytes: Bytes) -> Bytes {
-        leased(bytes, self.0)
+        reserved(bytes, self.0)
     }
 }
 
@@ -48,7 +48,7 @@ impl Batch {
     }
 
     pub fn share(&self) -> Share {
-        Share(self.lease.clone())
+        Share(self.reservation.clone())
     }
 }
 
@@ -106,9 +106,9 @@ impl Source {
         };
         // It keeps its place in line while newer requests give up.
         let least_patience = if is_midway { MIDWAY_PATIENCE } else { Duration::ZERO };
-        let ((page, open), lease) =
+        let ((page, open), reservation) =
             self.gate.fetch(&self.caller, guess, least_patience, read, |(page, _)| need(page, self.values)).await?;
-        Ok((Fetched { batch: Batch { entries: page.entries, lease }, cursor: page.cursor }, open))
+        Ok((Fetched { batch: Batch { entries: page.entries, reservation }, cursor: page.cursor }, open))
     }
 
     async fn fetch_midway(self, cursor: Cursor, wanted: u64) -> Result<Fetched, Error> {
@@ -188,12 +188,12 @@ impl Gate {
                 other => panic!("a listing was answered with {other:?}"),
             }
         };
-        let (page, lease) = self
+        let (page, reservation) = self
             .fetch(caller, self.keys_guess(entries, LISTING_SHARE), Duration::ZERO, read, |page| {
                 listing_need(page, entries)
             })
             .await?;
-        Ok(Batch { entries: page.entries, lease })
+        Ok(Batch { entries: page.entries, reservation })
     }
 
     /// Fetches the first page, so that an answer begins only if the scan has. It gives at most `limit` entries.

@@ -214,7 +214,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<'_, S> {
         Poll::Ready(Ok(written))
     }
 
-    /// So hyper queues bodies and does not copy them, and they hold their lease until they are sent.
+    /// So hyper queues bodies and does not copy them, and they hold their reservation until they are sent.
     fn is_write_vectored(&self) -> bool {
         true
     }

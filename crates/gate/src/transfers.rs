@@ -32,7 +32,7 @@ impl Transfer {
     }
 }
 
-/// The leases that wait for a client.
+/// The reservations that wait for a client.
 #[derive(Default)]
 pub(crate) struct Transfers {
     all: BTreeMap<Ticket, Transfer>,

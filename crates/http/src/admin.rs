@@ -16,7 +16,7 @@ const MAX_JSON_BYTES: usize = 64 << 10;
 
 impl Api {
     pub(crate) async fn read_json<T: DeserializeOwned>(&self, call: &Call, upload: Upload) -> Result<T, Failure> {
-        let (bytes, _lease) = self.receive(call, upload).await?;
+        let (bytes, _reservation) = self.receive(call, upload).await?;
         if bytes.len() > MAX_JSON_BYTES {
             return Err(Failure::bad("bad_body", format!("this body may have at most {MAX_JSON_BYTES} bytes")));
         }

@@ -29,7 +29,7 @@ use failure::Failure;
 use http::{Method, StatusCode, request::Parts};
 use oncekv_access::{Access, Exported, Grant};
 use oncekv_gate::{Caller, Gate, PartlyFailed, Upload};
-use oncekv_large::ScanHolds;
+use oncekv_large::ScanKeepAlives;
 use oncekv_types::{ClusterStatus, Error, NodeMetrics, RecentRequests, Request, Response, Service};
 use query::Query;
 use std::{convert::Infallible, sync::Arc, time::Instant};
@@ -42,7 +42,7 @@ pub struct Api {
     buckets: Arc<dyn Exported>,
     traffic: Traffic,
     watchers: readiness::Watchers,
-    scan_holds: Arc<ScanHolds>,
+    scan_keep_alives: Arc<ScanKeepAlives>,
     collections: pieces::Collections,
 }
 
@@ -69,7 +69,7 @@ impl Api {
         buckets: Arc<dyn Exported>,
         sweep_parts: SweepParts,
     ) -> Arc<Self> {
-        let scan_holds = ScanHolds::new(service.clone());
+        let scan_keep_alives = ScanKeepAlives::new(service.clone());
         Arc::new(Self {
             service,
             gate,
@@ -77,7 +77,7 @@ impl Api {
             buckets,
             traffic: Traffic::new(),
             watchers: Default::default(),
-            scan_holds,
+            scan_keep_alives,
             collections: pieces::Collections::new(sweep_parts),
         })
     }

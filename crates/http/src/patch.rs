@@ -24,7 +24,7 @@ impl Api {
         }
         let claims = claimed(headers, ["repr-digest", "digest"])?;
         let of_body = Claims::of(headers, ["content-digest", "content-md5"])?;
-        let (body, _lease) = self.receive_claimed(call, upload, of_body).await?;
+        let (body, _reservation) = self.receive_claimed(call, upload, of_body).await?;
         let patch = match body.len() <= INLINE_BYTES {
             true => Patch::new(body, claims),
             false => tokio::task::spawn_blocking(|| Patch::new(body, claims)).await.expect("it can't panic"),

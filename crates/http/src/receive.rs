@@ -7,7 +7,7 @@ use http::{HeaderMap, HeaderValue, Method, request::Parts};
 use http_body_util::BodyStream;
 use hyper::body::{Body as _, Frame};
 use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, RESTORE, RESTORE_PARTS};
-use oncekv_gate::{Lease, Upload};
+use oncekv_gate::{Reservation, Upload};
 use oncekv_large::{Body, ClaimError, Claims, DIGEST_HEADERS, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged};
 use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES};
 use std::io;
@@ -90,8 +90,8 @@ impl Restoring {
 }
 
 impl Api {
-    /// Reads and verifies a request's body. Keep the lease until the store has answered.
-    pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Lease), Failure> {
+    /// Reads and verifies a request's body. Keep the reservation until the store has answered.
+    pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Reservation), Failure> {
         self.receive_claimed(call, upload, claims(&call.head.headers)?).await
     }
 
@@ -100,11 +100,11 @@ impl Api {
         call: &Call,
         upload: Upload,
         claims: Claims,
-    ) -> Result<(Bytes, Lease), Failure> {
+    ) -> Result<(Bytes, Reservation), Failure> {
         let body = body(upload, MAX_VALUE_BYTES as u64)?;
-        let (bytes, lease, claims) = self.large(call).gather(body, claims).await?;
+        let (bytes, reservation, claims) = self.large(call).gather(body, claims).await?;
         claims.verify()?;
-        Ok((bytes, lease))
+        Ok((bytes, reservation))
     }
 
     /// The same for a value, which may be too large for memory.

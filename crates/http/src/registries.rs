@@ -45,7 +45,7 @@ impl Api {
     /// Sending it again changes nothing more.
     pub(crate) async fn restore_registries(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         require_all_keys(call, Role::ReadWrite)?;
-        let (bytes, _lease) = self.receive(call, upload).await?;
+        let (bytes, _reservation) = self.receive(call, upload).await?;
         // The parser's message could quote the token.
         let RestoreRegistries { registries: Registries { buckets, access_keys }, old_admin_key, add_access_keys } =
             serde_json::from_slice(&bytes).map_err(|_| Failure::bad("bad_body", "this is no request to restore"))?;

@@ -17,7 +17,7 @@ use hyper::body::Frame;
 use oncekv_access::{Grant, Role};
 use oncekv_api::{PART_SIZES, Record, ScanLine};
 use oncekv_gate::{Batch, Download, Pages, Start};
-use oncekv_large::{Content, Hold, Large, Manifest, PageHold, is_large, is_reserved, size_bytes};
+use oncekv_large::{Content, KeepAlive, Large, Manifest, PageKeepAlive, is_large, is_reserved, size_bytes};
 use oncekv_types::{Error, Folders, Item, Key, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64};
 
@@ -35,14 +35,14 @@ impl Api {
             return Ok(body::text(content_type, end_line(0, None)));
         }
         let (large, allowed) = (self.large(&call), call.grant.span());
-        let (_hold, resumed) = match &start {
-            Start::New(_) => (values.then(|| large.hold(span.clone())), None),
+        let (_keep_alive, resumed) = match &start {
+            Start::New(_) => (values.then(|| large.keep_alive(span.clone())), None),
             Start::Resume(cursor) => (None, Some(cursor.scan)),
         };
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
         // Even without values, since a later page may ask for them.
-        let page_hold = resumed.map(|scan| self.scan_holds.hold(scan, span.intersection(&allowed)));
-        let writer = Writer { pages, span, allowed, attributes, count: 0, _hold, page_hold };
+        let page_keep_alive = resumed.map(|scan| self.scan_keep_alives.keep_alive(scan, span.intersection(&allowed)));
+        let writer = Writer { pages, span, allowed, attributes, count: 0, _keep_alive, page_keep_alive };
         // The first step can still fail with a status of its own.
         let (first, writer) = writer.step().await?;
         let later = stream::try_unfold(writer, async |writer| match writer {
@@ -123,8 +123,8 @@ struct Writer {
     allowed: Span,
     attributes: bool,
     count: u64,
-    _hold: Option<Hold>,
-    page_hold: Option<PageHold>,
+    _keep_alive: Option<KeepAlive>,
+    page_keep_alive: Option<PageKeepAlive>,
 }
 
 impl Writer {
@@ -134,7 +134,7 @@ impl Writer {
             return Ok((self.chunks(batch)?, Some(self)));
         }
         let rest = self.pages.rest().await?;
-        self.page_hold.filter(|_| rest.is_none()).inspect(PageHold::note_last_page);
+        self.page_keep_alive.filter(|_| rest.is_none()).inspect(PageKeepAlive::note_last_page);
         rest.iter().try_for_each(|cursor| confine(&self.allowed, &cursor.next))?;
         let cursor = rest.map(|cursor| cursor::encode(&cursor, &self.span));
         Ok((vec![Chunk::Ready(end_line(self.count, cursor))], None))

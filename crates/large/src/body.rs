@@ -3,7 +3,7 @@
 use crate::Large;
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
-use oncekv_gate::{Lease, UploadError};
+use oncekv_gate::{Reservation, UploadError};
 use oncekv_types::Error;
 
 /// MD5 takes about 0.1 ms for this much. More would hold up the other connections on the thread.
@@ -63,27 +63,31 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
     }
 
     /// The next `most_bytes`, or fewer if the body ends with them.
-    pub(crate) async fn take(&mut self, large: &Large, most_bytes: usize) -> Result<(Bytes, Lease), ReceiveError<E>> {
+    pub(crate) async fn take(
+        &mut self,
+        large: &Large,
+        most_bytes: usize,
+    ) -> Result<(Bytes, Reservation), ReceiveError<E>> {
         let due_bytes = self.declared_bytes.map(|bytes| (bytes - self.taken_bytes).min(most_bytes as u64));
         let portion =
             stream::try_unfold((&mut *self, due_bytes.unwrap_or(most_bytes as u64) as usize), Self::next_within);
-        let (bytes, lease) = large.gate.gather(&large.caller, portion, due_bytes).await?;
+        let (bytes, reservation) = large.gate.gather(&large.caller, portion, due_bytes).await?;
         self.taken_bytes += bytes.len() as u64;
-        Ok((bytes, lease))
+        Ok((bytes, reservation))
     }
 
     pub(crate) async fn take_exactly(
         &mut self,
         large: &Large,
         bytes: usize,
-    ) -> Result<(Bytes, Lease), ReceiveError<E>> {
+    ) -> Result<(Bytes, Reservation), ReceiveError<E>> {
         // This keeps a body of unknown length to its limit.
         self.has_more().await?;
-        let (taken, lease) = self.take(large, bytes).await?;
+        let (taken, reservation) = self.take(large, bytes).await?;
         if taken.len() < bytes {
             return Err(UploadError::WrongLength.into());
         }
-        Ok((taken, lease))
+        Ok((taken, reservation))
     }
 
     async fn next_within((body, left_bytes): (&mut Self, usize)) -> Result<Option<(Bytes, (&mut Self, usize))>, E> {

@@ -4,13 +4,13 @@
 //! seal it. The manifest's write has the sealed record as its [`Guard`], so one that stalls any later is refused.
 
 use crate::{
-    BundleId, Hold, Large, Manifest,
+    BundleId, KeepAlive, Large, Manifest,
     calls::{Store, not_applied, patiently},
     layout::{self, Phase, Record, Summary},
     write::PATIENCE,
 };
 use bytes::Bytes;
-use oncekv_gate::{Download, Lease};
+use oncekv_gate::{Download, Reservation};
 use oncekv_types::{Attributes, Condition, Error, Guard, Item, Key, Span, Value, Version, format};
 use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 use tokio::time::Instant;
@@ -32,7 +32,7 @@ pub enum CommitError {
 pub(crate) struct Draft {
     store: Store,
     bundle: BundleId,
-    _keeper: Hold,
+    _keeper: KeepAlive,
 }
 
 impl Draft {
@@ -58,7 +58,7 @@ impl Drop for Draft {
 pub struct Staged(Stage);
 
 enum Stage {
-    Whole { value: Value, _lease: Option<Lease> },
+    Whole { value: Value, _reservation: Option<Reservation> },
     Same(Download),
     Pieces(Box<Pieces>),
 }
@@ -72,11 +72,11 @@ struct Pieces {
 
 impl Staged {
     pub fn whole(value: Value) -> Self {
-        Self(Stage::Whole { value, _lease: None })
+        Self(Stage::Whole { value, _reservation: None })
     }
 
-    pub(crate) fn leased(bytes: Bytes, lease: Lease) -> Self {
-        Self(Stage::Whole { value: Value::new(bytes), _lease: Some(lease) })
+    pub(crate) fn reserved(bytes: Bytes, reservation: Reservation) -> Self {
+        Self(Stage::Whole { value: Value::new(bytes), _reservation: Some(reservation) })
     }
 
     /// A stored value, with no piece copied. It must go to the same key, on the condition of the same version.
@@ -93,7 +93,7 @@ impl Staged {
         is_unknown: impl FnOnce(&E) -> bool,
     ) -> Result<Result<T, E>, CommitError> {
         match self.0 {
-            Stage::Whole { value, _lease } => Ok(write(value, attributes, None).await),
+            Stage::Whole { value, _reservation } => Ok(write(value, attributes, None).await),
             Stage::Same(Download { item, bytes, .. }) => {
                 Summary::of(&item).inspect(|summary| summary.add_to(&mut attributes));
                 Ok(write(Value::new(bytes), attributes, None).await)
@@ -152,7 +152,7 @@ impl Large {
     }
 
     pub(crate) async fn draft(&self, object: &Key) -> Result<Draft, Error> {
-        let keeper = self.hold(Span { start: Key::END, end: Key::END });
+        let keeper = self.keep_alive(Span { start: Key::END, end: Key::END });
         let bundle = self.open_bundle(object, keeper.key()).await?;
         Ok(Draft { store: self.store.clone(), bundle, _keeper: keeper })
     }

@@ -23,19 +23,19 @@ const ENTRIES_IN_A_ROUND: usize = 2000;
 pub(crate) const BUNDLES_AT_ONCE: usize = 16;
 /// A manifest is compared with its bundle's runs in one walk of this many, as that takes a read from disk.
 const WALKS_BETWEEN_PRUNINGS: u128 = 8;
-/// A hold that has not been renewed for this many rounds is that of a dead process.
-const HOLD_ROUNDS: u32 = 5;
-/// A scan's hold is not renewed between pages, and its cursor lasts a minute.
-const SCAN_HOLD_ROUNDS: u32 = 14;
+/// A keep-alive that has not been renewed for this many rounds is that of a dead process.
+const KEEP_ALIVE_ROUNDS: u32 = 5;
+/// A scan's keep-alive is not renewed between pages, and its cursor lasts a minute.
+const SCAN_KEEP_ALIVE_ROUNDS: u32 = 14;
 
 /// How long a bundle must have been unwanted.
 fn patience(record: &Record) -> Wait {
     let rounds = match record.phase {
-        // Its last readers have written their holds by then.
+        // Its last readers have written their keep-alives by then.
         Phase::Settled => 2,
         // Only before format 3, while a leader may ignore a manifest's guard. This is five minutes.
         Phase::Sealed if record.is_broken => 60,
-        // A writer that is alive has written its hold by then, even through an election.
+        // A writer that is alive has written its keep-alive by then, even through an election.
         Phase::Open | Phase::Sealed => 4,
     };
     Wait { attribute: ROUNDS, rounds }
@@ -59,14 +59,14 @@ struct Collector {
     walks: u128,
     /// These are looked at in every round.
     suspects: BTreeMap<BundleId, Suspect>,
-    holds: BTreeMap<Key, Rounds>,
+    keep_alives: BTreeMap<Key, Rounds>,
 }
 
 /// A bundle that has been unwanted, or sealed, in each of the last rounds.
 #[derive(Clone)]
 struct Suspect {
     rounds: Rounds,
-    /// The holds that it waits for. Those that began later can't be for it.
+    /// The keep-alives that it waits for. Those that began later can't be for it.
     readers: Option<Vec<u64>>,
 }
 
@@ -97,7 +97,7 @@ impl Collector {
         for bundle in self.suspects.keys() {
             met.entry(*bundle).or_default().record = true;
         }
-        let round = Round { store, holds: OnceCell::new(), walks };
+        let round = Round { store, keep_alives: OnceCell::new(), walks };
         let (round, suspects) = (&round, &self.suspects);
         let visit = |(bundle, met)| async move {
             let before = suspects.get(&bundle).cloned();
@@ -106,7 +106,7 @@ impl Collector {
         };
         let visited: Vec<_> = stream::iter(met).map(visit).buffer_unordered(BUNDLES_AT_ONCE).collect().await;
         self.suspects = visited.into_iter().flatten().collect();
-        note(self.expire_holds(round, node).await);
+        note(self.expire_keep_alives(round, node).await);
     }
 
     async fn walk(&mut self, store: &Store, node: NodeId, met: &mut BTreeMap<BundleId, Met>) -> Result<(), Error> {
@@ -132,25 +132,25 @@ impl Collector {
         Ok(())
     }
 
-    async fn expire_holds(&mut self, round: &Round<'_>, node: NodeId) -> Result<(), Error> {
-        let routes = round.store.routes(&layout::all_holds()).await?;
-        // Whoever waits for holds counts too, as their range may change its leader in every round.
-        if !round.holds.initialized() && routes.first().is_none_or(|route| route.leader != Some(node)) {
-            self.holds.clear();
+    async fn expire_keep_alives(&mut self, round: &Round<'_>, node: NodeId) -> Result<(), Error> {
+        let routes = round.store.routes(&layout::all_keep_alives()).await?;
+        // Whoever waits for keep-alives counts too, as their range may change its leader in every round.
+        if !round.keep_alives.initialized() && routes.first().is_none_or(|route| route.leader != Some(node)) {
+            self.keep_alives.clear();
             return Ok(());
         }
         let mut kept = BTreeMap::new();
-        for (key, StoredHold { item, value, .. }) in round.holds().await? {
-            let rounds = if layout::is_scan_hold(key) { SCAN_HOLD_ROUNDS } else { HOLD_ROUNDS };
+        for (key, StoredKeepAlive { item, value, .. }) in round.keep_alives().await? {
+            let rounds = if layout::is_scan_keep_alive(key) { SCAN_KEEP_ALIVE_ROUNDS } else { KEEP_ALIVE_ROUNDS };
             let wait = Wait { attribute: ROUNDS, rounds };
-            let rounds = wait.count(round.store.service(), key, item, value, self.holds.get(key).copied()).await;
+            let rounds = wait.count(round.store.service(), key, item, value, self.keep_alives.get(key).copied()).await;
             if rounds.is_over {
                 round.store.delete(key, Condition::version(rounds.version)).await?;
             } else {
                 kept.insert(key.clone(), rounds);
             }
         }
-        self.holds = kept;
+        self.keep_alives = kept;
         Ok(())
     }
 }
@@ -159,17 +159,17 @@ fn note<T>(result: Result<T, Error>) -> Option<T> {
     result.inspect_err(|error| tracing::debug!(%error, "unused pieces are left for a later round")).ok()
 }
 
-struct StoredHold {
+struct StoredKeepAlive {
     item: Item,
     value: Value,
     span: Span,
 }
 
-type Holds = BTreeMap<Key, StoredHold>;
+type KeepAlives = BTreeMap<Key, StoredKeepAlive>;
 
 struct Round<'a> {
     store: &'a Store,
-    holds: OnceCell<Holds>,
+    keep_alives: OnceCell<KeepAlives>,
     walks: u128,
 }
 
@@ -229,14 +229,19 @@ impl Round<'_> {
         record: &Record,
         mut suspect: Suspect,
     ) -> Result<Option<Suspect>, Error> {
-        let holds = self.holds().await?;
-        let may_read = |key: &Key, hold: &StoredHold| {
-            hold.span.contains(&record.object) && !record.earlier_scans.contains(&layout::hold_id(key))
+        let keep_alives = self.keep_alives().await?;
+        let may_read = |key: &Key, keep_alive: &StoredKeepAlive| {
+            keep_alive.span.contains(&record.object) && !record.earlier_scans.contains(&layout::keep_alive_id(key))
         };
-        let covering = || holds.iter().filter(|(key, hold)| may_read(key, hold)).map(|(key, _)| layout::hold_id(key));
+        let covering = || {
+            keep_alives
+                .iter()
+                .filter(|(key, keep_alive)| may_read(key, keep_alive))
+                .map(|(key, _)| layout::keep_alive_id(key))
+        };
         let readers = suspect.readers.get_or_insert_with(|| covering().collect());
         let version = suspect.rounds.version;
-        if !covering().any(|hold| readers.contains(&hold)) {
+        if !covering().any(|keep_alive| readers.contains(&keep_alive)) {
             return self.store.delete_bundle(bundle, version).await.map(|()| None);
         }
         // Or each new collector would also wait for those who have begun since.
@@ -247,21 +252,21 @@ impl Round<'_> {
         Ok(Some(suspect))
     }
 
-    async fn holds(&self) -> Result<&Holds, Error> {
+    async fn keep_alives(&self) -> Result<&KeepAlives, Error> {
         let list = || async {
-            let (mut holds, mut rest) = (Holds::new(), Some(layout::all_holds()));
+            let (mut keep_alives, mut rest) = (KeepAlives::new(), Some(layout::all_keep_alives()));
             while let Some(span) = rest {
                 let page;
                 (page, rest) = self.store.page(span, None, true).await?;
                 for entry in page {
                     if let ScanEntry::Item { key, item, value: Some(value) } = entry {
-                        holds.insert(key, StoredHold { span: layout::decode(value.bytes())?, item, value });
+                        keep_alives.insert(key, StoredKeepAlive { span: layout::decode(value.bytes())?, item, value });
                     }
                 }
             }
-            Ok(holds)
+            Ok(keep_alives)
         };
-        self.holds.get_or_try_init(list).await
+        self.keep_alives.get_or_try_init(list).await
     }
 }
 

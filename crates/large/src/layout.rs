@@ -19,11 +19,11 @@ pub const PIECE_BYTES: usize = 1 << 20;
 const PIECE: u64 = PIECE_BYTES as u64;
 
 const SUMMARY: &str = oncekv_types::PIECES;
-/// The attribute in which collectors count the rounds that a record or a hold has stood unchanged.
+/// The attribute in which collectors count the rounds that a record or a keep-alive has stood unchanged.
 pub(crate) const ROUNDS: &str = "rounds";
 const BUNDLES: &str = "large/";
-const HOLDS: &str = "large-hold/";
-const SCAN_HOLDS: &str = "large-hold/scan/";
+const KEEP_ALIVES: &str = "large-hold/";
+const SCAN_KEEP_ALIVES: &str = "large-hold/scan/";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BundleId(pub(crate) u128);
@@ -59,10 +59,10 @@ pub(crate) struct Record {
     /// A collector has given up on a sealed bundle's writer. It voids the guard of every manifest that is on its way.
     #[cbor(n(3), default, skip_if = "is_false")]
     pub is_broken: bool,
-    /// The [`hold_id`]s of some scans that began before it was sealed, and so can't show it.
+    /// The [`keep_alive_id`]s of some scans that began before it was sealed, and so can't show it.
     #[cbor(n(4), default, skip_if = "Vec::is_empty")]
     pub earlier_scans: Vec<u64>,
-    /// Once it has been replaced for long enough: the [`hold_id`]s of all who may still read it.
+    /// Once it has been replaced for long enough: the [`keep_alive_id`]s of all who may still read it.
     #[n(5)]
     pub last_readers: Option<Vec<u64>>,
 }
@@ -241,32 +241,32 @@ pub(crate) fn by_run() -> Folders {
     Folders { prefix_bytes: BUNDLES.len() as u32, delimiter: ".".into() }
 }
 
-pub(crate) fn all_holds() -> Span {
-    Span::prefix(internal(HOLDS))
+pub(crate) fn all_keep_alives() -> Span {
+    Span::prefix(internal(KEEP_ALIVES))
 }
 
-pub(crate) fn new_hold() -> Key {
-    internal(&format!("{HOLDS}{:032x}", rand::random::<u128>()))
+pub(crate) fn new_keep_alive() -> Key {
+    internal(&format!("{KEEP_ALIVES}{:032x}", rand::random::<u128>()))
 }
 
-pub(crate) fn scan_hold(scan: Unique) -> Key {
-    internal(&format!("{SCAN_HOLDS}{scan}"))
+pub(crate) fn scan_keep_alive(scan: Unique) -> Key {
+    internal(&format!("{SCAN_KEEP_ALIVES}{scan}"))
 }
 
-pub(crate) fn scan_holds() -> Span {
-    Span::prefix(internal(SCAN_HOLDS))
+pub(crate) fn scan_keep_alives() -> Span {
+    Span::prefix(internal(SCAN_KEEP_ALIVES))
 }
 
-pub(crate) fn hold_id(hold: &Key) -> u64 {
-    oncekv_types::checksum(hold.raw())
+pub(crate) fn keep_alive_id(keep_alive: &Key) -> u64 {
+    oncekv_types::checksum(keep_alive.raw())
 }
 
-pub(crate) fn is_hold(key: &Key) -> bool {
-    all_holds().contains(key)
+pub(crate) fn is_keep_alive(key: &Key) -> bool {
+    all_keep_alives().contains(key)
 }
 
-pub(crate) fn is_scan_hold(hold: &Key) -> bool {
-    hold.name().starts_with(SCAN_HOLDS)
+pub(crate) fn is_scan_keep_alive(keep_alive: &Key) -> bool {
+    keep_alive.name().starts_with(SCAN_KEEP_ALIVES)
 }
 
 #[cfg(test)]
@@ -283,9 +283,9 @@ mod tests {
         golden.record(manifest).variants([Phase::Open, Phase::Sealed, Phase::Settled]);
         let record = Record { phase: Phase::Sealed, ..Record::open(Key::user("a").unwrap(), internal("b")) };
         golden.record(record.clone()).record(Record { is_broken: true, ..record.clone() });
-        golden.record(Record { earlier_scans: vec![hold_id(&scan_hold(Unique::default()))], ..record });
+        golden.record(Record { earlier_scans: vec![keep_alive_id(&scan_keep_alive(Unique::default()))], ..record });
         golden.record(Record { last_readers: Some(vec![7]), ..Record::open(Key::default(), Key::default()) });
-        let keys = [bundle.record(), bundle.piece(run.id, 17), all_holds().start];
+        let keys = [bundle.record(), bundle.piece(run.id, 17), all_keep_alives().start];
         insta::assert_snapshot!(format!("{golden}\n{attributes:?}\n{run}\n{keys:#?}"));
     }
 }

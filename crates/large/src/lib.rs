@@ -9,14 +9,14 @@
 //! | A piece never changes, so a reader gets one whole version or fails | `layout.rs` |
 //! | A bundle's record is written before its pieces, and deleted before them | `bundle.rs`, `collect.rs` |
 //! | A record is deleted only once no manifest names it, and none still can | `bundle.rs`, `collect.rs` |
-//! | A replaced value stays while those who began to read it go on | `hold.rs` |
+//! | A replaced value stays while those who began to read it go on | `keep_alive.rs` |
 
 mod body;
 mod bundle;
 mod calls;
 mod claims;
 mod collect;
-mod hold;
+mod keep_alive;
 mod layout;
 mod purge;
 mod read;
@@ -27,7 +27,7 @@ pub use body::{Body, Digest, ReceiveError};
 pub use bundle::{CommitError, Staged};
 pub use claims::{ClaimError, Claims, DIGEST_HEADERS, claimed};
 pub use collect::start_collecting;
-pub use hold::{Hold, PageHold, ScanHolds};
+pub use keep_alive::{KeepAlive, PageKeepAlive, ScanKeepAlives};
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};
 pub use purge::collect_now;
 pub use read::Content;

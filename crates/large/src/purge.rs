@@ -29,7 +29,7 @@ pub async fn collect_now(service: Arc<dyn Service>) -> Result<Vec<Key>, Error> {
     if doubts.is_empty() {
         return Ok(Vec::new());
     }
-    // By then a writer that is alive has finished committing, or has renewed its hold twice.
+    // By then a writer that is alive has finished committing, or has renewed its keep-alive twice.
     tokio::time::sleep(SEAL_LASTS).await;
     let visits = stream::iter(doubts.into_values()).map(|doubt| store.resolve(doubt));
     let unsettled: Vec<_> = visits.buffer_unordered(BUNDLES_AT_ONCE).try_collect().await?;
@@ -76,7 +76,7 @@ impl Store {
         }
         let keeper = self.head(&record.keeper).await?.map(|item| item.version);
         let was_sealed = record.phase == Phase::Sealed;
-        let is_open_upload = !layout::is_hold(&record.keeper) && keeper.is_some() && !was_sealed;
+        let is_open_upload = !layout::is_keep_alive(&record.keeper) && keeper.is_some() && !was_sealed;
         Ok((!is_open_upload).then_some(Doubt { bundle, was_sealed, keeper }))
     }
 
@@ -85,9 +85,11 @@ impl Store {
         let bundle = doubt.bundle;
         // A step fails only if a writer or a collector has just changed the record.
         while let Some(Found { record, item }) = self.record(bundle).await? {
-            let is_unrenewed = |hold: &Item| Some(hold.version) == doubt.keeper || hold.attributes.contains_key(ROUNDS);
+            let is_unrenewed = |keep_alive: &Item| {
+                Some(keep_alive.version) == doubt.keeper || keep_alive.attributes.contains_key(ROUNDS)
+            };
             let keeper = self.head(&record.keeper).await?;
-            let is_dead = keeper.is_none_or(|keeper| layout::is_hold(&record.keeper) && is_unrenewed(&keeper));
+            let is_dead = keeper.is_none_or(|keeper| layout::is_keep_alive(&record.keeper) && is_unrenewed(&keeper));
             match record.phase {
                 Phase::Open if is_dead => self.delete_bundle(bundle, item.version).await?,
                 Phase::Sealed if is_dead || doubt.was_sealed => {

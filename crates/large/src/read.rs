@@ -1,7 +1,7 @@
 //! Reads only the pieces that a range touches, a few ahead of the client.
 
 use crate::{
-    BundleId, Hold, Large, Manifest, PIECE_BYTES, Run,
+    BundleId, KeepAlive, Large, Manifest, PIECE_BYTES, Run,
     calls::patiently,
     layout::{Slice, Summary, is_large},
 };
@@ -39,7 +39,7 @@ struct Reader<I> {
     large: Large,
     slices: I,
     coming: VecDeque<AbortOnDropHandle<Result<Bytes, Error>>>,
-    _hold: Hold,
+    _keep_alive: KeepAlive,
 }
 
 impl<I: Iterator<Item = Slice>> Reader<I> {
@@ -78,8 +78,8 @@ impl Large {
         };
         let slices = Manifest::decode(&found.bytes)?.slices(bundle, wanted);
         drop(found);
-        let hold = self.hold(Span { start: key.clone(), end: key.successor() });
-        let reader = Reader { large: self.clone(), slices, coming: VecDeque::new(), _hold: hold };
+        let keep_alive = self.keep_alive(Span { start: key.clone(), end: key.successor() });
+        let reader = Reader { large: self.clone(), slices, coming: VecDeque::new(), _keep_alive: keep_alive };
         let Some((first, reader)) = reader.next().await? else { return Ok(Content::Whole(Bytes::new())) };
         Ok(Content::Pieces(stream::iter([Ok(first)]).chain(stream::try_unfold(reader, Reader::next)).boxed()))
     }

@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::Stream;
-use oncekv_gate::{Lease, UploadError};
+use oncekv_gate::{Reservation, UploadError};
 use oncekv_types::{Condition, Error, Key, MAX_VALUE_BYTES, Value};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
@@ -33,17 +33,17 @@ impl<'a> RunWriter<'a> {
         Self { large, bundle, id, size_bytes: 0, checksum, under_way: JoinSet::new() }
     }
 
-    /// Only the last call may bring less than whole pieces. `lease` is kept until they are stored.
-    async fn push(&mut self, mut bytes: Bytes, lease: impl Send + Sync + 'static) -> Result<(), Error> {
-        let lease = Arc::new(lease);
+    /// Only the last call may bring less than whole pieces. `reservation` is kept until they are stored.
+    async fn push(&mut self, mut bytes: Bytes, reservation: impl Send + Sync + 'static) -> Result<(), Error> {
+        let reservation = Arc::new(reservation);
         while !bytes.is_empty() {
             let piece = Value::new(bytes.split_to(bytes.len().min(PIECE_BYTES)));
             let key = self.bundle.piece(self.id, self.size_bytes / PIECE_BYTES as u64);
             self.checksum.update(piece.bytes());
             self.size_bytes += piece.size_bytes();
-            let (store, lease) = (self.large.store.clone(), lease.clone());
+            let (store, reservation) = (self.large.store.clone(), reservation.clone());
             self.under_way.spawn(async move {
-                let _lease = lease;
+                let _reservation = reservation;
                 patiently(PATIENCE, || store.put(&key, piece.clone(), Condition::default())).await.map(drop)
             });
             self.wait_for_all_but(PIECES_AT_ONCE - 1).await?;
@@ -58,8 +58,8 @@ impl<'a> RunWriter<'a> {
         D: Digest,
     {
         while body.has_more().await? {
-            let (bytes, lease) = body.take(self.large, PIECE_BYTES).await?;
-            self.push(bytes.clone(), lease).await?;
+            let (bytes, reservation) = body.take(self.large, PIECE_BYTES).await?;
+            self.push(bytes.clone(), reservation).await?;
             digest = digest.fed(bytes).await;
         }
         Ok(digest)
@@ -78,8 +78,8 @@ impl<'a> RunWriter<'a> {
     {
         while self.size_bytes < size_bytes {
             let piece_bytes = (size_bytes - self.size_bytes).min(PIECE_BYTES as u64) as usize;
-            let (bytes, lease) = body.take_exactly(self.large, piece_bytes).await?;
-            self.push(bytes.clone(), lease).await?;
+            let (bytes, reservation) = body.take_exactly(self.large, piece_bytes).await?;
+            self.push(bytes.clone(), reservation).await?;
             digest = digest.fed(bytes).await;
         }
         Ok(digest)
@@ -124,16 +124,20 @@ impl Drop for WrittenRun {
 }
 
 impl Large {
-    /// Takes in a body that one write can hold. Keep the lease until the store has answered.
-    pub async fn gather<E, S, D>(&self, mut body: Body<S>, digest: D) -> Result<(Bytes, Lease, D), ReceiveError<E>>
+    /// Takes in a body that one write can hold. Keep the reservation until the store has answered.
+    pub async fn gather<E, S, D>(
+        &self,
+        mut body: Body<S>,
+        digest: D,
+    ) -> Result<(Bytes, Reservation, D), ReceiveError<E>>
     where
         S: Stream<Item = Result<Bytes, E>> + Unpin,
         D: Digest,
     {
         if body.declared_bytes().is_none_or(|bytes| bytes <= MAX_VALUE_BYTES as u64) {
-            let (bytes, lease) = body.take(self, MAX_VALUE_BYTES).await?;
+            let (bytes, reservation) = body.take(self, MAX_VALUE_BYTES).await?;
             if !body.has_more().await? {
-                return Ok((bytes.clone(), lease, digest.fed(bytes).await));
+                return Ok((bytes.clone(), reservation, digest.fed(bytes).await));
             }
         }
         Err(ReceiveError::TooLarge(MAX_VALUE_BYTES as u64))
@@ -153,12 +157,12 @@ impl Large {
         if body.declared_bytes().is_some_and(|bytes| bytes > MAX_VALUE_BYTES as u64) {
             return Box::pin(self.receive_pieces(object, Bytes::new(), (), body, digest)).await;
         }
-        let (bytes, lease) = body.take(self, MAX_VALUE_BYTES).await?;
+        let (bytes, reservation) = body.take(self, MAX_VALUE_BYTES).await?;
         let has_more = body.has_more().await?;
         let digest = digest.fed(bytes.clone()).await;
         match has_more {
-            false => Ok((Staged::leased(bytes, lease), digest)),
-            true => Box::pin(self.receive_pieces(object, bytes, lease, body, digest)).await,
+            false => Ok((Staged::reserved(bytes, reservation), digest)),
+            true => Box::pin(self.receive_pieces(object, bytes, reservation, body, digest)).await,
         }
     }
 
@@ -166,7 +170,7 @@ impl Large {
         &self,
         object: &Key,
         first: Bytes,
-        lease: impl Send + Sync + 'static,
+        reservation: impl Send + Sync + 'static,
         mut body: Body<S>,
         digest: D,
     ) -> Result<(Staged, D), ReceiveError<E>>
@@ -176,7 +180,7 @@ impl Large {
     {
         let draft = self.draft(object).await?;
         let mut writer = RunWriter::new(self, draft.bundle(), ONLY_RUN);
-        writer.push(first, lease).await?;
+        writer.push(first, reservation).await?;
         let digest = writer.push_rest(&mut body, digest).await?;
         Ok((draft.staged(Manifest { runs: vec![writer.finish().await?] }), digest))
     }
@@ -193,10 +197,10 @@ impl Large {
         S: Stream<Item = Result<Bytes, E>> + Unpin,
         D: Digest,
     {
-        let (list, lease) = body.take_exactly(self, count * size_of::<u64>()).await?;
+        let (list, reservation) = body.take_exactly(self, count * size_of::<u64>()).await?;
         let sizes: Vec<u64> = list.as_chunks().0.iter().copied().map(u64::from_be_bytes).collect();
         let mut digest = digest.fed(list).await;
-        drop(lease);
+        drop(reservation);
         let draft = self.draft(object).await?;
         let mut runs = Vec::new();
         for (id, size_bytes) in (0..).zip(sizes) {

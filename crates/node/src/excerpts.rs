@@ -32,7 +32,7 @@ pub async fn read(
     let own = Some(item.blob()).filter(|own| own.version != base);
     let delta_bytes = own.map_or(0, |own| u64::from(own.fingerprint.size_bytes));
     let bytes = (2 * wanted.len() + FRAME_BYTES) as u64 + delta_bytes;
-    let mut lease = memory.take(Need { line: Line::Excerpts, caller, bytes }, false).await?;
+    let mut reservation = memory.take(Need { line: Line::Excerpts, caller, bytes }, false).await?;
 
     let table = Vec::from_iter(Excerpt::table_of(item));
     let Some(table) = blob(cx, key, base, |store, base| store.read_parts(&base, &table)).await? else {
@@ -47,7 +47,7 @@ pub async fn read(
     let Some(excerpt) = cx.compute(plan).await else { return Ok(None) };
 
     let frames = excerpt.frames();
-    lease.resize((wanted_bytes + frames.iter().map(Range::len).sum::<usize>()) as u64);
+    reservation.resize((wanted_bytes + frames.iter().map(Range::len).sum::<usize>()) as u64);
     let Some(frames) = blob(cx, key, base, |store, base| store.read_parts(&base, &frames)).await? else {
         return Ok(None);
     };

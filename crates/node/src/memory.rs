@@ -109,7 +109,7 @@ pub struct Memory {
 }
 
 /// Given back when dropped.
-pub struct Lease<'a> {
+pub struct Reservation<'a> {
     memory: &'a Memory,
     line: Line,
     bytes: u64,
@@ -121,25 +121,25 @@ impl Memory {
     }
 
     /// `None` if it would have to wait.
-    pub fn try_take(&self, need: Need) -> Option<Lease<'_>> {
+    pub fn try_take(&self, need: Need) -> Option<Reservation<'_>> {
         if need.caller == self.own_id && !matches!(need.line, Line::ScannedValues | Line::Excerpts | Line::Edits) {
-            return Some(self.lease(Need { bytes: 0, ..need }));
+            return Some(self.reservation(Need { bytes: 0, ..need }));
         }
-        self.ledger.with(|ledger| ledger.try_take(need)).then(|| self.lease(need))
+        self.ledger.with(|ledger| ledger.try_take(need)).then(|| self.reservation(need))
     }
 
     /// Must be awaited to its end. A scan that `has_begun` goes first, since a new one can still be refused cleanly.
-    pub async fn take(&self, need: Need, has_begun: bool) -> Served<Lease<'_>> {
-        if let Some(lease) = self.try_take(need) {
-            return Ok(lease);
+    pub async fn take(&self, need: Need, has_begun: bool) -> Served<Reservation<'_>> {
+        if let Some(reservation) = self.try_take(need) {
+            return Ok(reservation);
         }
         let now = self.cx.now();
         self.ledger.with(|ledger| ledger.join(need, has_begun, now)).await.map_err(|_| need.line.refusal())?;
-        Ok(self.lease(need))
+        Ok(self.reservation(need))
     }
 
     /// A forwarded value is here already, so it can't wait. Small ones are left to the leader's queue.
-    pub async fn take_for_write(&self, caller: NodeId, write: Write) -> Served<(Write, Option<Lease<'_>>)> {
+    pub async fn take_for_write(&self, caller: NodeId, write: Write) -> Served<(Write, Option<Reservation<'_>>)> {
         let bytes = self.cx.env(|env| leading_bytes(env, &write));
         // A refusal in format 2 can't name its reason, so the forwarder would fail the put and not let it wait.
         if bytes <= SMALL_BYTES || self.cx.env(|env| env.formats.active()) < Format::THIRD {
@@ -147,15 +147,15 @@ impl Memory {
         }
         let need = Need { line: Line::Puts, caller, bytes };
         if self.ledger.with(|ledger| ledger.lines[need.line as usize].try_take(need)) {
-            return Ok((write, Some(self.lease(need))));
+            return Ok((write, Some(self.reservation(need))));
         }
         drop(write);
         self.cx.sleep(REFUSAL_PAUSE).await;
         Err(need.line.refusal().into())
     }
 
-    fn lease(&self, Need { line, bytes, .. }: Need) -> Lease<'_> {
-        Lease { memory: self, line, bytes }
+    fn reservation(&self, Need { line, bytes, .. }: Need) -> Reservation<'_> {
+        Reservation { memory: self, line, bytes }
     }
 
     /// An answer with this much bulk is about to be sent.
@@ -179,7 +179,7 @@ impl Memory {
         });
     }
 
-    /// Call it between runs of the tasks: the answer that a lease was for is counted by then.
+    /// Call it between runs of the tasks: the answer that a reservation was for is counted by then.
     pub fn serve(&self) {
         self.ledger.with(Ledger::serve);
     }
@@ -192,7 +192,7 @@ fn leading_bytes(env: &Env, write: &Write) -> u64 {
     value.size_bytes() * if takes_buffers { 3 } else { 1 }
 }
 
-impl Lease<'_> {
+impl Reservation<'_> {
     /// For when the true size is known.
     pub fn resize(&mut self, bytes: u64) {
         if self.bytes > 0 {
@@ -202,7 +202,7 @@ impl Lease<'_> {
     }
 }
 
-impl Drop for Lease<'_> {
+impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         self.resize(0);
     }

@@ -7,8 +7,8 @@
 use crate::{
     cx::Cx,
     excerpts,
-    memory::{Lease, Line, Memory, Need},
-    recovery::Repair,
+    memory::{Line, Memory, Need, Reservation},
+    recovery::ValueRepair,
     replicas::{Replicas, settle},
     task::{FIND_WITHIN, Served, survive},
 };
@@ -59,15 +59,15 @@ pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
 /// With the value, or just the range of it, if there is room for that.
 pub async fn get(
     cx: &Cx,
-    repair: &Repair,
+    repair: &ValueRepair,
     memory: &Memory,
     caller: NodeId,
     key: Key,
     room_bytes: Option<u32>,
     mut range: Option<ByteRange>,
 ) -> Served<Response> {
-    let mut awaited: Option<Lease> = None;
-    let (record, _lease) = loop {
+    let mut awaited: Option<Reservation> = None;
+    let (record, _reservation) = loop {
         cx.warm([&key]).await?;
         confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
         let Some(record) = cx.env(|env| env.store.view().item(&key))? else { return Ok(Response::Absent) };
@@ -84,9 +84,9 @@ pub async fn get(
         }
         let bytes = reading_bytes(&record.item);
         let need = Need { line: Line::of_get(record.item.size_bytes()), caller, bytes };
-        if let Some(mut lease) = awaited.take().or_else(|| memory.try_take(need)) {
-            lease.resize(bytes);
-            break (record, lease);
+        if let Some(mut reservation) = awaited.take().or_else(|| memory.try_take(need)) {
+            reservation.resize(bytes);
+            break (record, reservation);
         }
         // After a wait the value may have moved or changed, so the read begins again.
         awaited = Some(memory.take(need, false).await?);
@@ -109,7 +109,7 @@ fn reading_bytes(item: &Item) -> u64 {
 }
 
 /// The items' values, with `None` for each that no replica can give. `blobs` are all of theirs, located just now.
-pub async fn values(cx: &Cx, repair: &Repair, items: &[&Item], blobs: Vec<Located>) -> Served<Vec<Option<Value>>> {
+pub async fn values(cx: &Cx, repair: &ValueRepair, items: &[&Item], blobs: Vec<Located>) -> Served<Vec<Option<Value>>> {
     let blobs = repair.read_or_fetch(blobs).await?;
     if items.iter().all(|item| item.is_plain()) {
         return Ok(blobs);

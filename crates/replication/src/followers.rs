@@ -78,10 +78,12 @@ impl Followers {
         self.is_sound(raft, node, around) && (node == raft.node() || self.get(raft, node).is_some_and(near))
     }
 
-    pub fn hold_writes_up(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
+    pub fn throttle_writes(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
         raft.range().voters().any(|node| {
-            let holds = |follower: &Follower| follower.lag.holds_writes_up(raft.matched(node), around.tick());
-            self.get(raft, node).is_some_and(holds) && !around.is_outpaced(node) && self.is_sound(raft, node, around)
+            let throttles = |follower: &Follower| follower.lag.throttles_writes(raft.matched(node), around.tick());
+            self.get(raft, node).is_some_and(throttles)
+                && !around.is_outpaced(node)
+                && self.is_sound(raft, node, around)
         })
     }
 

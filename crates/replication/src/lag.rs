@@ -5,7 +5,7 @@
 //! one that is gaining on them, is much slower or has stopped.
 
 /// How far a follower may trail before writes wait for it.
-const HOLD_TICKS: u64 = 5;
+const THROTTLE_TICKS: u64 = 5;
 /// How far it may trail before its range counts as short of a replica. A busy disk is often a second behind.
 const NEAR_TICKS: u64 = 15;
 /// Writes don't wait for a follower that is more than this many times slower than they came.
@@ -40,9 +40,9 @@ impl Lag {
     }
 
     /// Writes pass in every fourth tick, so that none waits long, and in every other while the follower is far behind.
-    pub fn holds_writes_up(&self, matched: u64, now: u64) -> bool {
+    pub fn throttles_writes(&self, matched: u64, now: u64) -> bool {
         let age_ticks = now - self.since;
-        if matched >= self.goal || age_ticks <= HOLD_TICKS {
+        if matched >= self.goal || age_ticks <= THROTTLE_TICKS {
             return false;
         }
         let done_ticks = self.span_ticks * matched.saturating_sub(self.start) / (self.goal - self.start).max(1);
@@ -63,7 +63,7 @@ mod tests {
             if now % 2 == 0 {
                 lag.on_heartbeat(matched, commit, now);
             }
-            commit += if lag.holds_writes_up(matched, now) { 0 } else { 100 };
+            commit += if lag.throttles_writes(matched, now) { 0 } else { 100 };
             matched = commit.min(matched + entries_at(now));
         }
         (commit, lag.is_near(matched, 1000) && commit - matched < 1500)
@@ -93,6 +93,6 @@ mod tests {
         let mut lag = Lag::behind(0);
         lag.on_heartbeat(0, 100, 1);
         lag.on_heartbeat(100, 10_100, 101);
-        assert!((0..70).all(|ticks| !lag.holds_writes_up(100 + 140 * ticks, 101 + ticks)));
+        assert!((0..70).all(|ticks| !lag.throttles_writes(100 + 140 * ticks, 101 + ticks)));
     }
 }

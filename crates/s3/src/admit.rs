@@ -99,8 +99,8 @@ impl S3Access for Admission {
             if xml_bytes > MAX_XML_BYTES {
                 return Err(s3_error!(MaxMessageLengthExceeded, "an XML body may have at most {MAX_XML_BYTES} bytes"));
             }
-            let lease = self.store.gate.reserve(4 * xml_bytes).await.map_err(failed)?;
-            extensions.insert(Arc::new(lease));
+            let reservation = self.store.gate.reserve(4 * xml_bytes).await.map_err(failed)?;
+            extensions.insert(Arc::new(reservation));
         }
         extensions.insert(grant);
         Ok(())

@@ -134,7 +134,7 @@ pub enum Op {
     /// `Client(Done)` if the callee holds the span, as of this generation or later, and lacks no value in it. From a
     /// former member, which keeps and lends its own values until then.
     #[n(16)]
-    Vouch {
+    ConfirmValues {
         #[n(0)]
         span: Span,
         #[n(1)]

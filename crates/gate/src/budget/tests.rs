@@ -9,12 +9,12 @@ fn budget() -> Arc<Budget> {
     Budget::new(128 * MIB, CancellationToken::new())
 }
 
-async fn fill(budget: &Arc<Budget>, bytes: usize) -> Vec<Lease> {
-    let mut leases = Vec::new();
-    while let Ok(lease) = budget.reserve(Line::Reads, bytes).await {
-        leases.push(lease);
+async fn fill(budget: &Arc<Budget>, bytes: usize) -> Vec<Reservation> {
+    let mut reservations = Vec::new();
+    while let Ok(reservation) = budget.reserve(Line::Reads, bytes).await {
+        reservations.push(reservation);
     }
-    leases
+    reservations
 }
 
 /// Clients that upload one value after another to a disk of 100 MiB/s. Gives the longest wait for memory.
@@ -26,7 +26,7 @@ async fn longest_wait(budget: &Arc<Budget>, sizes: impl Iterator<Item = usize>) 
             let mut longest = Duration::ZERO;
             for _ in 0..20 {
                 let began = Instant::now();
-                let _lease = budget.reserve(Line::Uploads, bytes).await.expect("nobody is refused");
+                let _reservation = budget.reserve(Line::Uploads, bytes).await.expect("nobody is refused");
                 assert!(budget.used_bytes() <= (32 + 16 + 4) * MIB, "the queue for the disk stays short");
                 longest = longest.max(began.elapsed());
                 let _writing = disk.lock().await;
@@ -68,9 +68,9 @@ async fn a_line_that_moves_but_is_too_long_refuses_in_time() {
     for _ in 0..100 {
         let (budget, disk, began) = (budget.clone(), disk.clone(), Instant::now());
         clients.spawn(async move {
-            let lease = budget.reserve(Line::Uploads, 16 * MIB).await;
+            let reservation = budget.reserve(Line::Uploads, 16 * MIB).await;
             assert!(began.elapsed() <= MOST_PATIENCE + LOOK_AGAIN);
-            let (_lease, _writing) = (lease.ok()?, disk.lock().await);
+            let (_reservation, _writing) = (reservation.ok()?, disk.lock().await);
             sleep(Duration::from_millis(160)).await;
             Some(())
         });
@@ -82,29 +82,29 @@ async fn a_line_that_moves_but_is_too_long_refuses_in_time() {
 #[tokio::test(start_paused = true)]
 async fn a_line_that_stands_still_or_a_stop_ends_the_wait() {
     let budget = budget();
-    let (leases, began) = (fill(&budget, 16 * MIB).await, Instant::now());
+    let (reservations, began) = (fill(&budget, 16 * MIB).await, Instant::now());
     assert!(budget.reserve(Line::Uploads, 16 * MIB).await.is_err());
     assert_eq!(began.elapsed(), STANDSTILL);
     budget.draining.cancel();
     assert!(budget.reserve(Line::Uploads, 16 * MIB).await.is_err());
     assert_eq!(began.elapsed(), STANDSTILL + LOOK_AGAIN);
-    drop(leases);
+    drop(reservations);
     assert_eq!(budget.used_bytes(), 0);
 }
 
 /// Fills the budget with transfers of this speed, has one more wait, and tells which were cut off for it.
 async fn cut_off_at(mib_per_s: usize, before_the_wait: Duration) -> Vec<bool> {
     let (budget, mut clients) = (budget(), Vec::new());
-    for mut lease in fill(&budget, 16 * MIB).await {
+    for mut reservation in fill(&budget, 16 * MIB).await {
         let (caller, cut_off) = (Caller::default(), CancellationToken::new());
-        lease.begin_transfer(&caller, cut_off.clone());
+        reservation.begin_transfer(&caller, cut_off.clone());
         clients.push(cut_off.clone());
         tokio::spawn(cut_off.run_until_cancelled_owned(async move {
             while caller.link.moved_bytes() < 16 * MIB {
                 caller.link.count(mib_per_s * MIB / 100);
                 sleep(Duration::from_millis(10)).await;
             }
-            drop(lease);
+            drop(reservation);
         }));
     }
     sleep(before_the_wait).await;
@@ -127,8 +127,9 @@ async fn a_newcomer_does_not_wait_for_a_whole_crowd_of_stalled_clients() {
     for _ in 0..300 {
         let budget = budget.clone();
         stalled.spawn(async move {
-            let (mut lease, cut_off) = (budget.reserve(Line::Uploads, 16 * MIB).await.ok()?, CancellationToken::new());
-            lease.begin_transfer(&Caller::default(), cut_off.clone());
+            let (mut reservation, cut_off) =
+                (budget.reserve(Line::Uploads, 16 * MIB).await.ok()?, CancellationToken::new());
+            reservation.begin_transfer(&Caller::default(), cut_off.clone());
             cut_off.cancelled().await;
             Some(())
         });
@@ -141,13 +142,13 @@ async fn a_newcomer_does_not_wait_for_a_whole_crowd_of_stalled_clients() {
 
 #[tokio::test(start_paused = true)]
 async fn uploads_that_are_slow_to_arrive_hold_nobody_up() {
-    let (budget, began, mut leases) = (budget(), Instant::now(), Vec::new());
+    let (budget, began, mut reservations) = (budget(), Instant::now(), Vec::new());
     for _ in 0..6 {
-        leases.push(budget.reserve(Line::Uploads, 16 * MIB).await.unwrap());
-        leases.last_mut().unwrap().begin_transfer(&Caller::default(), CancellationToken::new());
+        reservations.push(budget.reserve(Line::Uploads, 16 * MIB).await.unwrap());
+        reservations.last_mut().unwrap().begin_transfer(&Caller::default(), CancellationToken::new());
     }
     assert_eq!(began.elapsed(), 2 * LOOK_AGAIN);
-    leases.iter_mut().for_each(|lease| lease.arrived(16 * MIB));
+    reservations.iter_mut().for_each(|reservation| reservation.arrived(16 * MIB));
     assert!(budget.reserve(Line::Uploads, 16 * MIB).await.is_err(), "now they are queued for the disk");
 }
 

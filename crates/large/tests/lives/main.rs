@@ -2,7 +2,7 @@
 
 mod world;
 
-use oncekv_large::{Body, CommitError, Manifest, ReceiveError, ScanHolds, checksum, collect_now, is_large};
+use oncekv_large::{Body, CommitError, Manifest, ReceiveError, ScanKeepAlives, checksum, collect_now, is_large};
 use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Service, Space, Span, Unique, Value};
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use world::*;
@@ -122,16 +122,16 @@ async fn a_slow_reader_keeps_its_own_version_and_no_other() {
     let later = node.open(None).await;
     assert!(drain(slow).await.unwrap() == first);
     pass(16).await;
-    assert_eq!(node.internal_keys(), KEYS + 1, "the second value, and its reader's hold");
+    assert_eq!(node.internal_keys(), KEYS + 1, "the second value, and its reader's keep-alive");
     drop(later);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_keeps_its_values_from_page_to_page_until_it_ends_or_is_left() {
     let node = Process::start();
-    let nodes = [(); 2].map(|()| ScanHolds::new(node.another().link));
+    let nodes = [(); 2].map(|()| ScanKeepAlives::new(node.another().link));
     for (serial, ends) in [(1, true), (2, false)] {
-        let page = |number: usize| nodes[number % 2].hold(Unique { serial, ..Unique::default() }, Span::all());
+        let page = |number: usize| nodes[number % 2].keep_alive(Unique { serial, ..Unique::default() }, Span::all());
         node.put(&bytes(1, SIZE)).await.unwrap();
         drop(page(0));
         node.delete(key()).await;
@@ -221,7 +221,11 @@ async fn collecting_now_waits_for_no_reader_and_spares_a_writer_that_is_alive() 
     pass(3).await;
     let upload = node.stage(&bytes(3, SIZE)).await;
     assert_eq!(tokio::spawn(collect_now(node.link.clone())).await.unwrap(), Ok(Vec::new()));
-    assert_eq!(node.internal_keys(), 2 * KEYS + 2, "the value, the upload, and the holds of its writer and the reader");
+    assert_eq!(
+        node.internal_keys(),
+        2 * KEYS + 2,
+        "the value, the upload, and the keep-alives of its writer and the reader"
+    );
     assert!(drain(reader).await.is_err() && node.get().await == value);
     node.commit(upload, Condition::default(), None).await.unwrap();
 }
@@ -238,7 +242,7 @@ async fn collecting_now_leaves_no_piece_of_a_writer_that_died_at_any_call() {
             tokio::time::timeout(Duration::from_secs(1), dying.commit(staged, Condition::default(), None)).await;
         node.delete(key()).await;
         assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new()));
-        assert_eq!(node.internal_keys(), 1, "only its hold, after {calls} calls");
+        assert_eq!(node.internal_keys(), 1, "only its keep-alive, after {calls} calls");
     }
 }
 
@@ -284,7 +288,7 @@ async fn collectors_that_keep_dying_still_get_to_the_end_of_every_wait() {
     let node = Process::alone();
     let dying = node.another();
     let _never_committed = dying.stage(&bytes(1, SIZE)).await;
-    let _left_scan = ScanHolds::new(dying.link.clone()).hold(Unique::default(), Span::all());
+    let _left_scan = ScanKeepAlives::new(dying.link.clone()).keep_alive(Unique::default(), Span::all());
     pass(3).await;
     dying.link.calls_left.store(0, SeqCst);
     for _ in 0..16 {
@@ -297,13 +301,13 @@ async fn collectors_that_keep_dying_still_get_to_the_end_of_every_wait() {
 async fn a_scan_keeps_no_value_that_was_put_after_it_began() {
     let node = Process::start();
     node.put(&bytes(0, SIZE)).await.unwrap();
-    let _page = ScanHolds::new(node.link.clone()).hold(Unique::default(), Span::all());
+    let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(Unique::default(), Span::all());
     pass(1).await;
     for seed in 1..4 {
         node.put(&bytes(seed, SIZE)).await.unwrap();
     }
     pass(16).await;
-    assert_eq!(node.internal_keys(), 2 * KEYS + 1, "the first value, the last, and the hold");
+    assert_eq!(node.internal_keys(), 2 * KEYS + 1, "the first value, the last, and the keep-alive");
 }
 
 #[tokio::test(start_paused = true)]
@@ -313,7 +317,7 @@ async fn a_new_collector_waits_for_no_reader_that_came_after_the_last_one_looked
     let reader = node.open(None).await;
     node.delete(key()).await;
     node.collect_for(21).await;
-    let _later = node.large.hold(Span::all());
+    let _later = node.large.keep_alive(Span::all());
     node.collect_for(21).await;
     assert_eq!(node.internal_keys(), KEYS + 2);
     drop(reader);

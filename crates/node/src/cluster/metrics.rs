@@ -3,7 +3,7 @@
 use super::delays::Stopwatch;
 use crate::{
     cx::Cx,
-    recovery::{CatchUp, Repair},
+    recovery::{CatchUp, ValueRepair},
     replicas::{Replica, tick::Elections},
     scans::Parts,
     task::Shared,
@@ -15,7 +15,7 @@ use std::sync::Arc;
 pub struct Metrics {
     cx: Cx,
     catch_up: Arc<CatchUp>,
-    repair: Arc<Repair>,
+    repair: Arc<ValueRepair>,
     parts: Arc<Parts>,
     elections: Shared<Elections>,
     front_ends: Shared<FrontEndMetrics>,
@@ -23,7 +23,7 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(cx: Cx, catch_up: Arc<CatchUp>, repair: Arc<Repair>, parts: Arc<Parts>) -> Self {
+    pub fn new(cx: Cx, catch_up: Arc<CatchUp>, repair: Arc<ValueRepair>, parts: Arc<Parts>) -> Self {
         Self {
             cx,
             catch_up,

@@ -1,7 +1,7 @@
 //! A delta keeps an overwritten value as its base, and a tail keeps the one that it edits. So a leader stores each such
 //! value again, whole, under the same version.
 
-use crate::{cx::Cx, reads, recovery::Repair, task::Served, writes::Leader};
+use crate::{cx::Cx, reads, recovery::ValueRepair, task::Served, writes::Leader};
 use futures_util::future::join_all;
 use oncekv_storage::{Record, Result, View};
 use oncekv_types::{Error, Key, Outcome, Span, Step, Version};
@@ -10,7 +10,7 @@ use oncekv_types::{Error, Key, Outcome, Span, Step, Version};
 const AT_ONCE: usize = 64;
 
 /// Takes one step. No key that it has passed has a base that was overwritten before the step began.
-pub async fn drop_bases(cx: &Cx, repair: &Repair, leader: &Leader, span: Span) -> Served<Step> {
+pub async fn drop_bases(cx: &Cx, repair: &ValueRepair, leader: &Leader, span: Span) -> Served<Step> {
     let part = reads::confirm(cx, &span).await?;
     let (view, limits) =
         cx.env(|env| (env.store.view().clone(), (50 * env.settings.step_keys, 4 * env.settings.message_bytes)));
@@ -37,7 +37,7 @@ fn list(view: &View, span: Span, (most_keys, most_bytes): (usize, u64)) -> Resul
 }
 
 /// Returns whether it took a rewrite. A put that overtakes one may keep the base, but the next put won't.
-async fn drop_base(cx: &Cx, repair: &Repair, leader: &Leader, key: &Key, base: Version) -> Served<bool> {
+async fn drop_base(cx: &Cx, repair: &ValueRepair, leader: &Leader, key: &Key, base: Version) -> Served<bool> {
     // Or a stream of edits would overtake every rewrite.
     let _turn = leader.turns.share(key).await;
     let current = || {

@@ -6,7 +6,7 @@
 //!
 //! If the leader knows which keys were written after the last entry that was applied to them here, only those are compared.
 
-use super::repair::Repair;
+use super::repair::ValueRepair;
 use crate::{
     cx::Cx,
     records::page,
@@ -28,7 +28,7 @@ const AT_ONCE: usize = 4;
 
 pub struct CatchUp {
     cx: Cx,
-    repair: Arc<Repair>,
+    repair: Arc<ValueRepair>,
     copying: Shared<BTreeSet<RangeId>>,
     listed_bytes: Shared<u64>,
 }
@@ -42,7 +42,7 @@ struct Copy {
 }
 
 impl CatchUp {
-    pub fn new(cx: Cx, repair: Arc<Repair>) -> Self {
+    pub fn new(cx: Cx, repair: Arc<ValueRepair>) -> Self {
         Self { cx, repair, copying: Shared::default(), listed_bytes: Shared::default() }
     }
 
@@ -93,7 +93,7 @@ impl CatchUp {
         tracing::debug!(%range, keys = count.keys, ?since, "caught up");
         self.cx.with(|replicas, env| {
             replicas.finish_copy(env, shape, *state, count)?;
-            Ok(spares::salvage(replicas, env)?)
+            Ok(spares::reuse(replicas, env)?)
         })
     }
 

@@ -1,6 +1,6 @@
 //! Serves an operator who makes one surviving replica the whole of its range.
 
-use super::{Repair, catch_up::await_synced, repair::Stored};
+use super::{ValueRepair, catch_up::await_synced, repair::Stored};
 use crate::{
     cx::Cx,
     records::page,
@@ -39,14 +39,14 @@ pub fn replica_states(replicas: &Replicas) -> Response {
 /// repeat only waits for the first one's answer.
 pub struct Forcing {
     cx: Cx,
-    repair: Arc<Repair>,
+    repair: Arc<ValueRepair>,
     repeats: Shared<BTreeMap<RangeId, Vec<Repeat>>>,
 }
 
 type Repeat = Sender<Result<Response, Refusal>>;
 
 impl Forcing {
-    pub fn new(cx: Cx, repair: Arc<Repair>) -> Self {
+    pub fn new(cx: Cx, repair: Arc<ValueRepair>) -> Self {
         Self { cx, repair, repeats: Shared::default() }
     }
 
@@ -69,7 +69,7 @@ impl Forcing {
     }
 }
 
-async fn force(cx: &Cx, repair: &Repair, lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
+async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Option<Vec<NodeId>>) -> Served<Response> {
     let others = cx.env(|env| {
         let mut nodes = survivors.clone().unwrap_or_else(|| lost.nodes().filter(|&it| env.peers.is_up(it)).collect());
         nodes.retain(|&node| node != env.id);
@@ -139,7 +139,7 @@ fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {
 }
 
 /// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
-async fn gather(cx: &Cx, repair: &Repair, member: NodeId, span: &Span) -> Served<Stored> {
+async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span) -> Served<Stored> {
     let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
     let mut from = Some(span.start.clone());
     while let Some(start) = from {

@@ -9,5 +9,5 @@ mod snapshots;
 pub use catch_up::CatchUp;
 pub use force::{Forcing, list_remains, replica_states};
 pub use rejoin::{ask_about_leaderless_forever, awaited, awaited_keepers, later_routes, notice_pause, rejoin_forever};
-pub use repair::Repair;
+pub use repair::ValueRepair;
 pub use snapshots::Snapshots;

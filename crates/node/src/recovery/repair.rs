@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const FORMER_MEMBERS_LEND_FOR: Duration = Duration::from_secs(30);
 
-pub struct Repair {
+pub struct ValueRepair {
     cx: Cx,
     state: Shared<State>,
 }
@@ -35,7 +35,7 @@ struct State {
     fetched_bytes: u64,
 }
 
-impl Repair {
+impl ValueRepair {
     pub fn new(cx: Cx) -> Self {
         Self { cx, state: Shared::default() }
     }
@@ -51,8 +51,8 @@ impl Repair {
         self.state.with(|state| state.fetched_bytes)
     }
 
-    /// Serves [`Op::Vouch`].
-    pub fn vouch(&self, former: NodeId, span: &Span, generation: u64) -> Served<()> {
+    /// Serves [`Op::ConfirmValues`].
+    pub fn confirm_values(&self, former: NodeId, span: &Span, generation: u64) -> Served<()> {
         self.cx.with(|replicas, env| {
             let current = replicas.owner(&span.start).is_some_and(|owner| {
                 let range = owner.range();

@@ -133,7 +133,7 @@ fn is_older(old: &Record, item: &Item, as_of: Option<AsOf>) -> bool {
 
 /// The surviving members have had time to lend what they have. Waiting on would keep the range degraded for good.
 fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span) -> Served<()> {
-    spares::salvage(replicas, env)?;
+    spares::reuse(replicas, env)?;
     let store = env.store.writable(replicas.custody);
     for key in store.needing_repair(span, usize::MAX)? {
         tracing::warn!(?key, "no copy of this key's value is left; removing it");

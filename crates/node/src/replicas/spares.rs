@@ -25,7 +25,7 @@ pub(super) fn discard(store: &mut Store, at: usize) {
 }
 
 /// Gives spares to the keys that wait for them, and discards those that are known to be unwanted.
-pub fn salvage(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+pub fn reuse(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
     let store = env.store.writable(replicas.custody);
     for (at, key, version) in list(store) {
         let waiting =

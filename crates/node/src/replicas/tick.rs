@@ -74,7 +74,7 @@ impl Ticker {
         if each_second {
             replicas.assert_invariants();
             salvage::give_up_unlisted(replicas, env);
-            spares::salvage(replicas, env)?;
+            spares::reuse(replicas, env)?;
         }
         presence::note(replicas, env)?;
         Ok(elections)

@@ -7,7 +7,7 @@ use crate::{
     memory::Memory,
     purge::{self, Purges},
     reads,
-    recovery::{self, CatchUp, Forcing, Repair, Snapshots},
+    recovery::{self, CatchUp, Forcing, Snapshots, ValueRepair},
     replicas::steer,
     routing::{Router, Who, response},
     scans::{self, PartRead, Parts, Scans},
@@ -28,7 +28,7 @@ pub struct Services {
     pub memory: Arc<Memory>,
     pub inbox: Arc<Shared<Inbox>>,
     pub feeds: Shared<Feeds>,
-    pub repair: Arc<Repair>,
+    pub repair: Arc<ValueRepair>,
     pub catch_up: Arc<CatchUp>,
     forcing: Forcing,
     pub snapshots: Snapshots,
@@ -47,7 +47,7 @@ impl Services {
     /// Each part gets the ones that it may call.
     pub fn new(cx: Cx) -> Self {
         let (router, inbox) = (Arc::new(Router::new(cx.clone())), Arc::<Shared<Inbox>>::default());
-        let repair = Arc::new(Repair::new(cx.clone()));
+        let repair = Arc::new(ValueRepair::new(cx.clone()));
         let catch_up = Arc::new(CatchUp::new(cx.clone(), repair.clone()));
         let memory = Arc::new(Memory::new(cx.clone()));
         let leader = Arc::new(Leader::new(cx.clone(), router.clone(), repair.clone(), memory.clone()));
@@ -131,7 +131,7 @@ impl Services {
                 if kept {
                     self.feeds.with(|feeds| feeds.note_kept(from, version));
                 }
-                let (write, _lease) = self.memory.take_for_write(from, write).await?;
+                let (write, _reservation) = self.memory.take_for_write(from, write).await?;
                 let outcome = self.leader.lead(Attempt { range, term, version, write, waited_ms, expiry }).await?;
                 Ok(Reply::Client(Response::Written(outcome)))
             }
@@ -165,7 +165,9 @@ impl Services {
                 self.cx.with(|replicas, env| steer::freeze(replicas, env, range, generation));
                 Ok(DONE)
             }
-            Op::Vouch { span, generation } => self.repair.vouch(from, &span, generation).map(|()| DONE),
+            Op::ConfirmValues { span, generation } => {
+                self.repair.confirm_values(from, &span, generation).map(|()| DONE)
+            }
             Op::Report(report) => self.coordination.on_report(from, *report),
             Op::Describe => Ok(Reply::Report(Box::new(self.reports.full_report()))),
             Op::ReportNow => self.reports.report_to(from).await.map(|()| DONE),

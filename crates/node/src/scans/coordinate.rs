@@ -120,7 +120,7 @@ impl Scans {
         let cursor = self.open(scan).await?;
         let id = cursor.scan;
         let page = match self.memory.take(page_need(caller, size), false).await {
-            Ok(_lease) => self.first_pages(cursor, size).await,
+            Ok(_reservation) => self.first_pages(cursor, size).await,
             Err(overloaded) => Err(overloaded),
         };
         if !page.as_ref().is_ok_and(|page| page.cursor.is_some()) {
@@ -153,7 +153,7 @@ impl Scans {
     async fn gather(&self, caller: NodeId, cursor: Cursor, wanted: u32, room_bytes: Option<u32>) -> Served<Page> {
         let mut left_bytes = room_bytes.unwrap_or(u32::MAX);
         let need = Need { line: Line::Pages, caller, bytes: room_bytes.unwrap_or(UNSTATED_ROOM_BYTES).into() };
-        let _lease = self.memory.take(need, false).await?;
+        let _reservation = self.memory.take(need, false).await?;
         let (mut entries, mut next) = (Vec::new(), Some(cursor));
         while let Some(cursor) = next.filter(|_| entries.len() < wanted as usize) {
             if left_bytes == 0 {
@@ -191,7 +191,7 @@ impl Scans {
     }
 
     pub async fn next_page(&self, caller: NodeId, cursor: Cursor, size: PageSize) -> Served<Page> {
-        let _lease = self.memory.take(page_need(caller, size), true).await?;
+        let _reservation = self.memory.take(page_need(caller, size), true).await?;
         self.page(cursor, size, false).await
     }
 

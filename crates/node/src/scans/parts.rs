@@ -6,7 +6,7 @@ use crate::{
     env::Env,
     memory::{Line, Memory, Need},
     reads,
-    recovery::Repair,
+    recovery::ValueRepair,
     replicas::receive,
     task::{Fail, Served, Shared},
 };
@@ -34,7 +34,7 @@ struct Part {
 
 pub struct Parts {
     cx: Cx,
-    repair: Arc<Repair>,
+    repair: Arc<ValueRepair>,
     open: Shared<LruCache<Unique, Part>>,
     memory: Arc<Memory>,
     /// Pins share their spans while no leader changes.
@@ -55,7 +55,7 @@ pub struct PartRead {
 type Listing = (Vec<ScanEntry>, Vec<Located>, Option<Key>);
 
 impl Parts {
-    pub fn new(cx: Cx, repair: Arc<Repair>, memory: Arc<Memory>) -> Self {
+    pub fn new(cx: Cx, repair: Arc<ValueRepair>, memory: Arc<Memory>) -> Self {
         Self { cx, repair, open: Shared::new(LruCache::unbounded()), memory, last_spans: Shared::default() }
     }
 
@@ -142,14 +142,14 @@ impl Parts {
 
     pub async fn read(&self, PartRead { caller, part: id, span, folders, size, is_first }: PartRead) -> Served<Reply> {
         let need = Need { line: Line::Listings, caller, bytes: size.listed_bytes() };
-        let mut lease = self.memory.take(need, !is_first).await?;
+        let mut reservation = self.memory.take(need, !is_first).await?;
         let view = self.keep(id)?;
         let listing = move |view: &View| list(view, span, folders, size);
         let (mut entries, wanted, next) = self.cx.unless_stalled(self.cx.read_index(&view, listing)).await??;
         if wanted.is_empty() {
             return Ok(Reply::PartPage { entries, next });
         }
-        lease.resize(entries.iter().map(ScanEntry::memory_bytes).sum());
+        reservation.resize(entries.iter().map(ScanEntry::memory_bytes).sum());
         let items =
             entries.iter().filter_map(|entry| if let ScanEntry::Item { item, .. } = entry { Some(item) } else { None });
         let mut values = self.values(caller, id, &items.collect::<Vec<_>>(), wanted, is_first).await?.into_iter();
@@ -175,7 +175,7 @@ impl Parts {
         is_first: bool,
     ) -> Served<Vec<Option<Value>>> {
         let bytes = items.iter().map(|item| item.size_bytes()).sum();
-        let _lease = self.memory.take(Need { line: Line::ScannedValues, caller, bytes }, !is_first).await?;
+        let _reservation = self.memory.take(Need { line: Line::ScannedValues, caller, bytes }, !is_first).await?;
         self.keep(id)?;
         reads::values(&self.cx, &self.repair, items, blobs).await
     }

@@ -3,7 +3,7 @@
 //! Keys whose range still names this node are left alone: the replica that comes for them then copies less.
 //!
 //! A range may have removed this node while it was away, and its other copy of a value may be damaged. So the keys go
-//! only once two of its voters have vouched that they lack no value. One of those may be wrong, but not both. A voter
+//! only once two of its voters have confirmed that they lack no value. One of those may be wrong, but not both. A voter
 //! that does lack one borrows it from here.
 
 use crate::{
@@ -43,7 +43,7 @@ impl Orphans {
             let mut from = if self.suspected.with(std::mem::take) { Key::default() } else { Key::END };
             while from < Key::END {
                 match self.cx.with(|replicas, env| self.next(replicas, env, &mut from))? {
-                    Some((span, range)) if self.is_vouched_for(&span, &range).await? => {
+                    Some((span, range)) if self.are_values_confirmed(&span, &range).await? => {
                         self.drop_span(&span, &range).await?
                     }
                     Some(_) => self.suspect(),
@@ -76,8 +76,9 @@ impl Orphans {
         Ok(None)
     }
 
-    async fn is_vouched_for(&self, span: &Span, range: &Descriptor) -> Served<bool> {
-        let (op, deadline) = (Op::Vouch { span: span.clone(), generation: range.generation }, self.cx.now() + EVERY);
+    async fn are_values_confirmed(&self, span: &Span, range: &Descriptor) -> Served<bool> {
+        let (op, deadline) =
+            (Op::ConfirmValues { span: span.clone(), generation: range.generation }, self.cx.now() + EVERY);
         let mut missing = range.voters().count().min(2);
         for reply in join_all(range.voters().map(|voter| self.cx.call(voter, op.clone(), deadline))).await {
             missing = missing.saturating_sub(survive(reply)?.is_some().into());

@@ -5,7 +5,7 @@
 use super::{
     backlog::Backlog,
     flight::Flight,
-    terms::{Unflushed, has_expired},
+    preconditions::{Unflushed, has_expired},
 };
 use crate::{
     env::Env,

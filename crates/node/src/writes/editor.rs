@@ -15,7 +15,7 @@ use crate::{
     cx::Cx,
     memory::{Line, Memory, Need},
     records,
-    recovery::Repair,
+    recovery::ValueRepair,
     replicas::{Fate, receipts},
     task::Served,
 };
@@ -87,12 +87,12 @@ impl Plan {
 pub struct Editor {
     cx: Cx,
     encoder: Arc<Encoder>,
-    repair: Arc<Repair>,
+    repair: Arc<ValueRepair>,
     memory: Arc<Memory>,
 }
 
 impl Editor {
-    pub fn new(cx: Cx, encoder: Arc<Encoder>, repair: Arc<Repair>, memory: Arc<Memory>) -> Self {
+    pub fn new(cx: Cx, encoder: Arc<Encoder>, repair: Arc<ValueRepair>, memory: Arc<Memory>) -> Self {
         Self { cx, encoder, repair, memory }
     }
 
@@ -134,7 +134,7 @@ impl Editor {
             let formed_bytes = u64::from(item.formed_fingerprint().size_bytes);
             let bytes = item.stored_bytes() + formed_bytes + item.size_bytes() + size_bytes;
             let need = Need { line: Line::Edits, caller: self.cx.env(|env| env.id), bytes };
-            let _lease = self.memory.take(need, false).await?;
+            let _reservation = self.memory.take(need, false).await?;
             let Some(value) = Box::pin(self.new_value(&draft.key, item, &asked.patch)).await? else {
                 return plain(Effect::Refuse(Misfit::WrongDigest));
             };

@@ -4,7 +4,7 @@ use super::{
     admission::WAIT_AT_MOST,
     flight::Flight,
     lead::{Attempt, Leader},
-    terms::has_expired,
+    preconditions::has_expired,
 };
 use crate::{
     cx::Cx,

@@ -5,14 +5,14 @@ use super::{
     editor::{Asked, Editor},
     encoder::Encoder,
     permits::Permits,
-    terms::{Unflushed, check_guard},
+    preconditions::{Unflushed, check_guard},
     turns::Turns,
 };
 use crate::{
     cx::Cx,
     env::Env,
     memory::Memory,
-    recovery::Repair,
+    recovery::ValueRepair,
     replicas::{Fate, Replicas},
     routing::Router,
     task::{Fail, Served, Shared},
@@ -52,7 +52,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(cx: Cx, router: Arc<Router>, repair: Arc<Repair>, memory: Arc<Memory>) -> Self {
+    pub fn new(cx: Cx, router: Arc<Router>, repair: Arc<ValueRepair>, memory: Arc<Memory>) -> Self {
         let encoder = Arc::new(Encoder::new(cx.clone()));
         let editor = Editor::new(cx.clone(), encoder.clone(), repair, memory);
         Self {

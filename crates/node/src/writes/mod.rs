@@ -12,9 +12,9 @@ mod flight;
 mod forward;
 mod lead;
 mod permits;
+mod preconditions;
 mod repeats;
 pub mod spans;
-mod terms;
 mod turns;
 
 pub use forward::Forwarder;

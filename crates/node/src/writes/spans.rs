@@ -3,7 +3,7 @@
 //! The leader only finds where a step ends. Each replica then deletes whatever keys the step has when its entry applies.
 //! The step's receipt says where the next begins, so a repeat takes the same steps however the ranges have changed.
 
-use super::{Leader, terms::has_expired};
+use super::{Leader, preconditions::has_expired};
 use crate::{
     cx::Cx,
     reads, records,

@@ -396,7 +396,7 @@ impl Group {
 
     /// Whether new writes should wait for a voter that is falling behind.
     pub fn waits_for_a_follower(&self, around: &impl Surroundings) -> bool {
-        self.followers.hold_writes_up(&self.raft, around)
+        self.followers.throttle_writes(&self.raft, around)
     }
 
     /// Whether it would keep up, but that it may be any way behind.

@@ -12,7 +12,7 @@ use crate::{
 use bytes::Bytes;
 use futures_util::Stream;
 use oncekv_access::Role;
-use oncekv_gate::Lease;
+use oncekv_gate::Reservation;
 use oncekv_large::{Body, BundleId, MAX_PUT_BYTES, PIECE_BYTES, ReceiveError, WrittenRun, size_bytes};
 use oncekv_types::{Attributes, Change, Item, Value};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
@@ -25,7 +25,7 @@ enum Part {
     /// It can only be the last. Often it is the only one, and then the object needs no pieces.
     Small {
         value: Value,
-        _lease: Lease,
+        _reservation: Reservation,
     },
     Run(WrittenRun),
 }
@@ -74,8 +74,8 @@ impl Call<'_> {
         refusal: fn(ReceiveError<E>) -> S3Error,
     ) -> S3Result<(Part, Digests)> {
         if body.declared_bytes().is_some_and(|bytes| bytes <= PIECE_BYTES as u64) {
-            let (bytes, _lease, digests) = self.large().gather(body, digests).await.map_err(refusal)?;
-            return Ok((Part::Small { value: Value::new(bytes), _lease }, digests));
+            let (bytes, _reservation, digests) = self.large().gather(body, digests).await.map_err(refusal)?;
+            return Ok((Part::Small { value: Value::new(bytes), _reservation }, digests));
         }
         let bundle = self.bundle(upload, record).await?;
         let (run, digests) = self.large().write_run(bundle, body, digests).await.map_err(refusal)?;
@@ -108,8 +108,8 @@ impl Call<'_> {
         part: Part,
         mut attributes: Attributes,
     ) -> S3Result<Option<u64>> {
-        let (value, _lease) = match part {
-            Part::Small { value, _lease } => (value, Some(_lease)),
+        let (value, _reservation) = match part {
+            Part::Small { value, _reservation } => (value, Some(_reservation)),
             Part::Run(run) => {
                 attributes.insert(RUN.into(), run.keep().to_string());
                 (Value::new(Bytes::new()), None)

@@ -165,7 +165,7 @@ fn purge_one_that_is_misled(drained: bool) {
         }
         cluster.sleep(secs(1));
         cluster.script.censor = Some(Box::new(move |from, to, message| match message {
-            Message::Call { op: Op::Vouch { .. }, .. } => from == c,
+            Message::Call { op: Op::ConfirmValues { .. }, .. } => from == c,
             Message::Group(message) => !drained && to == c && message.body.is_ordered(),
             _ => false,
         }));

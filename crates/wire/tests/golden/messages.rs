@@ -104,7 +104,7 @@ fn calls() {
         Op::Freeze { range, generation },
         Op::Report(report()),
         Op::ReportNow,
-        Op::Vouch { span: span(), generation },
+        Op::ConfirmValues { span: span(), generation },
         Op::LaterRoutes(vec![(key(), generation)]),
         Op::Describe,
         Op::ListRemains(span()),

@@ -166,7 +166,7 @@ pub const BUGS: [Bug; 31] = [
     },
     Bug {
         name: "propose-an-expired-change",
-        edit: ("crates/node/src/writes/terms.rs", "expiry < env.clock.time()", "expiry.0 == 0"),
+        edit: ("crates/node/src/writes/preconditions.rs", "expiry < env.clock.time()", "expiry.0 == 0"),
     },
     Bug {
         name: "overlook-small-leaps",

@@ -1,6 +1,6 @@
 //! Tells the collectors that a request or a scan is still at work, through a key that is written again and again.
 //!
-//! A hold that can't be written only makes its reader or writer liable to fail.
+//! A keep-alive that can't be written only makes its reader or writer liable to fail.
 
 use crate::{Large, calls::Store, layout};
 use oncekv_types::{Condition, Error, Key, ScanEntry, Service, Span, Unique, Value, format};
@@ -15,20 +15,20 @@ use std::{
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// Most requests end before this, and so cost nothing. It is well within the rounds that a collector lets pass before
-/// it trusts that nobody has a hold.
+/// it trusts that nobody has a keep-alive.
 const FIRST_AFTER: Duration = Duration::from_secs(2);
 const AGAIN_AFTER: Duration = Duration::from_secs(4);
 
 /// So many ids leave a bundle's record small.
 const MOST_EARLIER_SCANS: usize = 32;
 
-/// One request's hold. It ends when it is dropped.
-pub struct Hold {
+/// One request's keep-alive. It ends when it is dropped.
+pub struct KeepAlive {
     key: Key,
     _ends: DropGuard,
 }
 
-impl Hold {
+impl KeepAlive {
     pub(crate) fn key(&self) -> &Key {
         &self.key
     }
@@ -36,9 +36,9 @@ impl Hold {
 
 impl Large {
     /// Keeps readable the large values that are in `span` now, even if they are replaced or deleted.
-    pub fn hold(&self, span: Span) -> Hold {
-        let (store, key, ended) = (self.store.clone(), layout::new_hold(), CancellationToken::new());
-        let hold = Hold { key: key.clone(), _ends: ended.clone().drop_guard() };
+    pub fn keep_alive(&self, span: Span) -> KeepAlive {
+        let (store, key, ended) = (self.store.clone(), layout::new_keep_alive(), CancellationToken::new());
+        let keep_alive = KeepAlive { key: key.clone(), _ends: ended.clone().drop_guard() };
         tokio::spawn(async move {
             let mut wait = FIRST_AFTER;
             while tokio::time::timeout(wait, ended.cancelled()).await.is_err() {
@@ -49,36 +49,36 @@ impl Large {
                 store.release(&key).await;
             }
         });
-        hold
+        keep_alive
     }
 }
 
-/// The holds of scans that go on from request to request. Each is named after its scan, so every node renews the same
-/// one, and it lasts for as long after a page as the scan's cursor does.
-pub struct ScanHolds {
+/// The keep-alives of scans that go on from request to request. Each is named after its scan, so every node renews
+/// the same one, and it lasts for as long after a page as the scan's cursor does.
+pub struct ScanKeepAlives {
     store: Store,
     renewed: Mutex<HashMap<Unique, Arc<AtomicBool>>>,
 }
 
-/// One page's share in its scan's hold.
-pub struct PageHold {
+/// One page's share in its scan's keep-alive.
+pub struct PageKeepAlive {
     is_last: Arc<AtomicBool>,
 }
 
-impl PageHold {
-    /// The hold ends soon, unless another page is asked for.
+impl PageKeepAlive {
+    /// The keep-alive ends soon, unless another page is asked for.
     pub fn note_last_page(&self) {
         self.is_last.store(true, Ordering::Relaxed);
     }
 }
 
-impl ScanHolds {
+impl ScanKeepAlives {
     pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
         Arc::new(Self { store: Store::new(service), renewed: Mutex::default() })
     }
 
     /// However many pages a scan has, this writes once in a few seconds.
-    pub fn hold(self: &Arc<Self>, scan: Unique, span: Span) -> PageHold {
+    pub fn keep_alive(self: &Arc<Self>, scan: Unique, span: Span) -> PageKeepAlive {
         let is_last = match self.renewed().entry(scan) {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(new) => {
@@ -87,11 +87,11 @@ impl ScanHolds {
             }
         };
         is_last.store(false, Ordering::Relaxed);
-        PageHold { is_last }
+        PageKeepAlive { is_last }
     }
 
     async fn keep_renewing(self: Arc<Self>, scan: Unique, span: Span) {
-        let key = layout::scan_hold(scan);
+        let key = layout::scan_keep_alive(scan);
         let is_over = loop {
             self.store.renew(&key, &span).await;
             tokio::time::sleep(AGAIN_AFTER).await;
@@ -112,29 +112,29 @@ impl ScanHolds {
 }
 
 impl Store {
-    /// The ids of scans that hold `object` now. Those that were left come first, as their holds stay longest.
+    /// The ids of scans that keep `object` alive now. Those that were left come first, as theirs stay longest.
     pub(crate) async fn scans_over(&self, object: &Key) -> Result<Vec<u64>, Error> {
-        let (page, _) = self.page(layout::scan_holds(), None, true).await?;
+        let (page, _) = self.page(layout::scan_keep_alives(), None, true).await?;
         let mut scans = Vec::new();
         for entry in page {
             if let ScanEntry::Item { key, item, value: Some(value) } = entry
                 && layout::decode::<Span>(value.bytes())?.contains(object)
             {
                 let is_renewed = !item.attributes.contains_key(layout::ROUNDS);
-                scans.push((is_renewed, layout::hold_id(&key)));
+                scans.push((is_renewed, layout::keep_alive_id(&key)));
             }
         }
         scans.sort_unstable();
         Ok(scans.into_iter().map(|(_, id)| id).take(MOST_EARLIER_SCANS).collect())
     }
 
-    async fn renew(&self, hold: &Key, span: &Span) {
-        if let Err(error) = self.put(hold, Value::new(format::encode(span)), Condition::default()).await {
+    async fn renew(&self, keep_alive: &Key, span: &Span) {
+        if let Err(error) = self.put(keep_alive, Value::new(format::encode(span)), Condition::default()).await {
             tracing::debug!(%error, "a hold was not renewed");
         }
     }
 
-    async fn release(&self, hold: &Key) {
-        let _or_it_expires = self.delete(hold, Condition::default()).await;
+    async fn release(&self, keep_alive: &Key) {
+        let _or_it_expires = self.delete(keep_alive, Condition::default()).await;
     }
 }
