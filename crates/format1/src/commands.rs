@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_replication as today;
-use oncekv_types::{Epoch, Format, Key, NodeId, RangeId, ReplicaId, format};
+use oncekv_types::{Epoch, Format, Key, NodeId, RangeId, ReplicaId, Term, format};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -26,7 +26,7 @@ pub fn ballot(bytes: &[u8]) -> Result<Bytes, Error> {
     }
     let Ballot { replica, term, vote, floor, proven, cleared } = decode(bytes)?;
     let (replica, floor, proven, cleared) = (ReplicaId(replica), floor.into(), proven.into(), Epoch(cleared));
-    Ok(format::encode(&today::Ballot { replica, term, vote, floor, proven, cleared, ..Default::default() }))
+    Ok(format::encode(&today::Ballot { replica, term: Term(term), vote, floor, proven, cleared, ..Default::default() }))
 }
 
 #[derive(Deserialize)]

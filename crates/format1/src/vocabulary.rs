@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use oncekv_types as today;
+use oncekv_types::{LogIndex, Term};
 use serde::{Deserialize, Deserializer};
 use std::collections::BTreeMap;
 
@@ -30,7 +31,7 @@ pub struct Position {
 
 impl From<Position> for today::Position {
     fn from(Position { term, index }: Position) -> Self {
-        Self { term, index }
+        Self { term: Term(term), index: LogIndex(index) }
     }
 }
 

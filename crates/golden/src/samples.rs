@@ -1,9 +1,9 @@
 //! Samples of what many records hold. Like the snapshots that they feed, they never change once released.
 
-use oncekv_types::*;
+use oncekv_types::{LogIndex, Term, *};
 
 pub const FINGERPRINT: Fingerprint = Fingerprint { size_bytes: 11, checksum: 12 };
-pub const POSITION: Position = Position { term: 13, index: 14 };
+pub const POSITION: Position = Position { term: Term(13), index: LogIndex(14) };
 pub const UNIQUE: Unique = Unique { boot: BootId(15), serial: 16 };
 pub const MEMBER: Member = Member { node: NodeId(17), replica: ReplicaId(18), role: Role::Voter, born: Epoch(19) };
 pub const FORMATS: Formats = Formats { required: Format(3), active: Format(2) };

@@ -16,7 +16,7 @@ use oncekv_storage::{
     disk::{Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Tables, Usage, Witness},
     log::{Lsn, NewEntry},
 };
-use oncekv_types::*;
+use oncekv_types::{LogIndex, Term, *};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -139,7 +139,7 @@ fn main() -> Result<()> {
         }
         let synced = store.synced();
         while let Some((_, index, key, item)) = unapplied.pop_front_if(|(lsn, ..)| *lsn <= synced) {
-            let (place, old) = (store.take_entry(RANGE, index), store.view().item(&key)?);
+            let (place, old) = (store.take_entry(RANGE, LogIndex(index)), store.view().item(&key)?);
             store.put(&key, old.as_ref(), item, None, place);
         }
         while unapplied.len() < UNAPPLIED {
@@ -161,8 +161,10 @@ fn main() -> Result<()> {
                 attributes: Attributes::new(),
                 form: Default::default(),
             };
-            let (position, value) = (Position { term: 1, index }, Some((version, value.clone())));
-            let entry = NewEntry { position, commit: index, command: Bytes::new(), key: Some(key.clone()), value };
+            let (position, value) =
+                (Position { term: Term(1), index: LogIndex(index) }, Some((version, value.clone())));
+            let entry =
+                NewEntry { position, commit: LogIndex(index), command: Bytes::new(), key: Some(key.clone()), value };
             unapplied.push_back((store.append_entry(RANGE, entry), index, key, item));
         }
         if ticked.elapsed() > Duration::from_millis(100) {

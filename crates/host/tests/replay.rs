@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use oncekv_host::disk::{DiskId, RealDisk};
 use oncekv_storage::{Room, Settings, Store, disk::*, log::NewEntry};
-use oncekv_types::{BootId, Epoch, Moment, Position, RangeId, Value, Version};
+use oncekv_types::{BootId, Epoch, LogIndex, Moment, Position, RangeId, Term, Value, Version};
 use std::{
     fs,
     sync::{
@@ -77,8 +77,11 @@ impl Killed {
         for index in 1..=3 {
             assert_eq!(store.room(8192), Room::Now);
             let value = Some((Version { boot: BootId(1), serial: index.into() }, Value::new(vec![index; 8192].into())));
-            let position = Position { term: 1, index: index.into() };
-            store.append_entry(RANGE, NewEntry { position, commit: 0, command: Bytes::new(), key: None, value });
+            let position = Position { term: Term(1), index: LogIndex(index.into()) };
+            store.append_entry(
+                RANGE,
+                NewEntry { position, commit: LogIndex(0), command: Bytes::new(), key: None, value },
+            );
             work(&mut store);
         }
         Self { disk, id, _folder }

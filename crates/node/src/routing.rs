@@ -7,7 +7,7 @@ use crate::{
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Error, Key, Moment, NodeId, RangeId, Response, Route};
+use oncekv_types::{Error, Key, Moment, NodeId, RangeId, Response, Route, Term};
 use oncekv_wire::{Op, Refusal, Reply};
 use rand::seq::IteratorRandom;
 use std::{collections::BTreeSet, time::Duration};
@@ -24,7 +24,7 @@ pub enum Who {
 pub struct Lead {
     pub range: RangeId,
     generation: u64,
-    pub term: u64,
+    pub term: Term,
     pub node: NodeId,
 }
 

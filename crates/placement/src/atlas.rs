@@ -9,7 +9,7 @@ use crate::{
     range::{Footprint, Range, load_of},
 };
 use oncekv_types::{
-    Descriptor, Key, Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Span, Tally, Unique,
+    Descriptor, Key, Moment, NodeId, NodeInfo, RangeId, RangeReport, Route, RouteTable, Span, Tally, Term, Unique,
 };
 use rustc_hash::FxHashMap;
 use std::{
@@ -220,7 +220,7 @@ impl Atlas {
         let id = range.id;
         if self.routes.find(&range.span.start).is_none() && !self.ranges.contains_key(&id) {
             let is_electing = self.has_just_split(now, &range.span);
-            self.learn(now, &Route { range, term: 0, leader: None });
+            self.learn(now, &Route { range, term: Term(0), leader: None });
             self.edit(now, id, |range| range.unclaimed = is_electing.then_some(now));
         }
     }

@@ -1,6 +1,6 @@
 //! Chooses what to keep of ranges that have lost their majority: the whole copy with the most recent log.
 
-use oncekv_types::{Descriptor, Key, NodeId, Position, RangeId, ReplicaState, Route, RouteTable, Span, checksum};
+use oncekv_types::{Descriptor, Key, NodeId, Position, RangeId, ReplicaState, Route, RouteTable, Span, Term, checksum};
 use std::{cmp::Reverse, collections::BTreeSet};
 
 /// A replica on a node that answers.
@@ -14,7 +14,7 @@ pub struct Survivor {
 /// With `fill_gaps`, keys of which no range is known get a new one. Ask for that only if every node that may hold one was asked.
 pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<Descriptor> {
     let mut table = RouteTable::default();
-    let held = survivors.iter().map(|it| Route { range: it.state.range.clone(), term: 0, leader: None });
+    let held = survivors.iter().map(|it| Route { range: it.state.range.clone(), term: Term(0), leader: None });
     for route in routes.iter().cloned().chain(held).filter(|route| !route.range.span.is_empty()) {
         table.learn(&route);
     }
@@ -22,7 +22,7 @@ pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<
     // Routes don't outlive a restart, so nobody may remember the system range's.
     if table.find(&Key::default()).is_none() {
         let range = Descriptor { id: RangeId::SYSTEM, span: Span::system(), generation, members: Vec::new() };
-        table.learn(&Route { range, term: 0, leader: None });
+        table.learn(&Route { range, term: Term(0), leader: None });
     }
     let mut ranges: Vec<Descriptor> = table.iter().map(|route| route.range.clone()).collect();
     let uncovered = |key: &&Key| fill_gaps && table.find(key).is_none();
@@ -58,7 +58,7 @@ pub fn best_remains<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_types::Tally;
+    use oncekv_types::{LogIndex, Tally};
 
     fn range(id: u64, start: &[u8], end: &[u8], generation: u64) -> Descriptor {
         let span = Span { start: Key::from_raw(start), end: Key::from_raw(end) };
@@ -68,7 +68,7 @@ mod tests {
     fn survivor(node: u64, range: &Descriptor, (term, index): (u64, u64), whole: bool) -> Survivor {
         let state = ReplicaState {
             range: range.clone(),
-            last: Position { term, index },
+            last: Position { term: Term(term), index: LogIndex(index) },
             whole,
             tally: Tally::default(),
             applied: None,

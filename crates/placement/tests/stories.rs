@@ -1,7 +1,7 @@
 //! Exact exchanges between a few reporters and a coordinator.
 
 use oncekv_placement::{Coordinator, Reporter, Settings, status_from_reports};
-use oncekv_types::*;
+use oncekv_types::{Term, *};
 use std::time::Duration;
 
 struct Story {
@@ -26,7 +26,7 @@ fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
     let range =
         Descriptor { id: RangeId(100 + number), span, generation: 1, members: nodes.iter().map(member).collect() };
     RangeReport {
-        route: Route { range, term, leader: Some(id(nodes[0])) },
+        route: Route { range, term: Term(term), leader: Some(id(nodes[0])) },
         tally: Tally { keys: 1, bytes: 1 << 30, stored_bytes: 1 << 30, internal_keys: 0 },
         write_bytes_per_s: 0,
         writes_per_s: 0,
@@ -129,7 +129,7 @@ fn a_deposed_leader_does_not_win() {
     story.second(&[0, 1, 2]);
     let mut successor =
         RangeReport { tally: Tally { keys: 11, bytes: 0, stored_bytes: 0, internal_keys: 0 }, ..everything() };
-    (successor.route.term, successor.route.leader) = (2, Some(id(1)));
+    (successor.route.term, successor.route.leader) = (Term(2), Some(id(1)));
     story.reporters[1].set_range(successor.clone());
     story.exchange(1);
 
@@ -263,7 +263,7 @@ fn a_planned_move_is_healthy_at_every_step_unless_a_voter_fails() {
     story.reporters[0].drop_range(RangeId(101));
     story.exchange(0);
     assert_eq!(story.status().health, Health::Healthy);
-    (report.route.term, report.route.leader, report.lagging) = (2, Some(id(1)), vec![id(0), id(2), id(3)]);
+    (report.route.term, report.route.leader, report.lagging) = (Term(2), Some(id(1)), vec![id(0), id(2), id(3)]);
     story.reporters[1].set_range(report);
     story.exchange(1);
     assert_eq!((story.status().health, story.safe_to_stop()), (Health::Healthy, vec![false; 4]));

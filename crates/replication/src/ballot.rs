@@ -1,7 +1,7 @@
 //! What a replica must never forget, besides its log. It is written whole whenever any of it changes.
 
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Epoch, Position, ReplicaId};
+use oncekv_types::{Epoch, Position, ReplicaId, Term};
 use oncekv_wire::{Incarnation, Incarnations};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -9,7 +9,7 @@ pub struct Ballot {
     #[n(0)]
     pub replica: ReplicaId,
     #[n(1)]
-    pub term: u64,
+    pub term: Term,
     #[n(2)]
     pub vote: u64,
     /// It supports no candidate whose log ends before this, itself included.

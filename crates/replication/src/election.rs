@@ -4,7 +4,7 @@
 //! new leaders spread over the nodes.
 
 use crate::{Surroundings, consensus::Consensus};
-use oncekv_types::{NodeId, RangeId, ReplicaId};
+use oncekv_types::{NodeId, RangeId, ReplicaId, Term};
 use oncekv_wire::Body;
 use rand::{Rng, RngExt};
 
@@ -22,13 +22,13 @@ const SILENCE_TICKS: u64 = 300;
 #[derive(Default)]
 pub struct Election {
     /// The last term that it led in, and the last whose leader is known to have stopped leading.
-    led_term: u64,
-    vacant_term: u64,
+    led_term: Term,
+    vacant_term: Term,
     /// It has followed a leader or been one, and has not been asked to take over since.
     was_led: bool,
     failovers: u64,
     /// A pre-vote that it ignored as it still had a leader, with the tick, the sender and the term.
-    ignored: Option<(u64, ReplicaId, u64, Body)>,
+    ignored: Option<(u64, ReplicaId, Term, Body)>,
     /// These three are ticks.
     stand_at: Option<u64>,
     aside_until: u64,
@@ -68,7 +68,7 @@ impl Election {
 
     /// For a tick in which it leads, or has an able leader.
     pub fn tick_with_leader(&mut self, raft: &Consensus) {
-        self.led_term = if raft.is_leader() { raft.term() } else { 0 };
+        self.led_term = if raft.is_leader() { raft.term() } else { Term(0) };
         self.stand_at = None;
     }
 
@@ -110,12 +110,12 @@ impl Election {
         }
     }
 
-    pub fn ignore_pre_vote(&mut self, now: u64, from: ReplicaId, term: u64, body: Body) {
+    pub fn ignore_pre_vote(&mut self, now: u64, from: ReplicaId, term: Term, body: Body) {
         self.ignored = Some((now, from, term, body));
     }
 
     /// A pre-vote whose sender was only quicker to notice that the leader has gone.
-    pub fn take_ignored_pre_vote(&mut self, now: u64) -> Option<(ReplicaId, u64, Body)> {
+    pub fn take_ignored_pre_vote(&mut self, now: u64) -> Option<(ReplicaId, Term, Body)> {
         self.ignored.take().filter(|(at, ..)| now <= at + NOTICE_TICKS).map(|(_, from, term, body)| (from, term, body))
     }
 
@@ -124,7 +124,7 @@ impl Election {
     }
 
     /// A leader that resigns, or asks for votes, leads no more.
-    pub fn note_vacancy(&mut self, raft: &mut Consensus, from: ReplicaId, term: u64, body: &Body) {
+    pub fn note_vacancy(&mut self, raft: &mut Consensus, from: ReplicaId, term: Term, body: &Body) {
         match body {
             Body::Resign => self.vacant_term = self.vacant_term.max(term),
             Body::Vote { .. } if raft.leader() == Some(from) && term >= raft.term() => raft.forget_leader(),
@@ -137,7 +137,7 @@ impl Election {
         &mut self,
         raft: &mut Consensus,
         from: ReplicaId,
-        term: u64,
+        term: Term,
         body: Body,
         around: &impl Surroundings,
     ) {

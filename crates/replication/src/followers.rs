@@ -3,7 +3,7 @@
 //! Invariant: an acknowledgement counts only once the leader's own disk has the entry too.
 
 use crate::{Surroundings, consensus::Consensus, election::ticket, lag::Lag};
-use oncekv_types::{NodeId, Position, ReplicaId};
+use oncekv_types::{LogIndex, NodeId, Position, ReplicaId, Term};
 use oncekv_wire::{Body, FollowerState};
 use std::collections::BTreeMap;
 
@@ -16,17 +16,17 @@ const HANDOVER_TICKS: u64 = 10;
 #[derive(Default)]
 struct Follower {
     /// The term that this was learnt in.
-    term: u64,
+    term: Term,
     state: Option<FollowerState>,
-    applied: u64,
+    applied: LogIndex,
     /// Acknowledged, but not counted until the leader's own disk has it too.
-    held_ack: u64,
+    held_ack: LogIndex,
     /// The tick of the last heartbeat, and whether the next should come at once.
     heartbeat_at: u64,
     urgent: bool,
-    matched_at_reply: u64,
+    matched_at_reply: LogIndex,
     /// The commit index at the last two heartbeats. A follower that has the older of them keeps up.
-    commits: [u64; 2],
+    commits: [LogIndex; 2],
     lag: Lag,
 }
 
@@ -129,8 +129,11 @@ impl Followers {
             let follower = self.get_mut(raft, member.replica);
             let is_idle = follower.state == Some(FollowerState::Sound) && follower.applied == last;
             // Idle ranges send theirs at different ticks.
-            let pause =
-                if is_idle { IDLE_HEARTBEAT_TICKS + member.replica.0.wrapping_add(last) % 20 } else { HEARTBEAT_TICKS };
+            let pause = if is_idle {
+                IDLE_HEARTBEAT_TICKS + member.replica.0.wrapping_add(last.0) % 20
+            } else {
+                HEARTBEAT_TICKS
+            };
             if follower.urgent || now >= follower.heartbeat_at + pause {
                 self.send_heartbeat(raft, member.replica, now);
             }
@@ -150,7 +153,7 @@ impl Followers {
         if raft.matched_by(replica).is_some() {
             raft.probe_afresh(replica);
             let follower = self.get_mut(raft, replica);
-            (follower.held_ack, follower.applied, follower.urgent) = (0, 0, true);
+            (follower.held_ack, follower.applied, follower.urgent) = (LogIndex(0), LogIndex(0), true);
             follower.lag = Lag::behind(raft.committed());
         }
     }
@@ -158,8 +161,8 @@ impl Followers {
     pub fn on_appended(
         &mut self,
         raft: &mut Consensus,
-        (from, term): (ReplicaId, u64),
-        index: u64,
+        (from, term): (ReplicaId, Term),
+        index: LogIndex,
         rejected: Option<Position>,
     ) {
         match (raft.matched_by(from).filter(|_| term == raft.term()), rejected) {
@@ -169,7 +172,7 @@ impl Followers {
         }
     }
 
-    fn count_ack(&mut self, raft: &mut Consensus, from: ReplicaId, index: u64) {
+    fn count_ack(&mut self, raft: &mut Consensus, from: ReplicaId, index: LogIndex) {
         let follower = self.get_mut(raft, from);
         follower.held_ack = follower.held_ack.max(index);
         raft.step(from, raft.term(), Body::Appended { index: index.min(raft.persisted()), rejected: None });
@@ -179,7 +182,7 @@ impl Followers {
     /// The leader's own disk has more entries now.
     pub fn count_held_acks(&mut self, raft: &mut Consensus) {
         for member in raft.others() {
-            let held_ack = self.get(raft, member.node).map_or(0, |follower| follower.held_ack);
+            let held_ack = self.get(raft, member.node).map_or(LogIndex(0), |follower| follower.held_ack);
             if raft.matched_by(member.replica).is_some_and(|matched| matched < held_ack) {
                 self.count_ack(raft, member.replica, held_ack);
             }
@@ -189,10 +192,10 @@ impl Followers {
     pub fn on_heartbeat_reply(
         &mut self,
         raft: &mut Consensus,
-        (from, term): (ReplicaId, u64),
+        (from, term): (ReplicaId, Term),
         state: FollowerState,
-        applied: u64,
-        lacks: Option<u64>,
+        applied: LogIndex,
+        lacks: Option<LogIndex>,
     ) {
         let Some(matched) = raft.matched_by(from).filter(|_| term == raft.term()) else { return };
         let follower = self.get_mut(raft, from);

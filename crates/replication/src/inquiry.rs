@@ -6,7 +6,7 @@
 //! committed one alone.
 
 use crate::{Parked, Surroundings, consensus::Consensus};
-use oncekv_types::{Descriptor, Member, ReplicaId, Unique};
+use oncekv_types::{Descriptor, Member, ReplicaId, Term, Unique};
 use oncekv_wire::{Body, LogState};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +16,7 @@ pub struct Inquiry {
     me: ReplicaId,
     range: Descriptor,
     /// Each with the member's term.
-    replies: BTreeMap<ReplicaId, (u64, LogState)>,
+    replies: BTreeMap<ReplicaId, (Term, LogState)>,
     /// Members whose nodes say that they have dropped the replica.
     gone: BTreeSet<ReplicaId>,
     /// Ticks. The first names the round, so that replies to earlier ones don't count.
@@ -45,7 +45,7 @@ impl Inquiry {
         }
     }
 
-    pub fn on_reply(&mut self, from: ReplicaId, round: Unique, reply: (u64, LogState), around: &impl Surroundings) {
+    pub fn on_reply(&mut self, from: ReplicaId, round: Unique, reply: (Term, LogState), around: &impl Surroundings) {
         if round == self.round(around) {
             self.replies.insert(from, reply);
         }
@@ -64,7 +64,7 @@ impl Inquiry {
         self.replies.contains_key(&member)
     }
 
-    pub fn replies(&self) -> impl Iterator<Item = &(u64, LogState)> {
+    pub fn replies(&self) -> impl Iterator<Item = &(Term, LogState)> {
         self.replies.values()
     }
 

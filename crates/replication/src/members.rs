@@ -9,7 +9,7 @@
 //! has its vote back, the range waits for that one.
 
 use crate::{Command, Group, Surroundings};
-use oncekv_types::{Descriptor, Epoch, Member, NodeId, REPLICAS, ReplicaId, Role};
+use oncekv_types::{Descriptor, Epoch, LogIndex, Member, NodeId, REPLICAS, ReplicaId, Role};
 
 /// What a leader should do next about its members.
 #[expect(clippy::large_enum_variant, reason = "one is made at a time, and used at once")]
@@ -124,7 +124,7 @@ impl Group {
         let is_safe = |node| if incoming.is_some() { self.is_sound(node, around) } else { self.keeps_up(node, around) };
         let needless_risk =
             outgoing.is_some_and(|node| self.keeps_up(node, around)) && !staying.all(|member| is_safe(member.node));
-        let works = joint.has_quorum(|node| around.is_able(node) && self.matched(node) > 0);
+        let works = joint.has_quorum(|node| around.is_able(node) && self.matched(node) > LogIndex(0));
         (works && !needless_risk).then(|| self.step_to(members))
     }
 

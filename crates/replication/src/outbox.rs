@@ -4,14 +4,14 @@
 
 use crate::{Ballot, consensus::Consensus};
 use bytes::Bytes;
-use oncekv_types::{Descriptor, Lsn, NodeId, Position};
+use oncekv_types::{Descriptor, LogIndex, Lsn, NodeId, Position};
 use oncekv_wire::{Body, GroupMessage};
 use std::collections::VecDeque;
 
 /// A record for the node's log.
 pub enum Durable {
     Ballot(Ballot),
-    Entry { position: Position, commit: u64, command: Bytes },
+    Entry { position: Position, commit: LogIndex, command: Bytes },
 }
 
 #[derive(Default)]

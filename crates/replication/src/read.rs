@@ -22,7 +22,7 @@ pub fn confirmed_commit(range: &Descriptor, states: &[(NodeId, ReadState)]) -> O
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_types::{Epoch, Member, RangeId, ReplicaId, Role, Span};
+    use oncekv_types::{Epoch, LogIndex, Member, RangeId, ReplicaId, Role, Span, Term};
     use oncekv_wire::{Incarnation, Incarnations};
 
     #[test]
@@ -30,13 +30,13 @@ mod tests {
         let member = |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1) };
         let members = (1..=3).map(member).collect();
         let range = Descriptor { id: RangeId(2), span: Span::all(), generation: 3, members };
-        let (commit, first) = (Position { term: 2, index: 9 }, Incarnation::first(Epoch(1)));
+        let (commit, first) = (Position { term: Term(2), index: LogIndex(9) }, Incarnation::first(Epoch(1)));
         let state = |n, of_leader| {
             let mut incarnations = Incarnations::default();
             incarnations.learn(ReplicaId(n), first);
             incarnations.learn(ReplicaId(1), of_leader);
             let commit = (n == 1).then_some(commit);
-            (NodeId(n), ReadState { replica: ReplicaId(n), term: 2, generation: 3, commit, incarnations })
+            (NodeId(n), ReadState { replica: ReplicaId(n), term: Term(2), generation: 3, commit, incarnations })
         };
         assert_eq!(confirmed_commit(&range, &[state(1, first), state(2, first)]), Some(commit));
         assert_eq!(confirmed_commit(&range, &[state(1, first), state(2, first.next(Epoch(2)))]), None);

@@ -17,7 +17,7 @@
 //! may be in no log, and none of them takes a floor. The range then waits for an operator.
 
 use crate::{Ballot, Parked, Surroundings, consensus::Consensus, inquiry::Inquiry};
-use oncekv_types::{Descriptor, Epoch, Position};
+use oncekv_types::{Descriptor, Epoch, Position, Term};
 
 /// Long enough for whoever has the best log to be elected.
 const REVIEW_AFTER_TICKS: u64 = 20;
@@ -161,7 +161,7 @@ impl Trust {
             }
         };
         if let State::InDoubt(inquiry) = std::mem::replace(&mut self.state, State::Clear) {
-            raft.abstain(inquiry.replies().map(|(term, _)| *term).max().unwrap_or(0));
+            raft.abstain(inquiry.replies().map(|(term, _)| *term).max().unwrap_or(Term(0)));
             self.cleared = around.epoch();
             self.parked = None;
         }

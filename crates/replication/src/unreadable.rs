@@ -27,7 +27,7 @@ impl Unreadable {
 
     /// The end of the log that it can hand on.
     pub fn last_readable(&self, raft: &Consensus) -> Position {
-        self.entry(raft).and_then(|lost| raft.position(lost.index - 1)).unwrap_or(raft.last())
+        self.entry(raft).and_then(|lost| raft.position(lost.index.previous())).unwrap_or(raft.last())
     }
 
     pub fn note_best_elsewhere(&mut self, best: Position, raft: &Consensus) {

@@ -2,7 +2,9 @@
 
 use oncekv_golden::{Golden, samples::*};
 use oncekv_replication::{Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, SpanDeletion, WriteCommand};
-use oncekv_types::{Condition, Epoch, Extension, Form, Format, Misfit, NodeId, Position, RangeId, ReplicaId};
+use oncekv_types::{
+    Condition, Epoch, Extension, Form, Format, LogIndex, Misfit, NodeId, Position, RangeId, ReplicaId, Term,
+};
 use oncekv_wire::{Incarnation, Incarnations};
 
 fn put(form: Form) -> Option<Put> {
@@ -41,9 +43,9 @@ fn a_ballot() {
     let mut golden = Golden::default();
     golden.record(Ballot {
         replica: ReplicaId(1),
-        term: 2,
+        term: Term(2),
         vote: 3,
-        floor: Position { term: 4, index: 5 },
+        floor: Position { term: Term(4), index: LogIndex(5) },
         proven: POSITION,
         cleared: Epoch(6),
         incarnations,

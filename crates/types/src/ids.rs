@@ -2,7 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
-use std::{fmt, str::FromStr};
+use std::{fmt, ops, str::FromStr};
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident) => {
@@ -116,15 +116,96 @@ impl FromStr for Unique {
     }
 }
 
+/// A number that only grows. It is stored, sent and printed as the bare number.
+macro_rules! counter {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize, Encode, Decode, CborLen)]
+        #[serde(transparent)]
+        #[cbor(transparent)]
+        pub struct $name(#[n(0)] pub u64);
+
+        impl $name {
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                fmt::Display::fmt(&self.0, f)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    };
+}
+
+counter! {
+    /// A Raft term. Zero is before every term, and stands for "none".
+    Term
+}
+counter! {
+    /// The number of an entry in a Raft log. Zero is before every entry.
+    LogIndex
+}
+
+impl LogIndex {
+    /// After every entry.
+    pub const MAX: Self = Self(u64::MAX);
+
+    pub fn previous(self) -> Self {
+        Self(self.0 - 1)
+    }
+
+    /// The indexes after this one, without end.
+    pub fn following(self) -> impl Iterator<Item = Self> {
+        (self.0 + 1..).map(Self)
+    }
+
+    /// The indexes after this one, up to and including `last`.
+    pub fn following_to(self, last: Self) -> impl Iterator<Item = Self> {
+        (self.0 + 1..=last.0).map(Self)
+    }
+
+    /// How many entries later this is than `other`. `None` if it is earlier.
+    pub fn entries_since(self, other: Self) -> Option<u64> {
+        self.0.checked_sub(other.0)
+    }
+}
+
+/// The index so many entries later.
+impl ops::Add<u64> for LogIndex {
+    type Output = Self;
+
+    fn add(self, entries: u64) -> Self {
+        Self(self.0 + entries)
+    }
+}
+
+/// The number of entries from an earlier index to this one.
+impl ops::Sub for LogIndex {
+    type Output = u64;
+
+    fn sub(self, earlier: Self) -> u64 {
+        self.0 - earlier.0
+    }
+}
+
 /// A place in a Raft log. The greater position belongs to the more up-to-date log.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen,
 )]
 pub struct Position {
     #[n(0)]
-    pub term: u64,
+    pub term: Term,
     #[n(1)]
-    pub index: u64,
+    pub index: LogIndex,
 }
 
 /// A point in the logs that have held a key. Later points compare greater, across splits, merges and recoveries.
@@ -133,5 +214,5 @@ pub struct AsOf {
     #[n(0)]
     pub generation: u64,
     #[n(1)]
-    pub index: u64,
+    pub index: LogIndex,
 }

@@ -1,11 +1,11 @@
 //! What a front end can ask of any node, and what it gets back.
 
-use crate::format;
 use crate::{
     Attributes, ClusterStatus, Cursor, DeleteSpan, Descriptor, Error, Format, Item, Key, NameHash, NodeId, NodeInfo,
     NodeMetrics, Page, PageSize, Permit, Position, PurgeProgress, Route, Scan, Span, Step, TableCopy, TableReport,
     Tally, Unique, Value, Version,
 };
+use crate::{LogIndex, format};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -414,7 +414,7 @@ pub struct ReplicaState {
     /// The index of the last entry that it has applied. Release 0.2.0 doesn't say.
     #[n(4)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub applied: Option<u64>,
+    pub applied: Option<LogIndex>,
 }
 
 pub type Answer = Result<Response, Error>;

@@ -1,6 +1,6 @@
 //! Which range holds a key, and who leads it. Routes are hints: a stale one costs a hop, never an answer.
 
-use crate::{Descriptor, Key, NodeId, Span};
+use crate::{Descriptor, Key, NodeId, Span, Term};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Bound};
@@ -11,13 +11,13 @@ pub struct Route {
     pub range: Descriptor,
     /// The latest term known, and its leader if that is known too.
     #[n(1)]
-    pub term: u64,
+    pub term: Term,
     #[n(2)]
     pub leader: Option<NodeId>,
 }
 
 impl Route {
-    fn recency(&self) -> (u64, u64, bool) {
+    fn recency(&self) -> (u64, Term, bool) {
         (self.range.generation, self.term, self.leader.is_some())
     }
 }

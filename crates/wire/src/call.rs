@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::format;
 use oncekv_types::{
     AsOf, BootId, Descriptor, Error, Fingerprint, Folders, Item, Key, Outcome, PageSize, Position, RangeId, ReplicaId,
     Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
 };
+use oncekv_types::{LogIndex, Term, format};
 
 /// Each variant names its [`Reply`].
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
@@ -24,7 +24,7 @@ pub enum Op {
         #[n(1)]
         range: RangeId,
         #[n(2)]
-        term: u64,
+        term: Term,
         #[n(3)]
         version: Version,
         #[n(4)]
@@ -94,7 +94,7 @@ pub enum Op {
         #[n(1)]
         replica: ReplicaId,
         #[n(2)]
-        least_index: u64,
+        least_index: LogIndex,
         #[n(3)]
         since: Option<Basis>,
     },
@@ -241,7 +241,7 @@ pub struct ReadState {
     #[n(0)]
     pub replica: ReplicaId,
     #[n(1)]
-    pub term: u64,
+    pub term: Term,
     #[n(2)]
     pub generation: u64,
     /// From a leader that has committed in its term.

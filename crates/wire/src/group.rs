@@ -3,8 +3,8 @@
 use crate::{Incarnation, Incarnations};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::format;
 use oncekv_types::{Descriptor, Position, RangeId, ReplicaId, Unique, Value};
+use oncekv_types::{LogIndex, Term, format};
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct GroupMessage {
@@ -15,7 +15,7 @@ pub struct GroupMessage {
     #[n(2)]
     pub to: ReplicaId,
     #[n(3)]
-    pub term: u64,
+    pub term: Term,
     /// The sender's, on messages that may be the first that the receiver hears of the range.
     #[cbor(n(4), decode_with = "format::strict")]
     pub descriptor: Option<Box<Descriptor>>,
@@ -29,7 +29,7 @@ pub struct GroupMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Entry {
     #[n(0)]
-    pub term: u64,
+    pub term: Term,
     #[cbor(n(1), with = "format::bytes")]
     pub command: Bytes,
     /// A committed put comes without its value if that has since been overwritten.
@@ -41,7 +41,7 @@ pub struct Entry {
 }
 
 /// The term of an append that comes from no leader: see [`Body::AskRelay`].
-pub const RELAY_TERM: u64 = 0;
+pub const RELAY_TERM: Term = Term(0);
 
 /// How far a follower can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -68,7 +68,7 @@ pub enum Body {
         #[n(0)]
         after: Position,
         #[n(1)]
-        commit: u64,
+        commit: LogIndex,
         #[n(2)]
         entries: Vec<Entry>,
     },
@@ -76,7 +76,7 @@ pub enum Body {
     #[n(1)]
     Appended {
         #[n(0)]
-        index: u64,
+        index: LogIndex,
         #[n(1)]
         rejected: Option<Position>,
     },
@@ -94,9 +94,9 @@ pub enum Body {
         #[n(0)]
         state: FollowerState,
         #[n(1)]
-        applied: u64,
+        applied: LogIndex,
         #[n(2)]
-        lacks: Option<u64>,
+        lacks: Option<LogIndex>,
         #[n(3)]
         commit: Position,
     },

@@ -15,7 +15,7 @@ use oncekv_storage::{
     import::Import,
     log::{Entry, GroupLog, Placed},
 };
-use oncekv_types::{Key, NodeInfo, ReplicaId, Space, Span, Value};
+use oncekv_types::{Key, LogIndex, NodeInfo, ReplicaId, Space, Span, Value};
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
@@ -58,7 +58,10 @@ pub fn index(folder: &Path, new_index: &Path, witness: Option<old::Witness>) -> 
         import.note_lost_batches();
     }
     for (range, old::Log { ballot, commit, entries }) in logs {
-        import.group(range, &GroupLog { ballot, commit, entries: entries.into_iter().map(entry).collect() });
+        import.group(
+            range,
+            &GroupLog { ballot, commit: LogIndex(commit), entries: entries.into_iter().map(entry).collect() },
+        );
     }
     let (mut converted, mut told) = (Converted { witness: None, peers: Vec::new(), keys: 0 }, Instant::now());
     for row in rows {

@@ -5,7 +5,7 @@ use futures_util::{Stream, TryStreamExt, stream};
 use oncekv_gate::{Caller, Gate, Limits};
 use oncekv_large::{Body, CommitError, Content, Digest, Large, MAX_PUT_BYTES, Staged, size_bytes, start_collecting};
 use oncekv_memstore::MemStore;
-use oncekv_types::*;
+use oncekv_types::{Term, *};
 use std::{
     convert::Infallible,
     ops::Range,
@@ -86,7 +86,7 @@ fn routes(store: &MemStore, within: &Span) -> Vec<Route> {
     let range = |span| Descriptor { id: RangeId(2), span, generation: 1, members: Vec::new() };
     spans
         .filter(|span| span.overlaps(within))
-        .map(|span| Route { range: range(span), term: 1, leader: Some(NODE) })
+        .map(|span| Route { range: range(span), term: Term(1), leader: Some(NODE) })
         .collect()
 }
 

@@ -15,7 +15,7 @@ use oncekv_replication::Surroundings;
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
     Attributes, Change, ClusterStatus, Condition, Key, Moment, NodeId, NodeInfo, Position, RangeId, Report, Request,
-    Response, Span, Value, Write, drain_key, format, node_key,
+    Response, Span, Term, Value, Write, drain_key, format, node_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -34,7 +34,7 @@ pub struct Coordination {
 
 struct Running {
     coordinator: Coordinator,
-    term: u64,
+    term: Term,
     /// As of `read_at`, with the nodes that are being registered since.
     roster: BTreeMap<NodeId, NodeInfo>,
     read_at: Position,
@@ -46,7 +46,7 @@ fn settings(env: &Env) -> oncekv_placement::Settings {
 }
 
 impl Running {
-    fn new(env: &mut Env, term: u64) -> Self {
+    fn new(env: &mut Env, term: Term) -> Self {
         let mut coordinator = Coordinator::new(env.now.moment, env.unique(), settings(env), &env.routes);
         coordinator.inherit_slow(env.now.moment, env.peers.slow());
         Self { coordinator, term, roster: BTreeMap::new(), read_at: Position::default() }

@@ -23,7 +23,7 @@ use oncekv_placement::{
     rescue::{LONG_ABSENCE, era},
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Key, Member, Moment, NodeId, RangeId, Route, RouteTable};
+use oncekv_types::{Key, Member, Moment, NodeId, RangeId, Route, RouteTable, Term};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{
@@ -238,6 +238,6 @@ pub async fn later_routes(cx: &Cx, ranges: &[(Key, u64)]) -> Reply {
 fn later_route(env: &Env, start: &Key, generation: u64) -> Option<Route> {
     let current = env.routes.find(start).filter(|route| route.range.generation > generation);
     let recovered = env.lasting_routes.recovered_since(start, era(generation));
-    let recovered = recovered.map(|range| Route { range: range.clone(), term: 0, leader: None });
+    let recovered = recovered.map(|range| Route { range: range.clone(), term: Term(0), leader: None });
     recovered.into_iter().chain(current.cloned()).max_by_key(|route| route.range.generation)
 }

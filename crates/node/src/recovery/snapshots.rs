@@ -11,7 +11,7 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_storage::View;
-use oncekv_types::{Key, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
+use oncekv_types::{Key, LogIndex, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
 use oncekv_wire::{Basis, Outline, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -21,7 +21,7 @@ const AFTERWARDS: Duration = Duration::from_secs(5);
 
 struct Snapshot {
     range: RangeId,
-    index: u64,
+    index: LogIndex,
     expires: Moment,
     replica: ReplicaId,
     /// The follower, until it has had the last page.
@@ -47,7 +47,7 @@ impl Snapshots {
     }
 
     /// The entries after this one are what a follower will need once it has caught up.
-    pub fn needed_after(&self, range: RangeId) -> Option<u64> {
+    pub fn needed_after(&self, range: RangeId) -> Option<LogIndex> {
         self.open.with(|open| open.values().filter(|it| it.range == range).map(|snapshot| snapshot.index).min())
     }
 
@@ -55,7 +55,7 @@ impl Snapshots {
         &self,
         range: RangeId,
         replica: ReplicaId,
-        least_index: u64,
+        least_index: LogIndex,
         since: Option<Basis>,
     ) -> Served<Reply> {
         let (source, state, count, missed) = self.cx.with(|replicas, env| {

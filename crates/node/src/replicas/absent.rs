@@ -10,13 +10,13 @@
 
 use oncekv_replication::Command;
 use oncekv_storage::{Result, Store};
-use oncekv_types::{Form, Key, RangeId, Version};
+use oncekv_types::{Form, Key, LogIndex, RangeId, Version};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Absent {
     /// The unapplied puts that came without their values, each with its range, index and key.
-    unapplied: BTreeMap<Version, (RangeId, u64, Key)>,
+    unapplied: BTreeMap<Version, (RangeId, LogIndex, Key)>,
     /// The bases that wait for repair, and for which a delta has been refused.
     wanted: BTreeMap<Version, Prospect>,
 }
@@ -29,7 +29,7 @@ enum Prospect {
 
 impl Absent {
     /// Call for each entry that is offered or stored, in order.
-    pub fn note(&mut self, range: RangeId, index: u64, version: Version, command: &Command, has_value: bool) {
+    pub fn note(&mut self, range: RangeId, index: LogIndex, version: Version, command: &Command, has_value: bool) {
         if !has_value
             && let Command::Write(write) = command
             && write.put.is_some()
@@ -45,7 +45,7 @@ impl Absent {
     }
 
     /// `applied` gives how far a range has been applied, if it still has a replica here.
-    pub fn forget_applied(&mut self, applied: impl Fn(RangeId) -> Option<u64>) {
+    pub fn forget_applied(&mut self, applied: impl Fn(RangeId) -> Option<LogIndex>) {
         self.unapplied.retain(|_, &mut (range, index, _)| applied(range).is_some_and(|applied| applied < index));
     }
 

@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 use oncekv_replication::{Command, Group, Proposal, SpanDeletion, Surroundings};
-use oncekv_types::{Key, Position, RangeId, Span};
+use oncekv_types::{Key, LogIndex, Position, RangeId, Span};
 use oncekv_wire::Basis;
 
 /// What a key takes in the map, beyond its bytes.
@@ -27,9 +27,9 @@ struct Written {
     terms: Vec<Position>,
     last: Position,
     /// The index of the last entry that wrote each.
-    keys: OrdMap<Key, u64>,
+    keys: OrdMap<Key, LogIndex>,
     /// The spans that it may have deleted, each with its entry's index.
-    deleted: Vector<(Span, u64)>,
+    deleted: Vector<(Span, LogIndex)>,
     bytes: u64,
 }
 
@@ -80,7 +80,7 @@ pub struct Changes {
     written: Option<Written>,
     /// The last two indexes that all members were seen to have. Only entries after the older are remembered. The newer
     /// won't do, since a member that restarts knows an entry to be committed only from a later one.
-    marks: [u64; 2],
+    marks: [LogIndex; 2],
     /// The last tick at which a member was down.
     down_at: Option<u64>,
     /// The range that this one split off from, and the entry that did so.
@@ -106,7 +106,7 @@ impl Changes {
             self.down_at = Some(around.tick());
         }
         if around.tick().is_multiple_of(MARK_TICKS) && !is_any_down(group, around) {
-            let reached = group.applied().index.min(group.least_matched().unwrap_or(u64::MAX));
+            let reached = group.applied().index.min(group.least_matched().unwrap_or(LogIndex::MAX));
             if reached > self.marks[1] {
                 self.marks = [self.marks[1], reached];
             }
@@ -117,13 +117,13 @@ impl Changes {
     }
 
     /// Whether some member may lack the entry.
-    fn may_be_missed(&self, group: &Group, around: &impl Surroundings, index: u64) -> bool {
+    fn may_be_missed(&self, group: &Group, around: &impl Surroundings, index: LogIndex) -> bool {
         let was_down = self.written.is_some() && self.down_at.is_some_and(|at| around.tick() - at < CATCH_UP_TICKS);
         was_down || is_any_down(group, around) || group.least_matched().is_some_and(|matched| matched < index)
     }
 
     /// Has the group forget applied entries, up to `index` at most, until `keep_bytes` are left.
-    pub(super) fn trim(&mut self, group: &mut Group, around: &impl Surroundings, index: u64, keep_bytes: u64) {
+    pub(super) fn trim(&mut self, group: &mut Group, around: &impl Surroundings, index: LogIndex, keep_bytes: u64) {
         let mut previous = group.trimmed();
         let entries = group.trim(index, keep_bytes);
         if !self.may_be_missed(group, around, group.trimmed().index) {
@@ -166,7 +166,7 @@ impl Missed {
         basis: Basis,
         live: impl Fn(RangeId) -> Option<(&'a Changes, &'a Group)>,
     ) -> Option<Self> {
-        let (mut stretches, mut split_at) = (Vec::new(), u64::MAX);
+        let (mut stretches, mut split_at) = (Vec::new(), LogIndex::MAX);
         loop {
             let (changes, group) = live(range)?;
             if range == basis.range {
@@ -210,10 +210,10 @@ struct Stretch {
 mod tests {
     use super::*;
     use oncekv_replication::WriteCommand;
-    use oncekv_types::{Condition, Format, Unique};
+    use oncekv_types::{Condition, Format, Term, Unique};
 
     fn at(term: u64, index: u64) -> Position {
-        Position { term, index }
+        Position { term: Term(term), index: LogIndex(index) }
     }
 
     /// From index 11 on, in term 1 and from index 13 in term 2. Each deletes a key, but `+` is a merge.

@@ -11,7 +11,9 @@ use crate::{env::Env, task::Served};
 use oncekv_placement::rescue::LEAP;
 use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Located, Place, Record, Result};
-use oncekv_types::{AsOf, Descriptor, Error, Item, Key, Member, Position, RangeId, ReplicaId, Role, Span};
+use oncekv_types::{
+    AsOf, Descriptor, Error, Item, Key, LogIndex, Member, Position, RangeId, ReplicaId, Role, Span, Term,
+};
 use oncekv_wire::{Merge, RangeState};
 use rand::RngExt;
 
@@ -27,7 +29,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
     if replicas.owners_within(&lost.span).any(outdated) || is_in_the_way(replicas, lost) {
         return Err(Error::Unavailable.into());
     }
-    let (mut generation, mut term, mut last_index) = (lost.generation, 1, 0);
+    let (mut generation, mut term, mut last_index) = (lost.generation, Term(1), LogIndex(0));
     if let Some(replica) = replicas.get_mut(lost.id) {
         // Any entry that it holds may have been acknowledged, even if it has since been elected itself.
         replica.group.resign();
@@ -57,7 +59,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
     let state = RangeState {
         range: Descriptor { id, span: lost.span.clone(), generation, members },
         // The system range's journal may still hold a commit index of its predecessor's.
-        applied: Position { term: term + 1, index: last_index + LEAP },
+        applied: Position { term: term.next(), index: last_index + LEAP },
         merge: Merge::None,
     };
     tracing::warn!(range = %lost.id, span = ?lost.span, "an operator has forced this node to stand for a lost range");
@@ -71,7 +73,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
 fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
     let group = &replicas.at(range).group;
     let generation = group.range().generation;
-    let commands = (group.applied().index + 1..).zip(group.unapplied(group.last().index));
+    let commands = group.applied().index.following().zip(group.unapplied(group.last().index));
     let entries = commands.map(|(index, command)| (group.position(index), Proposal::decode(command)));
     for (position, proposal) in Vec::from_iter(entries) {
         let position = position.expect("the log holds it");

@@ -9,7 +9,7 @@ use crate::{
 use oncekv_replication::{Ballot, Command, Proposal};
 use oncekv_storage::Result;
 use oncekv_types::{
-    Descriptor, Epoch, Key, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role, Route, Span,
+    Descriptor, Epoch, Key, LogIndex, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role, Route, Span, Term,
 };
 use oncekv_wire::{Merge, RangeState};
 use std::collections::BTreeSet;
@@ -30,12 +30,12 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
         if records::ballot(&env.store, range).is_some_and(|ballot| ballot.replica > id) {
             // It was removed, and a later replica of the range has voted since.
             records::remove_replica(env.store.writable(replicas.custody), range);
-            env.store.writable(replicas.custody).drop_entries(range, u64::MAX);
+            env.store.writable(replicas.custody).drop_entries(range, LogIndex::MAX);
             continue;
         }
         if state.applied == Position::default() {
             // It has never taken an entry. These were on their way to the disk when its predecessor was removed.
-            env.store.writable(replicas.custody).drop_entries(range, u64::MAX);
+            env.store.writable(replicas.custody).drop_entries(range, LogIndex::MAX);
         }
         let phase = if complete { Phase::Live } else { Phase::Copying };
         replicas.create(env, id, state, phase, Count { keys, bytes, stored_bytes, internal_keys, estimated });
@@ -61,7 +61,7 @@ fn drop_stray_logs(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
             None => env.store.writable(replicas.custody).drop_group(range),
             // Entries without a state are of no use, but the replica may have acknowledged them.
             Some(ballot) if had_entries => {
-                env.store.writable(replicas.custody).drop_entries(range, u64::MAX);
+                env.store.writable(replicas.custody).drop_entries(range, LogIndex::MAX);
                 records::append_ballot(
                     env.store.writable(replicas.custody),
                     range,
@@ -105,9 +105,10 @@ fn make_first_ranges(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) 
     let rest = Span { start: system.end.clone(), end: Key::END };
     for (id, span) in [(RangeId::SYSTEM, system), (RangeId(2), rest)] {
         let range = Descriptor { id, span, generation: REPLICAS as u64, members: members.clone() };
-        env.learn(&Route { range: range.clone(), term: 0, leader: None });
+        env.learn(&Route { range: range.clone(), term: Term(0), leader: None });
         if let Some(&Member { replica, .. }) = range.member(env.id) {
-            let state = RangeState { range, applied: Position { term: 1, index: 1 }, merge: Merge::None };
+            let state =
+                RangeState { range, applied: Position { term: Term(1), index: LogIndex(1) }, merge: Merge::None };
             let phase = Phase::AwaitingCheckpoint { number: env.store.request_checkpoint(), forced: false };
             replicas.create(env, replica, state, phase, Count::default());
         }

@@ -12,7 +12,7 @@ use crate::{
 };
 use oncekv_replication::{Command, Proposal, Received, WriteCommand};
 use oncekv_storage::Result;
-use oncekv_types::{NodeId, Route, Unique};
+use oncekv_types::{NodeId, Route, Term, Unique};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::collections::VecDeque;
 
@@ -31,7 +31,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     let mut offered = VecDeque::new();
     if let Body::Append { after, commit, entries } = &mut message.body {
         let mut taken = 0;
-        for (index, entry) in (after.index + 1..).zip(&mut *entries) {
+        for (index, entry) in after.index.following().zip(&mut *entries) {
             match Proposal::check(&entry.command) {
                 Ok(Some(Proposal { command, id })) => {
                     let committed = index <= *commit;
@@ -103,7 +103,7 @@ fn take_descriptor(replicas: &mut Replicas, env: &mut Env, from: NodeId, message
     let leads = matches!(message.body, Body::Heartbeat { .. });
     env.learn(&Route {
         range: range.clone(),
-        term: if leads { message.term } else { 0 },
+        term: if leads { message.term } else { Term(0) },
         leader: leads.then_some(from),
     });
     membership::join(replicas, env, range, &message.body)?;

@@ -9,7 +9,7 @@ use super::{
     watchers::Watchers,
 };
 use oncekv_replication::Group;
-use oncekv_types::{AsOf, Descriptor, Key, Moment, NodeId, Role, Route, Unique, Version};
+use oncekv_types::{AsOf, Descriptor, Key, LogIndex, Moment, NodeId, Role, Route, Term, Unique, Version};
 use oncekv_wire::{Basis, Merge, RangeState};
 use std::{fmt, time::Duration};
 
@@ -67,16 +67,16 @@ pub struct Replica {
     count: Count,
     shape: Unique,
     /// While it copies only the keys that changed: since when, and the index of the snapshot.
-    copied_changes: Option<(Basis, u64)>,
+    copied_changes: Option<(Basis, LogIndex)>,
     /// Whether the next checkpoint must save it.
     unsaved: bool,
     merge_changed_at: Moment,
     /// Receipts are aged no sooner than a lifetime after this.
     aged_at: Moment,
     /// The generation, term and leader last put into the route table.
-    announced: (u64, u64, Option<NodeId>),
+    announced: (u64, Term, Option<NodeId>),
     /// The commit index, and when it last rose or had no entry after it.
-    progress: (u64, Moment),
+    progress: (LogIndex, Moment),
     /// When it proposed a change of bounds or members, unless one has been applied since.
     steered_at: Option<Moment>,
     /// Where it is to split, if that is the change.
@@ -103,8 +103,8 @@ impl Replica {
             unsaved: true,
             merge_changed_at: now,
             aged_at: now,
-            announced: (0, 0, None),
-            progress: (0, now),
+            announced: (0, Term(0), None),
+            progress: (LogIndex(0), now),
             steered_at: None,
             splits_at: None,
             halve_at: None,
@@ -156,11 +156,11 @@ impl Replica {
     }
 
     /// The least index of a snapshot that it can copy. An earlier one may not list all that an unfinished copy wrote.
-    pub fn least_snapshot(&self) -> u64 {
-        self.group.committed().max(self.copied_changes.map_or(0, |(_, index)| index))
+    pub fn least_snapshot(&self) -> LogIndex {
+        self.group.committed().max(self.copied_changes.map_or(LogIndex(0), |(_, index)| index))
     }
 
-    pub(super) fn copy_changes(&mut self, since: Basis, to_index: u64) {
+    pub(super) fn copy_changes(&mut self, since: Basis, to_index: LogIndex) {
         self.copied_changes = Some((since, to_index));
     }
 
@@ -236,7 +236,7 @@ impl Replica {
     pub fn has_spread(&self, version: Version) -> bool {
         let members = self.range().members.iter().filter(|member| !matches!(member.role, Role::Learner { .. }));
         let applied = self.group.applied().index;
-        let held = members.map(|member| self.group.matched(member.node)).fold(applied, u64::min);
+        let held = members.map(|member| self.group.matched(member.node)).fold(applied, LogIndex::min);
         self.group.is_leader() && self.recent.excludes(version, held, applied)
     }
 

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{env::Env, records};
 use oncekv_storage::Result;
-use oncekv_types::{Descriptor, Epoch, Key, Member, NodeId, Position, RangeId, Route, Span};
+use oncekv_types::{Descriptor, Epoch, Key, Member, NodeId, Position, RangeId, Route, Span, Term};
 use oncekv_wire::{Merge, RangeState};
 
 pub(super) fn split(
@@ -35,7 +35,7 @@ pub(super) fn split(
         (parent.meter.split(&right.span.start), parent.group.is_leader(), parent.group.replica());
     let is_confirmed = parent.title() == Title::Confirmed;
     env.learn(&parent.group.route());
-    env.learn(&Route { range: right.clone(), term: 0, leader: None });
+    env.learn(&Route { range: right.clone(), term: Term(0), leader: None });
     match replicas.get(id) {
         // A message from the new range got here first.
         Some(child) if child.group.replica() == replica && child.phase() == Phase::Empty => {

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
-use oncekv_types::{Key, NodeId, Order, RangeId, Role};
+use oncekv_types::{Key, LogIndex, NodeId, Order, RangeId, Role};
 use oncekv_wire::{Merge, Vitals};
 use rand::RngExt;
 use std::time::Duration;
@@ -79,7 +79,7 @@ fn unstick(replica: &mut Replica, env: &Env) -> bool {
 }
 
 /// The leader can't send a voter this uncommitted entry, as its value is damaged.
-pub fn give_way(replicas: &mut Replicas, env: &Env, range: RangeId, index: u64) {
+pub fn give_way(replicas: &mut Replicas, env: &Env, range: RangeId, index: LogIndex) {
     tracing::warn!(%range, "an uncommitted value is damaged; letting another replica lead");
     let group = &mut replicas.at(range).group;
     group.note_unreadable(index);
@@ -88,7 +88,7 @@ pub fn give_way(replicas: &mut Replicas, env: &Env, range: RangeId, index: u64) 
 }
 
 /// The same, for a replica that relays the entry since it can't lead.
-pub fn give_up_relay(replicas: &mut Replicas, range: RangeId, index: u64) {
+pub fn give_up_relay(replicas: &mut Replicas, range: RangeId, index: LogIndex) {
     replicas.at(range).group.note_unrelayed(index);
 }
 

@@ -20,7 +20,9 @@ use crate::{
 use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Ballot, Command, Group, Proposal, Start};
 use oncekv_storage::{PinId, Result, View};
-use oncekv_types::{Descriptor, Epoch, Key, Moment, NodeId, Position, RangeId, ReplicaId, Span, Unique, Version};
+use oncekv_types::{
+    Descriptor, Epoch, Key, LogIndex, Moment, NodeId, Position, RangeId, ReplicaId, Span, Term, Unique, Version,
+};
 use oncekv_wire::{Basis, GroupMessage, RangeState};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,7 +49,7 @@ pub enum Notice {
     AgeReceipts {
         range: RangeId,
         generation: u64,
-        term: u64,
+        term: Term,
     },
     /// The leader, bounds or members of a range have changed.
     Changed,
@@ -249,7 +251,7 @@ impl Replicas {
     }
 
     /// Watches for a proposal that another node may make in `term`, if the replica here is sure to see its fate.
-    pub fn watch(&mut self, range: RangeId, id: Unique, term: u64, deadline: Moment) -> Option<Receiver<Fate>> {
+    pub fn watch(&mut self, range: RangeId, id: Unique, term: Term, deadline: Moment) -> Option<Receiver<Fate>> {
         let replica = self.get_mut(range).filter(|own| own.is_live() && own.group.applied().term <= term)?;
         Some(replica.watchers.watch(id, term, deadline))
     }
@@ -291,7 +293,7 @@ impl Replicas {
             ballot,
             applied,
             entries: entries.collect(),
-            commit: log.map_or(0, |log| log.commit),
+            commit: log.map_or(LogIndex(0), |log| log.commit),
             has_gap: env.store.has_lost_batches(),
         };
         let group = Group::new(start, env.id, env.store.epoch());

@@ -4,7 +4,7 @@ use super::{gaps, membership, presence, salvage, spares, standing::Title, steer,
 use crate::env::Env;
 use oncekv_replication::{Surroundings, Ticked};
 use oncekv_storage::Result;
-use oncekv_types::RangeId;
+use oncekv_types::{LogIndex, RangeId};
 use std::collections::BTreeSet;
 
 /// What a tick has seen, for the node's metrics.
@@ -26,7 +26,7 @@ impl Ticker {
         &mut self,
         replicas: &mut Replicas,
         env: &mut Env,
-        needed_after: impl Fn(RangeId) -> Option<u64>,
+        needed_after: impl Fn(RangeId) -> Option<LogIndex>,
     ) -> Result<Elections> {
         let changes = Some(env.routes.changes());
         if self.routes_checked != changes || replicas.iter().any(|replica| replica.title() == Title::Superseded) {
@@ -81,10 +81,10 @@ impl Ticker {
     }
 }
 
-fn trim_logs(replicas: &mut Replicas, env: &Env, total_bytes: u64, needed_after: impl Fn(RangeId) -> Option<u64>) {
+fn trim_logs(replicas: &mut Replicas, env: &Env, total_bytes: u64, needed_after: impl Fn(RangeId) -> Option<LogIndex>) {
     let keep_bytes = fair_share(replicas.iter().map(|replica| replica.group.retained_bytes()).collect(), total_bytes);
     for replica in replicas.iter_mut() {
-        let index = needed_after(replica.range().id).unwrap_or(u64::MAX);
+        let index = needed_after(replica.range().id).unwrap_or(LogIndex::MAX);
         replica.changes.trim(&mut replica.group, &env.peers, index, keep_bytes);
     }
     while replicas.iter().map(|replica| replica.changes.bytes()).sum::<u64>() > env.settings.changed_keys_bytes {

@@ -1,7 +1,7 @@
 //! Those who wait to hear what became of a range's proposals.
 
 use futures_channel::oneshot::{self, Receiver, Sender};
-use oncekv_types::{Error, Moment, Outcome, Unique};
+use oncekv_types::{Error, Moment, Outcome, Term, Unique};
 use rustc_hash::FxHashMap;
 
 /// How a proposal ended. If its watcher is dropped instead, that is unknown.
@@ -21,7 +21,7 @@ pub enum Fate {
 }
 
 struct Watcher {
-    term: u64,
+    term: Term,
     deadline: Moment,
     fate: Sender<Fate>,
 }
@@ -31,13 +31,13 @@ pub struct Watchers(FxHashMap<Unique, Watcher>);
 
 impl Watchers {
     /// Tells the fate of a proposal that is made in `term`, if at all, and after this call.
-    pub fn watch(&mut self, id: Unique, term: u64, deadline: Moment) -> Receiver<Fate> {
+    pub fn watch(&mut self, id: Unique, term: Term, deadline: Moment) -> Receiver<Fate> {
         let (fate, receiver) = oneshot::channel();
         self.add(id, term, deadline, fate);
         receiver
     }
 
-    pub fn add(&mut self, id: Unique, term: u64, deadline: Moment, fate: Sender<Fate>) {
+    pub fn add(&mut self, id: Unique, term: Term, deadline: Moment, fate: Sender<Fate>) {
         self.0.insert(id, Watcher { term, deadline, fate });
     }
 
@@ -49,7 +49,7 @@ impl Watchers {
     }
 
     /// An entry of this term is being applied, so none of an earlier term can follow.
-    pub fn void_before(&mut self, term: u64) {
+    pub fn void_before(&mut self, term: Term) {
         for (_, watcher) in self.0.extract_if(|_, watcher| watcher.term < term) {
             watcher.fate.send(Fate::Void).ok();
         }
@@ -69,8 +69,8 @@ mod tests {
     fn a_later_term_voids_a_proposal_but_a_deadline_leaves_it_unknown() {
         let (mut watchers, at) = (Watchers::default(), |seconds| Moment(Duration::from_secs(seconds)));
         let id = |serial| Unique { serial, ..Unique::default() };
-        let (mut old, mut current) = (watchers.watch(id(1), 4, at(8)), watchers.watch(id(2), 5, at(8)));
-        watchers.void_before(5);
+        let (mut old, mut current) = (watchers.watch(id(1), Term(4), at(8)), watchers.watch(id(2), Term(5), at(8)));
+        watchers.void_before(Term(5));
         assert_eq!((old.try_recv(), current.try_recv()), (Ok(Some(Fate::Void)), Ok(None)));
         watchers.expire(at(8));
         assert!(current.try_recv().is_err());

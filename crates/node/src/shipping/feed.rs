@@ -9,7 +9,7 @@ use crate::{
 };
 use oncekv_replication::{Command, Proposal, WriteCommand};
 use oncekv_storage::{Reading, Result, disk::JobId};
-use oncekv_types::{Key, NodeId, Position, RangeId, Value, Version};
+use oncekv_types::{Key, LogIndex, NodeId, Position, RangeId, Value, Version};
 use oncekv_wire::{Body, Entry, GroupMessage, Message, RELAY_TERM};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -119,7 +119,7 @@ impl Parcel {
         let Body::Append { after, entries, .. } = &mut self.message.body else { return Ok(()) };
         let (mut wanted, mut unread, store) = (Vec::new(), Vec::new(), &mut env.store);
         let range = self.message.range;
-        let applied = replicas.get(range).map_or(0, |replica| replica.group().applied().index);
+        let applied = replicas.get(range).map_or(LogIndex(0), |replica| replica.group().applied().index);
         for (at, key, version) in self.puts.drain(..) {
             let index = after.index + 1 + at as u64;
             // Once an entry has been applied, the index decides: memory also holds values that are dead.

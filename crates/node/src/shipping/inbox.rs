@@ -39,7 +39,7 @@ impl Inbox {
         while let Some((_, message)) = self.messages.front_mut() {
             if let Body::Append { after, commit, entries } = &mut message.body {
                 self.kept.restore(entries);
-                if !fit(&mut env.store, entries, commit.saturating_sub(after.index)) {
+                if !fit(&mut env.store, entries, commit.entries_since(after.index).unwrap_or(0)) {
                     break;
                 }
             }

@@ -18,7 +18,7 @@ use crate::{
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::WriteCommand;
 use oncekv_storage::Room;
-use oncekv_types::{ClusterTime, Condition, Error, Limit, Moment, RangeId, Space, Value, Version};
+use oncekv_types::{ClusterTime, Condition, Error, Limit, Moment, RangeId, Space, Term, Value, Version};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -31,7 +31,7 @@ pub const OVERHEAD_BYTES: u64 = 2048;
 /// A write in its stored form, which only the leader of this range in this term may propose.
 pub struct Ready {
     pub range: RangeId,
-    pub term: u64,
+    pub term: Term,
     pub version: Version,
     pub command: WriteCommand,
     pub blob: Option<Value>,

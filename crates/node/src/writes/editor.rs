@@ -23,8 +23,8 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Moment, Patch, RangeId, Value, Version, Versions,
-    is_derived,
+    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Moment, Patch, RangeId, Term, Value, Version,
+    Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -39,7 +39,7 @@ const FOLD_COPY_BYTES: u64 = 512 << 20;
 /// An attempt at a patch, which waits for its round.
 pub struct Asked {
     pub range: RangeId,
-    pub term: u64,
+    pub term: Term,
     pub version: Version,
     pub patch: Patch,
     pub condition: Condition,

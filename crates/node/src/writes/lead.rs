@@ -21,7 +21,7 @@ use futures_channel::oneshot;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Put, WriteCommand};
 use oncekv_types::{
-    Blob, Change, ClusterTime, Condition, Error, Form, Guard, Item, Key, Limit, Moment, Outcome, RangeId, Value,
+    Blob, Change, ClusterTime, Condition, Error, Form, Guard, Item, Key, Limit, Moment, Outcome, RangeId, Term, Value,
     Version, Write,
 };
 use oncekv_wire::Refusal;
@@ -33,7 +33,7 @@ const ROUND_EDITS: usize = 256;
 /// One try at a write, which only the leader of this range in this term may propose.
 pub struct Attempt {
     pub range: RangeId,
-    pub term: u64,
+    pub term: Term,
     pub version: Version,
     pub write: Write,
     /// How long earlier tries took, which a split or a hand-over made void.

@@ -52,7 +52,7 @@ impl Consensus {
 
     /// The replicas that would gain or lose their vote by an entry that is in the log, but not applied.
     pub fn changing_voters(&self) -> Vec<ReplicaId> {
-        let unapplied = self.raft.raft_log.entries(self.applied.index + 1, None, GetEntriesContext::empty(false));
+        let unapplied = self.raft.raft_log.entries((self.applied.index + 1).0, None, GetEntriesContext::empty(false));
         let members = |entry: Entry| match Proposal::decode(&entry.data)?.command {
             Command::Reconfigure { members, .. } => Some(members),
             _ => None,

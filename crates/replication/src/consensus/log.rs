@@ -2,7 +2,7 @@
 
 use super::{Consensus, new_raft};
 use bytes::Bytes;
-use oncekv_types::{Descriptor, Position};
+use oncekv_types::{Descriptor, LogIndex, Position, Term};
 use raft::INVALID_ID;
 
 impl Consensus {
@@ -12,20 +12,20 @@ impl Consensus {
 
     pub fn commit(&self) -> Position {
         let (index, term) = self.raft.raft_log.commit_info();
-        Position { term, index }
+        Position { term: Term(term), index: LogIndex(index) }
     }
 
-    pub fn committed(&self) -> u64 {
-        self.raft.raft_log.committed
+    pub fn committed(&self) -> LogIndex {
+        LogIndex(self.raft.raft_log.committed)
     }
 
     /// The last index that this replica's own disk has.
-    pub fn persisted(&self) -> u64 {
-        self.raft.raft_log.persisted
+    pub fn persisted(&self) -> LogIndex {
+        LogIndex(self.raft.raft_log.persisted)
     }
 
     pub fn last(&self) -> Position {
-        Position { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+        Position { term: Term(self.raft.raft_log.last_term()), index: LogIndex(self.raft.raft_log.last_index()) }
     }
 
     /// The last entry that it can no longer send.
@@ -33,24 +33,24 @@ impl Consensus {
         self.raft.store().trimmed()
     }
 
-    pub fn position(&self, index: u64) -> Option<Position> {
-        self.raft.raft_log.term(index).ok().map(|term| Position { term, index })
+    pub fn position(&self, index: LogIndex) -> Option<Position> {
+        self.raft.raft_log.term(index.0).ok().map(|term| Position { term: Term(term), index })
     }
 
     /// Only entries that [`Consensus::take_new_entries`] has given out.
-    pub fn entry(&self, index: u64) -> Option<(Position, &Bytes)> {
+    pub fn entry(&self, index: LogIndex) -> Option<(Position, &Bytes)> {
         self.raft.store().get(index)
     }
 
     /// Does nothing unless the log holds that very entry.
     pub fn commit_to(&mut self, position: Position) {
-        self.raft.raft_log.maybe_commit(position.index, position.term);
+        self.raft.raft_log.maybe_commit(position.index.0, position.term.0);
     }
 
     /// For a commit index that was stored along with the entries.
-    pub fn restore_commit(&mut self, index: u64) {
+    pub fn restore_commit(&mut self, index: LogIndex) {
         let index = index.min(self.last().index);
-        self.raft.raft_log.commit_to(index);
+        self.raft.raft_log.commit_to(index.0);
     }
 
     /// Whether it leads, and has committed an entry of its own term. Only then is its commit index the range's.
@@ -65,20 +65,21 @@ impl Consensus {
     /// The entries that have to be written. They replace any from the first one's index on.
     pub fn take_new_entries(&mut self) -> Vec<(Position, Bytes)> {
         let unstable = self.raft.raft_log.unstable_entries().iter();
-        let entries: Vec<_> =
-            unstable.map(|entry| (Position { term: entry.term, index: entry.index }, entry.data.clone())).collect();
+        let entries: Vec<_> = unstable
+            .map(|entry| (Position { term: Term(entry.term), index: LogIndex(entry.index) }, entry.data.clone()))
+            .collect();
         for (position, command) in &entries {
             assert!(position.index > self.applied.index, "{position:?} overwrites applied {:?}", self.applied);
             self.raft.mut_store().append(*position, command.clone());
         }
         if let Some((last, _)) = entries.last() {
-            self.raft.raft_log.stable_entries(last.index, last.term);
+            self.raft.raft_log.stable_entries(last.index.0, last.term.0);
         }
         entries
     }
 
     pub fn on_persisted(&mut self, position: Position) {
-        self.raft.on_persist_entries(position.index, position.term);
+        self.raft.on_persist_entries(position.index.0, position.term.0);
     }
 
     /// The next entry that is both committed and synced. From then on it counts as applied.
@@ -86,10 +87,10 @@ impl Consensus {
         if self.applied.index >= self.committed().min(self.persisted()) {
             return None;
         }
-        let (position, command) = self.entry(self.applied.index + 1).expect("a synced entry is in memory");
+        let (position, command) = self.entry(self.applied.index.next()).expect("a synced entry is in memory");
         let command = command.clone();
         self.applied = position;
-        self.raft.commit_apply(position.index);
+        self.raft.commit_apply(position.index.0);
         Some((position, command))
     }
 
@@ -97,16 +98,16 @@ impl Consensus {
         self.raft.store().bytes()
     }
 
-    pub fn trim(&mut self, index: u64, keep_bytes: u64) -> Vec<(Position, Bytes)> {
+    pub fn trim(&mut self, index: LogIndex, keep_bytes: u64) -> Vec<(Position, Bytes)> {
         let index = index.min(self.applied.index);
         self.raft.mut_store().trim(index, keep_bytes)
     }
 
     /// Goes on from a snapshot of the range as of `applied`. Returns the last index of the entries that it dropped.
-    pub fn restart_from(&mut self, range: Descriptor, applied: Position) -> u64 {
+    pub fn restart_from(&mut self, range: Descriptor, applied: Position) -> LogIndex {
         // Entries after the snapshot may have been acknowledged, so they stay if they belong to the same history.
-        let agrees = self.raft.raft_log.match_term(applied.index, applied.term);
-        let kept = (applied.index + 1..).map_while(|index| self.entry(index).filter(|_| agrees));
+        let agrees = self.raft.raft_log.match_term(applied.index.0, applied.term.0);
+        let kept = applied.index.following().map_while(|index| self.entry(index).filter(|_| agrees));
         let same_term = self.term() >= applied.term;
         let (term, vote) = if same_term { (self.term(), self.vote()) } else { (applied.term, INVALID_ID) };
         let kept = kept.map(|(position, command)| (position, command.clone()));
@@ -117,6 +118,6 @@ impl Consensus {
         self.raft = raft;
         self.applied = applied;
         self.set_range(range);
-        if agrees { applied.index } else { u64::MAX }
+        if agrees { applied.index } else { LogIndex::MAX }
     }
 }

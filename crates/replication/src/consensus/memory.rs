@@ -2,7 +2,7 @@
 
 use crate::Proposal;
 use bytes::Bytes;
-use oncekv_types::Position;
+use oncekv_types::{LogIndex, Position, Term};
 use raft::{
     Error, GetEntriesContext, RaftState, StorageError,
     eraftpb::{Entry, EntryType, Snapshot},
@@ -16,7 +16,7 @@ pub struct MemoryLog {
     initial: RaftState,
     /// The entry before the first.
     trimmed: Position,
-    entries: VecDeque<(u64, Bytes)>,
+    entries: VecDeque<(Term, Bytes)>,
     bytes: u64,
     /// Every entry from this one on has its term. Raft asks for recent terms several times for each entry.
     latest_term_from: Position,
@@ -25,7 +25,7 @@ pub struct MemoryLog {
 pub fn raft_entry(position: Position, command: Bytes) -> Entry {
     let entry_type =
         if Proposal::reconfigures(&command) { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
-    Entry { entry_type, term: position.term, index: position.index, data: command, ..Entry::default() }
+    Entry { entry_type, term: position.term.0, index: position.index.0, data: command, ..Entry::default() }
 }
 
 impl MemoryLog {
@@ -41,8 +41,8 @@ impl MemoryLog {
         self.bytes
     }
 
-    pub fn get(&self, index: u64) -> Option<(Position, &Bytes)> {
-        let (term, command) = self.entries.get(index.checked_sub(self.trimmed.index + 1)? as usize)?;
+    pub fn get(&self, index: LogIndex) -> Option<(Position, &Bytes)> {
+        let (term, command) = self.entries.get(index.entries_since(self.trimmed.index.next())? as usize)?;
         Some((Position { term: *term, index }, command))
     }
 
@@ -59,12 +59,12 @@ impl MemoryLog {
     }
 
     /// Forgets entries up to `index` at most, until no more than `keep_bytes` are left. Returns them.
-    pub fn trim(&mut self, index: u64, keep_bytes: u64) -> Vec<(Position, Bytes)> {
+    pub fn trim(&mut self, index: LogIndex, keep_bytes: u64) -> Vec<(Position, Bytes)> {
         let mut forgotten = Vec::new();
         while self.trimmed.index < index && self.bytes > keep_bytes {
             let (term, command) = self.entries.pop_front().expect("some bytes are left");
             self.bytes -= weight(&command);
-            self.trimmed = Position { term, index: self.trimmed.index + 1 };
+            self.trimmed = Position { term, index: self.trimmed.index.next() };
             forgotten.push((self.trimmed, command));
         }
         self.entries.shrink_to(2 * self.entries.len());
@@ -88,13 +88,13 @@ impl raft::Storage for MemoryLog {
         max_size: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
-        if low <= self.trimmed.index {
+        if LogIndex(low) <= self.trimmed.index {
             return Err(Error::Store(StorageError::Compacted));
         }
         let mut entries = Vec::new();
         let (mut bytes, max_bytes) = (0, max_size.into().unwrap_or(u64::MAX));
         for index in low..high {
-            let (position, command) = self.get(index).ok_or(Error::Store(StorageError::Unavailable))?;
+            let (position, command) = self.get(LogIndex(index)).ok_or(Error::Store(StorageError::Unavailable))?;
             bytes += weight(command);
             if bytes > max_bytes && index > low {
                 break;
@@ -105,23 +105,24 @@ impl raft::Storage for MemoryLog {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        if (self.latest_term_from.index.max(self.trimmed.index)..=self.last_index()?).contains(&index) {
-            return Ok(self.latest_term_from.term);
+        let index = LogIndex(index);
+        if (self.latest_term_from.index.max(self.trimmed.index)..=LogIndex(self.last_index()?)).contains(&index) {
+            return Ok(self.latest_term_from.term.0);
         }
         match self.get(index) {
-            Some((position, _)) => Ok(position.term),
-            None if index == self.trimmed.index => Ok(self.trimmed.term),
+            Some((position, _)) => Ok(position.term.0),
+            None if index == self.trimmed.index => Ok(self.trimmed.term.0),
             None if index < self.trimmed.index => Err(Error::Store(StorageError::Compacted)),
             None => Err(Error::Store(StorageError::Unavailable)),
         }
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.trimmed.index + 1)
+        Ok(self.trimmed.index.next().0)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.trimmed.index + self.entries.len() as u64)
+        Ok(self.trimmed.index.0 + self.entries.len() as u64)
     }
 
     /// Never. A follower sees from a heartbeat that it is too far behind, and fetches the difference itself.

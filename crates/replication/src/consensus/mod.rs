@@ -12,7 +12,7 @@ mod relay;
 use crate::Ballot;
 use bytes::Bytes;
 use memory::MemoryLog;
-use oncekv_types::{Descriptor, Member, NodeId, Position, ReplicaId};
+use oncekv_types::{Descriptor, Member, NodeId, Position, ReplicaId, Term};
 use oncekv_wire::Body;
 use raft::{
     INVALID_ID, Raft, RaftState, StateRole,
@@ -21,7 +21,7 @@ use raft::{
 use std::collections::BTreeMap;
 
 /// A message's receiver, the term to send it in, and its contents.
-pub type Outgoing = (ReplicaId, u64, Body);
+pub type Outgoing = (ReplicaId, Term, Body);
 
 pub struct Consensus {
     raft: Raft<MemoryLog>,
@@ -84,8 +84,8 @@ impl Consensus {
         self.range.member(self.node).is_some_and(|me| me.replica == self.replica() && me.role.votes())
     }
 
-    pub fn term(&self) -> u64 {
-        self.raft.term
+    pub fn term(&self) -> Term {
+        Term(self.raft.term)
     }
 
     pub fn vote(&self) -> u64 {
@@ -119,13 +119,13 @@ impl Consensus {
     /// Stops leading or standing, and stays in its term.
     pub fn step_down(&mut self) {
         if !self.is_follower() {
-            self.raft.become_follower(self.term(), INVALID_ID);
+            self.raft.become_follower(self.term().0, INVALID_ID);
         }
     }
 
     /// Moves on to `term` if that is later, and gives no vote in the term that it is then in.
-    pub fn abstain(&mut self, term: u64) {
-        self.raft.become_follower(term.max(self.term()), INVALID_ID);
+    pub fn abstain(&mut self, term: Term) {
+        self.raft.become_follower(term.max(self.term()).0, INVALID_ID);
         self.raft.vote = self.raft.id;
     }
 
@@ -134,7 +134,7 @@ impl Consensus {
         self.raft.step(Message { msg_type: MessageType::MsgHup, ..Message::default() }).expect("it is a local message");
     }
 
-    pub fn step(&mut self, from: ReplicaId, term: u64, body: Body) {
+    pub fn step(&mut self, from: ReplicaId, term: Term, body: Body) {
         if let Some(message) = convert::to_raft(from.0, self.raft.id, term, body) {
             self.raft.step(message).expect("Raft refuses only proposals");
         }
@@ -144,7 +144,7 @@ impl Consensus {
         self.say_in_term(to, self.term(), body);
     }
 
-    pub fn say_in_term(&mut self, to: ReplicaId, term: u64, body: Body) {
+    pub fn say_in_term(&mut self, to: ReplicaId, term: Term, body: Body) {
         self.said.push((to, term, body));
     }
 
@@ -156,7 +156,7 @@ impl Consensus {
         let mut messages = Vec::new();
         for mut message in std::mem::take(&mut self.raft.msgs) {
             let to = ReplicaId(message.to);
-            let term = message.term;
+            let term = Term(message.term);
             // A probe is sent again and again, so it goes without entries and their values.
             if self.is_probing(to) {
                 message.entries.clear();
@@ -171,17 +171,17 @@ impl Consensus {
 fn new_raft(
     range: &Descriptor,
     replica: ReplicaId,
-    term: u64,
+    term: Term,
     vote: u64,
     applied: Position,
     entries: impl IntoIterator<Item = (Position, Bytes)>,
 ) -> Raft<MemoryLog> {
-    let hard_state = HardState { term, vote, commit: applied.index, ..HardState::default() };
+    let hard_state = HardState { term: term.0, vote, commit: applied.index.0, ..HardState::default() };
     let mut log = MemoryLog::new(RaftState::new(hard_state, configuration::conf_state(range)), applied);
     entries.into_iter().for_each(|(position, command)| log.append(position, command));
     let config = raft::Config {
         id: replica.0,
-        applied: applied.index,
+        applied: applied.index.0,
         pre_vote: true,
         skip_bcast_commit: true,
         max_size_per_msg: 64 << 10,

@@ -3,7 +3,7 @@
 use super::{Consensus, memory::raft_entry};
 use crate::Proposal;
 use bytes::Bytes;
-use oncekv_types::{NodeId, Position, ReplicaId};
+use oncekv_types::{LogIndex, NodeId, Position, ReplicaId};
 use raft::{
     ProgressState,
     eraftpb::{Message, MessageType},
@@ -22,7 +22,7 @@ impl Consensus {
             commands.into_iter().map(|command| raft_entry(Position::default(), command)).collect();
         assert!(self.raft.append_entry(&mut entries), "no limit is set on uncommitted entries");
         if reconfigures {
-            self.raft.pending_conf_index = self.last().index;
+            self.raft.pending_conf_index = self.last().index.0;
         }
         self.raft.bcast_append();
     }
@@ -34,14 +34,14 @@ impl Consensus {
     }
 
     /// The last index that the member is known to hold.
-    pub fn matched(&self, node: NodeId) -> u64 {
+    pub fn matched(&self, node: NodeId) -> LogIndex {
         let progress = self.range.member(node).and_then(|member| self.raft.prs().get(member.replica.0));
-        progress.map_or(0, |progress| progress.matched)
+        LogIndex(progress.map_or(0, |progress| progress.matched))
     }
 
     /// The same, or `None` unless this replica leads that one.
-    pub fn matched_by(&self, replica: ReplicaId) -> Option<u64> {
-        self.raft.prs().get(replica.0).filter(|_| self.is_leader()).map(|progress| progress.matched)
+    pub fn matched_by(&self, replica: ReplicaId) -> Option<LogIndex> {
+        self.raft.prs().get(replica.0).filter(|_| self.is_leader()).map(|progress| LogIndex(progress.matched))
     }
 
     pub(super) fn is_probing(&self, replica: ReplicaId) -> bool {
@@ -61,7 +61,7 @@ impl Consensus {
         if let Some(progress) = self.raft.mut_prs().get_mut(replica.0) {
             progress.matched = 0;
             progress.become_probe();
-            progress.next_idx = last + 1;
+            progress.next_idx = last.next().0;
         }
     }
 

@@ -5,13 +5,13 @@
 
 use super::{Consensus, memory::raft_entry};
 use bytes::Bytes;
-use oncekv_types::{Position, ReplicaId};
+use oncekv_types::{LogIndex, Position, ReplicaId};
 use oncekv_wire::{Body, Entry, RELAY_TERM};
 
 impl Consensus {
     /// Does nothing unless its log holds that very entry, and more.
     pub fn relay(&mut self, to: ReplicaId, after: Position) {
-        let later = (after.index + 1..).map_while(|index| self.entry(index));
+        let later = after.index.following().map_while(|index| self.entry(index));
         let entry = |(at, command): (Position, &Bytes)| Entry {
             term: at.term,
             command: command.clone(),
@@ -25,7 +25,7 @@ impl Consensus {
     }
 
     /// Does nothing unless its log ends just before them.
-    pub fn take_relayed(&mut self, after: Position, commit: u64, entries: Vec<Entry>) {
+    pub fn take_relayed(&mut self, after: Position, commit: LogIndex, entries: Vec<Entry>) {
         let fits = (self.is_follower() || self.is_pre_candidate()) && after == self.last();
         let Some(term) = entries.last().map(|last| last.term).filter(|_| fits) else { return };
         if self.is_pre_candidate() {
@@ -34,9 +34,9 @@ impl Consensus {
         if term > self.term() {
             self.abstain(term);
         }
-        let numbered = entries.into_iter().zip(after.index + 1..);
+        let numbered = entries.into_iter().zip(after.index.following());
         let entries: Vec<_> =
             numbered.map(|(it, index)| raft_entry(Position { term: it.term, index }, it.command)).collect();
-        self.raft.raft_log.maybe_append(after.index, after.term, commit, &entries).expect("its log ends there");
+        self.raft.raft_log.maybe_append(after.index.0, after.term.0, commit.0, &entries).expect("its log ends there");
     }
 }

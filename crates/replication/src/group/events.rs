@@ -2,7 +2,7 @@
 
 use super::{Group, Received, Ticked};
 use crate::{Parked, Proposal, Surroundings, inquiry::may_vouch};
-use oncekv_types::{NodeId, Position, ReplicaId};
+use oncekv_types::{LogIndex, NodeId, Position, ReplicaId, Term};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState, RELAY_TERM};
 use rand::Rng;
 
@@ -79,7 +79,8 @@ impl Group {
             }
             Body::Heartbeat { .. } if self.is_in_doubt() => {
                 let state = FollowerState::InDoubt;
-                let reply = Body::HeartbeatReply { state, applied: 0, lacks: None, commit: Position::default() };
+                let reply =
+                    Body::HeartbeatReply { state, applied: LogIndex(0), lacks: None, commit: Position::default() };
                 self.raft.say_in_term(from, term, reply);
             }
             _ if self.is_in_doubt() => {}
@@ -265,7 +266,7 @@ impl Group {
             true if repairing => FollowerState::Repairing,
             true => FollowerState::Sound,
         };
-        let applied = if can_follow { self.committed().min(self.raft.persisted()) } else { 0 };
+        let applied = if can_follow { self.committed().min(self.raft.persisted()) } else { LogIndex(0) };
         let commit = self.known_commit().max(self.snapshot);
         self.raft.say(leader, Body::HeartbeatReply { state, applied, lacks, commit });
         if can_follow { Received::Done } else { Received::MustCopy }
@@ -300,7 +301,7 @@ impl Group {
         }
     }
 
-    fn on_election(&mut self, from: ReplicaId, term: u64, mut body: Body, around: &impl Surroundings) {
+    fn on_election(&mut self, from: ReplicaId, term: Term, mut body: Body, around: &impl Surroundings) {
         self.election.note_vacancy(&mut self.raft, from, term, &body);
         // Raft would commit up to this entry, and a replica that is not whole must not.
         if let (false, Body::Vote { commit, .. } | Body::Voted { commit, .. }) = (self.whole, &mut body) {

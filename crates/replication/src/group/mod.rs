@@ -8,7 +8,7 @@ use crate::{
     outbox::Outbox, trust::Trust, unreadable::Unreadable,
 };
 use bytes::Bytes;
-use oncekv_types::{Descriptor, Epoch, Lsn, Member, NodeId, Position, ReplicaId, Route};
+use oncekv_types::{Descriptor, Epoch, LogIndex, Lsn, Member, NodeId, Position, ReplicaId, Route, Term};
 use oncekv_wire::{Body, FollowerState, GroupMessage, RELAY_TERM, ReadState};
 use std::fmt;
 
@@ -36,7 +36,7 @@ pub struct Start {
     /// They follow `applied`, and are durable.
     pub entries: Vec<(Position, Bytes)>,
     /// The commit index that was stored with the entries.
-    pub commit: u64,
+    pub commit: LogIndex,
     /// The node knows that it has lost records which it had synced, and some may have been this replica's.
     pub has_gap: bool,
 }
@@ -96,7 +96,7 @@ impl Group {
         self.raft.replica()
     }
 
-    pub fn term(&self) -> u64 {
+    pub fn term(&self) -> Term {
         self.raft.term()
     }
 
@@ -123,7 +123,11 @@ impl Group {
 
     pub fn route(&self) -> Route {
         // A term without a leader says nothing of where to go, and must not displace one with a leader.
-        Route { range: self.range().clone(), term: self.leader().map_or(0, |_| self.term()), leader: self.leader() }
+        Route {
+            range: self.range().clone(),
+            term: self.leader().map_or(Term(0), |_| self.term()),
+            leader: self.leader(),
+        }
     }
 
     /// Takes note of a descriptor of its range, so that an inquiry asks the right members.
@@ -184,14 +188,14 @@ impl Group {
     }
 
     /// The value of this uncommitted entry is damaged here.
-    pub fn note_unreadable(&mut self, index: u64) {
+    pub fn note_unreadable(&mut self, index: LogIndex) {
         self.unreadable = Unreadable::at(self.raft.position(index));
         self.trust.end_review();
     }
 
     /// The same, for an entry that it was asked to relay. It will be asked again, which must not undo what it has
     /// learned of the others' logs meanwhile.
-    pub fn note_unrelayed(&mut self, index: u64) {
+    pub fn note_unrelayed(&mut self, index: LogIndex) {
         if self.unreadable.entry(&self.raft).is_none_or(|noted| index < noted.index) {
             self.note_unreadable(index);
         }
@@ -214,7 +218,7 @@ impl Group {
         self.raft.applied()
     }
 
-    pub fn committed(&self) -> u64 {
+    pub fn committed(&self) -> LogIndex {
         self.raft.committed()
     }
 
@@ -245,12 +249,12 @@ impl Group {
 
     /// The entries that are not known to be committed.
     pub fn uncommitted(&self) -> impl Iterator<Item = (Position, &Bytes)> {
-        (self.committed() + 1..).map_while(|index| self.raft.entry(index))
+        self.committed().following().map_while(|index| self.raft.entry(index))
     }
 
     /// The commands after the last applied one, up to `index`.
-    pub fn unapplied(&self, index: u64) -> impl Iterator<Item = &Bytes> {
-        (self.applied().index + 1..=index).map(|index| self.raft.entry(index).expect("the log holds it").1)
+    pub fn unapplied(&self, index: LogIndex) -> impl Iterator<Item = &Bytes> {
+        self.applied().index.following_to(index).map(|index| self.raft.entry(index).expect("the log holds it").1)
     }
 
     /// The next entry that is both committed and synced. The caller applies it at once.
@@ -268,27 +272,27 @@ impl Group {
     }
 
     /// Known from [`Group::trimmed`] to [`Group::last`].
-    pub fn position(&self, index: u64) -> Option<Position> {
+    pub fn position(&self, index: LogIndex) -> Option<Position> {
         self.raft.position(index).filter(|_| (self.trimmed().index..=self.last().index).contains(&index))
     }
 
     /// The applied entries after `index`, which must not be below [`Group::trimmed`].
-    pub fn applied_after(&self, index: u64) -> impl Iterator<Item = (Position, &Bytes)> {
-        (index + 1..=self.applied().index).map(|index| self.raft.entry(index).expect("the log holds it"))
+    pub fn applied_after(&self, index: LogIndex) -> impl Iterator<Item = (Position, &Bytes)> {
+        index.following_to(self.applied().index).map(|index| self.raft.entry(index).expect("the log holds it"))
     }
 
     /// The last index that every member is known to have. Only a leader can tell.
-    pub fn least_matched(&self) -> Option<u64> {
+    pub fn least_matched(&self) -> Option<LogIndex> {
         self.is_leader().then(|| self.range().nodes().map(|node| self.raft.matched(node)).min())?
     }
 
     /// Forgets applied entries, up to `index` at most, and returns them. That frees no value.
-    pub fn trim(&mut self, index: u64, keep_bytes: u64) -> Vec<(Position, Bytes)> {
+    pub fn trim(&mut self, index: LogIndex, keep_bytes: u64) -> Vec<(Position, Bytes)> {
         self.raft.trim(index, keep_bytes)
     }
 
     /// Goes on from a snapshot of the range as of `applied`. Returns the last index of the entries that it dropped.
-    pub fn restart_from(&mut self, range: Descriptor, applied: Position) -> u64 {
+    pub fn restart_from(&mut self, range: Descriptor, applied: Position) -> LogIndex {
         let may_replace = !self.outbox.has_unsynced_entries() && applied.index >= self.committed();
         assert!(may_replace, "{applied:?} can't replace the log yet");
         self.learn_members(&range);
@@ -380,7 +384,7 @@ impl Group {
     }
 
     /// The last index that the member is known to hold.
-    pub fn matched(&self, node: NodeId) -> u64 {
+    pub fn matched(&self, node: NodeId) -> LogIndex {
         self.raft.matched(node)
     }
 

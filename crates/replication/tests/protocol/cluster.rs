@@ -5,7 +5,9 @@ use crate::{
     show,
 };
 use oncekv_replication::{Command, Group, Proposal, Received, Step, Surroundings, confirmed_commit};
-use oncekv_types::{BootId, Descriptor, Epoch, Format, Member, NodeId, Position, RangeId, ReplicaId, Role, Span};
+use oncekv_types::{
+    BootId, Descriptor, Epoch, Format, LogIndex, Member, NodeId, Position, RangeId, ReplicaId, Role, Span, Term,
+};
 use oncekv_wire::GroupMessage;
 use rand::{SeedableRng, rngs::StdRng};
 use std::collections::{BTreeMap, VecDeque};
@@ -65,7 +67,7 @@ impl Cluster {
             let node = nodes.entry(id).or_default();
             node.epoch = Epoch(1);
             if range.member(id).is_some() {
-                node.install(range.clone(), Position { term: 1, index: 1 });
+                node.install(range.clone(), Position { term: Term(1), index: LogIndex(1) });
             }
             node.start(id);
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use oncekv_replication::{Ballot, Command, Durable, Group, Proposal, Start};
-use oncekv_types::{Descriptor, Epoch, Lsn, NodeId, Position, ReplicaId};
+use oncekv_types::{Descriptor, Epoch, LogIndex, Lsn, NodeId, Position, ReplicaId};
 use oncekv_wire::{Body, GroupMessage, RELAY_TERM};
 
 #[derive(Clone, Default)]
@@ -11,7 +11,7 @@ pub struct Disk {
     /// The state that the entries follow.
     snapshot: Option<(Descriptor, Position)>,
     entries: Vec<(Position, Bytes)>,
-    commit: u64,
+    commit: LogIndex,
     pub has_lost_records: bool,
 }
 

@@ -3,7 +3,7 @@
 use crate::{fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::{Job, LostSpan};
-use oncekv_types::{Error, Key, Position, Request, Response, Space};
+use oncekv_types::{Error, Key, LogIndex, Position, Request, Response, Space};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::ops::Range;
 
@@ -192,7 +192,7 @@ fn a_merge_applies_the_last_write_behind_a_change_of_members() {
         // The follower takes what follows as if it all came before any of it was committed.
         cluster.script.alter = Some(Box::new(move |to, message| match message {
             _ if to != follower => {}
-            Message::Group(GroupMessage { body: Body::Append { commit, .. }, .. }) => *commit = 0,
+            Message::Group(GroupMessage { body: Body::Append { commit, .. }, .. }) => *commit = LogIndex(0),
             Message::Group(GroupMessage { body: Body::Heartbeat { commit, .. }, .. }) => *commit = Position::default(),
             _ => {}
         }));

@@ -9,7 +9,7 @@ use crate::{
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_types::{
-    Base, Blob, BootId, Epoch, Fingerprint, Form, Item, Key, Position, RangeId, Version, format::encode,
+    Base, Blob, BootId, Epoch, Fingerprint, Form, Item, Key, LogIndex, Position, RangeId, Term, Version, format::encode,
 };
 use std::fmt::Debug;
 
@@ -46,8 +46,8 @@ fn records() -> [Record; 3] {
 fn entries() -> Vec<Entry> {
     let Blob { version, fingerprint } = blob(4);
     let entry =
-        |index, value| Entry { position: Position { term: 2, index }, command: Bytes::from_static(b"do"), value };
-    vec![entry(10, None), entry(11, Some(Placed { version, fingerprint, place: scattered() }))]
+        |index, value| Entry { position: Position { term: Term(2), index }, command: Bytes::from_static(b"do"), value };
+    vec![entry(LogIndex(10), None), entry(LogIndex(11), Some(Placed { version, fingerprint, place: scattered() }))]
 }
 
 fn checkpoint() -> Checkpoint {
@@ -81,11 +81,11 @@ fn row<T: PartialEq + Debug>(name: &str, value: &T, bytes: Bytes, decode: fn(&[u
 
 #[test]
 fn records_keep_their_bytes() {
-    let group = GroupLog { ballot: Bytes::from_static(b"vote"), commit: 9, entries: entries().into() };
+    let group = GroupLog { ballot: Bytes::from_static(b"vote"), commit: LogIndex(9), entries: entries().into() };
     let notes = vec![
-        Note::Applied { range: RangeId(1), index: 2 },
+        Note::Applied { range: RangeId(1), index: LogIndex(2) },
         Note::Ballot { range: RangeId(3), ballot: Bytes::from_static(b"vote") },
-        Note::Entry { range: RangeId(4), commit: 5, entry: entries().remove(1) },
+        Note::Entry { range: RangeId(4), commit: LogIndex(5), entry: entries().remove(1) },
     ];
     let batch = Batch { number: 7, synced: 6, notes };
     let header = batch.encode(0x5a17);
@@ -107,7 +107,7 @@ fn records_keep_their_bytes() {
 #[test]
 fn a_record_keeps_when_its_item_was_current() {
     let [record, ..] = records();
-    let record = Record { as_of: Some(oncekv_types::AsOf { generation: 3, index: 70_000 }), ..record };
+    let record = Record { as_of: Some(oncekv_types::AsOf { generation: 3, index: LogIndex(70_000) }), ..record };
     insta::assert_snapshot!(row("record", &record, encode(&RecordRow::from(&record)), rows::record));
 }
 
@@ -124,9 +124,12 @@ fn a_note_takes_no_more_than_is_allowed_for_it() {
     let extent = Extent::between(SegmentId { number: u32::MAX, ..SORTED }, 1 << 29, 1 << 30);
     let fingerprint = Fingerprint { size_bytes: u32::MAX, checksum: u64::MAX };
     let value = Some(Placed { version, fingerprint, place: Place(Site::Extents(vec![extent; 100].into())) });
-    let entry =
-        Entry { position: Position { term: u64::MAX, index: u64::MAX }, command: vec![0; 70_000].into(), value };
-    let note = Note::Entry { range: RangeId(u64::MAX), commit: u64::MAX, entry };
+    let entry = Entry {
+        position: Position { term: Term(u64::MAX), index: LogIndex::MAX },
+        command: vec![0; 70_000].into(),
+        value,
+    };
+    let note = Note::Entry { range: RangeId(u64::MAX), commit: LogIndex::MAX, entry };
     let len_bytes = |notes| Batch { number: 0, synced: 0, notes }.encode(0).len() as u64;
     let allowed_bytes = super::header::most_bytes(&note) + 100 * super::header::EXTENT_BYTES;
     assert!(len_bytes(vec![note]) - len_bytes(Vec::new()) <= allowed_bytes);

@@ -14,7 +14,7 @@ use crate::{
 };
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
-use oncekv_types::{RangeId, checksum, format::encode_onto};
+use oncekv_types::{LogIndex, RangeId, checksum, format::encode_onto};
 
 const PREFIX_BYTES: usize = 20;
 /// The most that an extent takes in a note, and that all else in it takes but its command and inline blob.
@@ -35,11 +35,11 @@ struct Body<'a> {
 #[cbor(flat)]
 enum NoteRow<'a> {
     #[n(0)]
-    Entry(#[n(0)] RangeId, #[n(1)] u64, #[b(2)] EntryRow<'a>),
+    Entry(#[n(0)] RangeId, #[n(1)] LogIndex, #[b(2)] EntryRow<'a>),
     #[n(1)]
     Ballot(#[n(0)] RangeId, #[b(1)] &'a ByteSlice),
     #[n(2)]
-    Applied(#[n(0)] RangeId, #[n(1)] u64),
+    Applied(#[n(0)] RangeId, #[n(1)] LogIndex),
 }
 
 impl<'a> From<&'a Note> for NoteRow<'a> {

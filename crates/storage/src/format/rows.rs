@@ -8,7 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
-use oncekv_types::{AsOf, Epoch, Fingerprint, Item, Key, Position, Version};
+use oncekv_types::{AsOf, Epoch, Fingerprint, Item, Key, LogIndex, Position, Version};
 use std::borrow::Cow;
 
 #[derive(Debug, PartialEq, Encode, Decode, CborLen)]
@@ -146,7 +146,7 @@ pub struct GroupRow<'a> {
     #[b(0)]
     ballot: &'a ByteSlice,
     #[n(1)]
-    commit: u64,
+    commit: LogIndex,
     #[b(2)]
     entries: Vec<EntryRow<'a>>,
 }

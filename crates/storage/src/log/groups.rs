@@ -6,7 +6,7 @@ use crate::{
     index::{Index, View},
     model::{Entry, Extent, GroupLog, Note, Place, total_bytes},
 };
-use oncekv_types::RangeId;
+use oncekv_types::{LogIndex, RangeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -100,12 +100,12 @@ impl Groups {
         overwritten
     }
 
-    pub fn take(&mut self, range: RangeId, index: u64) -> Place {
+    pub fn take(&mut self, range: RangeId, index: LogIndex) -> Place {
         let entry = self.change(range).entries.pop_front_if(|entry| entry.position.index == index);
         self.hand_over(entry.unwrap_or_else(|| panic!("entry {index} is not the first synced one of range {range}")))
     }
 
-    pub fn drop_entries(&mut self, range: RangeId, index: u64) {
+    pub fn drop_entries(&mut self, range: RangeId, index: LogIndex) {
         let log = self.change(range);
         let dropped = log.entries.partition_point(|entry| entry.position.index <= index);
         let spares: Vec<_> = log.entries.drain(..dropped).filter(|entry| entry.value.is_some()).collect();

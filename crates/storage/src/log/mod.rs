@@ -25,7 +25,7 @@ use bytes::Bytes;
 pub(crate) use groups::Groups;
 pub(crate) use journal::Journal;
 pub use oncekv_types::Lsn;
-use oncekv_types::{Key, Moment, RangeId};
+use oncekv_types::{Key, LogIndex, Moment, RangeId};
 pub use queue::NewEntry;
 use queue::{Queue, Queued};
 use std::{
@@ -61,7 +61,7 @@ pub(crate) struct Log {
     journal: Journal,
     queue: Queue,
     /// Applied indexes, which ride along with the next batch.
-    applied: BTreeMap<RangeId, u64>,
+    applied: BTreeMap<RangeId, LogIndex>,
     in_flight: VecDeque<InFlight>,
     /// Records of dropped groups that are still on their way to the disk.
     void_through: BTreeMap<RangeId, Lsn>,
@@ -144,7 +144,7 @@ impl Log {
         self.queue.push_entry(range, entry)
     }
 
-    pub fn take_entry(&mut self, range: RangeId, index: u64) -> Place {
+    pub fn take_entry(&mut self, range: RangeId, index: LogIndex) -> Place {
         self.applied.insert(range, index);
         self.groups.take(range, index)
     }
@@ -153,12 +153,12 @@ impl Log {
         self.groups.take_spare(at)
     }
 
-    pub fn drop_entries(&mut self, range: RangeId, index: u64) {
+    pub fn drop_entries(&mut self, range: RangeId, index: LogIndex) {
         self.groups.drop_entries(range, index);
     }
 
     pub fn drop_group(&mut self, range: RangeId) {
-        self.groups.drop_entries(range, u64::MAX);
+        self.groups.drop_entries(range, LogIndex::MAX);
         self.groups.remove(range);
         self.applied.remove(&range);
         self.void_through.insert(range, self.queue.appended());

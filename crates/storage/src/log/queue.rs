@@ -7,14 +7,14 @@ use crate::{
     model::{Entry, Note, Place, Placed},
 };
 use bytes::Bytes;
-use oncekv_types::{Key, Lsn, Position, RangeId, Value, Version};
+use oncekv_types::{Key, LogIndex, Lsn, Position, RangeId, Value, Version};
 use std::collections::VecDeque;
 
 /// A Raft entry. It replaces the group's entries from its index on.
 pub struct NewEntry {
     pub position: Position,
     /// The group's commit index, at most this entry's.
-    pub commit: u64,
+    pub commit: LogIndex,
     pub command: Bytes,
     /// The key that applying it will look up.
     pub key: Option<Key>,

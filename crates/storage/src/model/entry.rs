@@ -2,7 +2,7 @@
 
 use super::{Extent, Located, Place, Slot};
 use bytes::Bytes;
-use oncekv_types::{Epoch, Fingerprint, Key, Position, RangeId, Version};
+use oncekv_types::{Epoch, Fingerprint, Key, LogIndex, Position, RangeId, Version};
 use std::collections::VecDeque;
 
 /// An entry's blob.
@@ -36,14 +36,14 @@ impl Entry {
 pub struct GroupLog {
     /// Empty until one is appended.
     pub ballot: Bytes,
-    pub commit: u64,
+    pub commit: LogIndex,
     /// Those not yet applied, with no gaps.
     pub entries: VecDeque<Entry>,
 }
 
 impl GroupLog {
-    pub(crate) fn entry(&self, index: u64) -> Option<&Entry> {
-        self.entries.get(index.checked_sub(self.entries.front()?.position.index)? as usize)
+    pub(crate) fn entry(&self, index: LogIndex) -> Option<&Entry> {
+        self.entries.get(index.entries_since(self.entries.front()?.position.index)? as usize)
     }
 }
 
@@ -52,7 +52,7 @@ impl GroupLog {
 pub enum Note {
     Entry {
         range: RangeId,
-        commit: u64,
+        commit: LogIndex,
         entry: Entry,
     },
     Ballot {
@@ -62,7 +62,7 @@ pub enum Note {
     /// Replay applies at least this far, so a range that was split off exists again before its records are used.
     Applied {
         range: RangeId,
-        index: u64,
+        index: LogIndex,
     },
 }
 

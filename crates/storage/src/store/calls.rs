@@ -16,7 +16,7 @@ use crate::{
     space::Target,
 };
 use bytes::Bytes;
-use oncekv_types::{AsOf, Epoch, Fingerprint, Item, Key, RangeId, Span, Value, Version};
+use oncekv_types::{AsOf, Epoch, Fingerprint, Item, Key, LogIndex, RangeId, Span, Value, Version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -65,7 +65,7 @@ impl Store {
     }
 
     /// Hands over a synced entry's blob, for the caller to [`Store::put`] or [`Store::discard`] at once.
-    pub fn take_entry(&mut self, range: RangeId, index: u64) -> Place {
+    pub fn take_entry(&mut self, range: RangeId, index: LogIndex) -> Place {
         self.log.take_entry(range, index)
     }
 
@@ -80,7 +80,7 @@ impl Store {
     }
 
     /// Where the blob of a synced entry that has not been taken is.
-    pub fn locate_entry(&self, range: RangeId, index: u64, key: &Key, version: Version) -> Option<Located> {
+    pub fn locate_entry(&self, range: RangeId, index: LogIndex, key: &Key, version: Version) -> Option<Located> {
         self.groups().get(&range)?.entry(index)?.locate(key, version)
     }
 
@@ -89,7 +89,7 @@ impl Store {
     }
 
     /// Makes spares of the group's entries up to `index`. None of its records may be unsynced.
-    pub fn drop_entries(&mut self, range: RangeId, index: u64) {
+    pub fn drop_entries(&mut self, range: RangeId, index: LogIndex) {
         self.log.drop_entries(range, index);
     }
 

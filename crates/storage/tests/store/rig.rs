@@ -6,7 +6,7 @@ use oncekv_storage::{
     disk::{Disk, DiskError, Done, FileId, FileInfo, Job, Pair, Run, Tables, Usage, Witness},
     log::NewEntry,
 };
-use oncekv_types::{BootId, Epoch, Form, Item, Key, Moment, Position, RangeId, Span, Value, Version};
+use oncekv_types::{BootId, Epoch, Form, Item, Key, LogIndex, Moment, Position, RangeId, Span, Term, Value, Version};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{
     collections::BTreeMap,
@@ -239,9 +239,15 @@ impl Rig {
         for (key, value, form) in puts {
             self.serial += 1;
             let (index, fingerprint) = (self.serial, value.fingerprint());
-            let (position, version) = (Position { term: 1, index }, Version { boot: BootId(1), serial: index });
-            let entry =
-                NewEntry { position, commit: 0, command: Bytes::new(), key: None, value: Some((version, value)) };
+            let (position, version) =
+                (Position { term: Term(1), index: LogIndex(index) }, Version { boot: BootId(1), serial: index });
+            let entry = NewEntry {
+                position,
+                commit: LogIndex(0),
+                command: Bytes::new(),
+                key: None,
+                value: Some((version, value)),
+            };
             self.store.append_entry(RANGE, entry);
             let modified_unix_ms = self.unix_ms();
             appended.push((
@@ -252,7 +258,7 @@ impl Rig {
         self.settle();
         for (key, item) in appended {
             let (place, old) =
-                (self.store.take_entry(RANGE, item.version.serial), self.store.view().item(&key).unwrap());
+                (self.store.take_entry(RANGE, LogIndex(item.version.serial)), self.store.view().item(&key).unwrap());
             self.store.put(&key, old.as_ref(), item, None, place);
         }
         true

@@ -5,10 +5,12 @@ use crate::{
     requests::{PAGE_SIZE, folders, item, route, value, write},
 };
 use oncekv_golden::{Golden, samples::*};
-use oncekv_types::{BootId, Epoch, Error, Outcome, Position, RangeId, ReplicaId, Request, Response, ScanEntry};
+use oncekv_types::{
+    BootId, Epoch, Error, LogIndex, Outcome, Position, RangeId, ReplicaId, Request, Response, ScanEntry, Term,
+};
 use oncekv_wire::*;
 
-const OTHER_POSITION: Position = Position { term: 1, index: 2 };
+const OTHER_POSITION: Position = Position { term: Term(1), index: LogIndex(2) };
 
 fn incarnations() -> Incarnations {
     let mut incarnations = Incarnations::default();
@@ -29,7 +31,7 @@ fn envelopes() {
             range: RangeId(1),
             from: ReplicaId(2),
             to: ReplicaId(3),
-            term: 4,
+            term: Term(4),
             descriptor: Some(descriptor().into()),
             body: Body::Resign,
             incarnations: incarnations(),
@@ -47,14 +49,14 @@ fn envelopes() {
 fn groups() {
     use FollowerState::*;
     let (mut golden, commit, last) = (Golden::default(), POSITION, OTHER_POSITION);
-    let entries = vec![Entry { term: 1, command: "c".into(), value: Some(value()), kept: true }];
+    let entries = vec![Entry { term: Term(1), command: "c".into(), value: Some(value()), kept: true }];
     let asker_was = Incarnation::first(Epoch(4));
     let log = LogState { last, commit, changing: vec![ReplicaId(3)], asker_was, has_gap: false };
     golden.variants([InDoubt, CatchingUp, Repairing, Sound]).variants([
-        Body::Append { after: last, commit: 3, entries },
-        Body::Appended { index: 3, rejected: Some(last) },
+        Body::Append { after: last, commit: LogIndex(3), entries },
+        Body::Appended { index: LogIndex(3), rejected: Some(last) },
         Body::Heartbeat { commit, trimmed: last },
-        Body::HeartbeatReply { state: Repairing, applied: 3, lacks: Some(4), commit },
+        Body::HeartbeatReply { state: Repairing, applied: LogIndex(3), lacks: Some(LogIndex(4)), commit },
         Body::Vote { pre: true, handover: false, last, commit },
         Body::Voted { pre: true, granted: false, commit },
         Body::TakeOver,
@@ -76,7 +78,7 @@ fn calls() {
         Op::Write {
             callee: BootId(3),
             range,
-            term: 4,
+            term: Term(4),
             version: id,
             write: write(),
             kept: true,
@@ -96,7 +98,7 @@ fn calls() {
         Op::OpenSource {
             range,
             replica: ReplicaId(3),
-            least_index: 4,
+            least_index: LogIndex(4),
             since: Some(Basis { range, applied: POSITION }),
         },
         Op::ListItems { source: id, from: key(), end: Some(key()) },
@@ -121,13 +123,13 @@ fn replies() {
     golden.record(Receipt { step: Some(oncekv_types::Step { keys: 1, next: key() }), ..receipt.clone() });
     golden.variants([
         Reply::Client(Response::Done),
-        Reply::ReadState(ReadState { replica, term: 2, generation: 3, commit, incarnations: incarnations() }),
+        Reply::ReadState(ReadState { replica, term: Term(2), generation: 3, commit, incarnations: incarnations() }),
         Reply::Values(vec![Some(value()), None]),
         Reply::Part(UNIQUE, vec![span()]),
         Reply::Spans(vec![span()]),
         Reply::ReadStates(vec![(
             RangeId(7),
-            ReadState { replica, term: 2, generation: 3, commit, incarnations: incarnations() },
+            ReadState { replica, term: Term(2), generation: 3, commit, incarnations: incarnations() },
         )]),
         Reply::Confirmed { writes_waited: true },
         Reply::PartPage { entries: vec![ScanEntry::Folder(key())], next: Some(key()) },
@@ -166,7 +168,7 @@ fn expiries_and_guards() {
     golden.record(Op::Write {
         callee,
         range,
-        term: 4,
+        term: Term(4),
         version: id,
         write: write(),
         kept: true,
@@ -185,7 +187,7 @@ fn a_log_with_a_gap() {
 
 #[test]
 fn remains_with_when_they_were_current() {
-    let as_of = Some(vec![Some(oncekv_types::AsOf { generation: 3, index: 70_000 })]);
+    let as_of = Some(vec![Some(oncekv_types::AsOf { generation: 3, index: LogIndex(70_000) })]);
     let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
 }

@@ -2,7 +2,7 @@
 
 use crate::placement;
 use oncekv_golden::{Golden, samples::*};
-use oncekv_types::*;
+use oncekv_types::{Term, *};
 
 pub const PAGE_SIZE: PageSize = PageSize { entries: 1, values: true, room_bytes: 2 };
 pub const TALLY: Tally = Tally { keys: 1, bytes: 2, stored_bytes: 3, internal_keys: 4 };
@@ -23,7 +23,7 @@ pub fn item() -> Item {
 }
 
 pub fn route() -> Route {
-    Route { range: descriptor(), term: 1, leader: Some(NodeId(2)) }
+    Route { range: descriptor(), term: Term(1), leader: Some(NodeId(2)) }
 }
 
 pub fn folders() -> Option<Folders> {

@@ -1,6 +1,7 @@
 //! What the model's ranges do: obey orders, copy, elect, split and merge.
 
 use super::{build::span, *};
+use oncekv_types::Term;
 
 impl Cluster {
     pub(super) fn obey(&mut self, leader: NodeId, order: Order) {
@@ -113,7 +114,7 @@ impl Cluster {
         (left.keys.end, left.bytes, left.load) = (middle, left.bytes - moved_bytes, left.load / 2.0);
         let range = Descriptor { id: right, span: span(&(middle..keys.end)), ..left.route.range.clone() };
         let (leader, load, nodes) = (left.route.leader, left.load, range.nodes().collect::<Vec<_>>());
-        let route = Route { range, term: 0, leader: None };
+        let route = Route { range, term: Term(0), leader: None };
         self.ranges.insert(right, Range { route, bytes: moved_bytes, load, keys: middle..keys.end });
         nodes.into_iter().for_each(|node| self.node(node).replicas += 1);
         self.set_leader(right, leader);
@@ -146,7 +147,7 @@ impl Cluster {
 
     pub(super) fn set_leader(&mut self, id: RangeId, leader: Option<NodeId>) {
         let route = &mut self.ranges.get_mut(&id).expect("a live range").route;
-        route.term += 1;
+        route.term = route.term.next();
         if let Some(old) = std::mem::replace(&mut route.leader, leader) {
             self.node(old).led.remove(&id);
             self.node(old).reporter.drop_range(id);

@@ -52,7 +52,7 @@ pub const BUGS: [Bug; 31] = [
         edit: (
             "crates/replication/src/trust.rs",
             "match ballot.cleared == epoch",
-            "match ballot.cleared == epoch || ballot.term > 1",
+            "match ballot.cleared == epoch || ballot.term.0 > 1",
         ),
     },
     Bug {
