@@ -6,7 +6,7 @@ use crate::{Cluster, ms, secs};
 use oncekv_types::NodeId;
 
 impl Cluster {
-    pub(crate) fn replace_the_awaited(&mut self) {
+    pub fn replace_the_awaited(&mut self) {
         if !self.machines.iter().any(|machine| machine.destroyed) {
             return;
         }

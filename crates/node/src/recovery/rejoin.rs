@@ -33,7 +33,11 @@ use std::{
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+/// A node that is not pinged counts as down, and the warning must name only those that are.
+const WATCH_KEEPERS_AFTER_ROUNDS: u32 = 5;
 const WARN_AFTER_ROUNDS: u32 = 15;
+/// About a minute. The nodes that it waits for may have changed.
+const WARN_EVERY_ROUNDS: u32 = 300;
 /// How many peers are asked about every range, even if no range has to hear from the keepers.
 const SAMPLED_PEERS: usize = 4;
 
@@ -54,7 +58,10 @@ pub async fn rejoin_forever(cx: Cx, long_from: Moment) -> Served<()> {
             cx.tick().await;
         } else {
             unfinished_rounds += 1;
-            if unfinished_rounds == WARN_AFTER_ROUNDS {
+            if unfinished_rounds >= WATCH_KEEPERS_AFTER_ROUNDS {
+                cx.env(watch_keepers);
+            }
+            if unfinished_rounds % WARN_EVERY_ROUNDS == WARN_AFTER_ROUNDS {
                 cx.with(|replicas, env| warn_of_wait(replicas, env));
             }
             cx.sleep(BETWEEN_ROUNDS).await;
@@ -150,11 +157,20 @@ fn needs_keepers(replicas: &Replicas, env: &Env) -> bool {
     replicas.unconfirmed().any(|replica| other_members(replica, env).iter().all(|it| env.peers.is_up(it.node)))
 }
 
-/// The keepers that are down, if silent replicas here wait for some of them.
+/// The keepers that are down, if silent replicas here wait for some of them, or still would once the [`awaited`] members
+/// are back. So it is enough to start the nodes that the two name.
 pub fn awaited_keepers(replicas: &Replicas, env: &Env) -> Vec<NodeId> {
     let keepers = env.keepers();
-    let waits = needs_keepers(replicas, env) && !keepers.is_heard(|node| env.peers.is_up(node));
+    let members = BTreeSet::from_iter(awaited(replicas, env).into_iter().map(|member| member.node));
+    let waits = replicas.unconfirmed().next().is_some()
+        && !keepers.is_heard(|node| env.peers.is_up(node) || members.contains(&node));
     keepers.present_and_former().into_iter().filter(|&node| waits && !env.peers.is_up(node)).collect()
+}
+
+fn watch_keepers(env: &mut Env) {
+    for node in env.keepers().present_and_former() {
+        env.peers.watch(node);
+    }
 }
 
 fn warn_of_wait(replicas: &Replicas, env: &Env) {

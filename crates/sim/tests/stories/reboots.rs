@@ -182,3 +182,26 @@ fn any_two_of_three_serve_after_all_have_stopped_cleanly_in_turn() {
         });
     }
 }
+
+#[test]
+fn members_that_were_away_name_a_dead_former_keeper_together_with_their_dead_fellow() {
+    let mut shape = Shape::tiny();
+    shape.settings.repair_after = secs(4);
+    tell(shape, |cluster| {
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.destroy(2);
+        let heir = cluster.join();
+        // Until a checkpoint, a restart would bring back the old members.
+        cluster.sleep(secs(60));
+        assert!(members(cluster, "k").contains(&heir));
+        cluster.destroy(heir);
+        cluster.kill(0);
+        cluster.kill(1);
+        cluster.sleep(secs(70));
+        cluster.start(0);
+        cluster.start(1);
+        cluster.replace_the_awaited();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(0, "k")), written);
+    });
+}
