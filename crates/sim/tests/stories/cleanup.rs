@@ -259,3 +259,36 @@ fn entries_that_wait_for_a_majority_survive_cleanup_and_a_restart() {
         cluster.start(leader);
     });
 }
+
+#[test]
+fn a_node_starts_on_a_full_file_system_by_giving_back_its_dead_blocks() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..100, 16_000);
+        for number in (0..100).step_by(2) {
+            cluster.delete(0, &Load::key(number)).unwrap();
+        }
+        // Some more are only in the journal.
+        fill(cluster, 0, 100..102, 16_000);
+        cluster.kill(0);
+        let used_bytes = cluster.machines[0].media().used_bytes();
+        cluster.machines[0].media().room_bytes = used_bytes;
+        cluster.start(0);
+        assert!(cluster.machines[0].is_up());
+        cluster.machines[0].restore_room();
+    });
+}
+
+#[test]
+fn a_node_does_not_count_as_fuller_for_having_given_space_back() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..100, 16_000);
+        for number in 0..100 {
+            cluster.delete(0, &Load::key(number)).unwrap();
+        }
+        let disk = |cluster: &Cluster| cluster.metrics(0).disk;
+        let (before, least_bytes) = (disk(cluster), cluster.shape.settings.storage.capacity_bytes - (16 << 10));
+        let shrinks = cluster.run_until(secs(20), |cluster| disk(cluster).capacity_bytes < least_bytes);
+        assert!(!shrinks, "{:?}", disk(cluster));
+        assert!(disk(cluster).used_bytes < before.used_bytes);
+    });
+}

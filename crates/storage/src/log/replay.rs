@@ -19,6 +19,8 @@ pub struct Replayed {
     pub batch: u64,
     /// Batches that had been synced are lost.
     pub damaged: bool,
+    /// The blobs of entries that later ones replaced. Another replay may check them, until the next checkpoint.
+    pub overwritten: Vec<Extent>,
 }
 
 /// Folds the batches since the checkpoint into `groups`. Those up to `witnessed` are known to have been synced.
@@ -32,14 +34,15 @@ pub fn replay(
     let found = find_batches(disk, last, len_bytes)?;
     let synced = found.values().map(|batch| batch.synced).fold(witnessed, u64::max);
     let mut replayed = last.replay_from.batch;
+    let mut overwritten = Vec::new();
     for batch in found.into_values() {
         if batch.number != replayed + 1 || (batch.number > synced && !sync_values(disk, &batch)?) {
             break;
         }
         replayed = batch.number;
-        batch.notes.into_iter().for_each(|note| drop(groups.fold(note)));
+        overwritten.extend(batch.notes.into_iter().flat_map(|note| groups.fold(note)));
     }
-    Ok(Replayed { batch: replayed, damaged: replayed < synced })
+    Ok(Replayed { batch: replayed, damaged: replayed < synced, overwritten })
 }
 
 /// Every intact header after the checkpoint, by number. `len_bytes` is the length of the journal's file.

@@ -8,6 +8,7 @@ mod allocate;
 mod files;
 mod holes;
 mod open;
+mod reclaim;
 mod segments;
 mod survey;
 mod wipe;
@@ -25,6 +26,7 @@ use files::Files;
 use holes::Holes;
 pub use open::Demand;
 use open::OpenSegments;
+pub use reclaim::reclaim_now;
 pub use segments::{Segment, Segments, State, Totals};
 pub use wipe::Wipe;
 

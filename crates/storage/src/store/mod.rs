@@ -141,7 +141,11 @@ impl Store {
                 self.jobs.start(Job::Commit(self.frozen.take().expect("one was started").take()), Task::Checkpoint);
             }
             Task::Checkpoint => self.finish_checkpoint(done.into_result())?,
-            Task::Resize => self.space.on_resize(job, done.into_result())?,
+            Task::Resize => {
+                self.space.on_resize(job, done.into_result())?;
+                // Or what was given back would count neither as the store's nor as free, until the next tick.
+                self.space.tick(self.disk.usage(), self.budget.thrift());
+            }
             Task::Work => return done.into_result().map(|()| Some(Finished::Worked)),
             Task::Erase => self.finish_erasure_job(job, done)?,
             Task::Checkup => self.checkups.on_job(done, &mut self.checkpoints)?,

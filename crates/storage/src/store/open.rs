@@ -19,7 +19,7 @@ use crate::{
     },
     read::Reads,
     salvage::{Loss, Rebuild},
-    space::Space,
+    space::{Space, reclaim_now},
     unlisted::Unlisted,
 };
 use oncekv_types::{Epoch, Key, Moment};
@@ -37,7 +37,7 @@ impl Store {
         let mut index = Index::new(disk.tables());
         let (mut last, loss) = (index.view().checkpoint()?, Loss::load(index.view())?);
         let witness = disk.witness().filter(|witness| witness.epoch == last.epoch && witness.checkpoint <= last.number);
-        let files = disk.files()?;
+        let mut files = disk.files()?;
 
         let journal_bytes = files.iter().find(|info| info.file == FileId::Journal).map_or(0, |info| info.len_bytes);
         // A node that has run with a shorter journal must still start on a full file system.
@@ -51,7 +51,7 @@ impl Store {
         }
         let mut replayed = if loss.is_total() {
             groups.forget_entries();
-            Replayed { batch: last.replay_from.batch, damaged: true }
+            Replayed { batch: last.replay_from.batch, damaged: true, overwritten: Vec::new() }
         } else {
             replay(&*disk, &last, journal_bytes, witnessed, &mut groups)?
         };
@@ -74,6 +74,11 @@ impl Store {
             last.kept_below = numbers.max();
         }
         let unlisted = Unlisted::load(index.view(), last.kept_below)?;
+        let least_free_bytes = settings.index_reserve_bytes / 2;
+        if disk.usage().free_bytes < least_free_bytes && loss.is_empty() && last.kept_below.is_none() {
+            reclaim_now(&*disk, &index, &[groups.held_extents(), replayed.overwritten].concat(), least_free_bytes)?;
+            files = disk.files()?;
+        }
         let space = Space::load(settings.clone(), index.view(), &files, &groups.held_extents(), last.kept_below)?;
         if replayed.damaged && !loss.is_total() {
             let batch = replayed.batch + 1;
