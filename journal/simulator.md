@@ -142,6 +142,24 @@ skipped the operator's step. We had blamed placement's count of the dead node's 
 
 Giving a gap its parent's members would have been a guess, which a new coordinator can't make. So members report the ranges that have no leader.
 
+## Three of 100,000 on 4429df3
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 50814 | Files with holes were replaced by files with none, which filled the file system. The node then failed at every start: it can't open without a checkpoint, and it gave dead blocks back only once it was running | A store that opens with under half of its index's reserve free first punches out dead blocks. It spares the blobs that the journal names, and does nothing beside a salvage |
+| 30576 | Two members were silent, the third was dead, and so was a former keeper. Their warning named only the member. Once that had been replaced they waited for the keeper, and never said so | They name every node that they will need, and repeat the warning each minute. The wait itself is right |
+| 35366 | A nearly full node was healthy in one status. In the next, 7 ms later, it had removed a file, whose space counted neither as its own nor as free until the next tick. Sorting then left it full for good, with no put | The store asks for the file system's free space after each change in a file's size |
+
+In seed 35366 the check was wrong too, as in seed 462. It deleted no keys since it had seen health, and then demanded health again. The second look now
+accepts a full node as the only complaint. Health is still demanded before that, or else after deletes, and once more at the end.
+
+On 4429df3, each seed passes with the fixes to the product and the old check, and 35366 also with the new check alone. The other two still fail with that.
+Each fix has a story that fails without it.
+
+Writing the story of seed 30576 showed a gap that is still open. If the two members are also in doubt, their inquiry makes a replica on the empty node
+that replaces the third. That node has never heard of the former keeper, so it doesn't wait for it, and its answer then ends the wait of the other two.
+This matters only if `recover` was run on that keeper meanwhile.
+
 ## What the runs covered
 
 Of seeds 0 to 99,999, all but one pass on commit 06c6900, and none gives a wrong answer. The cause of that one is [fixed](#seed-80347).

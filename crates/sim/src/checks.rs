@@ -144,8 +144,13 @@ impl Cluster {
         self.set_load(None);
         self.wait_for_all_calls();
         self.check_history();
-        self.make_room_for_repairs();
-        self.wait_until_healthy();
+        if self.becomes_healthy_within(secs(20)) {
+            // If it has turned full since, `check_writes_flow` deletes keys, and then demands health.
+            self.eventually("not healthy", |cluster| cluster.settled_status(is_healthy_but_for_space));
+        } else {
+            self.make_room_for_repairs();
+            self.wait_until_healthy();
+        }
 
         self.eventually("not verified", Self::verify);
         self.eventually("wrong count", Self::compare_counts);
@@ -208,13 +213,17 @@ impl Cluster {
         self.nodes().any(|node| self.machines[node].is_up() && self.metrics(node).disk.available_bytes < 64 << 10)
     }
 
-    /// A cluster that is full can't make new copies. Its user reads everything once more, and then deletes it.
-    fn make_room_for_repairs(&mut self) {
-        let deadline = self.now + secs(20);
+    fn becomes_healthy_within(&mut self, time: Duration) -> bool {
+        let deadline = self.now + time;
         while self.healthy_status().is_err() && self.now < deadline {
             self.sleep(ms(300));
         }
-        if self.now >= deadline && self.is_short_of_space() {
+        self.now < deadline
+    }
+
+    /// A cluster that is full can't make new copies. Its user reads everything once more, and then deletes it.
+    fn make_room_for_repairs(&mut self) {
+        if self.is_short_of_space() {
             self.coverage.hit("operator: data deleted to make room");
             self.eventually("no progress", |cluster| {
                 let node = cluster.any_node();
