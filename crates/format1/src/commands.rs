@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_replication as today;
-use oncekv_types::{Epoch, Format, Key, NodeId, RangeId, ReplicaId, Term, format};
+use oncekv_types::{Epoch, Format, Generation, Key, NodeId, RangeId, ReplicaId, Term, format};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -62,9 +62,10 @@ enum Command {
 impl From<Command> for today::Command {
     fn from(command: Command) -> Self {
         match command {
-            Command::Reconfigure { generation, members } => {
-                Self::Reconfigure { generation, members: members.into_iter().map(Into::into).collect() }
-            }
+            Command::Reconfigure { generation, members } => Self::Reconfigure {
+                generation: Generation(generation),
+                members: members.into_iter().map(Into::into).collect(),
+            },
             Command::Write { key, put, condition, idempotency_key } => Self::Write(today::WriteCommand {
                 key: Key::from_raw(&key),
                 put: put.map(Into::into),
@@ -74,16 +75,20 @@ impl From<Command> for today::Command {
             }),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {
-                generation,
+                generation: Generation(generation),
                 at: Key::from_raw(&at),
                 right: RangeId(right),
                 epochs: epochs.into_iter().map(|(node, epoch)| (NodeId(node), Epoch(epoch))).collect(),
             },
-            Command::Intend { generation, right } => Self::Intend { generation, right: right.into() },
-            Command::Freeze { generation } => Self::Freeze { generation },
-            Command::Absorb { generation, frozen } => Self::Absorb { generation, frozen: frozen.into() },
-            Command::Abandon { generation } => Self::Abandon { generation },
-            Command::Age { generation, from } => Self::Age { generation, from },
+            Command::Intend { generation, right } => {
+                Self::Intend { generation: Generation(generation), right: right.into() }
+            }
+            Command::Freeze { generation } => Self::Freeze { generation: Generation(generation) },
+            Command::Absorb { generation, frozen } => {
+                Self::Absorb { generation: Generation(generation), frozen: frozen.into() }
+            }
+            Command::Abandon { generation } => Self::Abandon { generation: Generation(generation) },
+            Command::Age { generation, from } => Self::Age { generation: Generation(generation), from },
             Command::Check(span) => Self::Check(span.into()),
         }
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use oncekv_types as today;
-use oncekv_types::{LogIndex, Term};
+use oncekv_types::{Generation, LogIndex, Term};
 use serde::{Deserialize, Deserializer};
 use std::collections::BTreeMap;
 
@@ -115,7 +115,7 @@ pub struct Descriptor {
 impl From<Descriptor> for today::Descriptor {
     fn from(Descriptor { id, span, generation, members }: Descriptor) -> Self {
         let members = members.into_iter().map(Into::into).collect();
-        Self { id: today::RangeId(id), span: span.into(), generation, members }
+        Self { id: today::RangeId(id), span: span.into(), generation: Generation(generation), members }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Samples of what many records hold. Like the snapshots that they feed, they never change once released.
 
-use oncekv_types::{LogIndex, Term, *};
+use oncekv_types::{Generation, LogIndex, Term, *};
 
 pub const FINGERPRINT: Fingerprint = Fingerprint { size_bytes: 11, checksum: 12 };
 pub const POSITION: Position = Position { term: Term(13), index: LogIndex(14) };
@@ -26,7 +26,7 @@ pub fn condition() -> Condition {
 }
 
 pub fn descriptor() -> Descriptor {
-    Descriptor { id: RangeId(22), span: span(), generation: 23, members: vec![MEMBER] }
+    Descriptor { id: RangeId(22), span: span(), generation: Generation(23), members: vec![MEMBER] }
 }
 
 pub fn node_info() -> NodeInfo {

@@ -110,7 +110,7 @@ pub fn load_recovered(view: &View) -> Result<Vec<Descriptor>> {
 }
 
 pub fn save_recovered(store: &mut Store, range: &Descriptor) {
-    store.shelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation)), range);
+    store.shelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation.0)), range);
 }
 
 pub fn load_keepers(view: &View) -> Result<Option<BTreeMap<NodeId, usize>>> {

@@ -7,7 +7,7 @@ use crate::{
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Error, Key, Moment, NodeId, RangeId, Response, Route, Term};
+use oncekv_types::{Error, Generation, Key, Moment, NodeId, RangeId, Response, Route, Term};
 use oncekv_wire::{Op, Refusal, Reply};
 use rand::seq::IteratorRandom;
 use std::{collections::BTreeSet, time::Duration};
@@ -23,7 +23,7 @@ pub enum Who {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Lead {
     pub range: RangeId,
-    generation: u64,
+    generation: Generation,
     pub term: Term,
     pub node: NodeId,
 }

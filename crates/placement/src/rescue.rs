@@ -6,7 +6,9 @@ use crate::{
     keepers::Keepers,
     survivors::{self, Survivor},
 };
-use oncekv_types::{Answer, ClusterStatus, Descriptor, Error, Health, NodeId, Request, Response, Span, Tally};
+use oncekv_types::{
+    Answer, ClusterStatus, Descriptor, Error, Generation, Health, NodeId, Request, Response, Span, Tally,
+};
 use std::{collections::BTreeSet, time::Duration};
 
 /// A node that has been away for this long may have been given up, and takes no silence to mean that it wasn't.
@@ -18,8 +20,8 @@ pub const WAIT: Duration = LONG_ABSENCE.saturating_add(Duration::from_secs(5));
 pub const LEAP: u64 = 1 << 20;
 
 /// Rises with each recovery of a range's keys.
-pub fn era(generation: u64) -> u64 {
-    generation / LEAP
+pub fn era(generation: Generation) -> u64 {
+    generation.0 / LEAP
 }
 
 /// What would become of one range.

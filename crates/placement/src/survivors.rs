@@ -1,6 +1,8 @@
 //! Chooses what to keep of ranges that have lost their majority: the whole copy with the most recent log.
 
-use oncekv_types::{Descriptor, Key, NodeId, Position, RangeId, ReplicaState, Route, RouteTable, Span, Term, checksum};
+use oncekv_types::{
+    Descriptor, Generation, Key, NodeId, Position, RangeId, ReplicaState, Route, RouteTable, Span, Term, checksum,
+};
 use std::{cmp::Reverse, collections::BTreeSet};
 
 /// A replica on a node that answers.
@@ -18,7 +20,7 @@ pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<
     for route in routes.iter().cloned().chain(held).filter(|route| !route.range.span.is_empty()) {
         table.learn(&route);
     }
-    let generation = table.iter().map(|route| route.range.generation).max().unwrap_or(0);
+    let generation = table.iter().map(|route| route.range.generation).max().unwrap_or(Generation(0));
     // Routes don't outlive a restart, so nobody may remember the system range's.
     if table.find(&Key::default()).is_none() {
         let range = Descriptor { id: RangeId::SYSTEM, span: Span::system(), generation, members: Vec::new() };
@@ -34,7 +36,7 @@ pub fn ranges(routes: &[Route], survivors: &[Survivor], fill_gaps: bool) -> Vec<
         let span = Span { start: gap[0].clone(), end: gap[1].clone() };
         // A range keeps its start for life, so a survivor that starts here is this range before a split.
         let earlier = survivors.iter().map(|it| &it.state.range).find(|range| range.span.start == span.start);
-        let fresh = RangeId(checksum(&[span.start.raw(), &generation.to_le_bytes()].concat()));
+        let fresh = RangeId(checksum(&[span.start.raw(), &generation.0.to_le_bytes()].concat()));
         let (id, members) = earlier.map_or((fresh, Vec::new()), |range| (range.id, range.members.clone()));
         ranges.push(Descriptor { id, span, generation, members });
     }
@@ -62,7 +64,7 @@ mod tests {
 
     fn range(id: u64, start: &[u8], end: &[u8], generation: u64) -> Descriptor {
         let span = Span { start: Key::from_raw(start), end: Key::from_raw(end) };
-        Descriptor { id: RangeId(id), span, generation, members: Vec::new() }
+        Descriptor { id: RangeId(id), span, generation: Generation(generation), members: Vec::new() }
     }
 
     fn survivor(node: u64, range: &Descriptor, (term, index): (u64, u64), whole: bool) -> Survivor {

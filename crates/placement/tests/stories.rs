@@ -1,7 +1,7 @@
 //! Exact exchanges between a few reporters and a coordinator.
 
 use oncekv_placement::{Coordinator, Reporter, Settings, status_from_reports};
-use oncekv_types::{Term, *};
+use oncekv_types::{Generation, Term, *};
 use std::time::Duration;
 
 struct Story {
@@ -23,8 +23,12 @@ fn id(node: usize) -> NodeId {
 fn range(number: u64, span: Span, term: u64, nodes: &[usize]) -> RangeReport {
     let member =
         |&node: &usize| Member { node: id(node), replica: ReplicaId(node as u64), role: Role::Voter, born: Epoch(1) };
-    let range =
-        Descriptor { id: RangeId(100 + number), span, generation: 1, members: nodes.iter().map(member).collect() };
+    let range = Descriptor {
+        id: RangeId(100 + number),
+        span,
+        generation: Generation(1),
+        members: nodes.iter().map(member).collect(),
+    };
     RangeReport {
         route: Route { range, term: Term(term), leader: Some(id(nodes[0])) },
         tally: Tally { keys: 1, bytes: 1 << 30, stored_bytes: 1 << 30, internal_keys: 0 },
@@ -168,8 +172,12 @@ fn repair_waits_for_the_leader_to_miss_the_node_too_and_repeats_a_lost_order() {
     assert!((0..20).all(|_| story.second(&[1, 3, 0]).is_empty()));
 
     story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..everything() });
-    let order =
-        || Order::Move { range: RangeId(101), generation: 1, add: Some((id(3), Epoch(7))), remove: Some(id(2)) };
+    let order = || Order::Move {
+        range: RangeId(101),
+        generation: Generation(1),
+        add: Some((id(3), Epoch(7))),
+        remove: Some(id(2)),
+    };
     let orders: Vec<_> = (0..4).map(|_| story.second(&[1, 3, 0])).collect();
     assert_eq!(orders, [vec![order()], vec![], vec![], vec![order()]]);
 }
@@ -249,7 +257,7 @@ fn a_planned_move_is_healthy_at_every_step_unless_a_voter_fails() {
     let mut story = Story::new(4);
     (0..2).for_each(|_| drop(story.second(&[0, 1, 2, 3])));
     let mut report = range(1, Span::all(), 1, &[0, 1, 2, 3]);
-    report.route.range.generation = 2;
+    report.route.range.generation = Generation(2);
     report.route.range.members[3].role = Role::Learner { replaces: Some(id(0)) };
     (report.lagging, story.metrics[3].replicas_recovering) = (vec![id(3)], 1);
     story.reporters[0].set_range(report.clone());
@@ -279,7 +287,7 @@ fn a_split_hides_no_follower_that_was_behind() {
         (0..2).for_each(|_| drop(story.second(&[0, 1, 2])));
         let mut lower = range(1, Span { start: Key::default(), end: middle.clone() }, 1, &[0, 1, 2]);
         let mut upper = range(2, Span::all().from(&middle), 1, &[0, 1, 2]);
-        (lower.route.range.generation, upper.route.range.generation) = (2, 2);
+        (lower.route.range.generation, upper.route.range.generation) = (Generation(2), Generation(2));
         (lower.lagging, upper.lagging) = (lagging, vec![id(1), id(2)]);
         for half in [lower, upper] {
             story.reporters[0].set_range(half);
@@ -303,7 +311,7 @@ fn a_split_elsewhere_hides_no_half_that_never_got_a_leader() {
         let lower = range(1, Span { start: Key::default(), end: at.clone() }, 1, &[0, 1, 2]);
         let upper = range(generation, Span { start: at.clone(), end: std::mem::replace(&mut end, at) }, 1, &[0, 1, 2]);
         for mut half in [lower, upper].into_iter().filter(|half| half.route.range.span.end != Key::END) {
-            half.route.range.generation = generation;
+            half.route.range.generation = Generation(generation);
             story.reporters[0].set_range(half);
         }
         story.second(&[0, 1, 2]);
@@ -445,7 +453,7 @@ fn a_slow_node_hands_over_a_range_that_is_moving_but_not_to_its_learner() {
     let range = &mut moving.route.range;
     let role = Role::Learner { replaces: Some(id(2)) };
     range.members.insert(0, Member { node: id(3), replica: ReplicaId(9), role, born: Epoch(1) });
-    range.generation += 1;
+    range.generation = range.generation.next();
     let expected = Order::Lead { range: range.id, to: id(1) };
     story.reporters[0].set_range(moving);
     story.set_round_trip_ms(0, 100);
@@ -473,9 +481,9 @@ fn split_beside_a_death() -> (Story, Descriptor) {
         story.second(&[0, 1, 3]);
     }
     let mut lower = range(1, Span { start: Key::default(), end: middle.clone() }, 1, &[0, 1, 3]);
-    lower.route.range.generation = 5;
+    lower.route.range.generation = Generation(5);
     story.reporters[0].set_range(lower);
-    (story, Descriptor { generation: 2, ..range(2, Span::all().from(&middle), 0, &[0, 1, 2]).route.range })
+    (story, Descriptor { generation: Generation(2), ..range(2, Span::all().from(&middle), 0, &[0, 1, 2]).route.range })
 }
 
 #[test]

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::format;
 use oncekv_types::{
     Attributes, Condition, Descriptor, Epoch, Extension, Fingerprint, Form, Format, Key, Member, Misfit, NodeId,
     Position, RangeId, Span, Unique, Version,
 };
+use oncekv_types::{Generation, format};
 
 /// A command with a `generation` does nothing unless the range's descriptor still has that one.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -15,7 +15,7 @@ pub enum Command {
     #[n(0)]
     Reconfigure {
         #[n(0)]
-        generation: u64,
+        generation: Generation,
         #[n(1)]
         members: Vec<Member>,
     },
@@ -28,7 +28,7 @@ pub enum Command {
     #[n(3)]
     Split {
         #[n(0)]
-        generation: u64,
+        generation: Generation,
         #[n(1)]
         at: Key,
         #[n(2)]
@@ -40,7 +40,7 @@ pub enum Command {
     #[n(4)]
     Intend {
         #[n(0)]
-        generation: u64,
+        generation: Generation,
         #[n(1)]
         right: Descriptor,
     },
@@ -48,13 +48,13 @@ pub enum Command {
     #[n(5)]
     Freeze {
         #[n(0)]
-        generation: u64,
+        generation: Generation,
     },
     /// The last, in the lower range.
     #[n(6)]
     Absorb {
         #[n(0)]
-        generation: u64,
+        generation: Generation,
         #[n(1)]
         frozen: Position,
     },
@@ -62,13 +62,13 @@ pub enum Command {
     #[n(7)]
     Abandon {
         #[n(0)]
-        generation: u64,
+        generation: Generation,
     },
     /// Removes the next receipts that are aged, and ages the others.
     #[n(8)]
     Age {
         #[n(0)]
-        generation: u64,
+        generation: Generation,
         #[cbor(n(1), with = "format::bytes")]
         from: Bytes,
     },

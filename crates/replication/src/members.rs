@@ -32,7 +32,7 @@ impl Group {
                 // Generations only rise, so a later replica of a range always has a higher id.
                 let learner = Member {
                     node,
-                    replica: ReplicaId(self.range().generation + 1),
+                    replica: ReplicaId(self.range().generation.next().0),
                     role: Role::Learner { replaces },
                     born,
                 };

@@ -22,21 +22,24 @@ pub fn confirmed_commit(range: &Descriptor, states: &[(NodeId, ReadState)]) -> O
 #[cfg(test)]
 mod tests {
     use super::*;
-    use oncekv_types::{Epoch, LogIndex, Member, RangeId, ReplicaId, Role, Span, Term};
+    use oncekv_types::{Epoch, Generation, LogIndex, Member, RangeId, ReplicaId, Role, Span, Term};
     use oncekv_wire::{Incarnation, Incarnations};
 
     #[test]
     fn a_leader_confirms_no_read_with_a_follower_that_knows_of_its_successor() {
         let member = |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1) };
         let members = (1..=3).map(member).collect();
-        let range = Descriptor { id: RangeId(2), span: Span::all(), generation: 3, members };
+        let range = Descriptor { id: RangeId(2), span: Span::all(), generation: Generation(3), members };
         let (commit, first) = (Position { term: Term(2), index: LogIndex(9) }, Incarnation::first(Epoch(1)));
         let state = |n, of_leader| {
             let mut incarnations = Incarnations::default();
             incarnations.learn(ReplicaId(n), first);
             incarnations.learn(ReplicaId(1), of_leader);
             let commit = (n == 1).then_some(commit);
-            (NodeId(n), ReadState { replica: ReplicaId(n), term: Term(2), generation: 3, commit, incarnations })
+            (
+                NodeId(n),
+                ReadState { replica: ReplicaId(n), term: Term(2), generation: Generation(3), commit, incarnations },
+            )
         };
         assert_eq!(confirmed_commit(&range, &[state(1, first), state(2, first)]), Some(commit));
         assert_eq!(confirmed_commit(&range, &[state(1, first), state(2, first.next(Epoch(2)))]), None);

@@ -3,7 +3,7 @@
 use oncekv_golden::{Golden, samples::*};
 use oncekv_replication::{Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, SpanDeletion, WriteCommand};
 use oncekv_types::{
-    Condition, Epoch, Extension, Form, Format, LogIndex, Misfit, NodeId, Position, RangeId, ReplicaId, Term,
+    Condition, Epoch, Extension, Form, Format, Generation, LogIndex, Misfit, NodeId, Position, RangeId, ReplicaId, Term,
 };
 use oncekv_wire::{Incarnation, Incarnations};
 
@@ -13,7 +13,7 @@ fn put(form: Form) -> Option<Put> {
 
 #[test]
 fn commands() {
-    let (mut golden, generation) = (Golden::default(), 1);
+    let (mut golden, generation) = (Golden::default(), Generation(1));
     let write = |put, condition, idempotency_key| {
         Command::Write(WriteCommand { key: key(), put, condition, idempotency_key, edit: None })
     };

@@ -154,6 +154,19 @@ counter! {
     /// The number of an entry in a Raft log. Zero is before every entry.
     LogIndex
 }
+counter! {
+    /// Counts a range's descriptors. Of two that have the same key, the one with the greater generation is later.
+    Generation
+}
+
+/// The generation so many descriptors later.
+impl ops::Add<u64> for Generation {
+    type Output = Self;
+
+    fn add(self, descriptors: u64) -> Self {
+        Self(self.0 + descriptors)
+    }
+}
 
 impl LogIndex {
     /// After every entry.
@@ -212,7 +225,7 @@ pub struct Position {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
 pub struct AsOf {
     #[n(0)]
-    pub generation: u64,
+    pub generation: Generation,
     #[n(1)]
     pub index: LogIndex,
 }

@@ -1,6 +1,6 @@
 //! Ranges: which keys they hold, and on which nodes.
 
-use crate::{Epoch, NodeId, RangeId, ReplicaId, Span};
+use crate::{Epoch, Generation, NodeId, RangeId, ReplicaId, Span};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,7 @@ pub struct Descriptor {
     /// Rises with every split, merge and change of members. Of two descriptors that share a key, the one with the
     /// higher generation is the later.
     #[n(2)]
-    pub generation: u64,
+    pub generation: Generation,
     #[n(3)]
     pub members: Vec<Member>,
 }

@@ -1,6 +1,9 @@
 //! What nodes tell placement, and what it answers. Any of it may be lost, repeated or reordered.
 
-use crate::{BootId, Descriptor, Epoch, Formats, NodeId, NodeInfo, NodeMetrics, RangeId, Route, Tally, Unique, format};
+use crate::{
+    BootId, Descriptor, Epoch, Formats, Generation, NodeId, NodeInfo, NodeMetrics, RangeId, Route, Tally, Unique,
+    format,
+};
 use minicbor::{CborLen, Decode, Encode};
 
 /// A range as its leader sees it.
@@ -36,7 +39,7 @@ pub enum Order {
         #[n(0)]
         range: RangeId,
         #[n(1)]
-        generation: u64,
+        generation: Generation,
         #[n(2)]
         add: Option<(NodeId, Epoch)>,
         #[n(3)]
@@ -55,7 +58,7 @@ pub enum Order {
         #[n(0)]
         range: RangeId,
         #[n(1)]
-        generation: u64,
+        generation: Generation,
     },
     /// Both ranges are settled, adjacent and on the same nodes.
     #[n(3)]
@@ -63,7 +66,7 @@ pub enum Order {
         #[n(0)]
         range: RangeId,
         #[n(1)]
-        generation: u64,
+        generation: Generation,
         #[n(2)]
         right: Descriptor,
     },
@@ -73,7 +76,7 @@ pub enum Order {
         #[n(0)]
         range: RangeId,
         #[n(1)]
-        generation: u64,
+        generation: Generation,
     },
 }
 

@@ -1,6 +1,6 @@
 //! Which range holds a key, and who leads it. Routes are hints: a stale one costs a hop, never an answer.
 
-use crate::{Descriptor, Key, NodeId, Span, Term};
+use crate::{Descriptor, Generation, Key, NodeId, Span, Term};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Bound};
@@ -17,7 +17,7 @@ pub struct Route {
 }
 
 impl Route {
-    fn recency(&self) -> (u64, Term, bool) {
+    fn recency(&self) -> (Generation, Term, bool) {
         (self.range.generation, self.term, self.leader.is_some())
     }
 }

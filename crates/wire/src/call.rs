@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    AsOf, BootId, Descriptor, Error, Fingerprint, Folders, Item, Key, Outcome, PageSize, Position, RangeId, ReplicaId,
-    Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
+    AsOf, BootId, Descriptor, Error, Fingerprint, Folders, Generation, Item, Key, Outcome, PageSize, Position, RangeId,
+    ReplicaId, Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
 };
 use oncekv_types::{LogIndex, Term, format};
 
@@ -123,7 +123,7 @@ pub enum Op {
         #[n(0)]
         range: RangeId,
         #[n(1)]
-        generation: u64,
+        generation: Generation,
     },
     /// `Update`.
     #[n(14)]
@@ -138,11 +138,11 @@ pub enum Op {
         #[n(0)]
         span: Span,
         #[n(1)]
-        generation: u64,
+        generation: Generation,
     },
     /// `Routes`: those that the callee knows for these keys, where they are later than the given generations.
     #[n(17)]
-    LaterRoutes(#[n(0)] Vec<(Key, u64)>),
+    LaterRoutes(#[n(0)] Vec<(Key, Generation)>),
     /// `Report`, of all that the callee leads. For a status while placement can't be reached.
     #[n(18)]
     Describe,
@@ -243,7 +243,7 @@ pub struct ReadState {
     #[n(1)]
     pub term: Term,
     #[n(2)]
-    pub generation: u64,
+    pub generation: Generation,
     /// From a leader that has committed in its term.
     #[n(3)]
     pub commit: Option<Position>,

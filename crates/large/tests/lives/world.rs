@@ -5,7 +5,7 @@ use futures_util::{Stream, TryStreamExt, stream};
 use oncekv_gate::{Caller, Gate, Limits};
 use oncekv_large::{Body, CommitError, Content, Digest, Large, MAX_PUT_BYTES, Staged, size_bytes, start_collecting};
 use oncekv_memstore::MemStore;
-use oncekv_types::{Term, *};
+use oncekv_types::{Generation, Term, *};
 use std::{
     convert::Infallible,
     ops::Range,
@@ -83,7 +83,7 @@ fn routes(store: &MemStore, within: &Span) -> Vec<Route> {
     let cuts = store.keys(&Span::all()).into_iter().skip(2).step_by(5);
     let bounds: Vec<Key> = [Key::default()].into_iter().chain(cuts).chain([Key::END]).collect();
     let spans = bounds.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() });
-    let range = |span| Descriptor { id: RangeId(2), span, generation: 1, members: Vec::new() };
+    let range = |span| Descriptor { id: RangeId(2), span, generation: Generation(1), members: Vec::new() };
     spans
         .filter(|span| span.overlaps(within))
         .map(|span| Route { range: range(span), term: Term(1), leader: Some(NODE) })

@@ -12,7 +12,7 @@ use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_storage::View;
-use oncekv_types::{Descriptor, Error, NodeId, RangeId, ReplicaState, Response, Route, Span};
+use oncekv_types::{Descriptor, Error, Generation, NodeId, RangeId, ReplicaState, Response, Route, Span};
 use oncekv_wire::{Message, Op, Refusal, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -121,7 +121,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
 /// Waits until the node has a durable note of the new range. It would otherwise tell a lost node that returns that it
 /// knows of nothing later than the old one.
 async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
-    let end_of_last_era = era(route.range.generation) * LEAP - 1;
+    let end_of_last_era = Generation(era(route.range.generation) * LEAP - 1);
     let question = Op::LaterRoutes(vec![(route.range.span.start.clone(), end_of_last_era)]);
     let deadline = cx.now() + ANSWER_WITHIN;
     while cx.now() < deadline {

@@ -23,7 +23,7 @@ use oncekv_placement::{
     rescue::{LONG_ABSENCE, era},
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Key, Member, Moment, NodeId, RangeId, Route, RouteTable, Term};
+use oncekv_types::{Generation, Key, Member, Moment, NodeId, RangeId, Route, RouteTable, Term};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{
@@ -194,7 +194,11 @@ fn informants(replicas: &Replicas, env: &mut Env) -> BTreeSet<NodeId> {
 }
 
 /// For each peer, the first keys and generations of the ranges to ask it about.
-fn questions(replicas: &Replicas, env: &mut Env, informants: &BTreeSet<NodeId>) -> BTreeMap<NodeId, Vec<(Key, u64)>> {
+fn questions(
+    replicas: &Replicas,
+    env: &mut Env,
+    informants: &BTreeSet<NodeId>,
+) -> BTreeMap<NodeId, Vec<(Key, Generation)>> {
     let mut questions = BTreeMap::<_, Vec<_>>::new();
     for replica in replicas.unconfirmed() {
         let range = replica.range();
@@ -208,7 +212,7 @@ fn questions(replicas: &Replicas, env: &mut Env, informants: &BTreeSet<NodeId>) 
 }
 
 /// Returns whether the node answered.
-async fn ask(cx: &Cx, node: NodeId, ranges: Vec<(Key, u64)>, patience: Duration) -> Served<bool> {
+async fn ask(cx: &Cx, node: NodeId, ranges: Vec<(Key, Generation)>, patience: Duration) -> Served<bool> {
     let reply = survive(cx.call(node, Op::LaterRoutes(ranges), cx.now() + patience).await)?;
     let Some(Reply::Routes(routes)) = reply else { return Ok(false) };
     cx.with(|replicas, env| {
@@ -240,7 +244,7 @@ pub async fn ask_about_leaderless_forever(cx: Cx) -> Served<()> {
 }
 
 /// A peer's part. It answers once the recoveries that it knows of would outlast a restart.
-pub async fn later_routes(cx: &Cx, ranges: &[(Key, u64)]) -> Reply {
+pub async fn later_routes(cx: &Cx, ranges: &[(Key, Generation)]) -> Reply {
     let (routes, checkpoint) = cx.env(|env| {
         let routes = ranges.iter().filter_map(|(start, generation)| later_route(env, start, *generation));
         (routes.collect(), env.lasting_routes.checkpoint())
@@ -251,7 +255,7 @@ pub async fn later_routes(cx: &Cx, ranges: &[(Key, u64)]) -> Reply {
     Reply::Routes(routes)
 }
 
-fn later_route(env: &Env, start: &Key, generation: u64) -> Option<Route> {
+fn later_route(env: &Env, start: &Key, generation: Generation) -> Option<Route> {
     let current = env.routes.find(start).filter(|route| route.range.generation > generation);
     let recovered = env.lasting_routes.recovered_since(start, era(generation));
     let recovered = recovered.map(|range| Route { range: range.clone(), term: Term(0), leader: None });

@@ -10,7 +10,7 @@ use crate::{
 };
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Duty, Located, Room};
-use oncekv_types::{Key, Moment, NodeId, Span, Value, Version};
+use oncekv_types::{Generation, Key, Moment, NodeId, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -52,7 +52,7 @@ impl ValueRepair {
     }
 
     /// Serves [`Op::ConfirmValues`].
-    pub fn confirm_values(&self, former: NodeId, span: &Span, generation: u64) -> Served<()> {
+    pub fn confirm_values(&self, former: NodeId, span: &Span, generation: Generation) -> Served<()> {
         self.cx.with(|replicas, env| {
             let current = replicas.owner(&span.start).is_some_and(|owner| {
                 let range = owner.range();

@@ -234,7 +234,7 @@ fn apply_change(
         (Command::Abandon { .. }, Merge::Absorbing(_)) => {
             // A new generation, so that a late `Absorb` or `Abandon` can't meet a later intent.
             let old = replica.range().clone();
-            replica.group.set_range(Descriptor { generation: old.generation + 1, ..old });
+            replica.group.set_range(Descriptor { generation: old.generation.next(), ..old });
             replica.set_merge(Merge::None, now);
         }
         _ => {}

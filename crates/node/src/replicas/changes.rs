@@ -210,7 +210,7 @@ struct Stretch {
 mod tests {
     use super::*;
     use oncekv_replication::WriteCommand;
-    use oncekv_types::{Condition, Format, Term, Unique};
+    use oncekv_types::{Condition, Format, Generation, Term, Unique};
 
     fn at(term: u64, index: u64) -> Position {
         Position { term: Term(term), index: LogIndex(index) }
@@ -219,7 +219,7 @@ mod tests {
     /// From index 11 on, in term 1 and from index 13 in term 2. Each deletes a key, but `+` is a merge.
     fn missed(entries: &str, since: Position) -> Option<String> {
         let command = |name: char| match name {
-            '+' => Command::Absorb { generation: 1, frozen: at(1, 1) },
+            '+' => Command::Absorb { generation: Generation(1), frozen: at(1, 1) },
             _ => Command::Write(WriteCommand {
                 edit: None,
                 key: Key::from_raw(&[name as u8]),

@@ -48,7 +48,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
         }
     }
     let generation = generation + LEAP;
-    let replica = ReplicaId(generation);
+    let replica = ReplicaId(generation.0);
     // Placement is found by its range's id, so that one keeps it.
     let id = if lost.id == RangeId::SYSTEM { lost.id } else { RangeId(env.rng.random()) };
     if replicas.get(lost.id).is_some() {

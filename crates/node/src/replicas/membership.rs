@@ -52,7 +52,7 @@ fn awaits_absorption(replicas: &Replicas, env: &Env, upper: &Replica) -> bool {
     let absorbs = |lower: &Replica| {
         // A forced recovery leaps generations, and the neighbour here will never follow that.
         let own = lower.range().generation;
-        let behind = |route: &Route| (own + 1..own + LEAP / 2).contains(&route.range.generation);
+        let behind = |route: &Route| (own.next()..own + LEAP / 2).contains(&route.range.generation);
         matches!(lower.merge(), Merge::Absorbing(right) if right.id == range.id)
             || (lower.range().span.end == range.span.start
                 && env.routes.find(&lower.range().span.start).is_some_and(behind))

@@ -4,7 +4,7 @@
 use super::table::{NEVER_AGAIN, Replicas};
 use crate::env::Env;
 use oncekv_replication::Command;
-use oncekv_types::{Descriptor, Position, RangeId, Span};
+use oncekv_types::{Descriptor, Generation, Position, RangeId, Span};
 use oncekv_wire::{Merge, Op};
 use std::time::Duration;
 
@@ -12,7 +12,12 @@ use std::time::Duration;
 const MERGE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What the lower range's leader should propose next. Until then, it asks for the upper range to be frozen.
-pub(super) fn next_command(replicas: &Replicas, env: &mut Env, generation: u64, right: &Descriptor) -> Option<Command> {
+pub(super) fn next_command(
+    replicas: &Replicas,
+    env: &mut Env,
+    generation: Generation,
+    right: &Descriptor,
+) -> Option<Command> {
     let route = env.routes.find(&right.span.start)?;
     // A frozen range's generation never changes, so one that has changed was not frozen, and now can't be.
     if route.range.generation > right.generation {
@@ -65,7 +70,7 @@ pub(super) fn absorb(replicas: &mut Replicas, env: &mut Env, range: RangeId, rig
     let lower = replicas.at(range);
     let old = lower.range().clone();
     let (span, generation) =
-        (Span { end: right.span.end.clone(), ..old.span }, old.generation.max(right.generation) + 1);
+        (Span { end: right.span.end.clone(), ..old.span }, old.generation.max(right.generation).next());
     lower.group.set_range(Descriptor { span, generation, ..old });
     lower.reshape(env.unique(), lower.count() + upper_count);
     lower.set_merge(Merge::None, env.now.moment);

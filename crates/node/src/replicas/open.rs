@@ -9,7 +9,8 @@ use crate::{
 use oncekv_replication::{Ballot, Command, Proposal};
 use oncekv_storage::Result;
 use oncekv_types::{
-    Descriptor, Epoch, Key, LogIndex, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role, Route, Span, Term,
+    Descriptor, Epoch, Generation, Key, LogIndex, Member, NodeInfo, Position, REPLICAS, RangeId, ReplicaId, Role,
+    Route, Span, Term,
 };
 use oncekv_wire::{Merge, RangeState};
 use std::collections::BTreeSet;
@@ -104,7 +105,7 @@ fn make_first_ranges(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) 
     let system = Span::system();
     let rest = Span { start: system.end.clone(), end: Key::END };
     for (id, span) in [(RangeId::SYSTEM, system), (RangeId(2), rest)] {
-        let range = Descriptor { id, span, generation: REPLICAS as u64, members: members.clone() };
+        let range = Descriptor { id, span, generation: Generation(REPLICAS as u64), members: members.clone() };
         env.learn(&Route { range: range.clone(), term: Term(0), leader: None });
         if let Some(&Member { replica, .. }) = range.member(env.id) {
             let state =

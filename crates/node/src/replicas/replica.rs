@@ -9,7 +9,7 @@ use super::{
     watchers::Watchers,
 };
 use oncekv_replication::Group;
-use oncekv_types::{AsOf, Descriptor, Key, LogIndex, Moment, NodeId, Role, Route, Term, Unique, Version};
+use oncekv_types::{AsOf, Descriptor, Generation, Key, LogIndex, Moment, NodeId, Role, Route, Term, Unique, Version};
 use oncekv_wire::{Basis, Merge, RangeState};
 use std::{fmt, time::Duration};
 
@@ -74,7 +74,7 @@ pub struct Replica {
     /// Receipts are aged no sooner than a lifetime after this.
     aged_at: Moment,
     /// The generation, term and leader last put into the route table.
-    announced: (u64, Term, Option<NodeId>),
+    announced: (Generation, Term, Option<NodeId>),
     /// The commit index, and when it last rose or had no entry after it.
     progress: (LogIndex, Moment),
     /// When it proposed a change of bounds or members, unless one has been applied since.
@@ -82,7 +82,7 @@ pub struct Replica {
     /// Where it is to split, if that is the change.
     splits_at: Option<Key>,
     /// The generation at which placement found it too large to balance.
-    halve_at: Option<u64>,
+    halve_at: Option<Generation>,
 }
 
 impl Replica {
@@ -103,7 +103,7 @@ impl Replica {
             unsaved: true,
             merge_changed_at: now,
             aged_at: now,
-            announced: (0, Term(0), None),
+            announced: (Generation(0), Term(0), None),
             progress: (LogIndex(0), now),
             steered_at: None,
             splits_at: None,

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
-use oncekv_types::{Key, LogIndex, NodeId, Order, RangeId, Role};
+use oncekv_types::{Generation, Key, LogIndex, NodeId, Order, RangeId, Role};
 use oncekv_wire::{Merge, Vitals};
 use rand::RngExt;
 use std::time::Duration;
@@ -161,7 +161,7 @@ pub fn propose_split(replicas: &mut Replicas, env: &mut Env, range: RangeId, at:
 }
 
 /// The range's lower neighbour wants to absorb it.
-pub fn freeze(replicas: &mut Replicas, env: &mut Env, range: RangeId, generation: u64) {
+pub fn freeze(replicas: &mut Replicas, env: &mut Env, range: RangeId, generation: Generation) {
     if replicas.get(range).is_some_and(|own| may_reshape(own, env) && own.range().generation == generation) {
         take_step(replicas, env, range, Step::Propose(Command::Freeze { generation }));
     }

@@ -21,7 +21,8 @@ use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Ballot, Command, Group, Proposal, Start};
 use oncekv_storage::{PinId, Result, View};
 use oncekv_types::{
-    Descriptor, Epoch, Key, LogIndex, Moment, NodeId, Position, RangeId, ReplicaId, Span, Term, Unique, Version,
+    Descriptor, Epoch, Generation, Key, LogIndex, Moment, NodeId, Position, RangeId, ReplicaId, Span, Term, Unique,
+    Version,
 };
 use oncekv_wire::{Basis, GroupMessage, RangeState};
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,7 +49,7 @@ pub enum Notice {
     /// The leader here should age the range's receipts.
     AgeReceipts {
         range: RangeId,
-        generation: u64,
+        generation: Generation,
         term: Term,
     },
     /// The leader, bounds or members of a range have changed.

@@ -7,10 +7,10 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_replication::Command;
-use oncekv_types::{RangeId, Term};
+use oncekv_types::{Generation, RangeId, Term};
 
 /// It ends early if the range or its leader changes.
-pub async fn age_receipts(cx: Cx, range: RangeId, generation: u64, term: Term) -> Served<()> {
+pub async fn age_receipts(cx: Cx, range: RangeId, generation: Generation, term: Term) -> Served<()> {
     let mut from = Bytes::new();
     loop {
         let (_, fate) = cx.with(|replicas, env| -> Served<_> {

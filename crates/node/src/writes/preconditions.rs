@@ -10,13 +10,13 @@ use crate::{
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Fail, Served},
 };
-use oncekv_types::{ClusterTime, Error, Format, Guard, Request, Response};
+use oncekv_types::{ClusterTime, Error, Format, Generation, Guard, Request, Response};
 use oncekv_wire::Op;
 
 /// A leader's state just before it read a guard's key.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Unflushed {
-    pub generation: u64,
+    pub generation: Generation,
     pub flushes: u64,
 }
 

@@ -26,7 +26,7 @@ impl Consensus {
     /// Applies a committed [`Command::Reconfigure`].
     pub fn reconfigure(&mut self, members: Vec<Member>) {
         let old = &self.range;
-        let new = Descriptor { generation: old.generation + 1, members, ..old.clone() };
+        let new = Descriptor { generation: old.generation.next(), members, ..old.clone() };
         let single = |change_type, member: &Member| ConfChangeSingle {
             change_type,
             node_id: member.replica.0,
@@ -52,7 +52,7 @@ impl Consensus {
 
     /// The replicas that would gain or lose their vote by an entry that is in the log, but not applied.
     pub fn changing_voters(&self) -> Vec<ReplicaId> {
-        let unapplied = self.raft.raft_log.entries((self.applied.index + 1).0, None, GetEntriesContext::empty(false));
+        let unapplied = self.raft.raft_log.entries(self.applied.index.next().0, None, GetEntriesContext::empty(false));
         let members = |entry: Entry| match Proposal::decode(&entry.data)?.command {
             Command::Reconfigure { members, .. } => Some(members),
             _ => None,

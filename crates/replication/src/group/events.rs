@@ -138,7 +138,7 @@ impl Group {
         // a member that its descriptor shows to have left, so it needs no fence against that one.
         let range = self.raft.range();
         let has_left = |replica: ReplicaId| {
-            self.whole && replica.0 <= range.generation && range.members.iter().all(|it| it.replica != replica)
+            self.whole && replica.0 <= range.generation.0 && range.members.iter().all(|it| it.replica != replica)
         };
         for replica in self.fence.learn(theirs, has_left) {
             if replica == self.replica() {

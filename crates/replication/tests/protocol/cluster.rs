@@ -6,7 +6,8 @@ use crate::{
 };
 use oncekv_replication::{Command, Group, Proposal, Received, Step, Surroundings, confirmed_commit};
 use oncekv_types::{
-    BootId, Descriptor, Epoch, Format, LogIndex, Member, NodeId, Position, RangeId, ReplicaId, Role, Span, Term,
+    BootId, Descriptor, Epoch, Format, Generation, LogIndex, Member, NodeId, Position, RangeId, ReplicaId, Role, Span,
+    Term,
 };
 use oncekv_wire::GroupMessage;
 use rand::{SeedableRng, rngs::StdRng};
@@ -60,8 +61,12 @@ fn id(name: &str) -> NodeId {
 impl Cluster {
     pub fn new() -> Self {
         let member = |n| Member { node: NodeId(n), replica: ReplicaId(n), role: Role::Voter, born: Epoch(1) };
-        let range =
-            Descriptor { id: RangeId(2), span: Span::all(), generation: 3, members: (1..=3).map(member).collect() };
+        let range = Descriptor {
+            id: RangeId(2),
+            span: Span::all(),
+            generation: Generation(3),
+            members: (1..=3).map(member).collect(),
+        };
         let mut nodes = BTreeMap::<_, Node>::new();
         for id in (1..=4).map(NodeId) {
             let node = nodes.entry(id).or_default();

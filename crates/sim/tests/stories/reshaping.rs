@@ -396,7 +396,7 @@ fn a_range_that_was_given_up_serves_nothing_though_a_later_split_displaces_its_h
         let mut upper = heir.clone();
         upper.range.id = RangeId(!heir.range.id.0);
         upper.range.span.start = Key::new(Space::User, HIGH);
-        upper.range.generation += 1;
+        upper.range.generation = upper.range.generation.next();
         upper.range.members.clear();
 
         // As if they heard of the upper half of a split first, and then from a node that has missed the split.

@@ -9,7 +9,8 @@ use crate::{
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_types::{
-    Base, Blob, BootId, Epoch, Fingerprint, Form, Item, Key, LogIndex, Position, RangeId, Term, Version, format::encode,
+    Base, Blob, BootId, Epoch, Fingerprint, Form, Generation, Item, Key, LogIndex, Position, RangeId, Term, Version,
+    format::encode,
 };
 use std::fmt::Debug;
 
@@ -107,7 +108,8 @@ fn records_keep_their_bytes() {
 #[test]
 fn a_record_keeps_when_its_item_was_current() {
     let [record, ..] = records();
-    let record = Record { as_of: Some(oncekv_types::AsOf { generation: 3, index: LogIndex(70_000) }), ..record };
+    let record =
+        Record { as_of: Some(oncekv_types::AsOf { generation: Generation(3), index: LogIndex(70_000) }), ..record };
     insta::assert_snapshot!(row("record", &record, encode(&RecordRow::from(&record)), rows::record));
 }
 

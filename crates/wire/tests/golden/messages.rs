@@ -6,7 +6,8 @@ use crate::{
 };
 use oncekv_golden::{Golden, samples::*};
 use oncekv_types::{
-    BootId, Epoch, Error, LogIndex, Outcome, Position, RangeId, ReplicaId, Request, Response, ScanEntry, Term,
+    BootId, Epoch, Error, Generation, LogIndex, Outcome, Position, RangeId, ReplicaId, Request, Response, ScanEntry,
+    Term,
 };
 use oncekv_wire::*;
 
@@ -72,7 +73,7 @@ fn groups() {
 
 #[test]
 fn calls() {
-    let (mut golden, range, generation, id) = (Golden::default(), RangeId(1), 2, UNIQUE);
+    let (mut golden, range, generation, id) = (Golden::default(), RangeId(1), Generation(2), UNIQUE);
     golden.variants([
         Op::Client(Request::Status),
         Op::Write {
@@ -123,13 +124,19 @@ fn replies() {
     golden.record(Receipt { step: Some(oncekv_types::Step { keys: 1, next: key() }), ..receipt.clone() });
     golden.variants([
         Reply::Client(Response::Done),
-        Reply::ReadState(ReadState { replica, term: Term(2), generation: 3, commit, incarnations: incarnations() }),
+        Reply::ReadState(ReadState {
+            replica,
+            term: Term(2),
+            generation: Generation(3),
+            commit,
+            incarnations: incarnations(),
+        }),
         Reply::Values(vec![Some(value()), None]),
         Reply::Part(UNIQUE, vec![span()]),
         Reply::Spans(vec![span()]),
         Reply::ReadStates(vec![(
             RangeId(7),
-            ReadState { replica, term: Term(2), generation: 3, commit, incarnations: incarnations() },
+            ReadState { replica, term: Term(2), generation: Generation(3), commit, incarnations: incarnations() },
         )]),
         Reply::Confirmed { writes_waited: true },
         Reply::PartPage { entries: vec![ScanEntry::Folder(key())], next: Some(key()) },
@@ -187,7 +194,7 @@ fn a_log_with_a_gap() {
 
 #[test]
 fn remains_with_when_they_were_current() {
-    let as_of = Some(vec![Some(oncekv_types::AsOf { generation: 3, index: LogIndex(70_000) })]);
+    let as_of = Some(vec![Some(oncekv_types::AsOf { generation: Generation(3), index: LogIndex(70_000) })]);
     let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
 }

@@ -2,7 +2,7 @@
 
 use crate::requests::{TALLY, route};
 use oncekv_golden::{Golden, samples::*};
-use oncekv_types::*;
+use oncekv_types::{Generation, *};
 
 const CURSOR: BulletinCursor = BulletinCursor { coordinator: UNIQUE, news: 1, backlog: 2 };
 
@@ -144,7 +144,7 @@ pub fn update() -> Box<Update> {
 
 #[test]
 fn orders_and_verdicts() {
-    let (mut golden, range, generation) = (Golden::default(), RangeId(1), 2);
+    let (mut golden, range, generation) = (Golden::default(), RangeId(1), Generation(2));
     golden.variants([
         Order::Move { range, generation, add: Some((NodeId(3), Epoch(4))), remove: Some(NodeId(5)) },
         Order::Lead { range, to: NodeId(3) },

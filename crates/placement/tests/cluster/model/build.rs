@@ -1,7 +1,7 @@
 //! Makes a model cluster, and changes its nodes.
 
 use super::*;
-use oncekv_types::Term;
+use oncekv_types::{Generation, Term};
 use rand::SeedableRng;
 
 #[derive(Clone)]
@@ -94,7 +94,7 @@ impl Cluster {
             }
         }
         let members = nodes.iter().map(|&node| self.member(node, Role::Voter)).collect();
-        let range = Descriptor { id, span: span(&keys), generation: 1, members };
+        let range = Descriptor { id, span: span(&keys), generation: Generation(1), members };
         self.ranges.insert(id, Range { route: Route { range, term: Term(0), leader: None }, bytes, load: 0.0, keys });
         self.set_leader(id, Some(nodes[0]));
     }

@@ -140,7 +140,7 @@ impl Cluster {
     fn change(&mut self, id: RangeId, change: impl FnOnce(&mut Descriptor)) {
         let route = &mut self.ranges.get_mut(&id).expect("a live range").route;
         change(&mut route.range);
-        route.range.generation += 1;
+        route.range.generation = route.range.generation.next();
         let leader = route.leader;
         self.hasten(leader);
     }
