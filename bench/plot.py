@@ -44,8 +44,7 @@ def main() -> None:
     axes[0].axhline(
         REFERENCE_MIB_PER_S * 2**20 / 1e6, color="grey", linestyle="--", linewidth=1, label="the disk's cap"
     )
-    axes[0].legend(loc="lower left")
-    axes[1].set_ylim(top=1.5)
+    axes[0].legend(loc="lower right")
     labels = ["MB/s acknowledged", f"Bytes written a byte\n(over {WINDOW_S} s)", "Put p99 of each second, ms"]
     for axis, label in zip(axes, labels, strict=True):
         axis.set_ylabel(label)

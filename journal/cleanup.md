@@ -54,7 +54,7 @@ For a node with 100 million values that takes 10,000 writes and 400 MB a second.
 
 | Option | Device writes | Files | What else grows |
 |---|---|---|---|
-| Reuse | 410 to 430 MB/s | About 64,000, [as measured](../docs/performance.md#a-15-tb-node) | Nothing: files keep their few extents |
+| Reuse | 410 to 430 MB/s | About 64,000, [as measured](second-release-figures.md#a-15-tb-node) | Nothing: files keep their few extents |
 | Punch | 410 to 460 MB/s, and up to 10,000 punches a second | 3 to 4 times as many, ever sparser | Up to one file-system extent for each value: over 1 GB of extent trees, changed at random |
 | Copy | 1.1 to 1.9 GB/s, and 0.7 to 1.5 GB/s of reads | About as many as reuse | An index change for each value moved |
 

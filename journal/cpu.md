@@ -19,7 +19,7 @@ while other work shared the machine, and are good to about 10%. Figures are CPU-
 | No huge pages in the allocator (*busy*) | 2.6 | 3.4 | no |
 | Batches at least 1.5 ms apart, unless large or from a lone writer (*busy*, on four cores, with `bench/run.py`; alternating runs, whose spread hides any gain) | 2.9, 2.4, 2.0 | 2.4, 2.1, 2.2 | no |
 
-`docs/performance.md` has the current figure.
+[The figures of 0.2.0](second-release-figures.md#no-caps) have a later one.
 
 ## The wrong guess
 
