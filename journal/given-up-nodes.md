@@ -29,7 +29,8 @@ would take the first for a sign of life. That costs no write to the disk.
 
 A reboot loses the witness, and the absence then counts as long. That costs nothing while replicas in doubt wait for all
 voters anyway. The first design stopped there, and broke the promise that all nodes may reboot once a dead one is
-suspended. So while a member is suspended, the time also goes into a checkpoint every 5 s.
+suspended. So while a member is suspended, the time also goes into a checkpoint every 5 s. So it does while a start would wait
+for a former keeper (see below). Without that, a reboot of all that took 40 s served before a dead node's repair, and not after it.
 
 Reading found two more ways to be confirmed wrongly, and a story now shows each:
 
@@ -70,6 +71,11 @@ older hole: a surviving member that had handed the range on and restarted knew o
 At first a dead node stopped counting once it was repaired. In 2 of 1,750 runs that lose nodes, such a node had only been cut off,
 was the survivor, and recovered by its old routes. So a former keeper counts until it answers or is forgotten, with the quarter
 that it last knew of. One dead node thus holds up a cold start only if it knew of four keepers or fewer.
+
+The end of a repair can't end that wait. To a lone node, a cut followed by a repair and the others' loss looks just like their
+loss at once, which `recover` must accept. To the others, its recovery and silence look just like its death. Only the operator
+knows which it was, and `forget` says so. A node that was away during a `forget` used to miss it for good, so each node now
+looks up the record of a silent former keeper every 10 s.
 
 The first version also had a survivor that restarted in the middle of `recover` wait for the lost keepers, so that every range had to
 be forced again. A node that forces a range now stops counting the keepers that were given up, until they answer. It thus doesn't

@@ -1,7 +1,7 @@
 //! Hands each event to the part of the node that it concerns, and has the parts do their work in order.
 
 use crate::{
-    Effect, Event, Now, Settings, Start,
+    Effect, Event, Now, Settings, Start, cluster,
     cx::Cx,
     env::{Env, PeerNews},
     recovery,
@@ -52,6 +52,7 @@ impl Core {
         cx.spawn(recovery::ask_about_leaderless_forever(cx.clone()));
         cx.spawn(recovery::rejoin_forever(cx.clone(), long_from));
         cx.spawn(services.reports.clone().report_forever());
+        cx.spawn(cluster::look_for_forgotten_forever(cx.clone(), services.router.clone()));
         cx.spawn(upkeep::survey_forever(cx.clone()));
         cx.spawn(orphans.clone().drop_forever());
         cx.spawn(services.repair.clone().repair_forever());

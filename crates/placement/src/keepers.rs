@@ -34,6 +34,11 @@ impl Keepers {
         self.nodes.len().div_ceil(4)
     }
 
+    /// Whether its replicas have all been rebuilt elsewhere, and it may not know that.
+    pub fn is_former(&self, node: NodeId) -> bool {
+        self.last_known.contains_key(&node) && !self.nodes.contains(&node)
+    }
+
     pub fn present_and_former(&self) -> BTreeSet<NodeId> {
         self.nodes.iter().chain(self.last_known.keys()).copied().collect()
     }

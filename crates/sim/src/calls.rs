@@ -4,7 +4,7 @@ use crate::{Cluster, cluster::Life, ms, secs};
 use oncekv_node::{Event, RequestId};
 use oncekv_types::{
     Answer, Attributes, Change, ClusterStatus, Condition, Error, Key, NodeMetrics, Request, Response, Route, Space,
-    Span, Value, Write, drain_key,
+    Span, Value, Write, drain_key, node_key,
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -176,6 +176,20 @@ impl Cluster {
         let key = drain_key(&self.machines[node].settings.info.name);
         let (write, via) = (Write { key, ..self.write("", draining.then_some(0)) }, self.any_node());
         self.submit(via, Request::Write(write));
+    }
+
+    /// Forgets each node that is down and has no replicas, as the status advises.
+    pub fn forget_the_dead(&mut self) -> Result<(), String> {
+        let via = self.any_node();
+        let status = self.status(via).ok_or("placement can't be reached")?;
+        for node in status.nodes.iter().filter(|node| !node.up && node.replicas == 0 && node.safe_to_stop) {
+            self.coverage.hit("operator: a dead node forgotten");
+            for key in [drain_key(&node.name), node_key(&node.name)] {
+                let write = Write { key, ..self.write("", None) };
+                self.call(via, Request::Write(write)).map_err(|error| format!("{}: {error:?}", node.name))?;
+            }
+        }
+        Ok(())
     }
 
     /// `None` unless placement answered.

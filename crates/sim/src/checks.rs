@@ -163,8 +163,9 @@ impl Cluster {
         self.nodes().for_each(|node| self.count_figures(node));
     }
 
-    /// Cleanup and placement must come to an end.
+    /// Cleanup and placement must come to an end. While a dead keeper counts, nodes go on noting the time.
     pub fn wait_until_quiet(&mut self) {
+        self.eventually("not forgotten", Self::forget_the_dead);
         self.eventually("never quiet", |cluster| {
             let busy = cluster.nodes().find(|&node| cluster.now - cluster.machines[node].changed_at < secs(6));
             busy.map_or(Ok(()), |node| Err(format!("n{node} still changes its disk")))

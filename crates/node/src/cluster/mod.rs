@@ -2,9 +2,11 @@
 
 mod coordinate;
 mod delays;
+mod forgotten;
 mod metrics;
 mod report;
 
 pub use coordinate::Coordination;
+pub use forgotten::look_for_forgotten_forever;
 pub use metrics::Metrics;
 pub use report::Reports;

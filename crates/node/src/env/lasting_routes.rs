@@ -72,6 +72,13 @@ impl LastingRoutes {
         records::save_given_up(store, &self.given_up);
     }
 
+    pub(super) fn forget(&mut self, store: &mut Store, node: NodeId) {
+        let Some(keepers) = &mut self.keepers else { return };
+        keepers.remove(&node);
+        records::save_keepers(store, keepers);
+        store.request_checkpoint();
+    }
+
     pub(super) fn save_keepers(&mut self, store: &mut Store, routes: &Routes, peers: &mut Peers) {
         if self.given_up.iter().any(|&node| peers.is_up(node)) {
             self.given_up.retain(|&node| !peers.is_up(node));

@@ -122,6 +122,10 @@ impl Env {
         self.lasting_routes.keepers(&self.routes, &self.peers)
     }
 
+    pub fn forget_keeper(&mut self, node: NodeId) {
+        self.lasting_routes.forget(&mut self.store.0, node);
+    }
+
     /// The rest no longer count until they answer again. The next checkpoint makes that durable.
     pub fn give_up_keepers_but(&mut self, survivors: &[NodeId]) {
         let lost = self

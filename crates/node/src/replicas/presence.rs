@@ -21,14 +21,22 @@ pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
     if replicas.unconfirmed().next().is_some() {
         return Ok(());
     }
+    let must_save = env.peers.tick().is_multiple_of(SAVE_EVERY_TICKS) && would_wait_for_the_dead(replicas, env);
     let store = env.store.writable(replicas.custody);
-    // A reboot loses the note in memory. That costs nothing while replicas in doubt wait for all members anyway.
-    let has_suspended = |replica: &Replica| replica.range().suspended().next().is_some();
-    if env.peers.tick().is_multiple_of(SAVE_EVERY_TICKS) && replicas.iter().any(has_suspended) {
+    if must_save {
         records::save_present_at(store, env.now.unix_ms);
         store.request_checkpoint();
     }
     store.note_present(env.now.unix_ms)
+}
+
+/// Whether a long absence would end in a wait for a node that the ranges now do without. Otherwise it costs nothing
+/// that a reboot loses the note in memory, since replicas in doubt wait for all voters anyway.
+fn would_wait_for_the_dead(replicas: &Replicas, env: &Env) -> bool {
+    let has_suspended = |replica: &Replica| replica.range().suspended().next().is_some();
+    let keepers = env.keepers();
+    let is_dead_and_repaired = |node| keepers.is_former(node) && !env.peers.is_up(node);
+    replicas.iter().any(has_suspended) || !keepers.is_heard(|node| !is_dead_and_repaired(node))
 }
 
 /// Call at the start. When the absence becomes a long one: at once, if the clock has gone back.

@@ -378,3 +378,70 @@ fn nor_do_nodes_that_had_rebuilt_the_survivor_s_replicas_elsewhere() {
         });
     }
 }
+
+#[test]
+fn a_quick_reboot_of_all_does_not_wait_for_a_keeper_that_died_a_minute_before() {
+    for (nodes, is_repaired) in [(3, true), (4, true), (4, false)] {
+        let mut shape = Shape { nodes, ..Shape::tiny() };
+        shape.settings.repair_after = secs(if is_repaired { 20 } else { 600 });
+        tell(shape, |cluster| {
+            fill(cluster, 0, 0..48, 9000);
+            cluster.sleep(secs(30));
+            cluster.wait_until_healthy();
+            let members = members(cluster, "k");
+            let written = version(cluster.put(0, "k", 9000));
+            let dead = cluster.nodes().find(|node| !members.contains(node)).unwrap_or(members[2]);
+            cluster.kill(dead);
+            if nodes == 3 {
+                cluster.join();
+            }
+            cluster.sleep(secs(180));
+            let live = Vec::from_iter(cluster.nodes().filter(|&node| node != dead));
+            live.iter().for_each(|&node| cluster.cut_power(node));
+            cluster.sleep(secs(40));
+            live.iter().for_each(|&node| cluster.start(node));
+            cluster.sleep(secs(5));
+            assert_eq!(version(cluster.get(members[0], "k")), written);
+        });
+    }
+}
+
+#[test]
+fn a_cold_start_does_not_wait_for_a_keeper_that_was_forgotten() {
+    for is_forgotten_in_absence in [false, true] {
+        tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
+            fill(cluster, 0, 0..48, 9000);
+            cluster.sleep(secs(30));
+            cluster.wait_until_healthy();
+            let written = version(cluster.put(0, "k", 9000));
+            cluster.kill(3);
+            cluster.sleep(secs(90));
+            if is_forgotten_in_absence {
+                cluster.kill(2);
+                cluster.sleep(secs(2));
+            }
+            cluster.eventually("not forgotten", Cluster::forget_the_dead);
+            // Placement begins again, with no memory of that.
+            cluster.sleep(secs(3));
+            (0..3).for_each(|node| cluster.kill(node));
+            (0..3).for_each(|node| cluster.start(node));
+            cluster.wait_until_healthy();
+            cluster.wait_until_quiet();
+            (0..3).for_each(|node| cluster.cut_power(node));
+            cluster.sleep(rescue::WAIT);
+            (0..3).for_each(|node| cluster.start(node));
+            assert_eq!(version(cluster.get(0, "k")), written);
+        });
+    }
+}
+
+#[test]
+fn a_founder_that_hangs_before_it_has_a_record_can_return() {
+    for seed in 0..12 {
+        let (mut cluster, node) = (Cluster::new(seed, Shape { nodes: 5, founders: 5, ..Shape::tiny() }), 2);
+        cluster.sleep(ms(20 * seed));
+        cluster.pause(node, secs(70), false);
+        cluster.sleep(secs(80));
+        cluster.eventually("not back", |cluster| cluster.status(node).ok_or("placement can't be reached".into()));
+    }
+}
