@@ -56,6 +56,7 @@ time, and so are its figures. [The manual](../README.md#documentation) describes
 |---|---|
 | [Placement](placement.md) | Orders are decided when a range's leader reports. [Slow nodes](slow-nodes.md) adds to it |
 | [Pacing](pacing.md) | Queues and copies follow the disk's measured speed. Its figures are of release 0.1.0, and **superseded** |
+| [The peak](peak.md) | Autosaves and edits on 24 and 120 machines, beside a replicator with no logic |
 | [Slow nodes](slow-nodes.md) | Each node is compared with the median, and a slow one loses work |
 | [Status](status.md) | What `healthy` means, and how a repair is estimated |
 
