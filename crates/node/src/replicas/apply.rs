@@ -129,7 +129,8 @@ fn apply_write(
                 Some(old) => old.as_of,
                 None => Some(AsOf::default()),
             };
-            if !matches!(item.form, Form::Rewritten { .. }) {
+            // A purge's rewrite keeps the version.
+            if item.version == version {
                 replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
             }
             store.put(&key, old.as_ref(), item, as_of, place);
