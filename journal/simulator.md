@@ -186,33 +186,38 @@ A run covers 25 simulated seconds on average, and 14 threads of a busy 32-core m
 
 ## Planted bugs
 
-Each bug's first failing seed is of the commit on which it was last run, which for most is be76864.
-[Unseen damage](unseen-damage.md#what-the-simulator-catches) has four more.
+Each bug's first failing seed is of commit `41e06d0`, on which `plant` caught all 31.
 
 | Bug | First failing seed | Caught by |
 |---|---|---|
-| `acknowledge-before-sync` | 361 | `NotLinearizable` |
-| `read-without-quorum` | 4 | `StaleRead` |
-| `move-pointer-blindly` | 3 | `own damage` |
-| `free-a-shared-block` | 0 | `own damage` |
-| `free-before-checkpoint` | 0 | `audit` |
-| `vote-from-old-disk` | 18 | `StaleRead` |
-| `no-fence` | 6 | `StaleRead` |
-| `revive-given-up-range` | 2,632 | `Invented` |
-| `read-past-the-fence` | 310 | `StaleRead` |
-| `scan-at-different-moments` | 462 | `StaleRead` |
-| `scan-under-deposed-leader` | 134 | `StaleRead` |
-| `free-the-base` | 0 | `not healthy` |
-| `apply-delta-without-base` | 296 | `not healthy` |
+| `acknowledge-before-sync` | 66 | `not healthy` |
+| `read-without-quorum` | 8 | `StaleRead` |
+| `move-pointer-blindly` | 0 | `not healthy` |
+| `free-a-shared-block` | 0 | An assertion |
+| `free-before-checkpoint` | 2 | An assertion |
+| `vote-from-old-disk` | 6 | `StaleRead` |
+| `no-fence` | 6 | `not verified` |
+| `revive-given-up-range` | 125 | `StaleRead` |
+| `take-silence-for-permission` | 62 | `LostWrite` |
+| `read-past-the-fence` | 506 | `StaleRead` |
+| `scan-at-different-moments` | 72 | `StaleRead` |
+| `scan-under-deposed-leader` | 506 | `LostWrite` |
+| `free-the-base` | 0 | `not verified` |
+| `apply-delta-without-base` | 11 | `not healthy` |
+| `apply-edit-to-any-version` | 0 | `NotLinearizable` |
+| `round-forgets-an-edit` | 16 | `NotLinearizable` |
 | `ship-no-base` | 0 | `not healthy` |
-| `delta-before-its-base-has-spread` | 119 | `no service` |
-| `take-silence-for-permission` | 183 | `StaleRead` |
-| `merge-by-the-clock` | 85 | `RefusedWriteSeen` |
+| `delta-before-its-base-has-spread` | 35 | `no service` |
+| `merge-by-the-clock` | 139 | `StaleRead` |
 | `recover-drops-a-key` | 36 | `unannounced loss` |
-| `trust-salvaged-keys` | 82 | `replicas differ` |
+| `verify-only-values` | 12 | `not healthy` |
+| `verify-without-checkpoint` | 12 | `not healthy` |
+| `trust-open-handles` | 521 | `not healthy` |
+| `verify-cached-index` | 229 | `not healthy` |
+| `trust-salvaged-keys` | 44 | `not recovered` |
 | `overlook-a-changed-key` | 6 | `replicas differ` |
-| `take-a-change-from-before-a-pause` | 229 | `AppliedTwice` |
-| `propose-an-expired-change` | 188 | `AppliedTwice` |
-| `overlook-small-leaps` | 469 | `AppliedTwice` |
-| `call-a-late-deletion-unapplied` | 385 | `LostWrite` |
-| `flush-past-a-guard` | 120 | `late write` |
+| `take-a-change-from-before-a-pause` | 217 | `AppliedTwice` |
+| `propose-an-expired-change` | 217 | `AppliedTwice` |
+| `overlook-small-leaps` | 217 | `AppliedTwice` |
+| `call-a-late-deletion-unapplied` | 758 | `LostWrite` |
+| `flush-past-a-guard` | 347 | `late write` |
