@@ -15,8 +15,6 @@ const SPACING_STEP: Duration = Duration::from_micros(120);
 const MOST_MOVED_PART: f64 = 0.55;
 /// The part of the disk's operations that clients' holes should take. The rest is for batches, moves and the index.
 const PART_FOR_HOLES: f64 = 0.45;
-/// How much more they may take, so that fewer bytes move, for as long as spacing alone makes up for it.
-const MOST_LEEWAY: f64 = 0.35;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Thrift {
@@ -25,8 +23,6 @@ pub struct Thrift {
     wanted_hole_bytes: u32,
     /// How much less than the most is moved, because bytes have run short too.
     held_back_part: f64,
-    /// How much of [`MOST_LEEWAY`] has been taken away, because spacing was not enough.
-    lost_leeway: f64,
 }
 
 /// How far to go in joining a segment's holes.
@@ -48,12 +44,6 @@ impl Thrift {
             0.7..0.8 => self.spacing,
             _ => self.spacing.saturating_sub(SPACING_STEP),
         };
-        let change = match self.spacing {
-            MOST_SPACING => 0.02,
-            spacing if spacing < MOST_SPACING / 4 * 3 => -0.002,
-            _ => 0.0,
-        };
-        self.lost_leeway = (self.lost_leeway + change).clamp(0.0, MOST_LEEWAY);
         let hole_bytes = |operations_per_s| saved_bytes_per_s as f64 / (operations_per_s * PART_FOR_HOLES);
         self.wanted_hole_bytes = limits.operations_per_s().map_or(0.0, hole_bytes) as u32;
         let change = if limits.is_saturated() && limits.lacks_bytes() { 0.01 } else { -0.005 };
@@ -82,9 +72,7 @@ impl Thrift {
     }
 
     pub fn joining(self) -> Option<Joining> {
-        let part_for_holes = PART_FOR_HOLES + MOST_LEEWAY - self.lost_leeway;
-        let hole_bytes = (f64::from(self.wanted_hole_bytes) * PART_FOR_HOLES / part_for_holes) as u32;
-        let joining = Joining { hole_bytes, moved_part: MOST_MOVED_PART - self.held_back_part };
+        let joining = Joining { hole_bytes: self.wanted_hole_bytes, moved_part: MOST_MOVED_PART - self.held_back_part };
         (self.needs_long_holes() && joining.moved_part > 0.0).then_some(joining)
     }
 }
