@@ -79,7 +79,7 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | Entry | What it records |
 |---|---|
 | [The simulator](simulator.md) | Its design, and the bugs that it found |
-| [Checking the promises](promise-check.md) | Checks of releases 0.1.0 and 0.2.0 from outside. **Superseded** as a verdict: they missed the faults that [0.3.0 fixes](../CHANGELOG.md#030) |
+| [Checking the promises](promise-check.md) | A check of release 0.3.0 from outside, with its own client and checker, and what earlier checks found |
 | [CPU](cpu.md) | What each byte and each put costs, and what lowered that |
 | [Connections](connections.md) | What a request and a peer's message cost, and why the client keeps HTTP/1.1 |
 | [Many keys](many-keys.md) | One node with 100 million keys |
