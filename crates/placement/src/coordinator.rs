@@ -20,7 +20,10 @@ use oncekv_types::{
     ClusterStatus, Formats, Health, Moment, NodeId, NodeInfo, Order, REPLICAS, RangeId, Report, Route, RouteTable,
     Unique, Update,
 };
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// How many of the routes that it started with a coordinator takes in at a time.
 const SEED_PIECE: usize = 2048;
@@ -191,6 +194,18 @@ impl Coordinator {
     pub fn is_learning(&self) -> bool {
         let owes_ranges = |node: &Node| node.contact.is_some() && !node.is_synced();
         !self.informed && (!self.seeds.is_empty() || self.atlas.nodes.all.iter().any(owes_ranges))
+    }
+
+    /// Those that are registered, or have reported.
+    pub fn nodes(&self) -> BTreeSet<NodeId> {
+        self.atlas.nodes.all.iter().filter(|node| node.info.is_some()).map(|node| node.id).collect()
+    }
+
+    /// A founder may hold replicas, and die before it is registered. The status would not miss it without a name.
+    pub fn name_strangers(&mut self, mut peers: BTreeMap<NodeId, NodeInfo>) {
+        for node in &mut self.atlas.nodes.all {
+            node.hearsay = peers.remove(&node.id).filter(|_| node.info.is_none() && node.holds.count > 0);
+        }
     }
 
     /// `unanswered` are the nodes that were just asked for a report and sent none. They count as down.

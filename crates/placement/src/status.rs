@@ -71,7 +71,7 @@ fn was_steady(node: &Node, then: Moment) -> bool {
 
 impl<'a> Row<'a> {
     fn new(node: &'a Node, now: Moment, up: bool) -> Option<Self> {
-        let NodeInfo { name, host, zone, http_url, .. } = node.info.clone()?;
+        let NodeInfo { name, host, zone, http_url, .. } = node.info.as_ref().or(node.hearsay.as_ref())?.clone();
         let mut metrics = node.metrics.clone();
         metrics.disk.full = metrics.disk.refuses_puts();
         let status = NodeStatus {

@@ -99,7 +99,8 @@ fn status_and_verify_notice_a_dead_node() {
     cluster.kill(3);
     cluster.until_status("two nodes serve", |status| status["health"] == "degraded" && status["complete"] == true);
     let status = cluster.run("status");
-    assert!(["DEGRADED", "n3 unreachable", "Next: restart n3"].iter().all(|words| status.text().contains(words)));
+    let status = status.text();
+    assert!(["DEGRADED", "n3 unreachable", "Next: restart n3"].iter().all(|words| status.contains(words)), "{status}");
     cluster.run("status --check").fails_with("degraded");
     assert!(!cluster.run("node can-stop n2").ok);
     let verify = cluster.run("verify");

@@ -35,7 +35,7 @@ pub struct Coordination {
 struct Running {
     coordinator: Coordinator,
     term: Term,
-    /// As of `read_at`, with the nodes that are being registered since.
+    /// As of `read_at`, with the nodes that have reported since.
     roster: BTreeMap<NodeId, NodeInfo>,
     read_at: Position,
 }
@@ -153,7 +153,7 @@ impl Coordination {
 
     /// Has every node report first, so that the verdict is never one from before a fault.
     async fn poll(&self) -> Served<ClusterStatus> {
-        let nodes: Vec<_> = self.with_running(|running| running.roster.keys().copied().collect())?;
+        let nodes = self.with_running(|running| running.coordinator.nodes())?;
         let deadline = self.cx.now() + POLL_WITHIN;
         let replies = join_all(nodes.iter().map(|&node| self.ask(node, Op::ReportNow, deadline))).await;
         let mut unanswered = Vec::new();
@@ -164,7 +164,11 @@ impl Coordination {
             self.cx.tick().await;
         }
         let now = self.cx.now();
-        self.with_running(|running| running.coordinator.status(now, &unanswered))
+        let peers = self.cx.env(|env| env.peers.iter().map(|(node, info)| (node, info.clone())).collect());
+        self.with_running(|running| {
+            running.coordinator.name_strangers(peers);
+            running.coordinator.status(now, &unanswered)
+        })
     }
 }
 

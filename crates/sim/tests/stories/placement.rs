@@ -144,3 +144,19 @@ fn the_first_status_after_a_restart_counts_a_node_that_placement_did_not_ping() 
         }
     });
 }
+
+#[test]
+fn status_names_a_founder_that_died_before_it_was_registered() {
+    for (seed, lived) in (0..1500).step_by(10).enumerate() {
+        let mut cluster = Cluster::new(seed as u64, Shape::tiny());
+        cluster.sleep(ms(lived));
+        cluster.kill(2);
+        for _ in 0..20 {
+            if let Some(status) = cluster.status(0) {
+                let nodes: Vec<_> = status.nodes.iter().map(|node| (&*node.name, node.up)).collect();
+                assert!(nodes.contains(&("n2", false)), "after {lived} ms: {:?}, {nodes:?}", status.health);
+            }
+            cluster.sleep(ms(50));
+        }
+    }
+}
