@@ -204,7 +204,8 @@ impl Coordinator {
     /// A founder may hold replicas, and die before it is registered. The status would not miss it without a name.
     pub fn name_strangers(&mut self, mut peers: BTreeMap<NodeId, NodeInfo>) {
         for node in &mut self.atlas.nodes.all {
-            node.hearsay = peers.remove(&node.id).filter(|_| node.info.is_none() && node.holds.count > 0);
+            let matters = node.holds.count > 0 || node.shedding.count > 0 || node.draining;
+            node.hearsay = peers.remove(&node.id).filter(|_| node.info.is_none() && matters);
         }
     }
 

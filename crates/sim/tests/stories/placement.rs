@@ -160,3 +160,19 @@ fn status_names_a_founder_that_died_before_it_was_registered() {
         }
     }
 }
+
+#[test]
+fn a_founder_that_died_before_it_was_registered_is_listed_throughout_its_drain() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, Shape::tiny());
+        cluster.kill(2);
+        cluster.join();
+        cluster.sleep(secs(3));
+        cluster.set_draining(2, true);
+        cluster.eventually("not drained", |cluster| {
+            let status = cluster.status(0).ok_or("placement can't be reached")?;
+            let founder = status.nodes.iter().find(|node| node.name == "n2").expect("it is listed");
+            (founder.draining && founder.replicas == 0).then_some(()).ok_or(format!("{founder:?}"))
+        });
+    }
+}
