@@ -221,3 +221,14 @@ Each bug's first failing seed is of commit `41e06d0`, on which `plant` caught al
 | `overlook-small-leaps` | 217 | `AppliedTwice` |
 | `call-a-late-deletion-unapplied` | 758 | `LostWrite` |
 | `flush-past-a-guard` | 347 | `late write` |
+
+## A founder that the status did not miss
+
+`status_and_verify_notice_a_dead_node` failed once in a busy run, and a few hundred repeats did not show it again. Its logs had the node
+killed 0.4 s after its start. A story that kills a founder every 10 ms of a cluster's first 1.5 s showed a cause at once: in the first
+0.25 s the founder has no record, placement has no name for it, and the status said HEALTHY for the other two. The failed run did not print
+its status, so it may instead have met a second fault, found by reading: a node whose registration was under way was not asked for a report.
+
+The first fix added such founders to placement's list of records. That was wrong: when repair took one out of the system range, placement
+took it for forgotten, and it could never return (`a_founder_that_hangs_before_it_has_a_record_can_return`). The name now comes from
+the node's peers, and only the status uses it.
