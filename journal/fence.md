@@ -45,6 +45,21 @@ mistyped name take a working node's place. So a process counts as *accepted* onc
 it in, which happens only while no other answers. An accepted process beats one that isn't, and of two the later wins.
 Safety doesn't rest on this: in the simulator both run on, and take the address in turns.
 
+### A predecessor that fenced its successor
+
+About one run of `hung-node` in 40 ended with no range serving. The third node had just restarted, without the successor's
+address, so it let the woken process in for 0.3 s. That one heard that it was fenced, took a new incarnation, and was then
+told to exit. The successor was now fenced too, and waited for the dead node.
+
+| Option | Verdict |
+|---|---|
+| A node that starts admits nobody for a moment | A successor that is cut off for that moment loses all the same |
+| The third node vouches for the successor | It can't know that the predecessor never reached the dead node |
+| A fenced replica waits a few seconds | It trusts time, and delays every real return |
+| **A fenced replica keeps its old incarnation while a voter is down** | Chosen. Its inquiry needs that voter anyway, and it only drops messages |
+
+A predecessor that *reboots* in that moment still ends its successor, as it takes its number before it asks.
+
 ## Disks that were given up
 
 No fence can stop two disks that `recover` gave up, since they are a majority of the old range. They learnt of the new

@@ -59,6 +59,11 @@ impl Fence {
         ended
     }
 
+    /// Whether `theirs` shows that another has acted as this replica.
+    pub fn has_ended(&self, theirs: &Incarnations) -> bool {
+        is_ended(self.me, &self.known, theirs)
+    }
+
     /// Whether a message that carries `theirs` comes from an incarnation that has ended.
     pub fn refuses(&self, sender: ReplicaId, theirs: &Incarnations) -> bool {
         is_ended(sender, theirs, &self.known)

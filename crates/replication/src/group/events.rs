@@ -52,11 +52,15 @@ impl Group {
     ) -> Received {
         let GroupMessage { from, term, descriptor, body, incarnations, .. } = message;
         self.raft.note_address(from, node);
-        self.learn_incarnations(&incarnations, around);
+        let yields = self.yields_to_successor(&incarnations, around);
+        if !yields {
+            self.learn_incarnations(&incarnations, around);
+        }
         if let Some(range) = &descriptor {
             self.learn_members(range);
         }
         match body {
+            _ if yields => {}
             Body::Fenced => {}
             // This comes from a node, which has no replica left to give its incarnation.
             Body::Gone => {
@@ -132,6 +136,19 @@ impl Group {
     }
 
     // Doubt and the fence.
+
+    /// A replica that hears of its successor goes into doubt. To take a new incarnation would fence that one, which may
+    /// be serving. So while its inquiry could not end anyway, it keeps the old one, and ignores the message.
+    fn yields_to_successor(&mut self, theirs: &Incarnations, around: &impl Surroundings) -> bool {
+        if !self.fence.has_ended(theirs) {
+            return false;
+        }
+        if !self.is_in_doubt() {
+            self.resign();
+            self.trust.doubt(&self.raft, around.tick(), None);
+        }
+        self.trust.doubted_range().is_some_and(|range| !range.voters().all(|node| around.is_up(node)))
+    }
 
     fn learn_incarnations(&mut self, theirs: &Incarnations, around: &impl Surroundings) {
         // A replica's id is the generation that added it. One that is whole has a log and a term too far on to help

@@ -132,7 +132,7 @@ impl Cluster {
                     "reboot" => (node.disk.clone(), Epoch(self.epochs)),
                     "wipe" => (Disk::default(), Epoch(self.epochs)),
                     "roll-back" | "lose" => (node.image.clone().unwrap().0, Epoch(self.epochs)),
-                    _ => node.image.clone().unwrap(),
+                    _ => node.image.replace((node.disk.clone(), node.epoch)).unwrap(),
                 };
                 node.disk.has_lost_records |= verb == "lose";
                 node.start(id);

@@ -17,7 +17,8 @@
 //! | `jam N M` | Entries and heartbeats from N don't reach M, until `heal` |
 //! | `lose N` | As `roll-back`, and it knows that it has lost records |
 //! | `save N` | Keeps an image of its disk |
-//! | `wipe N`, `roll-back N`, `put-back N` | Starts it empty; on that image; on that image with the witness of that time |
+//! | `wipe N`, `roll-back N` | Starts it empty; on that image |
+//! | `put-back N` | Swaps its disk with that image, and starts it with the witness of that time |
 //! | `status` | Shows each replica |
 //! | `quietly COMMAND` | Leaves out the messages |
 
@@ -60,6 +61,7 @@ transcripts![
     move_replica,
     old_disk,
     fence,
+    yielding,
     suspension,
     parking,
     relay,
