@@ -17,7 +17,7 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     process::Command,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread,
     time::Duration,
 };
@@ -47,19 +47,25 @@ pub fn backups(bench: &Bench, time: Duration) -> Result<()> {
                 thread::sleep(Duration::from_millis(20));
             });
         }
-        let (folder, done) = (trial.cluster.folder().into(), AtomicBool::new(false));
+        let (folder, done, kept) = (trial.cluster.folder().into(), AtomicBool::new(false), AtomicUsize::new(0));
         let mut keeper = Keeper { client: trial.client.clone(), binary: &bench.binary, folder, chain: Vec::new() };
-        let (struck, kept) = thread::scope(|scope| {
-            let turns = (0..).take_while(|_| !done.load(Ordering::Relaxed));
-            let keeping = scope.spawn(|| turns.map(|turn| keeper.take_turn(turn).map(u64::from)).sum::<Result<u64>>());
-            let struck = trial.strike_for(time);
-            done.store(true, Ordering::Relaxed);
-            (struck, keeping.join().expect("the keeper does not panic"))
-        });
+        let are_too_few = || kept.load(Relaxed) <= LONGEST_CHAIN;
+        thread::scope(|scope| {
+            let keeping = scope.spawn(|| {
+                for turn in (0..).take_while(|_| !done.load(Relaxed)) {
+                    kept.fetch_add(keeper.take_turn(turn)?.into(), Relaxed);
+                }
+                Ok(())
+            });
+            // How many fit in the time depends on the machine, so the faults go on until there are enough.
+            let is_owed = |elapsed| are_too_few() && !keeping.is_finished() && elapsed < time + DEADLINE;
+            let struck = trial.strike_while(|elapsed| elapsed < time || is_owed(elapsed));
+            done.store(true, Relaxed);
+            struck.and(keeping.join().expect("the keeper does not panic"))
+        })?;
         drop(crowd);
-        let kept = struck.and(kept)?;
-        trial.say(format_args!("{kept} backups were restored"));
-        ensure!(kept > LONGEST_CHAIN as u64, "that is too few to prove anything");
+        trial.say(format_args!("{} backups were restored", kept.load(Relaxed)));
+        ensure!(!are_too_few(), "that is too few to prove anything");
         Ok(())
     })
 }

@@ -125,11 +125,15 @@ impl Scenario {
 impl Trial {
     /// Makes faults of every kind but `Fill`, and waits until the cluster has recovered.
     fn strike_for(&mut self, time: Duration) -> Result<()> {
+        self.strike_while(|elapsed| elapsed < time)
+    }
+
+    fn strike_while(&mut self, goes_on: impl Fn(Duration) -> bool) -> Result<()> {
         let (began, mut nemesis, mut faults) =
             (Instant::now(), Nemesis::default(), Fault::possible(self.cluster.bench()));
         faults.retain(|&fault| fault != Fault::Fill);
         faults.shuffle(&mut self.rng);
-        for &fault in faults.iter().cycle().take_while(|_| began.elapsed() < time) {
+        for &fault in faults.iter().cycle().take_while(|_| goes_on(began.elapsed())) {
             nemesis.strike(self, fault, "")?;
         }
         self.say(format_args!("faults: {:?}", nemesis.drawn));
