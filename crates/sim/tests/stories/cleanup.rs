@@ -2,6 +2,7 @@
 
 use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_storage::disk::Job;
 use oncekv_types::{Condition, Error, Key, PageSize, Request, Response, Scan, Space, Span, Write};
 
 #[test]
@@ -270,6 +271,25 @@ fn a_node_starts_on_a_full_file_system_by_giving_back_its_dead_blocks() {
         // Some more are only in the journal.
         fill(cluster, 0, 100..102, 16_000);
         cluster.kill(0);
+        let used_bytes = cluster.machines[0].media().used_bytes();
+        cluster.machines[0].media().room_bytes = used_bytes;
+        cluster.start(0);
+        assert!(cluster.machines[0].is_up());
+        cluster.machines[0].restore_room();
+    });
+}
+
+#[test]
+fn it_does_so_too_if_all_its_files_of_values_are_wholly_dead() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..100, 16_000);
+        // It is killed before it has given any of them back.
+        cluster.script.drag =
+            Some(Box::new(|_, job| secs(if matches!(job, Job::Remove(_) | Job::Punch(_)) { 1000 } else { 0 })));
+        (0..100).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
+        cluster.sleep(secs(20));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.script.drag = None;
         let used_bytes = cluster.machines[0].media().used_bytes();
         cluster.machines[0].media().room_bytes = used_bytes;
         cluster.start(0);

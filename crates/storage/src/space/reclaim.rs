@@ -8,11 +8,16 @@ use crate::{
     model::Extent,
 };
 
-/// Punches holes until the file system has `wanted_bytes` free, or none is left. Spares what `needed` names, and the files
-/// that the index knows nothing of, in case it has been lost. Blocks.
+/// Punches holes until the file system has `wanted_bytes` free, or none is left. Spares what `needed` names, and everything
+/// if the index has no checkpoint, since it may have been lost. Blocks.
+///
+/// The holes need no sync. Their blocks are dead by the last checkpoint, so it does no harm if a power cut brings them back.
 pub fn reclaim_now(disk: &dyn Disk, index: &Index, needed: &[Extent], wanted_bytes: u64) -> Result<()> {
+    if index.view().checkpoint()?.number == 0 {
+        return Ok(());
+    }
     let segments = Segments::load(index.view(), &disk.files()?, &[], None)?;
-    for (id, segment) in segments.iter().filter(|(_, it)| it.live > 0 && it.backed > it.live + it.stranded) {
+    for (id, segment) in segments.iter().filter(|(_, it)| it.backed > it.live + it.stranded) {
         if disk.usage().free_bytes >= wanted_bytes {
             break;
         }
