@@ -1,6 +1,6 @@
 //! What must be true once the faults have ended.
 
-use crate::{Cluster, ms, secs};
+use crate::{Cluster, Machine, ms, secs};
 use oncekv_history::Action;
 use oncekv_types::{
     CheckProgress, ClusterStatus, Health, Key, PageSize, Request, Response, Scan, ScanEntry, Space, Span, Tally,
@@ -144,13 +144,8 @@ impl Cluster {
         self.set_load(None);
         self.wait_for_all_calls();
         self.check_history();
-        if self.becomes_healthy_within(secs(20)) {
-            // If it has turned full since, `check_writes_flow` deletes keys, and then demands health.
-            self.eventually("not healthy", |cluster| cluster.settled_status(is_healthy_but_for_space));
-        } else {
-            self.make_room_for_repairs();
-            self.wait_until_healthy();
-        }
+        self.make_room_for_repairs();
+        self.wait_until_healthy();
 
         self.eventually("not verified", Self::verify);
         self.eventually("wrong count", Self::compare_counts);
@@ -163,11 +158,17 @@ impl Cluster {
         self.nodes().for_each(|node| self.count_figures(node));
     }
 
-    /// Cleanup and placement must come to an end. While a dead keeper counts, nodes go on noting the time.
+    /// Cleanup and placement must come to an end. While a dead node counts, the others may still note the time, which
+    /// nothing else could tell them after a power cut. That too must end once it has been forgotten.
     pub fn wait_until_quiet(&mut self) {
+        self.wait_for_rest_since(|machine| machine.worked_at);
         self.eventually("not forgotten", Self::forget_the_dead);
+        self.wait_for_rest_since(|machine| machine.changed_at);
+    }
+
+    fn wait_for_rest_since(&mut self, last: fn(&Machine) -> Duration) {
         self.eventually("never quiet", |cluster| {
-            let busy = cluster.nodes().find(|&node| cluster.now - cluster.machines[node].changed_at < secs(6));
+            let busy = cluster.nodes().find(|&node| cluster.now - last(&cluster.machines[node]) < secs(6));
             busy.map_or(Ok(()), |node| Err(format!("n{node} still changes its disk")))
         });
     }
@@ -214,17 +215,13 @@ impl Cluster {
         self.nodes().any(|node| self.machines[node].is_up() && self.metrics(node).disk.available_bytes < 64 << 10)
     }
 
-    fn becomes_healthy_within(&mut self, time: Duration) -> bool {
-        let deadline = self.now + time;
+    /// A cluster that is full can't make new copies. Its user reads everything once more, and then deletes it.
+    fn make_room_for_repairs(&mut self) {
+        let deadline = self.now + secs(20);
         while self.healthy_status().is_err() && self.now < deadline {
             self.sleep(ms(300));
         }
-        self.now < deadline
-    }
-
-    /// A cluster that is full can't make new copies. Its user reads everything once more, and then deletes it.
-    fn make_room_for_repairs(&mut self) {
-        if self.is_short_of_space() {
+        if self.now >= deadline && self.is_short_of_space() {
             self.coverage.hit("operator: data deleted to make room");
             self.eventually("no progress", |cluster| {
                 let node = cluster.any_node();

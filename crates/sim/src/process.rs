@@ -210,10 +210,13 @@ impl Cluster {
         }
         let Some(job) = self.process(life).and_then(|process| process.jobs.remove(&id)) else { return };
         self.coverage.add_job(&job);
-        if !matches!(job, Job::Read(_) | Job::Warm(_) | Job::Work(_) | Job::Relink) {
-            self.machines[life.node].changed_at = self.now;
-        }
         let machine = &mut self.machines[life.node];
+        if !matches!(job, Job::Read(_) | Job::Warm(_) | Job::Work(_) | Job::Relink) {
+            machine.changed_at = self.now;
+            if !machine.media().only_notes_the_time(&job) {
+                machine.worked_at = self.now;
+            }
+        }
         self.coverage.add("disk: write into dead blocks", machine.media().reuses_blocks(&job).into());
         let done = if matches!(job, Job::Write(_) | Job::Commit(_)) && std::mem::take(&mut machine.fail_next_sync) {
             machine.media().interrupt(&mut self.dice, job);

@@ -145,6 +145,17 @@ impl Media {
         })
     }
 
+    /// Whether it is a checkpoint that changes the time at which the node last ran, and nothing else.
+    pub fn only_notes_the_time(&self, job: &Job) -> bool {
+        const CHECKPOINT: &[u8] = b"c";
+        const CLOCK: &[u8] = b"nc";
+        const PRESENT_AT: &[u8] = b"na";
+        let Job::Commit(changes) = job else { return false };
+        let mut changed = changes.iter().filter(|(key, value)| self.index.rows.get(&key[..]) != value.as_ref());
+        changes.keys().any(|key| key.starts_with(PRESENT_AT))
+            && changed.all(|(key, _)| [CHECKPOINT, CLOCK, PRESENT_AT].iter().any(|row| key.starts_with(row)))
+    }
+
     pub fn perform(&mut self, job: Job) -> Done {
         self.use_handles(&job);
         let result = match job {
@@ -152,7 +163,12 @@ impl Media {
                 self.read_bytes += regions.iter().map(|region| region.len_bytes).sum::<u64>();
                 return Done::Read(regions.iter().map(|region| self.read(region)).collect());
             }
-            Job::Write(runs) => runs.iter().try_for_each(|run| self.write(run)),
+            Job::Write(runs) => {
+                // Only priming and wiping write zeros, each in jobs of its own.
+                let is_zeros = |run: &Run| run.parts.is_empty() && run.region.len_bytes > 0;
+                assert!(runs.len() == 1 || !runs.iter().any(is_zeros), "contract: a run of {runs:?} has no parts");
+                runs.iter().try_for_each(|run| self.write(run))
+            }
             Job::Create { file, len_bytes } => self.create(file, len_bytes as usize / BLOCK),
             Job::Punch(regions) => regions.iter().try_for_each(|region| self.punch(region)),
             Job::Remove(file) => {
