@@ -14,16 +14,13 @@ use crate::{
     pace::{Norm, Pace},
     plan::{self, Agenda, Planner},
     shares::{self, Outlook},
-    status,
+    status::{self, Hearsay},
 };
 use oncekv_types::{
     ClusterStatus, Formats, Health, Moment, NodeId, NodeInfo, Order, REPLICAS, RangeId, Report, Route, RouteTable,
     Unique, Update,
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 /// How many of the routes that it started with a coordinator takes in at a time.
 const SEED_PIECE: usize = 2048;
@@ -201,17 +198,12 @@ impl Coordinator {
         self.atlas.nodes.all.iter().filter(|node| node.info.is_some()).map(|node| node.id).collect()
     }
 
-    /// A founder may hold replicas, and die before it is registered. The status would not miss it without a name.
-    pub fn name_strangers(&mut self, mut peers: BTreeMap<NodeId, NodeInfo>) {
-        for node in &mut self.atlas.nodes.all {
-            let matters = node.holds.count > 0 || node.shedding.count > 0 || node.draining;
-            node.hearsay = peers.remove(&node.id).filter(|_| node.info.is_none() && matters);
-        }
-    }
-
     /// `unanswered` are the nodes that were just asked for a report and sent none. They count as down.
-    pub fn status(&self, now: Moment, unanswered: &[NodeId]) -> ClusterStatus {
-        let mut status = status::of_atlas(&self.atlas, now, &self.settings, unanswered);
+    ///
+    /// `hearsay` is what this node knows of another. A founder may hold replicas and die before it is registered, and
+    /// the status would not miss it without a name.
+    pub fn status(&self, now: Moment, unanswered: &[NodeId], hearsay: Hearsay) -> ClusterStatus {
+        let mut status = status::of_atlas(&self.atlas, now, &self.settings, unanswered, hearsay);
         let takers = status.nodes.iter().filter(|node| node.up && !node.draining);
         let has_hosts_enough = takers.map(|node| &node.host).collect::<BTreeSet<_>>().len() >= REPLICAS;
         match self.awaited(now, unanswered).map(|node| now - node.heard).max() {
@@ -301,7 +293,7 @@ pub fn status_from_reports(
         let slot = coordinator.atlas.nodes.slot(now, report.info.id());
         coordinator.take(now, slot, report, true);
     }
-    let status = status::of_atlas(&coordinator.atlas, now, &coordinator.settings, &[]);
+    let status = status::of_atlas(&coordinator.atlas, now, &coordinator.settings, &[], &|_| None);
     let health = if status.health == Health::Healthy { Health::Degraded } else { status.health };
     ClusterStatus { health, complete: false, ..status }
 }

@@ -38,8 +38,6 @@ pub struct Node {
     pub id: NodeId,
     /// Absent if only routes name the node, or it has been forgotten.
     pub info: Option<NodeInfo>,
-    /// What its peers know of it, while there is no `info`. Only the status uses it.
-    pub hearsay: Option<NodeInfo>,
     /// Equal for nodes with equal labels.
     pub host: usize,
     pub zone: usize,

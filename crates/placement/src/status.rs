@@ -15,6 +15,8 @@ const RESTART_NOTICED_WITHIN: Duration = Duration::from_secs(1);
 /// The most stretches of unavailable keys that a status lists.
 const MOST_OUTAGES: usize = 1000;
 
+pub(crate) type Hearsay<'a> = &'a dyn Fn(NodeId) -> Option<NodeInfo>;
+
 /// One node, as the census goes through its ranges.
 struct Row<'a> {
     node: &'a Node,
@@ -50,8 +52,14 @@ struct Census<'a> {
 }
 
 /// `unanswered` are nodes that count as down, whenever they last reported.
-pub(crate) fn of_atlas(atlas: &Atlas, now: Moment, settings: &Settings, unanswered: &[NodeId]) -> ClusterStatus {
-    let row = |node| Row::new(node, now, node.is_up(now, settings) && !unanswered.contains(&node.id));
+pub(crate) fn of_atlas(
+    atlas: &Atlas,
+    now: Moment,
+    settings: &Settings,
+    unanswered: &[NodeId],
+    hearsay: Hearsay,
+) -> ClusterStatus {
+    let row = |node| Row::new(node, now, node.is_up(now, settings) && !unanswered.contains(&node.id), hearsay);
     let mut census = Census::new(now, atlas.nodes.all.iter().filter_map(row).collect());
     let splitting = |gap: &Span| atlas.has_just_split(now, gap);
     let mut reached = &Key::default();
@@ -70,8 +78,10 @@ fn was_steady(node: &Node, then: Moment) -> bool {
 }
 
 impl<'a> Row<'a> {
-    fn new(node: &'a Node, now: Moment, up: bool) -> Option<Self> {
-        let NodeInfo { name, host, zone, http_url, .. } = node.info.as_ref().or(node.hearsay.as_ref())?.clone();
+    fn new(node: &'a Node, now: Moment, up: bool, hearsay: Hearsay) -> Option<Self> {
+        let matters = node.holds.count > 0 || node.shedding.count > 0 || node.draining;
+        let NodeInfo { name, host, zone, http_url, .. } =
+            node.info.clone().or_else(|| hearsay(node.id).filter(|_| matters))?;
         let mut metrics = node.metrics.clone();
         metrics.disk.full = metrics.disk.refuses_puts();
         let status = NodeStatus {
@@ -108,7 +118,7 @@ impl<'a> Row<'a> {
 impl<'a> Census<'a> {
     fn new(now: Moment, mut rows: Vec<Row<'a>>) -> Self {
         rows.sort_by_key(|row| row.node.id);
-        let hosts = rows.iter().map(|row| row.node.host).collect::<BTreeSet<_>>().len();
+        let hosts = rows.iter().map(|row| &row.status.host).collect::<BTreeSet<_>>().len();
         let status = ClusterStatus { complete: true, ..ClusterStatus::default() };
         Self { now, status, rows, voters_wanted: hosts.min(REPLICAS), all_led: true, outages: Vec::new() }
     }

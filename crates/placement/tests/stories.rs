@@ -77,7 +77,7 @@ impl Story {
     }
 
     fn status(&self) -> ClusterStatus {
-        self.coordinator.status(self.now, &[])
+        self.coordinator.status(self.now, &[], &|_| None)
     }
 
     fn safe_to_stop(&self) -> Vec<bool> {
@@ -93,8 +93,8 @@ fn health_needs_word_from_every_member() {
     assert_eq!(story.status().health, Health::Degraded);
     story.second(&[2]);
     assert_eq!(story.status().health, Health::Healthy);
-    assert_eq!(story.coordinator.status(story.now, &[id(1)]).health, Health::Degraded);
-    assert_eq!(story.coordinator.status(story.now, &[id(0)]).health, Health::Unavailable);
+    assert_eq!(story.coordinator.status(story.now, &[id(1)], &|_| None).health, Health::Degraded);
+    assert_eq!(story.coordinator.status(story.now, &[id(0)], &|_| None).health, Health::Unavailable);
 }
 
 #[test]
@@ -232,7 +232,7 @@ fn a_reboot_beside_a_dead_node_is_an_outage_at_once() {
             story.reporters[0].drop_range(RangeId(101));
         }
         story.second(&[0, 1]);
-        assert_eq!(story.coordinator.status(story.now, &[id(2)]).health, Health::Unavailable);
+        assert_eq!(story.coordinator.status(story.now, &[id(2)], &|_| None).health, Health::Unavailable);
     }
 }
 
@@ -265,7 +265,7 @@ fn a_planned_move_is_healthy_at_every_step_unless_a_voter_fails() {
         story.second(&[0, 1, 2, 3]);
         assert_eq!((story.status().health, story.status().ranges_moving), (Health::Healthy, 1));
     }
-    assert_eq!(story.coordinator.status(story.now, &[id(2)]).ranges_at_risk, 1);
+    assert_eq!(story.coordinator.status(story.now, &[id(2)], &|_| None).ranges_at_risk, 1);
 
     // The leader hands over, and its successor has yet to hear from anyone.
     story.reporters[0].drop_range(RangeId(101));

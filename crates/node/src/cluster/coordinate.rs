@@ -163,12 +163,8 @@ impl Coordination {
         while self.with_running(|running| running.coordinator.is_learning())? {
             self.cx.tick().await;
         }
-        let now = self.cx.now();
-        let peers = self.cx.env(|env| env.peers.iter().map(|(node, info)| (node, info.clone())).collect());
-        self.with_running(|running| {
-            running.coordinator.name_strangers(peers);
-            running.coordinator.status(now, &unanswered)
-        })
+        let (now, hearsay) = (self.cx.now(), |node| self.cx.env(|env| env.peers.info(node).cloned()));
+        self.with_running(|running| running.coordinator.status(now, &unanswered, &hearsay))
     }
 }
 

@@ -191,6 +191,10 @@ impl Peers {
         node == self.me || self.all.contains_key(&node)
     }
 
+    pub fn info(&self, node: NodeId) -> Option<&NodeInfo> {
+        self.all.get(&node).map(|peer| &peer.info)
+    }
+
     /// All but this node.
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
         self.all.iter().map(|(&node, peer)| (node, &peer.info))

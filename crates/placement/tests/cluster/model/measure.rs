@@ -15,7 +15,7 @@ impl Cluster {
     }
 
     pub fn status(&self) -> ClusterStatus {
-        self.coordinator.status(self.now, &[])
+        self.coordinator.status(self.now, &[], &|_| None)
     }
 
     /// The furthest that a node which is up and not draining is from the mean of those, as a part of the mean.
