@@ -55,13 +55,17 @@ idle index is never merged, so its bytes stayed. These were reasoned, not measur
 | Option | Why not, or why |
 |---|---|
 | Drop those receipts | A late repeat of a put would bring the key back |
-| File them under a hash of the name | They must sort with their keys to follow splits, merges and catch-up |
+| File them all under a hash of the name | They must sort with their keys to follow splits, merges and catch-up |
+| Keep hashed ones in one table for the node | Two ranges would age one receipt, so replicas on different nodes could disagree on a repeat |
 | Have the command wait, or fail | Every `rm` followed by `purge` would take 12 minutes |
-| **Each node erases again once they have expired** | Chosen. It costs a second rewrite of the index |
+| Each node erases again once they have expired | Built first. `purge` exited with 0 while the names were there, and the debt had to follow each copy of a range |
+| **A purge files them under their range's first key, by a digest** | Chosen |
 
-A replica that moved meanwhile took the receipts to a node that owed nothing, and `purge` said OK with no word of any of this. Each
-page of copied receipts now names those that a purge has left, and the copier owes their erasure too. To erase after every copy
-would have cost a rewrite of the index for each move. Within a minute of a purge all copied receipts count, since one of the two
-nodes may not have listed its own yet. A gauge has the count, and the command prints it.
+Catch-up, ageing and the dropping of orphans go by spans, so they needed no change. A split gives all such receipts to both halves,
+and a merge files the upper range's under the lower's first key. That happens on the loop, so a range with over about 65,000 keeps
+its bounds until they have expired. Each write with an idempotency key pays one SHA-256 and one more lookup that misses.
+
+The receipt of a prefix's step also names the key at which the next step begins. That is masked with a stream made from the receipt's own name,
+which a repeat brings along.
 
 The manifest was also overwritten in place and never cut, so the end of a longer one could keep a key at which a merge had paused.

@@ -1,8 +1,15 @@
-//! Checks bytes against the digests that a client gave for them.
+//! Digests, and checking bytes against those that a client gave for them.
 
 use md5::{Digest as _, Md5};
 use oncekv_types::{Algorithm, Claim};
 use ring::digest;
+
+/// Of the parts, joined.
+pub fn sha256(parts: &[&[u8]]) -> [u8; 32] {
+    let mut sha = digest::Context::new(&digest::SHA256);
+    parts.iter().for_each(|part| sha.update(part));
+    sha.finish().as_ref().try_into().expect("it has 32 bytes")
+}
 
 #[derive(Clone)]
 enum Hasher {

@@ -23,7 +23,7 @@ mod sketch;
 mod step;
 
 use bytes::Bytes;
-pub use digests::Digests;
+pub use digests::{Digests, sha256};
 pub use edits::{patch, rebuild};
 pub use excerpt::Excerpt;
 pub use frames::FRAME_BYTES;

@@ -66,8 +66,6 @@ impl Page {
         self.figure("index_bytes", disk.index_bytes, "The index's size on disk");
         self.figure("missing_values", disk.missing_values, "Values that wait for repair from a peer");
         self.figure("damaged_values_total", disk.damaged_values_total, "Values found damaged");
-        let names = node.names_to_erase.unwrap_or_default();
-        self.figure("names_to_erase", names, "Records with the names of deleted keys that a purge has yet to erase");
         let client_bytes = node.client_bytes_total.unwrap_or_default();
         self.figure(
             "client_bytes_total",

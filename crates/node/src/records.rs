@@ -26,8 +26,6 @@ enum Tag {
     Replica = b'r' as isize,
     /// By range: the least id that a new replica here may have, so that a late message can't revive a removed one.
     Tombstone = b't' as isize,
-    /// Under the id 0: [`owes_erasure`].
-    Erasure = b'e' as isize,
     /// By the sum of its id and generation: the descriptor of a range whose keys have been through a forced recovery.
     Recovered = b'f' as isize,
     /// Under the id 0: [`oncekv_placement::keepers::Keepers::last_known`].
@@ -143,15 +141,6 @@ pub fn remove_replica(store: &mut Store, range: RangeId) {
 
 pub fn save_tombstone(store: &mut Store, range: RangeId, least_next: ReplicaId) {
     store.shelve(Shelf::Node, &Tag::Tombstone.key(range.0), &least_next);
-}
-
-/// Whether a purge has left names here that are yet to be erased.
-pub fn owes_erasure(view: &View) -> Result<bool> {
-    Ok(view.shelved(Shelf::Node, &Tag::Erasure.key(0))?.unwrap_or(false))
-}
-
-pub fn save_owed_erasure(store: &mut Store, is_owed: bool) {
-    store.shelve(Shelf::Node, &Tag::Erasure.key(0), &is_owed);
 }
 
 /// The least id that a new replica of the range may have here.

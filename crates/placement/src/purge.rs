@@ -1,6 +1,6 @@
 //! The steps of `oncekv purge`, in the order on which its promise rests.
 //!
-//! Pieces of large values and the bases of deltas are dead to clients, but not yet to the nodes. So they go first, and only
+//! Pieces of large values, the bases of deltas and the names in receipts are dead to clients, but not yet to the nodes. So they go first, and only
 //! then does each node erase what it knows to be dead. A [`Carrier`] takes each step to the cluster, so the command and the
 //! simulator share this order.
 

@@ -78,6 +78,18 @@ pub enum Command {
     /// Does nothing unless the range has all of the step's keys.
     #[n(10)]
     DeleteSpan(#[n(0)] SpanDeletion),
+    /// Format 3. Files the range's receipts among these under digests, so that they name no key.
+    #[n(11)]
+    Anonymize(#[n(0)] Vec<ReceiptName>),
+}
+
+/// What a receipt is filed under.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct ReceiptName {
+    #[n(0)]
+    pub key: Key,
+    #[n(1)]
+    pub idempotency_key: String,
 }
 
 /// One step in deleting a span.

@@ -1,7 +1,9 @@
 //! Pins the bytes of what a log holds. `oncekv_golden` has the rules.
 
 use oncekv_golden::{Golden, samples::*};
-use oncekv_replication::{Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, SpanDeletion, WriteCommand};
+use oncekv_replication::{
+    Ballot, Command, EditCommand, Effect, Parked, Proposal, Put, ReceiptName, SpanDeletion, WriteCommand,
+};
 use oncekv_types::{
     Condition, Epoch, Extension, Form, Format, Generation, LogIndex, Misfit, NodeId, Position, RangeId, ReplicaId, Term,
 };
@@ -31,6 +33,7 @@ fn commands() {
         Command::Age { generation, from: "r".into() },
         Command::Check(span()),
         Command::DeleteSpan(SpanDeletion { step: span(), found: span(), idempotency_key: "i".into() }),
+        Command::Anonymize(vec![ReceiptName { key: key(), idempotency_key: "i".into() }]),
     ]);
     golden.record(Proposal { command: Command::Barrier, id: UNIQUE });
     insta::assert_snapshot!(golden);

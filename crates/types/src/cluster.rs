@@ -192,9 +192,6 @@ pub struct NodeMetrics {
     /// How long requests have waited in all, by the name of the [`crate::Limit`]. Absent from release 0.2.0.
     #[n(15)]
     pub waited_us_total: Option<BTreeMap<String, u64>>,
-    /// Receipts whose keys' names a purge had to leave, until all are erased. Release 0.2.0 erases none.
-    #[n(16)]
-    pub names_to_erase: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -213,9 +213,6 @@ pub enum Reply {
         receipts: Vec<(Bytes, Receipt)>,
         #[cbor(n(1), with = "format::optional_bytes")]
         next: Option<Bytes>,
-        /// The checksums of the keys of those that a purge has left. Whoever copies them owes their erasure.
-        #[n(2)]
-        doomed: Option<Vec<u64>>,
     },
     #[n(8)]
     Update(#[n(0)] Box<Update>),

@@ -12,7 +12,7 @@ use oncekv_client::Method;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
 use oncekv_types::{NodeStatus, PurgeProgress, Request, Response, Span};
 use serde::Serialize;
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 /// Enough to sit out an election, or a node's restart.
 const ATTEMPTS: usize = 5;
@@ -27,8 +27,6 @@ struct Report {
     purged: Vec<String>,
     unreachable: Vec<String>,
     problems: Vec<String>,
-    /// For each purged node that has any: how many records of idempotency keys still name deleted keys.
-    names_left: BTreeMap<String, u64>,
 }
 
 pub async fn run(cluster: &Cluster) -> Result<()> {
@@ -52,35 +50,16 @@ pub async fn run(cluster: &Cluster) -> Result<()> {
         });
     }
 
-    let status = patiently(async || Ok(cluster.client.status().await?)).await?;
-    let mut notes = Vec::new();
-    for NodeStatus { name, metrics, .. } in status.nodes.iter().filter(|node| report.purged.contains(&node.name)) {
-        match metrics.names_to_erase {
-            Some(0) => {}
-            Some(count) => _ = report.names_left.insert(name.clone(), count),
-            None => notes.push(format!("{name} runs an older release, which may keep the names of deleted keys")),
-        }
-    }
-    if !report.names_left.is_empty() {
-        let places = Vec::from_iter(report.names_left.iter().map(|(name, count)| format!("{count} on {name}")));
-        notes.push(format!(
-            "Left: the names of deleted keys, in records of idempotency keys ({}). These expire in about 12 minutes, \
-             and each node then erases them. They are gone once `oncekv_names_to_erase` is 0 on every node",
-            places.join(", ")
-        ));
-    }
-
     report.ok = report.problems.is_empty();
     let purged = counted(report.purged.len() as u64, "node");
     let verdict = match report.ok {
-        true if !notes.is_empty() => format!("OK: deleted and overwritten values are gone from the files of {purged}"),
         true => format!("OK: what was deleted or overwritten is gone from the files of {purged}"),
         false => format!("INCOMPLETE: {}", counted(report.problems.len() as u64, "problem")),
     };
     cluster.report(&report, verdict)?;
-    report.problems.iter().chain(&notes).filter(|_| !cluster.json).try_for_each(say)?;
+    report.problems.iter().filter(|_| !cluster.json).try_for_each(say)?;
     ensure!(report.unreachable.is_empty(), "could not reach {}", report.unreachable.join(", "));
-    ensure!(report.ok, "deleted values may remain");
+    ensure!(report.ok, "some of what was deleted may remain");
     Ok(())
 }
 

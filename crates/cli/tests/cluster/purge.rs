@@ -102,14 +102,21 @@ fn purge_leaves_no_dead_value_in_any_file_and_names_the_nodes_that_are_down() {
 }
 
 #[test]
-fn purge_says_which_nodes_keep_names_for_now() {
+fn purge_erases_the_names_of_deleted_keys_and_their_writes_still_take_effect_once() {
     let cluster = Cluster::start("");
-    cluster.node(1).put("ada", "value");
-    assert!(!cluster.run("purge").text().contains("Left"));
-    assert_eq!(cluster.node(1).send("DELETE", &kv("ada"), &[("Idempotency-Key", "once")], b"").status, 204);
-    let said = cluster.run("purge");
-    assert!(said.text().contains("(1 on n1, 1 on n2, 1 on n3). These expire in about 12 minutes"), "{}", said.text());
-    assert_eq!(cluster.run("purge --json").json()["names_left"], json!({ "n1": 1, "n2": 1, "n3": 1 }));
+    let names = ["one-by-one", "by-prefix"].map(|how| (how.to_owned(), format!("{how}/{:x}", rand::random::<u128>())));
+    let put = |key: &str| cluster.node(1).send("PUT", &kv(key), &[("Idempotency-Key", "once")], b"value");
+    let versions = names.each_ref().map(|(_, key)| put(key).header("etag").to_owned());
+    cluster.run(&format!("rm {}", names[0].1)).text();
+    cluster.run(&format!("rm -r {}", names[1].1)).text();
+    let marks = names.each_ref().map(|(how, key)| (how.clone(), key.as_bytes()[key.len() - MARK_BYTES..].to_vec()));
+    assert!(holders(&cluster, &marks).iter().all(|(_, nodes)| nodes.len() >= 2));
+
+    cluster.run("purge").text();
+    let found = holders(&cluster, &marks);
+    assert!(found.iter().all(|(_, nodes)| nodes.is_empty()), "{found:?}");
+    assert_eq!(names.each_ref().map(|(_, key)| put(key).header("etag").to_owned()), versions);
+    assert_eq!(cluster.run("ls").text(), "");
 }
 
 #[test]

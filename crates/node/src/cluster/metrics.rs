@@ -78,7 +78,6 @@ impl Metrics {
                 delays: Some(self.stopwatch.with(|watch| watch.read(open_batch))),
                 client_bytes_total: Some(replicas.client_bytes()),
                 // After a restart it no longer knows those that have expired, though it has yet to erase them.
-                names_to_erase: Some(env.doomed_names.receipts().map_or(0, |receipts| receipts.len().max(1) as u64)),
                 disk: env.store.metrics(),
             }
         })

@@ -1,7 +1,6 @@
 //! What every part of a node stands on. Each field guards its own state.
 
 mod clock;
-mod doomed_names;
 mod lasting_routes;
 mod peers;
 mod routes;
@@ -11,7 +10,6 @@ mod waits;
 
 use crate::{Effect, Now, Settings, Start, task::Fail};
 use clock::Clock;
-use doomed_names::{Doomed, DoomedNames};
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Keepers};
 use oncekv_storage::{Result, Store, disk::Disk};
@@ -35,7 +33,6 @@ pub struct Env {
     pub peers: Peers,
     pub routes: Routes,
     pub lasting_routes: LastingRoutes,
-    pub doomed_names: DoomedNames,
     pub waiters: Waiters,
     pub waits: Waits,
     pub formats: FormatKeeper,
@@ -68,7 +65,6 @@ impl Env {
             peers,
             routes,
             lasting_routes,
-            doomed_names: DoomedNames::default(),
             waiters,
             waits: Waits::default(),
             formats,
@@ -134,16 +130,6 @@ impl Env {
             .into_iter()
             .filter(|node| *node != self.id && !survivors.contains(node));
         self.lasting_routes.give_up(&mut self.store.0, lost);
-    }
-
-    /// From now on this node owes an erasure, also after a restart.
-    pub fn doom_names(&mut self, receipts: impl IntoIterator<Item = u64>) {
-        self.doomed_names.add(&mut self.store.0, receipts);
-    }
-
-    /// Returns whether no erasure is owed any more.
-    pub fn note_names_erased(&mut self, erased: &Doomed) -> bool {
-        self.doomed_names.settle(&mut self.store.0, erased)
     }
 
     pub fn learn_formats(&mut self, formats: Formats) {

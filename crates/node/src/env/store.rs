@@ -60,10 +60,6 @@ impl StoreHandle {
         self.0.start_erasing();
     }
 
-    pub fn start_erasing_names(&mut self) {
-        self.0.start_erasing_names();
-    }
-
     pub fn room(&mut self, bytes: u64) -> Room {
         self.0.room(bytes)
     }

@@ -9,12 +9,11 @@ use oncekv_types::{Error, Key, Outcome, Span, Step, Version};
 /// How many rewrites one step has under way.
 const AT_ONCE: usize = 64;
 
-/// Takes one step. No key that it has passed has a base that was overwritten before the step began.
+/// Takes one step within a range that is led here. No key that it has passed has a base that was overwritten before the step began.
 pub async fn drop_bases(cx: &Cx, repair: &ValueRepair, leader: &Leader, span: Span) -> Served<Step> {
-    let part = reads::confirm(cx, &span).await?;
     let (view, limits) =
         cx.env(|env| (env.store.view().clone(), (50 * env.settings.step_keys, 4 * env.settings.message_bytes)));
-    let (deltas, next) = cx.unless_stalled(cx.read_index(&view, move |view| list(view, part, limits))).await??;
+    let (deltas, next) = cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, limits))).await??;
     let rewritten = join_all(deltas.iter().map(|(key, base)| drop_base(cx, repair, leader, key, *base))).await;
     let keys = rewritten.into_iter().map(|rewritten| rewritten.map(u64::from)).sum::<Served<_>>()?;
     Ok(Step { keys, next })

@@ -3,7 +3,7 @@
 //! The store can erase only what it knows to be dead. So first each replica here applies an entry that was proposed since,
 //! and the keys and spares that no replica owns are dropped.
 
-use super::erasures::Erasures;
+use super::names::must_leave_names;
 use crate::{
     checks::Checks,
     cx::Cx,
@@ -11,6 +11,7 @@ use crate::{
     task::{FIND_WITHIN, Served, Shared, survive},
     upkeep::has_orphans,
 };
+use oncekv_storage::Erasing;
 use oncekv_types::{Key, PurgeProgress, Request, Response, Span};
 use oncekv_wire::Op;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -20,24 +21,24 @@ const KEPT: usize = 16;
 /// For each range to catch up, and each stretch of orphans to go.
 const PATIENCE: Duration = Duration::from_secs(30);
 const POLL_FOR: Duration = Duration::from_secs(1);
+const NAMES_LEFT: &str = "its dead values are gone, but records of idempotency keys still name deleted keys; \
+                          run `oncekv finish-upgrade` or wait 12 minutes, and purge again";
 
 pub struct Purges {
     cx: Cx,
     router: Arc<Router>,
     checks: Arc<Checks>,
-    erasures: Arc<Erasures>,
     /// The latest first. Only that one may be under way.
     runs: Shared<VecDeque<(u64, PurgeProgress)>>,
 }
 
 impl Purges {
     pub fn new(cx: Cx, router: Arc<Router>, checks: Arc<Checks>) -> Self {
-        Self { erasures: Erasures::start(cx.clone()), cx, router, checks, runs: Shared::default() }
+        Self { cx, router, checks, runs: Shared::default() }
     }
 
     /// Begins the purge if it is new and no other is under way, and waits a little for it to end.
     pub async fn poll(self: &Arc<Self>, id: u64) -> PurgeProgress {
-        self.cx.env(|env| env.doomed_names.note_purge(env.now.moment));
         let deadline = self.cx.now() + POLL_FOR;
         loop {
             let progress = self.find_or_begin(id);
@@ -80,8 +81,17 @@ impl Purges {
             let reason = "its replicas are behind, or still being moved; try again once `oncekv status` is healthy";
             return Ok(PurgeProgress::Failed(reason.into()));
         }
-        let ending = self.erasures.erase(|doing| self.show(PurgeProgress::UnderWay(doing.into()))).await?;
-        Ok(ending.map_or_else(PurgeProgress::Failed, |()| PurgeProgress::Finished))
+        let leaves_names = must_leave_names(&self.cx).await?;
+        self.cx.env(|env| env.store.start_erasing());
+        loop {
+            match self.cx.env(|env| env.store.erasing()) {
+                Erasing::UnderWay(doing) => self.show(PurgeProgress::UnderWay(doing.into())),
+                Erasing::Finished if leaves_names => return Ok(PurgeProgress::Failed(NAMES_LEFT.into())),
+                Erasing::Finished => return Ok(PurgeProgress::Finished),
+                Erasing::Failed(reason) => return Ok(PurgeProgress::Failed(reason)),
+            }
+            self.cx.tick().await;
+        }
     }
 
     /// Goes through all keys. Returns whether it got to their end.

@@ -155,17 +155,10 @@ impl CatchUp {
         let mut from = Some(Bytes::new());
         while let Some(start) = from {
             let op = Op::ListReceipts { source: copy.source, from: start.clone() };
-            let Reply::Receipts { receipts, next, doomed } = self.cx.ask(copy.leader, op).await? else {
+            let Reply::Receipts { receipts, next } = self.cx.ask(copy.leader, op).await? else {
                 return Err(Fail::Lost);
             };
-            self.cx.with(|replicas, env| {
-                let mut doomed = doomed.unwrap_or_default();
-                doomed.extend(env.doomed_names.among(env.now.moment, receipts.iter().map(|(key, _)| key)));
-                if !doomed.is_empty() {
-                    env.doom_names(doomed);
-                }
-                copy.target.adopt_receipts(replicas, env, &start, receipts, next.as_ref())
-            })?;
+            self.cx.with(|replicas, env| copy.target.adopt_receipts(replicas, env, &start, receipts, next.as_ref()))?;
             from = next;
         }
         Ok(())

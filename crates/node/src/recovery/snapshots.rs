@@ -129,8 +129,7 @@ impl Snapshots {
             let expires = self.cx.now() + AFTERWARDS;
             self.open.with(|open| open.get_mut(&id).map(|ended| (ended.expires, ended.reader) = (expires, None)));
         }
-        let doomed = self.cx.env(|env| env.doomed_names.among(env.now.moment, receipts.iter().map(|(key, _)| key)));
-        Ok(Reply::Receipts { receipts, next, doomed: Some(doomed) })
+        Ok(Reply::Receipts { receipts, next })
     }
 
     /// Also gives the length of a page.

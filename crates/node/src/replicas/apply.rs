@@ -60,6 +60,12 @@ pub(super) fn apply(
         Command::DeleteSpan(deletion) if !replica.is_frozen() && replica.range().span.covers(&deletion.step) => {
             return delete_span(replica, env.store.writable(custody), deletion).map(Fate::Stepped);
         }
+        Command::Anonymize(names)
+            if !replica.is_frozen() && names.iter().all(|name| replica.range().span.contains(&name.key)) =>
+        {
+            let (store, start) = (env.store.writable(custody), &replica.range().span.start);
+            names.iter().try_for_each(|name| receipts::anonymize(store, start, name))?;
+        }
         Command::Barrier => {}
         Command::Check(span) if !replica.is_frozen() => {
             let span = span.intersection(&replica.range().span);
@@ -98,14 +104,13 @@ fn apply_write(
     let (body, stored_bytes) = (write.body(), write.stored_bytes());
     let WriteCommand { key, put, condition, idempotency_key, edit } = write;
     let store = env.store.writable(replicas.custody);
-    let receipt_key = idempotency_key.map(|text| receipts::key(&key, &text));
-    if let Some(receipt_key) = &receipt_key
-        && let Some(first) = records::receipt(store.view(), receipt_key)?
+    let replica = replicas.at(range);
+    if let Some(text) = &idempotency_key
+        && let Some(first) = receipts::find(store.view(), &replica.range().span.start, &key, text)?
     {
         store.discard(place);
         return Ok(Fate::Written(if first.body == body { first.outcome } else { Outcome::IdempotencyMismatch }));
     }
-    let replica = replicas.at(range);
     replica.meter.note_write(&key, stored_bytes.unwrap_or(0));
     let old = store.replaced_by_entry(&key)?;
     let old_item = old.as_ref().map(|old| &old.item);
@@ -142,8 +147,8 @@ fn apply_write(
             Outcome::Deleted
         }
     };
-    if let Some(receipt_key) = receipt_key {
-        records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false, step: None });
+    if let Some(text) = idempotency_key {
+        records::save_receipt(store, &receipts::key(&key, &text), &Receipt { body, outcome, aged: false, step: None });
     }
     Ok(Fate::Written(outcome))
 }
@@ -189,10 +194,12 @@ fn decide(
 }
 
 fn delete_span(replica: &mut Replica, store: &mut Store, deletion: SpanDeletion) -> Result<Step> {
-    let receipt_key = receipts::key(&deletion.step.start, &deletion.idempotency_key);
-    if let Some(first) = records::receipt(store.view(), &receipt_key)?.and_then(|first| first.step) {
+    let (owner, text) = (&deletion.step.start, &deletion.idempotency_key);
+    if let Some(first) = receipts::find(store.view(), &replica.range().span.start, owner, text)?.and_then(|it| it.step)
+    {
         return Ok(first);
     }
+    let receipt_key = receipts::key(owner, text);
     let (view, mut step) = (store.view().clone(), Step { keys: 0, next: deletion.step.end });
     for row in view.items(&deletion.found) {
         let (key, record) = row?;
@@ -230,7 +237,7 @@ fn apply_change(
                 upper.group.on_synced(env.store.synced());
                 apply_committed(replicas, env, right.id)?;
             }
-            merge::absorb(replicas, env, range, &right, frozen);
+            merge::absorb(replicas, env, range, &right, frozen)?;
         }
         (Command::Abandon { .. }, Merge::Absorbing(_)) => {
             // A new generation, so that a late `Absorb` or `Abandon` can't meet a later intent.

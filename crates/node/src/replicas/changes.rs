@@ -57,6 +57,7 @@ impl Written {
             Some(
                 Command::Barrier
                 | Command::Age { .. }
+                | Command::Anonymize(_)
                 | Command::Check(_)
                 | Command::Reconfigure { .. }
                 | Command::Split { .. }

@@ -1,9 +1,13 @@
 //! Merges two neighbours that are on the same nodes. The lower range's log notes the intent, the upper one's freezes
 //! it, and the lower one's then absorbs it.
 
-use super::table::{NEVER_AGAIN, Replicas};
-use crate::env::Env;
+use super::{
+    receipts,
+    table::{NEVER_AGAIN, Replicas},
+};
+use crate::{env::Env, records};
 use oncekv_replication::Command;
+use oncekv_storage::Result;
 use oncekv_types::{Descriptor, Generation, Position, RangeId, Span};
 use oncekv_wire::{Merge, Op};
 use std::time::Duration;
@@ -63,12 +67,25 @@ pub(super) fn may_take(
 }
 
 /// The upper range must have applied all that it can. Without its last state, this node has to copy the merged range.
-pub(super) fn absorb(replicas: &mut Replicas, env: &mut Env, range: RangeId, right: &Descriptor, frozen: Position) {
+pub(super) fn absorb(
+    replicas: &mut Replicas,
+    env: &mut Env,
+    range: RangeId,
+    right: &Descriptor,
+    frozen: Position,
+) -> Result<()> {
     let upper = replicas.get(right.id);
     let upper = upper.filter(|upper| upper.phase().is_complete() && *upper.merge() == Merge::Frozen(frozen));
-    let Some(upper_count) = upper.map(|upper| upper.count()) else { return replicas.await_copy(env, range) };
+    let Some(upper_count) = upper.map(|upper| upper.count()) else {
+        replicas.await_copy(env, range);
+        return Ok(());
+    };
+    let store = env.store.writable(replicas.custody);
     let lower = replicas.at(range);
     let old = lower.range().clone();
+    for old_key in receipts::copy_anonymous(store, &right.span.start, &old.span.start)? {
+        records::remove_receipt(store, &old_key);
+    }
     let (span, generation) =
         (Span { end: right.span.end.clone(), ..old.span }, old.generation.max(right.generation).next());
     lower.group.set_range(Descriptor { span, generation, ..old });
@@ -76,4 +93,5 @@ pub(super) fn absorb(replicas: &mut Replicas, env: &mut Env, range: RangeId, rig
     lower.set_merge(Merge::None, env.now.moment);
     lower.note_aged(env.now.moment);
     replicas.remove(env, right.id, NEVER_AGAIN);
+    Ok(())
 }

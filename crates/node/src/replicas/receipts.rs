@@ -2,23 +2,97 @@
 //!
 //! They expire without any wall clock. A leader that has seen no ageing for a whole lifetime, by its own monotonic
 //! clock, proposes a round. It removes the receipts that the last round marked, and marks the rest.
+//!
+//! A purge makes those that name deleted keys *anonymous*. Such a receipt is filed under its range's first key, by a digest
+//! that only a repeat of its request can give. Nobody knows which key it is for, so a split gives it to both halves.
 
 use crate::records::{self, page};
 use bytes::Bytes;
+use oncekv_codec::sha256;
+use oncekv_replication::ReceiptName;
 use oncekv_storage::{Result, Store, View};
 use oncekv_types::{Key, Span};
 use oncekv_wire::Receipt;
 
 /// Part of the log's meaning: every replica must take the same number.
 const PER_ENTRY: usize = 1000;
+/// Stands for the idempotency key, before a digest. No text begins with it.
+const ANONYMOUS: u8 = 0xff;
+const DIGEST_BYTES: usize = 16;
+/// A split or a merge copies about this many anonymous receipts at most, as it does so on the loop.
+const MOST_TO_COPY: usize = 1 << 16;
 
 /// Keeps the order of keys. A zero byte becomes `0 1`, which leaves `0 0` to end the key.
 fn escape(key: &Key) -> Vec<u8> {
     key.raw().iter().flat_map(|&byte| [byte, 1].into_iter().take(if byte == 0 { 2 } else { 1 })).collect()
 }
 
-pub fn key(key: &Key, idempotency_key: &str) -> Vec<u8> {
-    [&escape(key)[..], &[0, 0], idempotency_key.as_bytes()].concat()
+fn filed_under(key: &Key, rest: &[u8]) -> Vec<u8> {
+    [&escape(key)[..], &[0, 0], rest].concat()
+}
+
+pub(super) fn key(key: &Key, idempotency_key: &str) -> Vec<u8> {
+    filed_under(key, idempotency_key.as_bytes())
+}
+
+/// `None` if it is anonymous.
+pub fn name(receipt_key: &[u8]) -> Option<ReceiptName> {
+    let key = owner(receipt_key);
+    let idempotency_key = str::from_utf8(&receipt_key[filed_under(&key, &[]).len()..]).ok()?.into();
+    Some(ReceiptName { key, idempotency_key })
+}
+
+/// `start` is the range's first key.
+fn anonymous_key(start: &Key, receipt_key: &[u8]) -> Vec<u8> {
+    filed_under(start, &[&[ANONYMOUS], &sha256(&[b"name", receipt_key])[..DIGEST_BYTES]].concat())
+}
+
+/// A step's receipt names the key at which the next begins. This hides that from whoever doesn't know the receipt's
+/// own name, or shows it again.
+fn mask(mut receipt: Receipt, receipt_key: &[u8]) -> Receipt {
+    if let Some(step) = &mut receipt.step {
+        let stream = (0u32..).flat_map(|block| sha256(&[b"mask", &block.to_be_bytes(), receipt_key]));
+        step.next = Key::from_raw(&Vec::from_iter(step.next.raw().iter().zip(stream).map(|(byte, mask)| byte ^ mask)));
+    }
+    receipt
+}
+
+/// The receipt, anonymous or not, in the range that begins at `start`.
+pub fn find(view: &View, start: &Key, owner: &Key, idempotency_key: &str) -> Result<Option<Receipt>> {
+    let receipt_key = key(owner, idempotency_key);
+    match records::receipt(view, &receipt_key)? {
+        None => Ok(records::receipt(view, &anonymous_key(start, &receipt_key))?.map(|it| mask(it, &receipt_key))),
+        named => Ok(named),
+    }
+}
+
+pub(super) fn anonymize(store: &mut Store, start: &Key, name: &ReceiptName) -> Result<()> {
+    let receipt_key = key(&name.key, &name.idempotency_key);
+    if let Some(receipt) = records::receipt(store.view(), &receipt_key)? {
+        records::remove_receipt(store, &receipt_key);
+        // Or a round that has just marked it could meet it again.
+        let receipt = Receipt { aged: false, ..mask(receipt, &receipt_key) };
+        records::save_receipt(store, &anonymous_key(start, &receipt_key), &receipt);
+    }
+    Ok(())
+}
+
+/// Gives the anonymous receipts of the range that begins at `from` to the one that begins at `to`. Returns their old keys.
+pub(super) fn copy_anonymous(store: &mut Store, from: &Key, to: &Key) -> Result<Vec<Bytes>> {
+    let (view, first) = (store.view().clone(), filed_under(from, &[ANONYMOUS]));
+    let copy = |row: Result<(Bytes, Receipt)>| {
+        let (old_key, receipt) = row?;
+        records::save_receipt(store, &filed_under(to, &old_key[first.len() - 1..]), &receipt);
+        Ok(old_key)
+    };
+    records::receipts(&view, &first, &escape(&from.successor())).map(copy).collect()
+}
+
+/// Whether the range that begins at `start` should neither split nor be absorbed until its anonymous receipts have
+/// expired. Digests are spread evenly, so it counts only those that begin with a zero.
+pub(super) fn are_too_many_to_copy(view: &View, start: &Key) -> bool {
+    let [first, end] = [0, 1].map(|byte| filed_under(start, &[ANONYMOUS, byte]));
+    records::receipts(view, &first, &end).nth(MOST_TO_COPY / 256).is_some()
 }
 
 /// The user's key that a receipt is filed under.
@@ -65,5 +139,15 @@ mod tests {
         let filed = keys.each_ref().map(|user_key| key(user_key, "\u{10ffff}"));
         assert!(keys.is_sorted() && filed.is_sorted());
         assert_eq!(filed.map(|receipt_key| owner(&receipt_key)), keys);
+    }
+
+    #[test]
+    fn an_anonymous_receipt_keeps_its_bytes_and_has_no_name() {
+        let (start, named) = (Key::user("a").unwrap(), key(&Key::user("ada").unwrap(), "once"));
+        let step = Some(oncekv_types::Step { keys: 1, next: Key::user("b").unwrap() });
+        let receipt = Receipt { body: None, outcome: oncekv_types::Outcome::Deleted, aged: false, step };
+        let (anonymous, masked) = (anonymous_key(&start, &named), mask(receipt.clone(), &named));
+        assert_eq!((name(&anonymous), mask(masked.clone(), &named)), (None, receipt));
+        insta::assert_snapshot!(format!("{anonymous:02x?}\n{:02x?}", masked.step.unwrap().next.raw()));
     }
 }

@@ -84,8 +84,9 @@ pub(super) fn give_up_unlisted(replicas: &Replicas, env: &mut Env) {
 fn apply_lone_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
     let mut commands = env.store.groups().get(&range).into_iter().flat_map(|log| &log.entries);
     let only_writes = commands.all(|entry| {
-        Proposal::decode(&entry.command)
-            .is_none_or(|proposal| matches!(proposal.command, Command::Write(_) | Command::DeleteSpan(_)))
+        Proposal::decode(&entry.command).is_none_or(|proposal| {
+            matches!(proposal.command, Command::Write(_) | Command::DeleteSpan(_) | Command::Anonymize(_))
+        })
     });
     let replica = replicas.at(range);
     if replica.is_live() && replica.range().members.len() == 1 && only_writes {

@@ -125,7 +125,7 @@ pub fn current_part(
     let touches = |command: &bytes::Bytes| match Proposal::decode(command).map(|proposal| proposal.command) {
         Some(Command::Write(write)) => span.contains(&write.key),
         Some(Command::DeleteSpan(deletion)) => span.overlaps(&deletion.step),
-        Some(Command::Barrier | Command::Age { .. } | Command::Check(_)) | None => false,
+        Some(Command::Barrier | Command::Age { .. } | Command::Anonymize(_) | Command::Check(_)) | None => false,
         Some(_) => true,
     };
     let current = replicas.get_mut(range).filter(|replica| {

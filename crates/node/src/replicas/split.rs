@@ -1,6 +1,7 @@
 //! Applies a split: the range keeps its lower part, and a new range on the same nodes takes the rest.
 
 use super::{
+    receipts,
     replica::Phase,
     standing::Title,
     table::{Notice, Replicas},
@@ -28,6 +29,7 @@ pub(super) fn split(
     let members = old.members.iter().map(|member| Member { born: born(member.node), ..*member }).collect();
     let generation = old.generation.next();
     let right = Descriptor { id, span: Span { start: at.clone(), end: old.span.end.clone() }, generation, members };
+    let (lower_start, upper_start) = (old.span.start.clone(), at.clone());
     parent.group.set_range(Descriptor { span: Span { end: at, ..old.span }, generation, ..old });
     let count = parent.count().half();
     parent.reshape(env.unique(), parent.count() - count);
@@ -51,6 +53,7 @@ pub(super) fn split(
             return Ok(());
         }
     }
+    receipts::copy_anonymous(env.store.writable(replicas.custody), &lower_start, &upper_start)?;
     let child = replicas.at(id);
     if !is_confirmed {
         child.set_title(Title::Unconfirmed);

@@ -1,7 +1,7 @@
 //! What a leader does about its range's bounds, members and leadership, by itself or on placement's orders.
 
 use super::{
-    merge,
+    merge, receipts,
     replica::Replica,
     table::{Notice, Replicas},
 };
@@ -155,6 +155,9 @@ pub fn propose_split(replicas: &mut Replicas, env: &mut Env, range: RangeId, at:
     if replica.range().nodes().any(|node| env.peers.vitals(node).is_some_and(|vitals| vitals.stopping)) {
         return;
     }
+    if receipts::are_too_many_to_copy(env.store.view(), &replica.range().span.start) {
+        return;
+    }
     let epochs = replica.range().nodes().map(|node| (node, env.peers.last_epoch(node))).collect();
     let (generation, right) = (replica.range().generation, RangeId(env.rng.random()));
     take_step(replicas, env, range, Step::Propose(Command::Split { generation, at, right, epochs }));
@@ -192,7 +195,8 @@ pub fn obey(replicas: &mut Replicas, env: &mut Env, order: Order) {
         Order::Merge { generation, right, .. } if generation == descriptor.generation && range != RangeId::SYSTEM => {
             let same_nodes = right.members.len() == descriptor.members.len()
                 && right.nodes().all(|node| descriptor.member(node).is_some());
-            if same_nodes && right.is_settled() && right.span.start == descriptor.span.end {
+            let fits = same_nodes && right.is_settled() && right.span.start == descriptor.span.end;
+            if fits && !receipts::are_too_many_to_copy(env.store.view(), &right.span.start) {
                 take_step(replicas, env, range, Step::Propose(Command::Intend { generation, right }));
             }
         }

@@ -204,7 +204,7 @@ impl Services {
                 Box::pin(spans::lead(&self.cx, &self.leader, delete)).await.map(Response::Step)
             }
             Request::DropBases(span) => {
-                Box::pin(purge::drop_bases(&self.cx, &self.repair, &self.leader, span)).await.map(Response::Step)
+                Box::pin(purge::step(&self.cx, &self.repair, &self.leader, span)).await.map(Response::Step)
             }
             Request::Purge { purge, .. } => Ok(Response::Purge(self.purges.poll(purge).await)),
             Request::Replicas { .. } => Ok(self.cx.with(|replicas, _| recovery::replica_states(replicas))),

@@ -14,7 +14,6 @@ use super::{
 use crate::{
     cx::Cx,
     memory::{Line, Memory, Need},
-    records,
     recovery::ValueRepair,
     replicas::{Fate, receipts},
     task::Served,
@@ -159,7 +158,10 @@ impl Editor {
         if matches!(asked.condition.if_match, Some(Versions::OneOf(_))) {
             return Ok(false);
         }
-        let receipt = self.cx.env(|env| records::receipt(env.store.view(), &receipts::key(&draft.key, text)))?;
+        let receipt = self.cx.with(|replicas, env| match replicas.owner(&draft.key) {
+            Some(own) => receipts::find(env.store.view(), &own.range().span.start, &draft.key, text),
+            None => Ok(None),
+        })?;
         Ok(receipt.is_some() || draft.idempotency_keys.contains(text))
     }
 

@@ -6,7 +6,7 @@
 use super::{Leader, preconditions::has_expired};
 use crate::{
     cx::Cx,
-    reads, records,
+    reads,
     replicas::{Fate, receipts},
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Fail, Served},
@@ -48,8 +48,9 @@ async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: De
     let idempotency_key = format!("\0{:x}\0{idempotency_key}", checksum(span.end.raw()));
     let part = reads::confirm(cx, &span).await?;
     let (view, most_keys) = cx.env(|env| (env.store.view().clone(), STEP_KEYS_FACTOR * env.settings.step_keys));
-    let receipt_key = receipts::key(&span.start, &idempotency_key);
-    let look = move |view: &View| match records::receipt(view, &receipt_key)?.and_then(|first| first.step) {
+    let start = cx.with(|replicas, _| replicas.owner(&span.start).map(|own| own.range().span.start.clone()));
+    let (start, text) = (start.ok_or_else(|| cx.elsewhere(&span.start))?, idempotency_key.clone());
+    let look = move |view: &View| match receipts::find(view, &start, &part.start, &text)?.and_then(|it| it.step) {
         Some(first) => Ok(Err(first)),
         None => measure(view, part, most_keys).map(Ok),
     };

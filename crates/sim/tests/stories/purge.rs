@@ -2,10 +2,11 @@
 
 use crate::{fill, members, tell, version};
 use futures_util::FutureExt;
-use oncekv_placement::purge::{self, Carrier, Nodes};
+use oncekv_placement::purge::{self, Carrier, Nodes, Problem};
 use oncekv_sim::{Cluster, Cut, Load, Nemesis, Shape, ms, secs};
 use oncekv_types::{
-    Change, DeleteSpan, Form, Item, Key, PageSize, Request, Response, Scan, Space, Span, Step, Value, Write,
+    Change, DeleteSpan, Form, Format, Formats, Item, Key, PageSize, Request, Response, Scan, Space, Span, Step, Value,
+    Write,
 };
 use oncekv_wire::{Message, Op};
 
@@ -116,43 +117,59 @@ fn no_dead_byte_is_left_wherever_it_was() {
 }
 
 #[test]
-fn a_name_that_a_receipt_kept_goes_once_that_has_expired_even_after_a_reboot() {
-    const NAME: &str = "ada/a-name-that-tells-too-much";
-    tell(Shape::default(), |cluster| {
-        let put = cluster.write(NAME, Some(10));
-        insist(cluster, Request::Write(put));
-        let delete = Write { idempotency_key: Some("once".into()), ..cluster.write(NAME, None) };
-        insist(cluster, Request::Write(delete));
+fn a_deleted_name_goes_at_once_and_its_writes_still_take_effect_once_wherever_the_key_has_moved() {
+    const NAME: &str = "a-name-that-tells-too-much";
+    let once = |text: &str, write| Request::Write(Write { idempotency_key: Some(text.into()), ..write });
+    tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
+        let names = Vec::from_iter((0..20).map(|number| format!("{}/{NAME}", Load::key(number * 5))));
+        let puts = Vec::from_iter(names.iter().map(|name| once("put", cluster.write(name, Some(10)))));
+        let send_puts = |cluster: &mut Cluster| Vec::from_iter(puts.iter().map(|put| insist(cluster, put.clone())));
+        let first = send_puts(cluster);
+        for name in &names {
+            let delete = once("delete", cluster.write(name, None));
+            insist(cluster, delete);
+        }
         purge(cluster);
-        reboot_all(cluster);
-        cluster.sleep(secs(13 * 60));
         assert_eq!(holders(cluster, NAME.as_bytes()), [0; 0]);
+        reboot_all(cluster);
+
+        let (before, ranges) = (cluster.now, |cluster: &mut Cluster| cluster.routes(0).len());
+        for size_bytes in [Some(3000), None] {
+            let earlier = ranges(cluster);
+            for number in 0..100 {
+                let write = cluster.write(&Load::key(number), size_bytes);
+                insist(cluster, Request::Write(write));
+            }
+            cluster.eventually("the ranges have not changed", |cluster| {
+                let has_changed =
+                    if size_bytes.is_some() { ranges(cluster) > earlier + 2 } else { ranges(cluster) < earlier - 2 };
+                has_changed.then_some(()).ok_or(String::new())
+            });
+            assert_eq!(send_puts(cluster), first);
+        }
+        let [_, _, drained] = members(cluster, &names[0]);
+        cluster.set_draining(drained, true);
+        cluster.sleep(secs(60));
+        assert!(!members(cluster, &names[0]).contains(&drained) && cluster.now - before < secs(300));
+        cluster.set_draining(drained, false);
+        assert_eq!(send_puts(cluster), first);
     });
 }
 
 #[test]
-fn a_name_goes_from_the_nodes_that_its_replicas_move_to_after_the_purge() {
-    const NAME: &str = "ada/a-name-that-tells-too-much";
-    for (nodes, delay) in [(3, secs(90)), (4, secs(90)), (4, secs(0))] {
-        tell(Shape { nodes, ..Shape::default() }, |cluster| {
-            let delete = Write { idempotency_key: Some("once".into()), ..cluster.write(NAME, None) };
-            insist(cluster, Request::Write(delete));
-            let [_, _, drained] = members(cluster, NAME);
-            purge(cluster);
-            cluster.sleep(delay);
-            if nodes == 3 {
-                cluster.join();
-            }
-            cluster.set_draining(drained, true);
-            cluster.sleep(secs(60));
-            assert!(!members(cluster, NAME).contains(&drained));
-            let owing =
-                |cluster: &Cluster| cluster.nodes().filter(|&it| cluster.metrics(it).names_to_erase > Some(0)).count();
-            assert!(owing(cluster) >= 3);
-            cluster.sleep(secs(20 * 60));
-            assert_eq!((holders(cluster, NAME.as_bytes()), owing(cluster)), (Vec::new(), 0));
-        });
-    }
+fn a_purge_fails_while_the_format_keeps_a_deleted_name() {
+    tell(Shape::default(), |cluster| {
+        cluster.nodes().for_each(|node| cluster.machines[node].media().formats = Formats::at(Format::OLDEST));
+        reboot_all(cluster);
+        let delete = Write { idempotency_key: Some("once".into()), ..cluster.write("ada", None) };
+        insist(cluster, Request::Write(delete));
+        let problems = purge::run(&mut Simulated(cluster), 1).now_or_never().unwrap().unwrap().problems;
+        let names_them =
+            |it: &Problem| matches!(it, Problem::Failed { reason, .. } if reason.contains("name deleted keys"));
+        assert!(problems.len() == 3 && problems.iter().all(names_them), "{problems:?}");
+        cluster.sleep(secs(12 * 60));
+        purge(cluster);
+    });
 }
 
 /// The node doesn't learn of the deletes until it has been purging for a while.
@@ -281,6 +298,7 @@ fn a_repeated_delete_of_a_span_spares_later_puts_however_the_ranges_have_changed
         });
         let first = delete(cluster, "a/", "once");
         assert!(first.iter().sum::<u64>() == 240 && first.len() > 5, "{first:?}");
+        purge(cluster);
 
         cluster.sleep(secs(10));
         fill(cluster, "a/", 70, 4000);

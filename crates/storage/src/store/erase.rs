@@ -123,12 +123,6 @@ impl Store {
         self.await_all_jobs();
     }
 
-    /// The same for what has been removed from the index. It moves no blob, and breaks no pin.
-    pub fn start_erasing_names(&mut self) {
-        self.start_erasing();
-        self.erasure.stage = Stage::Checkpoint(None);
-    }
-
     pub fn erasing(&self) -> Erasing {
         Erasing::UnderWay(match self.erasure.stage {
             Stage::Ended => return self.erasure.failure.clone().map_or(Erasing::Finished, Erasing::Failed),

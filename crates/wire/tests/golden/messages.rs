@@ -147,7 +147,7 @@ fn replies() {
         },
         Reply::Changes { changes: vec![(key(), Some(item())), (key(), None)], next: Some(key()) },
         Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None },
-        Reply::Receipts { receipts: vec![("r".into(), receipt)], next: Some("s".into()), doomed: None },
+        Reply::Receipts { receipts: vec![("r".into(), receipt)], next: Some("s".into()) },
         Reply::Update(update()),
         Reply::Routes(vec![route()]),
         Reply::Report(report()),
@@ -196,11 +196,5 @@ fn a_log_with_a_gap() {
 fn remains_with_when_they_were_current() {
     let as_of = Some(vec![Some(oncekv_types::AsOf { generation: Generation(3), index: LogIndex(70_000) })]);
     let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of };
-    insta::assert_snapshot!(Golden::default().record(reply).to_string());
-}
-
-#[test]
-fn receipts_that_a_purge_has_left() {
-    let reply = Reply::Receipts { receipts: Vec::new(), next: None, doomed: Some(vec![70_000]) };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
 }

@@ -11,7 +11,6 @@ pub fn metrics() -> NodeMetrics {
     NodeMetrics {
         client_bytes_total: None,
         waited_us_total: None,
-        names_to_erase: None,
         ready: true,
         backlogged: false,
         replicas: 1,

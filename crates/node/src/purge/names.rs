@@ -1,0 +1,66 @@
+//! A receipt must outlive its key, or a repeated write would take effect twice. So a leader has those that name deleted
+//! keys made [anonymous](receipts).
+
+use crate::{
+    cx::Cx,
+    replicas::{Fate, receipts},
+    task::Served,
+};
+use oncekv_replication::{Command, ReceiptName};
+use oncekv_storage::{Result, View};
+use oncekv_types::{Format, Key, Span};
+
+/// For the names in one entry.
+const ENTRY_BYTES: usize = 64 << 10;
+
+/// Takes one step within a range that is led here, and returns where the next begins.
+pub async fn drop_names(cx: &Cx, span: Span) -> Served<Key> {
+    if !can_drop(cx) {
+        return Ok(span.end);
+    }
+    let (start, (view, most_receipts)) =
+        (span.start.clone(), cx.env(|env| (env.store.view().clone(), 50 * env.settings.step_keys)));
+    let (names, next) = cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, most_receipts))).await??;
+    if names.is_empty() {
+        return Ok(next);
+    }
+    let command = Command::Anonymize(names);
+    let proposed = cx.with(|replicas, env| replicas.propose(env, replicas.owner(&start)?.range().id, command));
+    if let Some((_, fate)) = proposed
+        && let Ok(Fate::Applied) = fate.await
+    {
+        return Ok(next);
+    }
+    Err(cx.elsewhere(&start))
+}
+
+/// Whether this node has such receipts, and the cluster's format can't drop their names.
+pub async fn must_leave_names(cx: &Cx) -> Served<bool> {
+    let view = cx.env(|env| env.store.view().clone());
+    Ok(!can_drop(cx) && !cx.read_index(&view, |view| list(view, Span::all(), usize::MAX)).await?.0.is_empty())
+}
+
+fn can_drop(cx: &Cx) -> bool {
+    cx.env(|env| env.formats.active()) >= Format::THIRD
+}
+
+/// The first receipts that may name a deleted key, and where to go on.
+fn list(view: &View, span: Span, most_receipts: usize) -> Result<(Vec<ReceiptName>, Key)> {
+    let (mut names, mut bytes, mut last) = (Vec::new(), 0, None::<(Key, bool)>);
+    for (number, row) in receipts::within(view, &span, &[]).enumerate() {
+        let (receipt_key, receipt) = row?;
+        let Some(name) = receipts::name(&receipt_key) else { continue };
+        let known = last.as_ref().filter(|(key, _)| *key == name.key).map(|&(_, is_deleted)| is_deleted);
+        // A step that drops no name must at least get past its first key.
+        if bytes >= ENTRY_BYTES || (number >= most_receipts && known.is_none() && name.key > span.start) {
+            return Ok((names, name.key));
+        }
+        let is_deleted = known.map_or_else(|| view.item(&name.key).map(|item| item.is_none()), Ok)?;
+        last = Some((name.key.clone(), is_deleted));
+        if is_deleted || receipt.step.is_some() {
+            bytes += receipt_key.len();
+            names.push(name);
+        }
+    }
+    Ok((names, span.end))
+}
