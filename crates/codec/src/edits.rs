@@ -16,15 +16,13 @@ pub struct Pieces<'a> {
 impl<'a> Pieces<'a> {
     /// `None` unless the tail is intact.
     pub fn of(item: &'a Item) -> Option<Self> {
-        let (formed_bytes, mut patches) = (item.formed_fingerprint().size_bytes, item.patches());
-        if item.formed_fingerprint().after_append(patches).checksum != item.fingerprint.checksum {
+        let (formed, runs) = (item.formed_fingerprint(), item.patches());
+        let formed_bytes = formed.size_bytes;
+        if runs.iter().fold(formed, |so_far, run| so_far.after_append(run)).checksum != item.fingerprint.checksum {
             return None;
         }
         let mut value = Self { pieces: [Step::Old(0..formed_bytes as usize)].into(), size_bytes: formed_bytes.into() };
-        while !patches.is_empty() {
-            value.patch(&mut patches)?;
-            patches = patches.strip_prefix(b"\n")?;
-        }
+        each_patch(runs, |patches| value.patch(patches))?;
         (value.size_bytes == item.size_bytes()).then_some(value)
     }
 
@@ -85,18 +83,25 @@ pub fn rebuild(item: &Item, blobs: &[Value]) -> Option<Value> {
 pub fn patch(item: &Item, blobs: &[Value], mut patch: &[u8]) -> Option<Value> {
     let formed = decode(item.formed_fingerprint(), item.form, blobs)?;
     let pieces = Pieces::of(item)?;
-    let mut patches = item.patches();
-    let mut value = Vec::with_capacity(formed.bytes().len() + patches.len() + patch.len());
+    let mut value = Vec::with_capacity(formed.bytes().len() + item.tail_bytes() + patch.len());
     value.extend_from_slice(formed.bytes());
-    while !patches.is_empty() {
-        splice(&mut value, &mut patches)?;
-        patches = patches.strip_prefix(b"\n")?;
-    }
+    each_patch(item.patches(), |patches| splice(&mut value, patches))?;
     if !passes_check(pieces.equals(formed.bytes(), &value)) {
         return None;
     }
     splice(&mut value, &mut patch)?;
     patch.is_empty().then(|| Value::new(value.into()))
+}
+
+/// `take` takes one patch off the bytes that it is given.
+fn each_patch<'a>(runs: Vec<&'a [u8]>, mut take: impl FnMut(&mut &'a [u8]) -> Option<()>) -> Option<()> {
+    for mut patches in runs {
+        while !patches.is_empty() {
+            take(&mut patches)?;
+            patches = patches.strip_prefix(b"\n")?;
+        }
+    }
+    Some(())
 }
 
 /// Takes one patch. Only the bytes after its first edit are copied.

@@ -49,10 +49,10 @@ fn a_damaged_tail_gives_nothing() {
     let item = item_of(&blobs[0]);
     let item = item.extended(Version::default(), &item.extension("0 4 3\nany".into(), 8, 0));
     assert_eq!(rebuild(&item, &blobs).unwrap().bytes(), "any text");
-    for at in 0..item.patches().len() {
-        let (mut damaged, mut patches) = (item.clone(), item.patches().to_vec());
+    for at in 0..item.tail_bytes() {
+        let (mut damaged, mut patches) = (item.clone(), item.patches().concat());
         patches[at] ^= 1;
-        damaged.tail.as_mut().unwrap().patches = patches.into();
+        damaged.tail.as_mut().unwrap().patches = patches[..].into();
         assert_eq!((rebuild(&damaged, &blobs), patch(&damaged, &blobs, b"")), (None, None));
     }
 }

@@ -131,8 +131,7 @@ impl Cx {
 
     /// Brings the keys' records into the index's cache, so that looking them up doesn't hold up the loop.
     pub async fn warm(&self, keys: impl IntoIterator<Item = &Key>) -> oncekv_storage::Result<()> {
-        let keys: Vec<_> =
-            self.env(|env| keys.into_iter().filter(|key| !env.store.view().is_cached(key)).cloned().collect());
+        let keys: Vec<_> = self.env(|env| keys.into_iter().filter(|key| !env.store.is_cached(key)).cloned().collect());
         if keys.is_empty() {
             return Ok(());
         }

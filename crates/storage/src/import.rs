@@ -51,7 +51,7 @@ impl Import {
             self.index.flip(Table::Damaged, key.raw(), true);
             self.checkpoint.missing_values += 1;
         }
-        self.index.insert(Table::Items, key.raw(), &rows::RecordRow::from(&record));
+        self.index.set_item(key, Some(record));
     }
 
     /// `row` is encoded already.

@@ -5,7 +5,7 @@
 
 use crate::{
     Result,
-    format::{Table, rows::RecordRow},
+    format::Table,
     garbage::Garbage,
     index::Index,
     model::{Extent, Located, Place, Record, Slot},
@@ -64,13 +64,13 @@ impl Items<'_> {
         let kept = |blob| Some(old?.blobs().find(|&(other, _)| other == blob)?.1.clone());
         let base = item.blobs().nth(1).map(|base| kept(base).unwrap_or_default());
         let own = self.better(kept(item.blob()), place);
-        self.replace(key, old, Some(&Record { item, as_of, own, base }));
+        self.replace(key, old, Some(Record { item, as_of, own, base }));
     }
 
     /// Offers a place for one of the record's blobs.
     pub fn supply(&mut self, key: &Key, old: &Record, version: Version, place: Place) {
         let slot = self.better(old.slot(version).cloned(), place);
-        self.replace(key, Some(old), Some(&old.with_slot(version, slot)));
+        self.replace(key, Some(old), Some(old.with_slot(version, slot)));
     }
 
     fn better(&mut self, kept: Option<Slot>, offered: Place) -> Slot {
@@ -100,7 +100,7 @@ impl Items<'_> {
         match self.unchanged(from)? {
             Some(old) => {
                 let new = old.with_slot(from.version, Slot::new(to, self.batch));
-                self.replace(&from.key, Some(&old), Some(&new));
+                self.replace(&from.key, Some(&old), Some(new));
             }
             None => self.garbage.bury(to.extents()),
         }
@@ -115,11 +115,12 @@ impl Items<'_> {
         tracing::warn!(key = ?blob.key, ?region, cause, "a value is damaged, and will be repaired from a peer");
         self.health.on_damage(&blob.key);
         let new = old.with_slot(blob.version, Slot { damaged: true, ..blob.slot.clone() });
-        self.replace(&blob.key, Some(&old), Some(&new));
+        self.replace(&blob.key, Some(&old), Some(new));
         Ok(())
     }
 
-    pub fn replace(&mut self, key: &Key, old: Option<&Record>, new: Option<&Record>) {
+    pub fn replace(&mut self, key: &Key, old: Option<&Record>, record: Option<Record>) {
+        let new = record.as_ref();
         for slot in only_in(old, new) {
             for &extent in slot.place.extents() {
                 self.space.detach(extent);
@@ -137,10 +138,7 @@ impl Items<'_> {
             self.health.missing_keys =
                 if missing { self.health.missing_keys + 1 } else { self.health.missing_keys - 1 };
         }
-        match new {
-            Some(record) => self.index.insert(Table::Items, key.raw(), &RecordRow::from(record)),
-            None => self.index.remove(Table::Items, key.raw()),
-        }
+        self.index.set_item(key, record);
     }
 }
 

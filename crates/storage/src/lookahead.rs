@@ -1,51 +1,52 @@
 //! Looks up the records that a batch's entries will replace, off the loop and while the batch is being written.
 //! It also keeps those that a leader looked up to prepare a write.
 //!
-//! Only the part of the index that no write changes is asked. So an answer holds until a checkpoint adds to that part.
+//! It has only what the index's tables say of keys that had no change in memory. A later change is in memory at least
+//! until the next checkpoint begins, and so an answer is kept no longer.
 
 use crate::{
     Result,
     disk::{JobId, Output},
-    index::{Index, View},
+    index::{Change, Index, View},
     jobs::{Jobs, Task},
-    model::Record,
 };
 use oncekv_types::Key;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// An index below this size stays in memory. Its lookups are then worth waking a thread only if there are enough.
 pub const COLD_ABOVE_BYTES: u64 = 64 << 20;
-const WORTH_A_JOB: usize = 16;
+const WORTH_A_JOB: usize = 4;
 /// For a cold index, so that its reads go side by side.
 const MOST_JOBS: usize = 8;
 
 /// Writes that never reach the log leave their records behind.
 const MOST_RECORDS: usize = 16 << 10;
 
-type Found = Vec<(Key, Option<Record>)>;
+type Found = Vec<(Key, Change)>;
 
 #[derive(Default)]
 pub struct Lookahead {
     /// Each with the generation of the index that it asks.
     running: BTreeMap<JobId, (u64, Output<Result<Found>>)>,
     generation: u64,
-    records: foldhash::HashMap<Key, Option<Record>>,
+    records: foldhash::HashMap<Key, Change>,
 }
 
 impl Lookahead {
     /// Returns how many jobs it has started.
     pub fn start(&mut self, index: &Index, index_bytes: u64, keys: &[&Key], jobs: &mut Jobs, task: Task) -> u8 {
         self.forget_stale(index);
-        let keys = Vec::from_iter(keys.iter().copied().filter(|key| !self.records.contains_key(key)));
+        let is_at_hand = |key: &Key| index.has_in_memory(key) || self.records.contains_key(key);
+        let keys = Vec::from_iter(keys.iter().copied().filter(|key| !is_at_hand(key)));
         let keys_a_job = match index_bytes > COLD_ABOVE_BYTES {
-            true => keys.len().div_ceil(MOST_JOBS).max(WORTH_A_JOB / 4),
+            true => keys.len().div_ceil(MOST_JOBS).max(WORTH_A_JOB),
             false if keys.len() >= WORTH_A_JOB => keys.len(),
             false => return 0,
         };
         for keys in keys.chunks(keys_a_job) {
-            let (settled, keys) = (index.settled(), Vec::from_iter(keys.iter().copied().cloned()));
-            let (job, output) = jobs.work(task, move || look_up(&settled, keys));
-            self.running.insert(job, (index.footprint().generation, output));
+            let (view, keys) = (index.view().clone(), Vec::from_iter(keys.iter().copied().cloned()));
+            let (job, output) = jobs.work(task, move || look_up(&view, keys));
+            self.running.insert(job, (self.generation, output));
         }
         keys.len().div_ceil(keys_a_job) as u8
     }
@@ -62,28 +63,26 @@ impl Lookahead {
     }
 
     /// As [`View::item`] gives it now.
-    pub fn take(&mut self, index: &Index, key: &Key) -> Result<Option<Record>> {
+    pub fn take(&mut self, index: &Index, key: &Key) -> Result<Change> {
         self.forget_stale(index);
-        match self.records.remove(key) {
-            Some(settled) => index.fresh_item(key).unwrap_or(Ok(settled)),
-            None => index.view().item(key),
+        let looked_up = self.records.remove(key);
+        match index.in_memory(key).or(looked_up) {
+            Some(record) => Ok(record),
+            None => Ok(index.view().item_in_tables(key)?.map(Arc::new)),
         }
     }
 
     /// As [`View::item`] gives it now, unless that would wait for the disk.
-    pub fn peek(&mut self, index: &Index, key: &Key) -> Option<Result<Option<Record>>> {
-        if let Some(fresh) = index.fresh_item(key) {
-            return Some(fresh);
-        }
+    pub fn peek(&mut self, index: &Index, key: &Key) -> Option<Result<Change>> {
         self.forget_stale(index);
-        if let Some(settled) = self.records.get(key) {
-            return Some(Ok(settled.clone()));
+        if let Some(record) = index.in_memory(key).or_else(|| self.records.get(key).cloned()) {
+            return Some(Ok(record));
         }
-        let found = index.settled_item_at_hand(key)?;
-        if let Ok(settled) = &found
+        let found = index.view().item_in_cached_tables(key)?.map(|record| record.map(Arc::new));
+        if let Ok(record) = &found
             && self.records.len() < MOST_RECORDS
         {
-            self.records.insert(key.clone(), settled.clone());
+            self.records.insert(key.clone(), record.clone());
         }
         Some(found)
     }
@@ -96,5 +95,5 @@ impl Lookahead {
 }
 
 fn look_up(view: &View, keys: Vec<Key>) -> Result<Found> {
-    keys.into_iter().map(|key| view.item(&key).map(|record| (key, record))).collect()
+    keys.into_iter().map(|key| view.item_in_tables(&key).map(|record| (key, record.map(Arc::new)))).collect()
 }

@@ -9,7 +9,7 @@ use crate::{
     disk::{Disk, FileId, FileInfo, Job, LostSpan, Pair, SegmentId},
     format::{
         self, Shelf, Table,
-        rows::{ExtentRow, RecordRow, SegmentRow},
+        rows::{ExtentRow, SegmentRow},
     },
     index::{Index, View},
     model::{Extent, Record, Slot, padded},
@@ -203,7 +203,7 @@ impl Rebuild<'_> {
         let Record { item, as_of, own, base } = self.index.view().item(key)?.expect("its claim was just listed");
         let keep = |slot: Slot| if slot.place.extents().contains(&extent) { Slot::default() } else { slot };
         let record = Record { item, as_of, own: keep(own), base: base.map(keep) };
-        self.index.insert(Table::Items, key.raw(), &RecordRow::from(&record));
+        self.index.set_item(key, Some(record));
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 //! A *patch* is a run of edits. Each is a line `OFFSET REMOVED ADDED`, in decimal bytes, and then `ADDED` raw bytes.
 //! Offsets are in the old value, ascend, and don't overlap. The offset `end` is the old value's length.
 
-use crate::{Fingerprint, Item, MAX_VALUE_BYTES, Value, Version, format};
+use crate::{Fingerprint, Item, MAX_VALUE_BYTES, Patches, Value, Version, format};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -192,9 +192,8 @@ pub struct Tail {
     pub version: Version,
     #[n(1)]
     pub fingerprint: Fingerprint,
-    /// Oldest first, each followed by an empty line.
-    #[cbor(n(2), with = "format::bytes")]
-    pub patches: Bytes,
+    #[n(2)]
+    pub patches: Patches,
 }
 
 /// A patch that goes into an item's tail, and all else that it changes there.
@@ -213,8 +212,13 @@ pub struct Extension {
 }
 
 impl Item {
-    pub fn patches(&self) -> &[u8] {
-        self.tail.as_ref().map_or(&[], |tail| &tail.patches)
+    /// See [`Patches::runs`].
+    pub fn patches(&self) -> Vec<&[u8]> {
+        self.tail.as_ref().map_or(Vec::new(), |tail| tail.patches.runs())
+    }
+
+    pub fn tail_bytes(&self) -> usize {
+        self.tail.as_ref().map_or(0, |tail| tail.patches.size_bytes())
     }
 
     /// The checksum of its value, unless only reading that would tell.
@@ -241,7 +245,7 @@ impl Item {
 
     /// It has the same blobs.
     pub fn extended(&self, version: Version, extension: &Extension) -> Self {
-        let patches = [self.patches(), &extension.patch, b"\n"].concat().into();
+        let patches = Patches::after(self.tail.as_ref().map(|tail| &tail.patches), &extension.patch);
         let tail = Tail { version: self.formed_version(), fingerprint: self.formed_fingerprint(), patches };
         let mut attributes = self.attributes.clone();
         attributes.retain(|name, _| !extension.dropped.contains(name));

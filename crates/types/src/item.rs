@@ -248,8 +248,16 @@ impl Item {
         if let Form::Delta { base, .. } = self.form { base.blob.version } else { self.blob().version }
     }
 
+    /// Roughly what its attributes take in memory.
+    pub fn attribute_memory_bytes(&self) -> usize {
+        // A map allocates room for eleven pairs at a time.
+        const MAP_BYTES: usize = 12 * size_of::<(String, String)>();
+        let text_bytes: usize = self.attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
+        text_bytes + self.attributes.len().div_ceil(8) * MAP_BYTES
+    }
+
     pub fn stored_bytes(&self) -> u64 {
-        self.blobs().map(|blob| u64::from(blob.fingerprint.size_bytes)).sum::<u64>() + self.patches().len() as u64
+        self.blobs().map(|blob| u64::from(blob.fingerprint.size_bytes)).sum::<u64>() + self.tail_bytes() as u64
     }
 
     pub fn size_bytes(&self) -> u64 {

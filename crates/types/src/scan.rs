@@ -74,15 +74,11 @@ pub enum ScanEntry {
 impl ScanEntry {
     /// Roughly what it takes in memory.
     pub fn memory_bytes(&self) -> u64 {
-        // A map allocates room for eleven pairs at a time.
-        const MAP_BYTES: usize = 12 * size_of::<(String, String)>();
         let own_bytes = match self {
             Self::Folder(key) => key.raw().len(),
             Self::Item { key, item, value } => {
-                let text_bytes: usize = item.attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
-                let map_bytes = item.attributes.len().div_ceil(8) * MAP_BYTES;
-                let value_bytes = item.patches().len() + value.as_ref().map_or(0, |value| value.bytes().len());
-                key.raw().len() + text_bytes + map_bytes + value_bytes
+                let value_bytes = item.tail_bytes() + value.as_ref().map_or(0, |value| value.bytes().len());
+                key.raw().len() + item.attribute_memory_bytes() + value_bytes
             }
         };
         (size_of::<Self>() + own_bytes) as u64

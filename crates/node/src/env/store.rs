@@ -64,7 +64,7 @@ impl StoreHandle {
         self.0.room(bytes)
     }
 
-    pub fn record_to_replace(&mut self, key: &Key) -> Option<Result<Option<Record>>> {
+    pub fn record_to_replace(&mut self, key: &Key) -> Option<Result<Option<Arc<Record>>>> {
         self.0.record_to_replace(key)
     }
 

@@ -138,7 +138,7 @@ fn apply_write(
             if item.version == version {
                 replicas.client_bytes += body.map_or(0, |body| u64::from(body.size_bytes));
             }
-            store.put(&key, old.as_ref(), item, as_of, place);
+            store.put(&key, old.as_deref(), item, as_of, place);
             stored
         }
         Decision::Delete => {

@@ -100,11 +100,11 @@ impl Editor {
             Some(record) => record?,
             None => {
                 Box::pin(self.cx.warm([key])).await?;
-                self.cx.env(|env| env.store.view().item(key))?
+                self.cx.env(|env| env.store.view().item(key))?.map(Arc::new)
             }
         };
         let is_intact = record.as_ref().is_some_and(|record| !record.needs_repair());
-        let item = record.map(|record| record.item);
+        let item = record.map(|record| record.item.clone());
         Ok(Draft { key: key.clone(), item, is_intact, idempotency_keys: Vec::new(), is_closed: false })
     }
 
@@ -125,7 +125,7 @@ impl Editor {
         let Patch { edits, claims, .. } = &asked.patch;
         let limit_bytes = self.tail_limit_bytes(&draft.key, item, &asked.patch, size_bytes, has_more);
         let joins_tail = draft.is_intact
-            && item.patches().len() + edits.bytes().len() < limit_bytes
+            && item.tail_bytes() + edits.bytes().len() < limit_bytes
             && (item.tail.is_some() || self.encoder.spreads(asked.range, item.blob().version).await);
         if !joins_tail || !claims.is_empty() {
             draft.is_closed = true;
@@ -181,7 +181,7 @@ impl Editor {
         if has_shrunk || !self.cx.env(|env| env.settings.compression.keeps_earlier(key)) {
             return 0;
         }
-        let blob_bytes = item.stored_bytes() - item.patches().len() as u64;
+        let blob_bytes = item.stored_bytes() - item.tail_bytes() as u64;
         most_bytes.min((TAIL_SCALE * (blob_bytes as f64).cbrt()).max(1024.0) as usize)
     }
 

@@ -21,7 +21,7 @@ use futures_util::future::{Either, select};
 use oncekv_codec::{Ancestry, Comparison, Difference, Encoded};
 use oncekv_storage::{Record, Result};
 use oncekv_types::{Blob, Error, Form, Format, Item, Key, Limit, RangeId, Value, Version};
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 /// A put goes whole rather than wait longer for its key's record.
 const RECORD_PATIENCE: Duration = Duration::from_millis(100);
@@ -191,7 +191,7 @@ impl Encoder {
     }
 
     /// `None` also if looking it up would wait for the disk.
-    fn record_at_hand(&self, key: &Key) -> Result<Option<Record>> {
+    fn record_at_hand(&self, key: &Key) -> Result<Option<Arc<Record>>> {
         self.cx.env(|env| env.store.record_to_replace(key)).unwrap_or(Ok(None))
     }
 
@@ -215,13 +215,15 @@ impl Encoder {
                 self.record_at_hand(key)?
             }
         };
-        let Some(Record { item, .. }) = record.filter(|record| !record.needs_repair()) else { return Ok(None) };
-        let Some(ancestry) = Ancestry::of(&item, value.size_bytes()) else { return Ok(None) };
+        let Some(Record { item, .. }) = record.as_deref().filter(|record| !record.needs_repair()) else {
+            return Ok(None);
+        };
+        let Some(ancestry) = Ancestry::of(item, value.size_bytes()) else { return Ok(None) };
         let has_deltas = matches!(item.form, Form::Delta { .. });
         let is_guess = !has_deltas && item.form.sketch().is_none();
         let is_likely = match item.form.sketch() {
             _ if self.state.with(|state| state.replacing.contains(key)) => false,
-            Some(_) => self.is_alike(&item, value).await,
+            Some(_) => self.is_alike(item, value).await,
             None => put.looks_compressible && (has_deltas || self.state.with(|state| state.odds.should_try(range))),
         };
         Ok(is_likely.then_some(Prospect { ancestry, has_deltas, is_guess }))

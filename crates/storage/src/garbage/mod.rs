@@ -133,7 +133,8 @@ impl Garbage {
         self.bury(&extents);
     }
 
-    pub fn on_checkpoint_start(&mut self) {
+    pub fn on_checkpoint_start(&mut self, footprint: Footprint) {
+        self.pins.on_generation_end(footprint);
         self.in_checkpoint.append(&mut self.buried);
         self.buried_bytes = 0;
     }

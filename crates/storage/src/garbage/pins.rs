@@ -15,7 +15,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 /// What a listed extent takes in memory, with a key of the usual length.
 const DEAD_MEMORY_BYTES: u64 = size_of::<Dead>() as u64 + 48;
-/// What the index copies for a change, so that a snapshot need not see it.
+/// What the index copies for a change that is not to an item, so that a snapshot need not see it.
 const COPY_MEMORY_BYTES: u64 = 3 << 10;
 
 /// Later pins have greater ids.
@@ -110,6 +110,11 @@ impl Pins {
         self.pins.insert(id, Arc::new(Pin { spans, batch, generation: footprint.generation, own_memory_bytes }));
         self.next.0 += 1;
         id
+    }
+
+    /// A snapshot keeps its whole generation in memory, with the changes that came after it.
+    pub fn on_generation_end(&mut self, footprint: Footprint) {
+        self.generations.entry(footprint.generation).and_modify(|(_, bytes)| *bytes = footprint.bytes.max(*bytes));
     }
 
     pub fn is_pinned(&self, id: PinId) -> bool {

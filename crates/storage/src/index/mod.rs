@@ -3,6 +3,7 @@
 //! It has no recovery log of its own. What a crash takes from memory, the journal replays.
 
 mod extents;
+mod layer;
 
 use crate::{
     Result,
@@ -14,9 +15,14 @@ use bytes::{Bytes, BytesMut};
 use extents::ExtentChanges;
 pub use extents::{Live, SegmentView};
 use itertools::{EitherOrBoth, Itertools};
+pub use layer::Change;
+use layer::{Layer, WeakLayer};
 use minicbor::{Decode, Encode};
-use oncekv_types::{Key, ShortBytes, Span, format::encode_onto};
-use std::{cmp::Ordering, sync::Arc};
+use oncekv_types::{
+    Key, ShortBytes, Span,
+    format::{encode, encode_onto},
+};
+use std::{cmp::Ordering, iter::once, sync::Arc};
 
 /// What one change takes in memory, beyond its bytes.
 const CHANGE_OVERHEAD_BYTES: u64 = 120;
@@ -29,31 +35,66 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// Any lookup may wait for the disk, unless a job has just made the same one.
 #[derive(Clone)]
 pub struct View {
+    /// Of all tables but the items'.
     fresh: Changes,
     /// On their way into the tables.
     frozen: Changes,
+    fresh_items: Layer,
+    /// Newest first. There are several after a commit has failed.
+    frozen_items: Arc<[Layer]>,
+    /// See `Index::cached_items`.
+    cached_items: WeakLayer,
     tables: Arc<dyn Tables>,
+}
+
+/// An item's record, as the tables or a layer have it.
+enum Row {
+    Encoded(Bytes),
+    Decoded(Arc<Record>),
 }
 
 impl View {
     pub fn item(&self, key: &Key) -> Result<Option<Record>> {
-        self.get(Table::Items, key.raw(), rows::record)
+        match self.layers().find_map(|layer| layer.get(key)).or_else(|| self.cached_items.upgrade()?.get(key)) {
+            Some(change) => Ok(change.as_deref().cloned()),
+            None => self.item_in_tables(key),
+        }
     }
 
-    /// Whether the key's item can be looked up without waiting for the disk.
-    pub fn is_cached(&self, key: &Key) -> bool {
-        let tagged = tagged(Table::Items, key.raw());
-        self.in_memory(&tagged).is_some() || self.tables.get_without_waiting(&tagged).is_some()
+    /// For a key that has no change in memory.
+    pub(crate) fn item_in_tables(&self, key: &Key) -> Result<Option<Record>> {
+        self.tables.get(&tagged(Table::Items, key.raw()))?.as_deref().map(rows::record).transpose()
+    }
+
+    /// The same, unless it would wait for the disk.
+    pub(crate) fn item_in_cached_tables(&self, key: &Key) -> Option<Result<Option<Record>>> {
+        let row = self.tables.get_without_waiting(&tagged(Table::Items, key.raw()))?;
+        Some(row.as_deref().map(rows::record).transpose())
+    }
+
+    /// Newest first.
+    fn layers(&self) -> impl DoubleEndedIterator<Item = &Layer> {
+        once(&self.fresh_items).chain(&*self.frozen_items)
     }
 
     pub fn items<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
-        let found = self.range(Table::Items, span.start.raw(), Some(span.end.raw()));
-        found.map(|row| row.and_then(|(key, row)| Ok((Key::from_raw(&key), rows::record(&row)?))))
+        self.item_rows(span).map(|row| match row? {
+            (key, Row::Encoded(row)) => Ok((key, rows::record(&row)?)),
+            (key, Row::Decoded(record)) => Ok((key, Record::clone(&record))),
+        })
     }
 
     /// As [`View::items`], without decoding their records.
     pub fn keys<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<Key>> + use<'a> {
-        self.range(Table::Items, span.start.raw(), Some(span.end.raw())).map_ok(|(key, _)| Key::from_raw(&key))
+        self.item_rows(span).map_ok(|(key, _)| key)
+    }
+
+    fn item_rows<'a>(&'a self, span: &Span) -> Box<dyn Iterator<Item = Result<(Key, Row)>> + 'a> {
+        let stored = self.range(Table::Items, span.start.raw(), Some(span.end.raw()));
+        let stored = Box::new(stored.map_ok(|(key, row)| (Key::from_raw(&key), Row::Encoded(row))));
+        self.layers().rfold(stored, |older, layer| {
+            Box::new(overlay(layer.range(span.clone()).map(|(key, change)| (key, change.map(Row::Decoded))), older))
+        })
     }
 
     /// The first keys in the span that have a blob waiting for repair.
@@ -84,17 +125,14 @@ impl View {
 
     pub(crate) fn get<T>(&self, table: Table, key: &[u8], decode: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
         let tagged = tagged(table, key);
-        match self.in_memory(&tagged) {
+        match self.fresh.get(&tagged).or_else(|| self.frozen.get(&tagged)) {
             Some(change) => change.as_deref().map(decode).transpose(),
             None => self.tables.get(&tagged)?.as_deref().map(decode).transpose(),
         }
     }
 
-    fn in_memory(&self, tagged: &ShortBytes) -> Option<&Option<Bytes>> {
-        self.fresh.get(tagged).or_else(|| self.frozen.get(tagged))
-    }
-
-    /// From `start` to before `end`, or to the table's end. Keys come without their tag.
+    /// From `start` to before `end`, or to the table's end. Keys come without their tag. Items come only
+    /// as the tables have them.
     pub(crate) fn range<'a>(
         &'a self,
         table: Table,
@@ -105,8 +143,9 @@ impl View {
         let end = end.map_or_else(|| vec![table as u8 + 1].into(), |end| table.key(end));
         let merged = (start < end).then(|| {
             let bounds = ShortBytes::from(&start[..])..ShortBytes::from(&end[..]);
-            let older = overlay(&self.frozen, bounds.clone(), self.tables.range(&start, &end));
-            overlay(&self.fresh, bounds, older)
+            let within =
+                |changes: &'a Changes| changes.range(bounds.clone()).map(|(key, row)| (key.into(), row.clone()));
+            overlay(within(&self.fresh), overlay(within(&self.frozen), self.tables.range(&start, &end)))
         });
         merged.into_iter().flatten().map_ok(|(mut key, value)| {
             bytes::Buf::advance(&mut key, 1);
@@ -119,21 +158,16 @@ fn tagged(table: Table, key: &[u8]) -> ShortBytes {
     ShortBytes::concat(&[table as u8], key)
 }
 
-fn overlay<'a>(
-    changes: &'a Changes,
-    bounds: std::ops::Range<ShortBytes>,
-    older: impl Iterator<Item = Result<Pair>> + 'a,
-) -> impl Iterator<Item = Result<Pair>> + 'a {
-    older
-        .merge_join_by(changes.range(bounds), |old, new| {
-            old.as_ref().map_or(Ordering::Less, |old| old.0[..].cmp(new.0))
-        })
-        .filter_map(|pair| match pair {
-            EitherOrBoth::Left(old) => Some(old),
-            EitherOrBoth::Right((key, new)) | EitherOrBoth::Both(_, (key, new)) => {
-                new.clone().map(|value| Ok((key.into(), value)))
-            }
-        })
+/// Both are in key order. A change of `None` removes its key.
+fn overlay<K: Ord, V>(
+    changes: impl Iterator<Item = (K, Option<V>)>,
+    older: impl Iterator<Item = Result<(K, V)>>,
+) -> impl Iterator<Item = Result<(K, V)>> {
+    let order = |old: &Result<(K, V)>, new: &(K, _)| old.as_ref().map_or(Ordering::Less, |old| old.0.cmp(&new.0));
+    older.merge_join_by(changes, order).filter_map(|pair| match pair {
+        EitherOrBoth::Left(old) => Some(old),
+        EitherOrBoth::Right((key, new)) | EitherOrBoth::Both(_, (key, new)) => new.map(|value| Ok((key, value))),
+    })
 }
 
 /// Tables with no rows.
@@ -155,31 +189,44 @@ pub struct Footprint {
     /// Snapshots with the same number share most of their bytes.
     pub generation: u64,
     pub bytes: u64,
-    /// How many changes had been made since the start.
+    /// How many changes had been made since the start, other than to items.
     pub changes: u64,
 }
 
 /// The changes that a checkpoint commits.
 pub struct Frozen {
     rows: Changes,
+    items: Arc<[Layer]>,
     extents: Vec<Arc<ExtentChanges>>,
+    /// It is only here to be freed off the loop.
+    outdated: Option<Layer>,
 }
 
 impl Frozen {
     /// It takes a while.
     pub fn into_changes(mut self) -> Changes {
+        drop(self.outdated);
+        for layer in self.items.iter().rev() {
+            layer.for_each(|key, record| {
+                let row = record.map(|record| encode(&rows::RecordRow::from(record)));
+                self.rows.insert(tagged(Table::Items, key.raw()), row);
+            });
+        }
         self.extents.iter().for_each(|extents| extents.add_to(&mut self.rows));
         self.rows
     }
 
     /// Of all but the extents.
     pub fn rows(&self) -> usize {
-        self.rows.len()
+        self.rows.len() + self.items.iter().map(Layer::keys).sum::<usize>()
     }
 }
 
 pub struct Index {
     view: View,
+    /// The items of the last commit, until the next begins. A key that is being edited is soon written again, and is
+    /// found here far sooner than in the tables.
+    cached_items: Option<Layer>,
     fresh_extents: ExtentChanges,
     /// There are several after a commit has failed.
     frozen_extents: Vec<Arc<ExtentChanges>>,
@@ -194,9 +241,10 @@ pub struct Index {
 
 impl Index {
     pub fn new(tables: Arc<dyn Tables>) -> Self {
-        let view = View { fresh: Changes::new(), frozen: Changes::new(), tables };
+        let (fresh, frozen, fresh_items, frozen_items, cached_items) = Default::default();
         Self {
-            view,
+            view: View { fresh, frozen, fresh_items, frozen_items, cached_items, tables },
+            cached_items: None,
             fresh_extents: ExtentChanges::default(),
             frozen_extents: Vec::new(),
             buffer: BytesMut::new(),
@@ -212,21 +260,24 @@ impl Index {
         &self.view
     }
 
-    /// The index as the last checkpoint to begin has it. That changes only with the generation.
-    pub fn settled(&self) -> View {
-        View { fresh: Changes::new(), frozen: self.view.frozen.clone(), tables: self.view.tables.clone() }
+    /// The key's record, if that needs no look in the tables.
+    pub fn in_memory(&self, key: &Key) -> Option<Change> {
+        self.view.layers().chain(&self.cached_items).find_map(|layer| layer.get(key))
     }
 
-    /// The key's record, if that has changed since then.
-    pub fn fresh_item(&self, key: &Key) -> Option<Result<Option<Record>>> {
-        self.view.fresh.get(&tagged(Table::Items, key.raw())).map(|row| row.as_deref().map(rows::record).transpose())
+    pub fn has_in_memory(&self, key: &Key) -> bool {
+        self.view.layers().chain(&self.cached_items).any(|layer| layer.has(key))
     }
 
-    /// The key's record in [`Index::settled`], unless looking it up would wait for the disk.
-    pub fn settled_item_at_hand(&self, key: &Key) -> Option<Result<Option<Record>>> {
-        let tagged = tagged(Table::Items, key.raw());
-        let row = self.view.frozen.get(&tagged).cloned().or_else(|| self.view.tables.get_without_waiting(&tagged))?;
-        Some(row.as_deref().map(rows::record).transpose())
+    /// Whether the key's item can be looked up without waiting for the disk.
+    pub fn is_cached(&self, key: &Key) -> bool {
+        self.has_in_memory(key) || self.view.tables.get_without_waiting(&tagged(Table::Items, key.raw())).is_some()
+    }
+
+    /// Gives up the memory that only saves lookups. Dropping it takes a while.
+    pub fn take_cached(&mut self) -> Option<Layer> {
+        self.view.cached_items = WeakLayer::default();
+        self.cached_items.take()
     }
 
     /// The memory taken by changes that no checkpoint has picked up yet.
@@ -239,6 +290,17 @@ impl Index {
         Footprint { generation: self.freezes, bytes: self.fresh_bytes + self.frozen_bytes, changes: self.changes }
     }
 
+    /// `None` deletes it.
+    pub fn set_item(&mut self, key: &Key, record: Option<Record>) {
+        let patches = record.as_ref().and_then(|record| record.item.tail.as_ref()).map(|tail| &tail.patches);
+        let (all_bytes, own_bytes) = patches.map_or((0, 0), |patches| (patches.size_bytes(), patches.own_bytes()));
+        let record_bytes = key.raw().len() + record.as_ref().map_or(0, Record::memory_bytes);
+        let is_first = self.view.fresh_items.insert(key, record.map(Arc::new));
+        self.fresh_bytes +=
+            CHANGE_OVERHEAD_BYTES + (record_bytes + if is_first { all_bytes } else { own_bytes }) as u64;
+    }
+
+    /// For any table but the items'.
     pub fn insert(&mut self, table: Table, key: &[u8], row: &impl Encode<()>) {
         self.encoded.clear();
         encode_onto(row, &mut self.encoded);
@@ -297,17 +359,23 @@ impl Index {
             true => self.view.frozen = fresh,
             false => self.view.frozen.extend(fresh),
         }
+        self.view.frozen_items = self.view.layers().cloned().collect();
+        self.view.fresh_items = self.view.fresh_items.successor();
         self.frozen_bytes += std::mem::take(&mut self.fresh_bytes);
         self.freezes += 1;
         self.frozen_extents.push(Arc::new(std::mem::take(&mut self.fresh_extents)));
-        Frozen { rows: self.view.frozen.clone(), extents: self.frozen_extents.clone() }
+        let (rows, items) = (self.view.frozen.clone(), self.view.frozen_items.clone());
+        Frozen { rows, items, extents: self.frozen_extents.clone(), outdated: self.take_cached() }
     }
 
     /// Returns the changes that were committed, as dropping many takes a while.
     pub fn committed(&mut self, tables: Arc<dyn Tables>) -> Frozen {
         self.frozen_bytes = 0;
         self.refresh(tables);
-        Frozen { rows: std::mem::take(&mut self.view.frozen), extents: std::mem::take(&mut self.frozen_extents) }
+        let (rows, items) = (std::mem::take(&mut self.view.frozen), std::mem::take(&mut self.view.frozen_items));
+        self.cached_items = items.first().cloned();
+        self.view.cached_items = items.first().map(Layer::downgrade).unwrap_or_default();
+        Frozen { rows, items, extents: std::mem::take(&mut self.frozen_extents), outdated: None }
     }
 
     /// Lets go of files that merges have replaced.

@@ -1,6 +1,6 @@
 //! What the index holds for a key: its item, and a place for each of the item's blobs.
 
-use super::Place;
+use super::{Place, Site};
 use oncekv_types::{AsOf, Blob, Fingerprint, Item, Key, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +66,17 @@ impl Record {
     /// Whether any of its blobs is absent or damaged here.
     pub fn needs_repair(&self) -> bool {
         self.slots().any(Slot::needs_repair)
+    }
+
+    /// Roughly, and without the patches of its tail.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        const TAIL_BYTES: usize = 160;
+        let inline_bytes = |slot: &Slot| if let Site::Inline(bytes) = &slot.place.0 { bytes.len() } else { 0 };
+        let tail_bytes = if self.item.tail.is_some() { TAIL_BYTES } else { 0 };
+        size_of::<Self>()
+            + tail_bytes
+            + self.item.attribute_memory_bytes()
+            + self.slots().map(inline_bytes).sum::<usize>()
     }
 
     /// The blob that the item's own write stored.

@@ -106,13 +106,18 @@ impl Store {
         self.index.view()
     }
 
+    /// Whether the key's item can be looked up without waiting for the disk.
+    pub fn is_cached(&self, key: &Key) -> bool {
+        self.index.is_cached(key)
+    }
+
     /// Whether the index's changes are piling up faster than checkpoints take them.
     pub fn is_behind(&self) -> bool {
         self.index.fresh_bytes() > 2 * self.settings.memtable_bytes
     }
 
     /// The key's record, for an entry that is being applied. It was probably looked up while the entry was written.
-    pub fn replaced_by_entry(&mut self, key: &Key) -> Result<Option<Record>> {
+    pub fn replaced_by_entry(&mut self, key: &Key) -> Result<Option<Arc<Record>>> {
         self.lookahead.take(&self.index, key)
     }
 

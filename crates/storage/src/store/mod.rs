@@ -80,6 +80,9 @@ impl Store {
     pub fn tick(&mut self, now: Moment, unix_ms: u64, tidy: bool) -> Result<()> {
         (self.now, self.unix_ms) = (now, unix_ms);
         self.index.refresh(self.disk.tables());
+        if let Some(cached) = self.uncovered_since.is_none().then(|| self.index.take_cached()).flatten() {
+            self.jobs.work(Task::Drop, move || drop(cached));
+        }
         self.budget.tick(now, self.written());
         self.space.tick(self.disk.usage(), self.budget.thrift());
         self.unlisted.tick(&mut self.index)?;
@@ -108,7 +111,7 @@ impl Store {
 
     /// The record of a key that is about to be written, unless looking it up would wait for the disk. Asking again is
     /// cheap, and so is applying the write.
-    pub fn record_to_replace(&mut self, key: &Key) -> Option<Result<Option<Record>>> {
+    pub fn record_to_replace(&mut self, key: &Key) -> Option<Result<Option<Arc<Record>>>> {
         self.lookahead.peek(&self.index, key)
     }
 
@@ -251,7 +254,7 @@ impl Store {
         self.space.save(&mut self.index);
         self.log.save(&mut self.index);
         self.index.insert(Table::Checkpoint, &[], &CheckpointRow::from(&checkpoint));
-        self.garbage.on_checkpoint_start();
+        self.garbage.on_checkpoint_start(self.index.footprint());
         self.uncovered_since = None;
         self.checkpoints.start(checkpoint);
         self.index.freeze()

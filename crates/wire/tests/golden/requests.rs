@@ -195,7 +195,7 @@ fn a_table_with_vouchers() {
 
 #[test]
 fn edits() {
-    let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: "end 0 0\n\n".into() };
+    let tail = Tail { version: UNIQUE, fingerprint: FINGERPRINT, patches: b"end 0 0\n\n"[..].into() };
     let mut golden = Golden::default();
     golden.record(Item { tail: Some(tail.into()), ..item() });
     golden.variants([Misfit::Absent, Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest, Misfit::OldFormat]);

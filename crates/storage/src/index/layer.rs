@@ -1,0 +1,190 @@
+//! The changes to items between two checkpoints.
+//!
+//! Each write makes one, so the loop does the least that it can: it files the record under its key's hash, as it is.
+//! The checkpoint's job encodes the records, and whoever first reads a span puts the keys in order.
+//!
+//! A layer only grows, and a clone sees the changes that had been made by then. So a snapshot copies nothing.
+
+use crate::model::Record;
+use indexmap::{IndexMap, map::Entry};
+use oncekv_types::{Key, Span};
+use parking_lot::{Mutex, RwLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+/// How many keys a reader handles under one hold of a lock.
+const STEP_KEYS: usize = 32;
+
+/// `None` if the key has been deleted.
+pub type Change = Option<Arc<Record>>;
+
+#[derive(Clone, Default)]
+pub struct Layer {
+    shared: Arc<Shared>,
+    /// How many of the changes it sees.
+    changes: usize,
+}
+
+#[derive(Default)]
+struct Shared {
+    written: RwLock<Written>,
+    /// The first keys of `Written::latest`, each with its place there.
+    ordered: Mutex<BTreeMap<Key, usize>>,
+}
+
+#[derive(Default)]
+struct Written {
+    /// In the order of the keys' first changes.
+    latest: IndexMap<Key, Numbered, foldhash::fast::RandomState>,
+    replaced: Vec<Numbered>,
+}
+
+struct Numbered {
+    number: usize,
+    change: Change,
+    /// Where the key's change before it is in `Written::replaced`.
+    earlier: Option<u32>,
+}
+
+impl Written {
+    /// The last change that is among the first `changes`, from this one back.
+    fn seen<'a>(&'a self, mut numbered: &'a Numbered, changes: usize) -> Option<&'a Change> {
+        while numbered.number >= changes {
+            numbered = &self.replaced[numbered.earlier? as usize];
+        }
+        Some(&numbered.change)
+    }
+}
+
+impl Layer {
+    /// An empty one, with room for as many keys as this has.
+    pub fn successor(&self) -> Self {
+        let latest = IndexMap::with_capacity_and_hasher(self.keys(), Default::default());
+        let written = RwLock::new(Written { latest, replaced: Vec::new() });
+        Self { shared: Arc::new(Shared { written, ordered: Mutex::default() }), changes: 0 }
+    }
+
+    /// Only the index calls this, and never on a clone. Returns whether it is the key's first change.
+    pub fn insert(&mut self, key: &Key, change: Change) -> bool {
+        let Written { latest, replaced } = &mut *self.shared.written.write();
+        let new = Numbered { number: self.changes, change, earlier: None };
+        self.changes += 1;
+        match latest.entry(key.clone()) {
+            Entry::Occupied(mut old) => {
+                replaced.push(old.insert(Numbered { earlier: Some(replaced.len() as u32), ..new }));
+                false
+            }
+            Entry::Vacant(first) => {
+                first.insert(new);
+                true
+            }
+        }
+    }
+
+    pub fn get(&self, key: &Key) -> Option<Change> {
+        let written = self.shared.written.read();
+        written.seen(written.latest.get(key)?, self.changes).cloned()
+    }
+
+    pub fn has(&self, key: &Key) -> bool {
+        let written = self.shared.written.read();
+        written.latest.get(key).is_some_and(|latest| written.seen(latest, self.changes).is_some())
+    }
+
+    /// For a layer that is no snapshot, as a later one's keys count too.
+    pub fn keys(&self) -> usize {
+        self.shared.written.read().latest.len()
+    }
+
+    /// In key order.
+    pub fn range(&self, mut span: Span) -> impl Iterator<Item = (Key, Change)> + use<'_> {
+        self.order_new_keys();
+        let step = move || {
+            let ordered = self.shared.ordered.lock();
+            let keys = (!span.is_empty()).then(|| ordered.range(&span.start..&span.end))?.take(STEP_KEYS);
+            let keys = Vec::from_iter(keys.map(|(key, &at)| (key.clone(), at)));
+            drop(ordered);
+            span.start = keys.last()?.0.successor();
+            let written = self.shared.written.read();
+            let seen = |(key, at): (Key, usize)| Some((key, written.seen(&written.latest[at], self.changes)?.clone()));
+            Some(Vec::from_iter(keys.into_iter().filter_map(seen)))
+        };
+        std::iter::from_fn(step).flatten()
+    }
+
+    fn order_new_keys(&self) {
+        let keys = self.keys();
+        loop {
+            let mut ordered = self.shared.ordered.lock();
+            let next = ordered.len()..keys.min(ordered.len() + STEP_KEYS);
+            if next.is_empty() {
+                return;
+            }
+            let new = Vec::from_iter(self.shared.written.read().latest[next.clone()].keys().cloned());
+            ordered.extend(new.into_iter().zip(next));
+        }
+    }
+
+    /// In key order, for a layer that no longer grows.
+    pub fn for_each(&self, mut visit: impl FnMut(&Key, Option<&Record>)) {
+        let written = self.shared.written.read();
+        let mut latest = Vec::from_iter(&written.latest);
+        latest.sort_unstable_by_key(|&(key, _)| key);
+        latest.into_iter().for_each(|(key, numbered)| visit(key, numbered.change.as_deref()));
+    }
+
+    pub fn downgrade(&self) -> WeakLayer {
+        WeakLayer { shared: Arc::downgrade(&self.shared), changes: self.changes }
+    }
+}
+
+/// A layer, for as long as something else keeps it.
+#[derive(Clone, Default)]
+pub struct WeakLayer {
+    shared: Weak<Shared>,
+    changes: usize,
+}
+
+impl WeakLayer {
+    pub fn upgrade(&self) -> Option<Layer> {
+        Some(Layer { shared: self.shared.upgrade()?, changes: self.changes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::Slot;
+    use oncekv_types::{Item, Space};
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    fn record(modified_unix_ms: u64) -> Arc<Record> {
+        let (version, fingerprint, attributes, form) = Default::default();
+        let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail: None };
+        Arc::new(Record { item, as_of: None, own: Slot::default(), base: None })
+    }
+
+    #[test]
+    fn each_snapshot_sees_the_changes_before_it_in_order_and_no_others() {
+        let (mut rng, mut layer, mut model) = (StdRng::seed_from_u64(1), Layer::default(), BTreeMap::new());
+        let key = |rng: &mut StdRng| Key::new(Space::User, &rng.random_range(0..400).to_string());
+        let mut snapshots = Vec::new();
+        for step in 0..2000 {
+            let (written, change) = (key(&mut rng), rng.random_ratio(4, 5).then(|| record(step)));
+            assert_eq!(layer.insert(&written, change.clone()), model.insert(written, change).is_none());
+            if step % 50 == 0 {
+                snapshots.push((layer.clone(), model.clone()));
+            }
+            let (snapshot, model) = &snapshots[rng.random_range(0..snapshots.len())];
+            let span = Span { start: key(&mut rng), end: key(&mut rng) };
+            assert_eq!(snapshot.get(&span.start), model.get(&span.start).cloned());
+            assert_eq!(snapshot.has(&span.start), model.contains_key(&span.start));
+            if step % 7 == 0 {
+                let expected = model.clone().into_iter().filter(|(key, _)| span.contains(key));
+                assert_eq!(Vec::from_iter(snapshot.range(span.clone())), Vec::from_iter(expected));
+            }
+        }
+    }
+}
