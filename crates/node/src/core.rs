@@ -219,7 +219,7 @@ impl Core {
     fn on_notice(&self, replicas: &Replicas, env: &Env, notice: Notice) {
         let services = &*self.services;
         match notice {
-            Notice::Ship(node, message) => services.feeds.with(|feeds| feeds.push(env, node, message)),
+            Notice::Ship(node, message) => services.feeds.with(|feeds| feeds.push(replicas, env, node, message)),
             Notice::Behind { range, leader } => services.catch_up.begin(replicas, range, leader),
             Notice::Check { id, span, pin, view } => services.checks.begin(id, span, pin, view),
             Notice::AgeReceipts { range, generation, term } => {

@@ -24,7 +24,7 @@ pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: Ran
             replica.watchers.void_before(position.term);
         }
         let place = env.store.writable(custody).take_entry(range, position.index);
-        let proposal = Proposal::decode(&command);
+        let proposal = replica.decoded.take(position, &command);
         // A merge brings in writes of another log, so it is left as a gap.
         if replica.group.is_leader() && !matches!(proposal, Some(Proposal { command: Command::Absorb { .. }, .. })) {
             replica.recent.note(position.index, proposal.as_ref().map(|proposal| proposal.id));

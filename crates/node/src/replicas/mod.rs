@@ -9,6 +9,7 @@ mod apply;
 mod changes;
 pub mod copies;
 mod count;
+mod decoded;
 pub mod disowned;
 pub mod force;
 mod gaps;

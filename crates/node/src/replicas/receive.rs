@@ -10,7 +10,7 @@ use crate::{
     env::{Env, PeerNews},
     records,
 };
-use oncekv_replication::{Command, Proposal, Received, WriteCommand};
+use oncekv_replication::{Command, Proposal, Received};
 use oncekv_storage::Result;
 use oncekv_types::{NodeId, Route, Term, Unique};
 use oncekv_wire::{Body, GroupMessage, Message};
@@ -30,6 +30,7 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     }
     let mut offered = VecDeque::new();
     if let Body::Append { after, commit, entries } = &mut message.body {
+        offered.reserve(entries.len());
         let mut taken = 0;
         for (index, entry) in after.index.following().zip(&mut *entries) {
             match Proposal::check(&entry.command) {
@@ -40,9 +41,9 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
                         break;
                     }
                     replicas.absent.note(range, index, id, &command, entry.value.is_some());
-                    if let Command::Write(WriteCommand { key, .. }) = command {
-                        let value = entry.value.take().map(|value| (id, value));
-                        offered.push_back(settle::Offered { command: entry.command.clone(), key, value });
+                    if let Command::Write(_) = command {
+                        let (proposal, value) = (Box::new(Proposal { command, id }), entry.value.take());
+                        offered.push_back(settle::Offered { command: entry.command.clone(), proposal, value });
                     }
                 }
                 Ok(None) => {}

@@ -3,6 +3,7 @@
 use super::{
     changes::Changes,
     count::Count,
+    decoded::Decoded,
     meter::Meter,
     recent::Recent,
     standing::{Standing, Title},
@@ -58,6 +59,7 @@ impl Phase {
 pub struct Replica {
     pub(super) group: Group,
     pub(super) changes: Changes,
+    pub(super) decoded: Decoded,
     pub(super) meter: Meter,
     pub(super) recent: Recent,
     pub(super) watchers: Watchers,
@@ -91,6 +93,7 @@ impl Replica {
         Self {
             group,
             changes: Changes::default(),
+            decoded: Decoded::default(),
             meter: Meter::default(),
             recent: Recent::default(),
             watchers: Watchers::default(),
@@ -129,6 +132,10 @@ impl Replica {
 
     pub fn count(&self) -> Count {
         self.count
+    }
+
+    pub fn decoded(&self) -> &Decoded {
+        &self.decoded
     }
 
     pub fn meter(&self) -> &Meter {

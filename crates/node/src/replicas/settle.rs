@@ -2,7 +2,7 @@
 
 use super::{
     apply,
-    replica::Phase,
+    replica::{Phase, Replica},
     table::{Notice, Replicas},
     watchers::Fate,
 };
@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
-use oncekv_types::{Key, Position, RangeId, Span, Value, Version};
+use oncekv_types::{Position, RangeId, Span, Value, Version};
 use oncekv_wire::Message;
 use std::collections::VecDeque;
 
@@ -27,11 +27,11 @@ pub struct Admitted {
     pub fate: Sender<Fate>,
 }
 
-/// What the log needs to know of a write's entry, from whoever has just decoded or encoded that.
+/// A write's entry, from whoever has just decoded or encoded it.
 pub(super) struct Offered {
     pub command: Bytes,
-    pub key: Key,
-    pub value: Option<(Version, Value)>,
+    pub proposal: Box<Proposal>,
+    pub value: Option<Value>,
 }
 
 /// The replica must take proposals.
@@ -41,9 +41,8 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, wr
     let mut offered = VecDeque::with_capacity(writes.len());
     for Admitted { version, command, value, fate } in writes {
         replica.watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
-        let key = command.key.clone();
-        let command = Proposal { command: Command::Write(command), id: version }.encode(env.formats.active());
-        offered.push_back(Offered { command, key, value: value.map(|value| (version, value)) });
+        let proposal = Box::new(Proposal { command: Command::Write(command), id: version });
+        offered.push_back(Offered { command: proposal.encode(env.formats.active()), proposal, value });
     }
     replica.group.propose(offered.iter().map(|offered| offered.command.clone()).collect());
     persist(replicas, env, range, offered);
@@ -94,7 +93,7 @@ pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
 /// Appends the group's new records to the log. `offered` has its writes, in the same order.
 pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mut offered: VecDeque<Offered>) {
     let store = env.store.writable(replicas.custody);
-    let group = &mut replicas.at(range).group;
+    let Replica { group, decoded, .. } = replicas.at(range);
     if !group.has_news() {
         return;
     }
@@ -103,10 +102,15 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
         Durable::Entry { position, commit, command } => {
             // Those before it belong to entries that the log already had. A command holds its version, so it is unique.
             let at = offered.iter().position(|offered| offered.command == command);
-            let (key, value) = match at.and_then(|at| offered.drain(..=at).next_back()) {
-                Some(Offered { key, value, .. }) => (Some(key), value),
-                None => (None, None),
+            let found = at.and_then(|at| offered.drain(..=at).next_back());
+            let (proposal, value) = found.map(|found| (found.proposal, found.value)).unzip();
+            let (key, value) = match proposal.as_deref() {
+                Some(Proposal { command: Command::Write(write), id }) => {
+                    (Some(write.key.clone()), value.flatten().map(|value| (*id, value)))
+                }
+                _ => (None, None),
             };
+            decoded.note(position, proposal);
             store.append_entry(range, NewEntry { position, commit, command, key, value })
         }
     });

@@ -5,7 +5,7 @@
 
 use crate::{
     env::Env,
-    replicas::{Replicas, steer},
+    replicas::{Replica, Replicas, steer},
 };
 use oncekv_replication::{Command, Proposal, WriteCommand};
 use oncekv_storage::{Reading, Result, disk::JobId};
@@ -46,7 +46,7 @@ impl Feed {
     }
 
     /// Cuts an append into messages of about `message_bytes`.
-    pub fn push(&mut self, mut message: GroupMessage, message_bytes: u64) {
+    pub fn push(&mut self, replica: &Replica, mut message: GroupMessage, message_bytes: u64) {
         let Body::Append { after, commit, entries } = &mut message.body else {
             if self.heartbeats.insert(message.range) {
                 self.waiting.push_back(Parcel { message, puts: Vec::new(), bytes: 0, reading: None });
@@ -55,13 +55,14 @@ impl Feed {
         };
         let (mut after, commit, mut rest) = (*after, *commit, std::mem::take(entries).into_iter().peekable());
         loop {
-            let (mut entries, mut puts, mut bytes) = (Vec::new(), Vec::new(), 0);
+            let (mut entries, mut puts, mut bytes) = (Vec::with_capacity(rest.len()), Vec::new(), 0);
             while let Some(mut entry) = rest.next_if(|_| bytes < message_bytes) {
+                let position = Position { term: entry.term, index: after.index + 1 + entries.len() as u64 };
                 if let Some(Proposal { command: Command::Write(WriteCommand { key, put: Some(put), .. }), id }) =
-                    Proposal::decode(&entry.command)
+                    replica.decoded().get(position, &entry.command).as_deref()
                 {
-                    entry.kept = self.kept.remove(&id) && put.form.is_plain();
-                    puts.extend((!entry.kept).then_some((entries.len(), key, id)));
+                    entry.kept = self.kept.remove(id) && put.form.is_plain();
+                    puts.extend((!entry.kept).then(|| (entries.len(), key.clone(), *id)));
                     bytes += put.blob_bytes();
                 }
                 bytes += entry.command.len() as u64;

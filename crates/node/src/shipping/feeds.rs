@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 pub struct Feeds(BTreeMap<NodeId, Feed>);
 
 impl Feeds {
-    pub fn push(&mut self, env: &Env, node: NodeId, message: GroupMessage) {
-        if env.peers.is_up(node) {
-            self.0.entry(node).or_default().push(message, env.settings.message_bytes);
+    pub fn push(&mut self, replicas: &Replicas, env: &Env, node: NodeId, message: GroupMessage) {
+        if let Some(replica) = replicas.get(message.range).filter(|_| env.peers.is_up(node)) {
+            self.0.entry(node).or_default().push(replica, message, env.settings.message_bytes);
         }
     }
 
