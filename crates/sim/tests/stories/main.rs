@@ -52,12 +52,15 @@ fn route(cluster: &mut Cluster, key: &Key) -> Route {
     })
 }
 
-/// The voters of the key's range, the leader first.
+/// The voters of the key's range, the leader first. It waits while one is being moved, as there are then four.
 fn members_of(cluster: &mut Cluster, key: &Key) -> [usize; 3] {
-    let route = route(cluster, key);
-    let mut nodes: Vec<_> = route.range.voters().collect();
-    nodes.sort_by_key(|&node| Some(node) != route.leader);
-    nodes.into_iter().map(|node| cluster.number(node)).collect::<Vec<_>>().try_into().unwrap()
+    cluster.eventually("not three voters", |cluster| {
+        let route = route(cluster, key);
+        let mut nodes: Vec<_> = route.range.voters().collect();
+        nodes.sort_by_key(|&node| Some(node) != route.leader);
+        let numbers = Vec::from_iter(nodes.into_iter().map(|node| cluster.number(node)));
+        numbers.try_into().map_err(|numbers| format!("they are {numbers:?}"))
+    })
 }
 
 fn members(cluster: &mut Cluster, key: &str) -> [usize; 3] {
