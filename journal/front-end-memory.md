@@ -68,6 +68,33 @@ that is already the limit. With one node, all 200 are stored through each API, a
 three nodes on reference disks, in two runs, all were stored within 4.1 s of their last byte. That node wrote 498 MB and
 another 497 MB, so the files did not reach the disk.
 
+## Slow downloads
+
+At first a slow download that lost its memory was broken off, after its 200. Of 240 clients that read one text of 16 MiB at 1 MB/s,
+4 got it.
+
+| Option | Why not, or why |
+|---|---|
+| Let them keep their memory | Seven phones would shut out every other large request for minutes |
+| Drop the value, and read the rest again later | It may have been overwritten by then, and a text is decompressed once more each time |
+| Send copies in chunks, so that the value can be moved aside | A copy for every download, fast or slow |
+| **The socket takes what is left into a temporary file, once the memory is wanted** | Chosen. It serves gets, scans, listings and pieces alike, and costs nothing until then |
+| **One copy for all readers of a version** | Chosen too. Without it 64 readers of one text fill the files' 1 GiB |
+
+A connection reads nothing more from the store until its file has been sent, or a stalled scan would be copied out whole.
+
+Three nodes of a dev build shared three cores with the clients, for one run each. Beside the crowd, four clients put 8 KB, 2 MB and
+16 MiB and got 16 MiB through the first node. Of their 1,000 requests afterwards, one large get was refused, in the last row.
+
+| Crowd | Before: whole, broken off, 429 | After | The first node's peak |
+|---|---|---|---|
+| 240 read one text through one node | 4, 21, 215 | 240, 0, 0 | 156 MiB |
+| The same through three | 20, 55, 165 | 240, 0, 0 | 198 MiB |
+| 240 read 20 texts through one | | 94, 0, 146 | 333 MiB |
+| 300 ask for 20 texts, and never read | | | 359 MiB |
+
+The price: once the files are full too, slow readers are no longer thrown out for a newcomer. They end by themselves, or at `limits.idle`.
+
 ## Idle connections
 
 4,000 of them, each after one put, took 715 MiB: hyper keeps its read buffer at the size that the put grew it to. A smaller
@@ -140,9 +167,10 @@ large puts that other nodes have passed on. Further ones wait on those nodes, fo
 upgrade from 0.2 is finished.
 
 A transfer is slow if it has not begun within 0.3 s, or is not on course to end 2 s after that. While a request waits, slow
-transfers may together hold half of the memory, and the newest of the others lose theirs. A download's connection then
-closes. An upload goes on in a temporary file in the node's folder, as do new uploads that would have to wait for slow
-clients. Once it is whole, it waits for memory for up to 7 s.
+transfers may together hold half of the memory, and the newest of the others lose theirs. They go on through a temporary
+file in the node's folder, as do new uploads that would have to wait for slow
+clients. Once an upload is whole, it waits for memory for up to 7 s.
 
 These files have no name and are never synced, so most never reach the disk. They are outside `storage.capacity`.
-Together they take at most 1 GiB, and at most half of the file system's free space; past that, the upload gets 429.
+Together they take at most 2 GiB, and at most half of the file system's free space; past that, the upload gets 429.
+A download goes there only while half of that is left, and otherwise keeps its memory.

@@ -150,9 +150,14 @@ impl Reservation {
         Wait::Granted
     }
 
-    /// From now on it is up to `caller` how long the reservation is held. `cut_off` must make it let go.
-    pub(crate) fn begin_transfer(&mut self, caller: &Caller, cut_off: CancellationToken) {
+    /// From now on it is up to `caller` how long the reservation is held. An upload must let go at `cut_off`.
+    pub(crate) fn begin_transfer(&mut self, caller: &Caller, cut_off: Option<CancellationToken>) {
         self.budget.state().transfers.begin(self.ticket, caller, cut_off);
+    }
+
+    /// It is up to `caller` too.
+    pub(crate) fn share_transfer(&self, caller: &Caller) {
+        self.budget.state().transfers.share(self.ticket, caller);
     }
 
     /// An upload has arrived whole, with this size, and goes to the store.

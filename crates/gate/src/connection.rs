@@ -82,7 +82,7 @@ impl Gate {
         // Every look at a token takes its lock, so each connection has its own.
         let draining = self.draining.child_token();
         let service = service_fn(|request| self.answer(request, link, &draining, &handler));
-        let (mut socket, mut last_call) = (Socket::new(stream, link), pin!(last_call(&draining)));
+        let (mut socket, mut last_call) = (Socket::new(stream, link, &self.spool), pin!(last_call(&draining)));
         let (alarm, echoes) = (Alarm::default(), Echoes::new());
         let may_wait = || !self.seats.has_busy_seat();
         loop {

@@ -21,6 +21,16 @@ pub(crate) struct Need {
     pub whole: bool,
 }
 
+/// What one try at a get has found.
+enum Read {
+    Own(Item, Value),
+    /// Another client is being sent the whole value.
+    Shared(Item, Bytes),
+    /// For this much room.
+    TooLarge(Item, u64),
+    Absent,
+}
+
 pub struct Download {
     pub item: Item,
     /// Holds its share of the budget until it, and every slice of it, is dropped.
@@ -73,26 +83,40 @@ impl Gate {
         let asked = |item: &Item| range.map_or(0..item.size_bytes(), |range| range.within(item.size_bytes()));
         let read = |room_bytes| async move {
             match service.call(Request::GetWithin { key: key.clone(), room_bytes, range }).await? {
-                Response::Found { item, value } => Ok(Some((item, value, u64::from(room_bytes)))),
-                Response::Absent => Ok(None),
+                Response::Found { item, value } => Ok(match (self.sending.join(key, &item, caller), value) {
+                    (Some(bytes), _) => Read::Shared(item, bytes),
+                    (None, Some(value)) => Read::Own(item, value),
+                    (None, None) => Read::TooLarge(item, room_bytes.into()),
+                }),
+                Response::Absent => Ok(Read::Absent),
                 other => panic!("a get was answered with {other:?}"),
             }
         };
-        let need = |found: &Option<(Item, Option<Value>, u64)>| match found {
-            Some((_, Some(value), _)) => Need { bytes: value.bytes().len(), whole: true },
-            Some((item, None, room_bytes)) => {
+        let need = |read: &Read| match read {
+            Read::Own(_, value) => Need { bytes: value.bytes().len(), whole: true },
+            Read::TooLarge(item, room_bytes) => {
                 // If there was room for the range, then this value can only be read whole.
                 let range_bytes = asked(item).end - asked(item).start;
                 let bytes = if range_bytes > *room_bytes { range_bytes } else { item.size_bytes() };
                 Need { bytes: bytes as usize, whole: false }
             }
-            None => Need { bytes: 0, whole: true },
+            Read::Shared(..) | Read::Absent => Need { bytes: 0, whole: true },
         };
         let guess_bytes = expected_bytes.unwrap_or_else(|| self.guess(GET_SHARE));
-        let (found, reservation) = self.fetch(caller, guess_bytes, Duration::ZERO, read, need).await?;
-        let Some((item, Some(value), _)) = found else { return Ok(None) };
-        let start = if value.size_bytes() < item.size_bytes() { asked(&item).start } else { 0 };
-        Ok(Some(Download { item, bytes: reserved(value.bytes().clone(), reservation), start }))
+        let (read, reservation) = self.fetch(caller, guess_bytes, Duration::ZERO, read, need).await?;
+        Ok(match read {
+            Read::Own(item, value) => {
+                let start = if value.size_bytes() < item.size_bytes() { asked(&item).start } else { 0 };
+                Some(Download {
+                    bytes: self.sending.begin(key, &item, value.bytes().clone(), reservation),
+                    item,
+                    start,
+                })
+            }
+            Read::Shared(item, bytes) => Some(Download { item, bytes, start: 0 }),
+            Read::TooLarge(..) => unreachable!("it is read again"),
+            Read::Absent => None,
+        })
     }
 
     /// This share of the spare memory.
@@ -110,6 +134,8 @@ impl Gate {
         read: impl Fn(u32) -> F,
         need: impl Fn(&T) -> Need,
     ) -> Result<(T, Arc<Reservation>), Error> {
+        // Or a scan or a large value would be read into the spool far ahead of its client.
+        caller.link.catch_up().await;
         // One reservation keeps its place in line, and all its waits together last no longer than one may.
         let (mut reservation, began) = (self.budget.reservation(Line::Reads), Instant::now());
         for _ in 0..ATTEMPTS {
@@ -119,7 +145,7 @@ impl Gate {
             let found = read(room_bytes as u32).await?;
             let need = need(&found);
             if need.whole && reservation.try_resize(need.bytes) {
-                reservation.begin_transfer(caller, caller.link.hang_up.clone());
+                reservation.begin_transfer(caller, None);
                 return Ok((found, Arc::new(reservation)));
             }
             room_bytes = need.bytes;

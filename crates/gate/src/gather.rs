@@ -85,7 +85,7 @@ impl Gate {
             tracing::debug!(%error, "a slow upload can't be spooled");
             UploadError::Overloaded
         };
-        let mut spooled = self.spool.begin(so_far).await.map_err(refused)?;
+        let mut spooled = self.spool.empty().append(so_far).await.map_err(refused)?;
         drop(reservation);
         while let Some(chunk) = chunks.next().await? {
             spooled = spooled.append(chunk).await.map_err(refused)?;
@@ -109,7 +109,7 @@ async fn into_memory<E>(
         return Ok((Bytes::new(), false));
     }
     let (mut value, too_slow) = (ValueBuffer::with_capacity(room_bytes), CancellationToken::new());
-    reservation.begin_transfer(caller, too_slow.clone());
+    reservation.begin_transfer(caller, Some(too_slow.clone()));
     let read = async {
         while let Some(chunk) = chunks.next().await? {
             value.end().put_slice(&chunk);

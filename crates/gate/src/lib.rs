@@ -3,6 +3,7 @@
 //! A node has one [`Gate`], so the limits hold for both front ends together.
 
 mod alarm;
+mod backlog;
 mod budget;
 mod connection;
 mod dating;
@@ -15,6 +16,7 @@ mod ledger;
 mod listen;
 mod pages;
 mod seats;
+mod sending;
 mod socket;
 mod spool;
 mod transfers;
@@ -33,6 +35,7 @@ use budget::Budget;
 use ledger::Line;
 use rustix::process::{Resource, getrlimit};
 use seats::Seats;
+use sending::Sending;
 use spool::Spool;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
@@ -73,6 +76,7 @@ pub struct Gate {
     limits: Limits,
     budget: Arc<Budget>,
     spool: Arc<Spool>,
+    sending: Sending,
     seats: Seats,
     /// Places for connections that keep their buffers between requests.
     warm: Semaphore,
@@ -84,13 +88,14 @@ pub struct Gate {
 }
 
 impl Gate {
-    /// Slow uploads may be kept in `spool_folder` while they arrive.
+    /// Slow clients' bodies may be kept in `spool_folder` on their way.
     pub fn new(limits: Limits, spool_folder: PathBuf) -> Arc<Self> {
         let draining = CancellationToken::new();
         Arc::new(Self {
             limits,
             budget: Budget::new(limits.memory_bytes, draining.clone()),
             spool: Spool::new(spool_folder),
+            sending: Sending::default(),
             seats: Seats::new(limits.connections),
             warm: Semaphore::new(connection::WARM_CONNECTIONS),
             lobby: Arc::new(Semaphore::new(LOBBY)),

@@ -1,10 +1,11 @@
 //! A connection's bytes. This counts them, and sees from hyper's reads and writes when it is between requests.
 //!
-//! An answer that shows data goes out only while its access key holds.
+//! An answer that shows data goes out only while its access key holds. One whose memory is wanted goes through a
+//! [`Backlog`], which hyper takes for sent.
 
-use crate::alarm::Alarm;
+use crate::{alarm::Alarm, backlog::Backlog, spool::Spool};
 use bytes::{Buf, Bytes};
-use futures_util::future::BoxFuture;
+use futures_util::{future::BoxFuture, task::AtomicWaker};
 use oncekv_access::Grant;
 use oncekv_types::Error;
 use std::{
@@ -14,13 +15,17 @@ use std::{
     pin::Pin,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64, AtomicUsize,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     task::{Context, Poll, ready},
     time::Duration,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::Notify,
     time::Instant,
 };
 use tokio_util::sync::CancellationToken;
@@ -51,6 +56,11 @@ pub(crate) struct Link {
     shows_data: AtomicBool,
     /// Nothing of the request's body is left on the connection.
     read_whole: AtomicBool,
+    /// Until then, what the client doesn't take at once goes to the spool.
+    spools_until: Mutex<Option<Instant>>,
+    writer: AtomicWaker,
+    has_backlog: AtomicBool,
+    backlog_sent: Notify,
 }
 
 impl Link {
@@ -61,6 +71,27 @@ impl Link {
 
     pub fn count(&self, bytes: usize) {
         self.moved_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn spool_until(&self, end: Instant) {
+        *self.spools_until.lock().expect("nothing panics under this lock") = Some(end);
+        self.writer.wake();
+    }
+
+    /// If not, the task is woken when it should.
+    fn should_spool(&self, cx: &Context<'_>) -> bool {
+        self.writer.register(cx.waker());
+        self.spools_until.lock().expect("nothing panics under this lock").is_some_and(|end| Instant::now() < end)
+    }
+
+    /// Returns once nothing waits in the spool for this client.
+    pub async fn catch_up(&self) {
+        while self.has_backlog.load(SeqCst) {
+            let sent = self.backlog_sent.notified();
+            if self.has_backlog.load(SeqCst) {
+                sent.await;
+            }
+        }
     }
 
     pub fn begin_request(&self) {
@@ -139,11 +170,13 @@ pub(crate) struct Socket<'a, S> {
     /// Taken from the stream, but not yet by hyper.
     unread: Bytes,
     confirming: Option<BoxFuture<'static, Result<(), Error>>>,
+    spool: &'a Arc<Spool>,
+    backlog: Option<Box<Backlog>>,
 }
 
 impl<'a, S: AsyncRead + Unpin> Socket<'a, S> {
-    pub fn new(stream: S, link: &'a Link) -> Self {
-        Self { stream, link, unread: Bytes::new(), confirming: None }
+    pub fn new(stream: S, link: &'a Link, spool: &'a Arc<Spool>) -> Self {
+        Self { stream, link, unread: Bytes::new(), confirming: None, spool, backlog: None }
     }
 
     /// Makes `bytes` the next to be read.
@@ -182,7 +215,28 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<'_, S> {
     }
 }
 
-impl<S> Socket<'_, S> {
+impl<S: AsyncWrite + Unpin> Socket<'_, S> {
+    /// Ready once more may be sent.
+    fn poll_backlog(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Some(backlog) = &mut self.backlog {
+            ready!(backlog.poll_send(cx, Pin::new(&mut self.stream)))?;
+            self.backlog = None;
+            self.link.has_backlog.store(false, SeqCst);
+            self.link.backlog_sent.notify_waiters();
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// For bytes that the client can't take now.
+    fn poll_spool(&mut self, cx: &Context<'_>, slices: &[IoSlice<'_>]) -> Poll<usize> {
+        let should_spool = self.link.should_spool(cx);
+        if should_spool && self.backlog.is_none() {
+            self.backlog = Backlog::for_all_of(self.spool, slices).map(Box::new);
+            self.link.has_backlog.store(self.backlog.is_some(), SeqCst);
+        }
+        self.backlog.as_mut().and_then(|backlog| backlog.take(slices, should_spool)).map_or(Poll::Pending, Poll::Ready)
+    }
+
     fn poll_allowed(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         if self.confirming.is_none()
             && self.link.shows_data.load(Relaxed)
@@ -209,9 +263,13 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<'_, S> {
     ) -> Poll<io::Result<usize>> {
         self.link.unflushed.store(true, Relaxed);
         ready!(self.poll_allowed(cx))?;
-        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices))?;
-        self.link.count(written);
-        Poll::Ready(Ok(written))
+        if self.poll_backlog(cx)?.is_ready()
+            && let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, slices)?
+        {
+            self.link.count(written);
+            return Poll::Ready(Ok(written));
+        }
+        self.poll_spool(cx, slices).map(Ok)
     }
 
     /// So hyper queues bodies and does not copy them, and they hold their reservation until they are sent.
@@ -220,12 +278,17 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<'_, S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.backlog.is_some() {
+            ready!(self.poll_allowed(cx))?;
+            ready!(self.poll_backlog(cx))?;
+        }
         ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
         self.link.unflushed.store(false, Relaxed);
         Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.as_mut().poll_flush(cx))?;
         Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

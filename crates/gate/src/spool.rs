@@ -1,13 +1,14 @@
-//! Where slow uploads gather while memory is short: files with no name, which vanish when they are closed.
+//! Where slow clients' bodies wait while memory is short: files with no name, which vanish when they are closed.
 //!
 //! They are never synced, and most are gone before the kernel would write them out. Together they take no more than
-//! a fixed limit, nor more than they leave free.
+//! a fixed limit, nor more than they leave free. Downloads leave half of that to uploads, which can't wait in memory.
 
 use bytes::{BufMut, Bytes};
 use oncekv_types::ValueBuffer;
 use std::{
     fs::File,
     io::{self, ErrorKind, Seek, Write},
+    os::unix::fs::FileExt,
     path::PathBuf,
     sync::{
         Arc,
@@ -16,31 +17,31 @@ use std::{
 };
 use tokio::sync::Semaphore;
 
-const LIMIT_BYTES: u64 = 1 << 30;
+const LIMIT_BYTES: u64 = 2 << 30;
 const THREADS: usize = 4;
 
 pub(crate) struct Spool {
     folder: PathBuf,
-    used_bytes: AtomicU64,
+    claimed_bytes: AtomicU64,
     threads: Semaphore,
 }
 
-/// What has arrived of one upload.
+/// One connection's file.
 pub(crate) struct Spooled {
     spool: Arc<Spool>,
-    file: File,
+    /// It is made at its first use, on a thread that may block.
+    file: Option<File>,
     len_bytes: usize,
+    claimed_bytes: usize,
 }
 
 impl Spool {
     pub fn new(folder: PathBuf) -> Arc<Self> {
-        Arc::new(Self { folder, used_bytes: AtomicU64::new(0), threads: Semaphore::new(THREADS) })
+        Arc::new(Self { folder, claimed_bytes: AtomicU64::new(0), threads: Semaphore::new(THREADS) })
     }
 
-    pub async fn begin(self: &Arc<Self>, bytes: Bytes) -> io::Result<Spooled> {
-        let spool = self.clone();
-        let create = move || Spooled { file: tempfile::tempfile_in(&spool.folder)?, spool, len_bytes: 0 }.write(&bytes);
-        self.run(create).await
+    pub fn empty(self: &Arc<Self>) -> Spooled {
+        Spooled { spool: self.clone(), file: None, len_bytes: 0, claimed_bytes: 0 }
     }
 
     async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
@@ -54,35 +55,66 @@ impl Spooled {
         self.len_bytes
     }
 
-    pub async fn append(self, bytes: Bytes) -> io::Result<Self> {
-        self.spool.clone().run(move || self.write(&bytes)).await
+    /// What it has claimed, and not yet used.
+    pub fn room_bytes(&self) -> usize {
+        self.claimed_bytes - self.len_bytes
+    }
+
+    pub fn claim_for_download(&mut self, bytes: usize) -> bool {
+        self.claim(bytes, 2)
+    }
+
+    /// Claims more room, unless all claims would then be over this share of the limit.
+    fn claim(&mut self, bytes: usize, share: u64) -> bool {
+        let free_bytes = rustix::fs::statvfs(&self.spool.folder).map_or(0, |space| space.f_bavail * space.f_frsize);
+        let add = |all: u64| Some(all + bytes as u64).filter(|&all| all <= LIMIT_BYTES.min(free_bytes) / share);
+        let has_room = self.spool.claimed_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok();
+        self.claimed_bytes += if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    pub async fn append(mut self, bytes: Bytes) -> io::Result<Self> {
+        let spool = self.spool.clone();
+        let write = move || {
+            if bytes.len() > self.room_bytes() && !self.claim(bytes.len(), 1) {
+                return Err(ErrorKind::StorageFull.into());
+            }
+            self.file()?.write_all(&bytes)?;
+            self.len_bytes += bytes.len();
+            Ok(self)
+        };
+        spool.run(write).await
     }
 
     pub async fn read(mut self) -> io::Result<Bytes> {
         let spool = self.spool.clone();
         let read = move || {
             let mut value = ValueBuffer::with_capacity(self.len_bytes);
-            self.file.rewind()?;
-            let read_bytes = io::copy(&mut self.file, &mut value.end().writer())?;
+            self.file()?.rewind()?;
+            let read_bytes = io::copy(self.file()?, &mut value.end().writer())?;
             if read_bytes == self.len_bytes as u64 { Ok(value.finish()) } else { Err(ErrorKind::UnexpectedEof.into()) }
         };
         spool.run(read).await
     }
 
-    fn write(mut self, bytes: &[u8]) -> io::Result<Self> {
-        self.len_bytes += bytes.len();
-        let used_bytes = self.spool.used_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed) + bytes.len() as u64;
-        let space = rustix::fs::fstatvfs(&self.file)?;
-        if used_bytes > LIMIT_BYTES.min(space.f_bavail * space.f_frsize) {
-            return Err(ErrorKind::StorageFull.into());
-        }
-        self.file.write_all(bytes)?;
-        Ok(self)
+    pub async fn read_part(mut self, from: usize, len_bytes: usize) -> io::Result<(Self, Bytes)> {
+        let spool = self.spool.clone();
+        let read = move || {
+            let mut part = vec![0; len_bytes];
+            self.file()?.read_exact_at(&mut part, from as u64)?;
+            Ok((self, part.into()))
+        };
+        spool.run(read).await
+    }
+
+    fn file(&mut self) -> io::Result<&mut File> {
+        let file = self.file.take().map_or_else(|| tempfile::tempfile_in(&self.spool.folder), Ok)?;
+        Ok(self.file.insert(file))
     }
 }
 
 impl Drop for Spooled {
     fn drop(&mut self) {
-        self.spool.used_bytes.fetch_sub(self.len_bytes as u64, Ordering::Relaxed);
+        self.spool.claimed_bytes.fetch_sub(self.claimed_bytes as u64, Ordering::Relaxed);
     }
 }

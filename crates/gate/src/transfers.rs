@@ -1,13 +1,18 @@
 //! Finds the clients that hold memory and are slow, and takes it back from those that hold too much of it together.
 //!
-//! The newest lose it first, so that the others finish.
+//! The newest lose it first, so that the others finish. Their bodies go on through the spool. A download for which that
+//! has no room keeps its memory.
 
 use crate::{
     Caller,
     ledger::{Ledger, Ticket},
     socket::Link,
 };
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +26,10 @@ struct Transfer {
     link: Arc<Link>,
     /// What the connection had moved at the start.
     earlier_bytes: usize,
-    cut_off: CancellationToken,
+    /// An upload has one.
+    cut_off: Option<CancellationToken>,
+    /// Other clients that download the same bytes.
+    sharers: Vec<Weak<Link>>,
 }
 
 impl Transfer {
@@ -29,6 +37,14 @@ impl Transfer {
         let moved_bytes = self.link.moved_bytes().wrapping_sub(self.earlier_bytes);
         let done = moved_bytes.min(bytes) as f64 / bytes.max(1) as f64;
         now - self.since >= TIME_TO_START + TIME_TO_FINISH.mul_f64(done)
+    }
+
+    fn give_way(&self, now: Instant) {
+        let Some(cut_off) = &self.cut_off else {
+            let links = self.sharers.iter().filter_map(Weak::upgrade).chain([self.link.clone()]);
+            return links.for_each(|link| link.spool_until(now + TIME_TO_FINISH));
+        };
+        cut_off.cancel();
     }
 }
 
@@ -41,9 +57,17 @@ pub(crate) struct Transfers {
 }
 
 impl Transfers {
-    pub fn begin(&mut self, ticket: Ticket, caller: &Caller, cut_off: CancellationToken) {
+    pub fn begin(&mut self, ticket: Ticket, caller: &Caller, cut_off: Option<CancellationToken>) {
         let (link, earlier_bytes) = (caller.link.clone(), caller.link.moved_bytes());
-        self.all.insert(ticket, Transfer { since: Instant::now(), link, earlier_bytes, cut_off });
+        self.all.insert(ticket, Transfer { since: Instant::now(), link, earlier_bytes, cut_off, sharers: Vec::new() });
+    }
+
+    pub fn share(&mut self, ticket: Ticket, caller: &Caller) {
+        if let Some(Transfer { sharers, .. }) = self.all.get_mut(&ticket) {
+            let link = Arc::downgrade(&caller.link);
+            sharers.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&link));
+            sharers.push(link);
+        }
     }
 
     pub fn end(&mut self, ticket: Ticket) {
@@ -70,7 +94,7 @@ impl Transfers {
                 self.last_slow = Some(now);
                 slow_bytes += bytes;
                 if slow_bytes > allowed_bytes {
-                    transfer.cut_off.cancel();
+                    transfer.give_way(now);
                     ledger.favour_newest();
                 }
             }

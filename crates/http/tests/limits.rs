@@ -60,7 +60,7 @@ impl Server {
 
     async fn store(&self, key: Key, size: usize) {
         let change = Change::Put {
-            value: Value::new(vec![b'x'; size].into()),
+            value: Value::new(value(size).into()),
             attributes: Default::default(),
             modified_unix_ms: None,
             guard: None,
@@ -83,6 +83,11 @@ impl Server {
         socket.write_all(body).await.unwrap();
         answer(socket).await
     }
+}
+
+/// No two chunks of it are alike.
+fn value(size: usize) -> Vec<u8> {
+    (0..size).map(|at| b'a' + (at % 23) as u8).collect()
 }
 
 async fn answer(mut socket: TcpStream) -> String {
@@ -241,6 +246,63 @@ async fn slow_clients_stay_within_the_budget_and_leave_room_for_others() {
     }
     assert_eq!(status(&server.ask("PUT /v1/kv/large", &vec![0; MAX_VALUE_BYTES]).await), "200");
     drop(slow);
+    until(|| server.gate.body_bytes() == 0).await;
+}
+
+/// Gives the connection once its answer has begun, with what has come so far.
+async fn admitted(server: &Server, line: &str) -> (TcpStream, Vec<u8>) {
+    loop {
+        let (mut socket, mut start) = (server.begin(line, 0).await, vec![0; 12]);
+        socket.read_exact(&mut start).await.unwrap();
+        match &start[9..] {
+            b"200" => return (socket, start),
+            other => assert_eq!(other, b"429"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_readers_give_up_their_memory_and_still_get_all_of_their_answers() {
+    let limits = Limits { idle: Duration::from_secs(3600), ..Limits::default() };
+    let server = Server::start(limits).await;
+    let mut lines = vec!["GET /v1/scan?values=true&limit=3".to_owned(); 2];
+    for number in 0..10 {
+        server.store(user(&number.to_string()), MAX_VALUE_BYTES).await;
+        lines.insert(0, format!("GET /v1/kv/{number}"));
+    }
+    // Together they are far over the budget, and none reads before all have been answered.
+    let mut slow = Vec::new();
+    for line in lines.iter().chain(&lines[..3]) {
+        slow.push((line, admitted(&server, line).await));
+        assert!(server.gate.body_bytes() <= limits.memory_bytes);
+    }
+    let finish = async |(line, (mut socket, mut got)): (&String, (TcpStream, Vec<u8>))| {
+        socket.read_to_end(&mut got).await.unwrap();
+        let body = &got[got.windows(4).position(|end| end == b"\r\n\r\n").unwrap() + 4..];
+        match line.contains("scan") {
+            true => assert!(body.ends_with(b"\r\n0\r\n\r\n") && body.len() / MAX_VALUE_BYTES == 3),
+            false => assert!(body == value(MAX_VALUE_BYTES), "{line}"),
+        }
+    };
+    futures_util::future::join_all(slow.into_iter().map(finish)).await;
+    until(|| server.gate.body_bytes() == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_of_one_version_share_its_memory() {
+    let server = Server::start(Limits { idle: Duration::from_secs(3600), ..Limits::default() }).await;
+    let mut slow = Vec::new();
+    for size in [MAX_VALUE_BYTES, MAX_VALUE_BYTES - 1] {
+        server.store(user("popular"), size).await;
+        for _ in 0..20 {
+            slow.push((size, admitted(&server, "GET /v1/kv/popular").await));
+        }
+    }
+    assert_eq!(server.gate.body_bytes(), 2 * MAX_VALUE_BYTES - 1);
+    for (size, (mut socket, mut got)) in slow.into_iter().step_by(13) {
+        socket.read_to_end(&mut got).await.unwrap();
+        assert!(got.ends_with(&[b"\r\n\r\n", &value(size)[..]].concat()));
+    }
     until(|| server.gate.body_bytes() == 0).await;
 }
 

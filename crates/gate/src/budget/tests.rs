@@ -97,7 +97,7 @@ async fn cut_off_at(mib_per_s: usize, before_the_wait: Duration) -> Vec<bool> {
     let (budget, mut clients) = (budget(), Vec::new());
     for mut reservation in fill(&budget, 16 * MIB).await {
         let (caller, cut_off) = (Caller::default(), CancellationToken::new());
-        reservation.begin_transfer(&caller, cut_off.clone());
+        reservation.begin_transfer(&caller, Some(cut_off.clone()));
         clients.push(cut_off.clone());
         tokio::spawn(cut_off.run_until_cancelled_owned(async move {
             while caller.link.moved_bytes() < 16 * MIB {
@@ -129,7 +129,7 @@ async fn a_newcomer_does_not_wait_for_a_whole_crowd_of_stalled_clients() {
         stalled.spawn(async move {
             let (mut reservation, cut_off) =
                 (budget.reserve(Line::Uploads, 16 * MIB).await.ok()?, CancellationToken::new());
-            reservation.begin_transfer(&Caller::default(), cut_off.clone());
+            reservation.begin_transfer(&Caller::default(), Some(cut_off.clone()));
             cut_off.cancelled().await;
             Some(())
         });
@@ -145,7 +145,7 @@ async fn uploads_that_are_slow_to_arrive_hold_nobody_up() {
     let (budget, began, mut reservations) = (budget(), Instant::now(), Vec::new());
     for _ in 0..6 {
         reservations.push(budget.reserve(Line::Uploads, 16 * MIB).await.unwrap());
-        reservations.last_mut().unwrap().begin_transfer(&Caller::default(), CancellationToken::new());
+        reservations.last_mut().unwrap().begin_transfer(&Caller::default(), Some(CancellationToken::new()));
     }
     assert_eq!(began.elapsed(), 2 * LOOK_AGAIN);
     reservations.iter_mut().for_each(|reservation| reservation.arrived(16 * MIB));
