@@ -30,6 +30,9 @@ pub struct Clock {
     /// The time that it started with or leapt to, until a peer has shown that it knows as much.
     unshared: Option<ClusterTime>,
     last_lead_ms: i64,
+    has_heard: bool,
+    /// See [`Self::take_first_leap`].
+    first_leap: Duration,
 }
 
 impl Clock {
@@ -45,6 +48,8 @@ impl Clock {
             leapt_to: None,
             unshared: Some(time),
             last_lead_ms: saved_lead_ms,
+            has_heard: false,
+            first_leap: Duration::ZERO,
         };
         clock.advance(now.moment);
         clock
@@ -64,6 +69,9 @@ impl Clock {
         let leap = Duration::from_millis(time.0).saturating_sub(self.time);
         self.time += leap;
         self.leaps += leap;
+        if !std::mem::replace(&mut self.has_heard, true) {
+            self.first_leap = leap;
+        }
         if self.leaps > LONGEST_STEP {
             self.leaps = Duration::ZERO;
             self.leapt_to = Some(time);
@@ -86,6 +94,11 @@ impl Clock {
         }
         // It must rise even if the monotonic clock has not.
         self.back_at = self.moment.max(self.back_at + Duration::from_nanos(1));
+    }
+
+    /// How far behind the first peer to give its time has shown this node to be. It is zero before that, and once taken.
+    pub fn take_first_leap(&mut self) -> Duration {
+        std::mem::take(&mut self.first_leap)
     }
 
     pub fn leapt_to(&self) -> Option<ClusterTime> {

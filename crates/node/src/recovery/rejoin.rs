@@ -20,10 +20,10 @@ use crate::{
 use futures_util::future::try_join_all;
 use oncekv_placement::{
     keepers::Keepers,
-    rescue::{LONG_ABSENCE, era},
+    rescue::{LONG_ABSENCE, WAIT, era},
 };
 use oncekv_replication::Surroundings;
-use oncekv_types::{Generation, Key, Member, Moment, NodeId, RangeId, Route, RouteTable, Term};
+use oncekv_types::{ClusterTime, Generation, Key, Member, NodeId, RangeId, Route, RouteTable, Term};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{
@@ -41,15 +41,16 @@ const WARN_EVERY_ROUNDS: u32 = 300;
 /// How many peers are asked about every range, even if no range has to hear from the keepers.
 const SAMPLED_PEERS: usize = 4;
 
-/// Call before the node's clock is set to `now`. A process that hung is no different from one that was stopped.
-pub fn notice_pause(replicas: &mut Replicas, env: &Env, now: Now) {
-    if now.moment - env.now.moment >= LONG_ABSENCE {
+/// Call before the node's clock is set to `now`. A process that hung is no different from one that was stopped. And a
+/// clock that proves to be behind by more than `recover`'s margin may have made a long absence seem brief.
+pub fn notice_pause(replicas: &mut Replicas, env: &mut Env, now: Now) {
+    if now.moment - env.now.moment >= LONG_ABSENCE || env.clock.take_first_leap() >= WAIT - LONG_ABSENCE {
         replicas.unconfirm_all();
     }
 }
 
 /// The absence before this start goes on until the first round ends, and is a long one from `long_from`.
-pub async fn rejoin_forever(cx: Cx, long_from: Moment) -> Served<()> {
+pub async fn rejoin_forever(cx: Cx, long_from: ClusterTime) -> Served<()> {
     run_round(&cx, Round::First { long_from }).await?;
     let mut unfinished_rounds = 0;
     loop {
@@ -72,7 +73,7 @@ pub async fn rejoin_forever(cx: Cx, long_from: Moment) -> Served<()> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Round {
     /// Nobody is known to be up yet, so it asks all, and waits only briefly.
-    First { long_from: Moment },
+    First { long_from: ClusterTime },
     /// It asks those that are up.
     Later,
 }
@@ -97,7 +98,8 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     let keepers = cx.env(|env| env.keepers());
     let answers = &Answers { answered, informants, keepers };
     let settle = |range| async move {
-        let was_away_briefly = matches!(round, Round::First { long_from } if cx.now() < long_from);
+        let was_away_briefly =
+            matches!(round, Round::First { long_from } if cx.env(|env| env.clock.time()) < long_from);
         let exists = was_away_briefly || still_exists(cx, range, answers).await?;
         // Otherwise the answers may be from before another absence.
         let confirmed = exists && cx.now() - began < LONG_ABSENCE;

@@ -7,7 +7,7 @@ use crate::{env::Env, records};
 use oncekv_placement::rescue::LONG_ABSENCE;
 use oncekv_replication::Surroundings;
 use oncekv_storage::Result;
-use oncekv_types::Moment;
+use oncekv_types::ClusterTime;
 use std::time::Duration;
 
 const SAVE_EVERY_TICKS: u64 = 50;
@@ -40,8 +40,9 @@ fn would_wait_for_the_dead(replicas: &Replicas, env: &Env) -> bool {
 }
 
 /// Call at the start. When the absence becomes a long one: at once, if the clock has gone back.
-pub fn absence_long_from(env: &Env) -> Result<Moment> {
+pub fn absence_long_from(env: &Env) -> Result<ClusterTime> {
     let present_at = env.store.present_at_unix_ms().or(records::present_at_unix_ms(env.store.view())?);
     let away_ms = present_at.and_then(|present_at| env.now.unix_ms.checked_sub(present_at));
-    Ok(env.now.moment + LONG_ABSENCE.saturating_sub(away_ms.map_or(Duration::MAX, Duration::from_millis)))
+    let left = LONG_ABSENCE.saturating_sub(away_ms.map_or(Duration::MAX, Duration::from_millis));
+    Ok(ClusterTime(env.clock.time().0 + left.as_millis() as u64))
 }

@@ -166,6 +166,30 @@ fn nor_do_two_that_had_suspended_the_survivor_and_then_lost_power() {
     });
 }
 
+/// They had suspended the survivor, and so kept the time on their disks.
+#[test]
+fn a_lost_node_whose_clock_stood_still_goes_by_its_fellows() {
+    for head_start in [secs(0), secs(20)] {
+        tell(Shape::default(), |cluster| {
+            cluster.kill(0);
+            cluster.sleep(secs(70));
+            let lost_at = cluster.now;
+            [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+            cluster.start(0);
+            cluster.sleep(rescue::WAIT);
+            cluster.recover_and_accept();
+            version(cluster.put(0, "k", 9000));
+            cluster.kill(0);
+            cluster.machines[1].wall_skew_ms = -((cluster.now - lost_at).as_millis() as i64);
+            cluster.resurrect(1);
+            cluster.sleep(head_start);
+            cluster.resurrect(2);
+            cluster.sleep(secs(5));
+            assert_eq!(cluster.get(2, "k"), Err(Error::Unavailable));
+        });
+    }
+}
+
 #[test]
 fn nor_do_two_that_only_hung() {
     tell(Shape::default(), |cluster| {
