@@ -192,6 +192,9 @@ pub struct NodeMetrics {
     /// How long requests have waited in all, by the name of the [`crate::Limit`]. Absent from release 0.2.0.
     #[n(15)]
     pub waited_us_total: Option<BTreeMap<String, u64>>,
+    /// Whether damage has taken keys from its index, and its ranges are not known to be whole again. Release 0.2.0 doesn't say.
+    #[n(16)]
+    pub has_lost_keys: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -243,7 +243,7 @@ pub enum Request {
         #[n(0)]
         node: NodeId,
     },
-    /// `Done`. **May lose data.** Makes the node's replica of the range its only voter, or an empty range if the
+    /// `Done` or `Setbacks`. **May lose data.** Makes the node's replica of the range its only voter, or an empty range if the
     /// node has no copy. The new descriptor is later than `range`.
     #[n(11)]
     ForceRange {
@@ -374,12 +374,41 @@ pub enum Response {
     Check(#[n(0)] CheckProgress),
     #[n(10)]
     Replicas(#[n(0)] Vec<ReplicaState>),
+    /// Only for a request that names its survivors, which release 0.2.0 neither sends nor passes on.
+    #[n(11)]
+    Setbacks(#[n(0)] Setbacks),
     #[n(30)]
     Table(#[n(0)] TableReport),
     #[n(50)]
     Step(#[n(0)] Step),
     #[n(51)]
     Purge(#[n(0)] PurgeProgress),
+}
+
+/// What a forced recovery knows that it has done to a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[cbor(index_only)]
+#[serde(rename_all = "lowercase")]
+pub enum Setback {
+    /// No copy of its value was left.
+    #[n(0)]
+    Removed,
+    /// A later write of it is known, and could not be kept.
+    #[n(1)]
+    Older,
+    /// Its copies differed, and had only their times of day to order them.
+    #[n(2)]
+    Guessed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct Setbacks {
+    /// The first of them.
+    #[n(0)]
+    pub keys: Vec<(Key, Setback)>,
+    /// How many more the node's log names.
+    #[n(1)]
+    pub more: u64,
 }
 
 /// One replica's reading of a span at one log index. Replicas agree if they finish with equal digests.

@@ -206,6 +206,9 @@ pub enum Reply {
         /// For [`Op::ListRemains`]: one for each item.
         #[n(2)]
         as_of: Option<Vec<Option<AsOf>>>,
+        /// For [`Op::ListRemains`]: the items in the same stretch whose values the callee lacks.
+        #[cbor(n(3), decode_with = "format::strict")]
+        unreadable: Option<Vec<(Key, Item, Option<AsOf>)>>,
     },
     #[n(7)]
     Receipts {

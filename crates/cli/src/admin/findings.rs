@@ -34,10 +34,15 @@ impl Findings {
         findings.nodes(status);
         findings.repair(status);
         if status.health == Health::Unavailable {
-            if status.nodes.iter().all(|node| node.up) {
-                findings.steps.push("wait, if nodes have just started; otherwise read their logs".into());
-            }
-            findings.steps.push("only if most of a range's disks are lost for good, preview `oncekv recover`".into());
+            let step = if status.nodes.iter().all(|node| node.up && has_lost_keys(node)) {
+                "preview `oncekv recover`; no index is intact, so keys that all of them lack won't return by themselves"
+            } else {
+                if status.nodes.iter().all(|node| node.up) {
+                    findings.steps.push("wait, if nodes have just started; otherwise read their logs".into());
+                }
+                "only if most of a range's disks are lost for good, preview `oncekv recover`"
+            };
+            findings.steps.push(step.into());
         } else if status.health == Health::Degraded && findings.steps.is_empty() {
             findings.steps.push("nothing; the cluster is repairing itself".into());
         }
@@ -182,8 +187,15 @@ fn certificate(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
     Some((problem, Some("`oncekv secrets DIR --renew`, and copy each new node.crt to its node".into())))
 }
 
-fn catching_up(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
+fn has_lost_keys(node: &NodeStatus) -> bool {
+    node.metrics.has_lost_keys == Some(true)
+}
+
+fn catching_up(node @ NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
     let problem = match (metrics.replicas_recovering, metrics.disk.missing_values) {
+        _ if has_lost_keys(node) => {
+            format!("{name} has lost keys to damage in its index, and needs an intact copy of them")
+        }
         (0, 0) => return None,
         (0, _) if metrics.disk.damaged_values_total > 0 => return None,
         (0, values) => format!("{name} has {} still to fetch", counted(values, "value")),

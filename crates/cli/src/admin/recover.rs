@@ -12,9 +12,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_client::Error;
 use oncekv_placement::rescue::{self, Rescue, TooFew};
-use oncekv_types::{Answer, RangeId, Request, Tally, checksum};
+use oncekv_types::{Answer, Key, RangeId, Request, Response, Setback, Setbacks, Space, Span, Tally, checksum};
 use serde::Serialize;
 use serde_json::json;
+use std::collections::BTreeMap;
 
 const REQUESTS_AT_ONCE: usize = 512;
 
@@ -73,14 +74,27 @@ impl Options {
             code == Plan::make(cluster).await?.code(),
             "the cluster has changed meanwhile; preview `oncekv recover` again"
         );
+        let (mut setbacks, mut more_in_logs) = (Vec::new(), BTreeMap::<_, u64>::new());
         for step in &plan.steps {
             let force = step.request.clone();
             let advice = || format!("{}; make sure that the other nodes are up, and preview again", step.keys);
-            cluster.maintain(force).await.with_context(advice)?;
+            let Response::Setbacks(Setbacks { keys, more }) = cluster.maintain(force).await.with_context(advice)?
+            else {
+                continue;
+            };
+            // At once, since a later step may fail.
+            for (key, setback) in keys {
+                warn(format_args!("{}: {}", name(&key), explain(setback)));
+                setbacks.push(json!({ "key": name(&key), "setback": setback }));
+            }
+            if more > 0 {
+                warn(format_args!("The log of {} names {} like these", step.node, counted(more, "more key")));
+                *more_in_logs.entry(&step.node).or_default() += more;
+            }
         }
         let recovered = counted(plan.steps.len() as u64, "range");
         cluster.report(
-            json!({ "recovered": plan }),
+            json!({ "recovered": plan, "setbacks": setbacks, "more_setbacks_in_logs": more_in_logs }),
             format_args!("Recovered {recovered}, each with one replica for now"),
         )?;
         if !cluster.json {
@@ -140,8 +154,8 @@ impl Plan {
         );
         if self.steps.iter().any(|step| step.merged) {
             lines.push(
-                "Values that a damaged index has lost are still on disk, and will be written over. To copy them out \
-                 first, stop the node and run `oncekv inspect DIR --save-lost FOLDER`."
+                "A key that every damaged index has lost will be absent, or have an older value. The lost values are \
+                 still on disk, and will be written over. To copy them out first, stop the node and run `oncekv inspect DIR --save-lost FOLDER`."
                     .into(),
             );
         }
@@ -162,6 +176,19 @@ impl Plan {
         }
         lines.push(format!("To go ahead: oncekv recover --accept-data-loss {}", self.code()));
         lines.join("\n")
+    }
+}
+
+/// The store's own keys, such as pieces of large values, have their space in front.
+fn name(key: &Key) -> String {
+    if Span::prefix(Key::new(Space::User, "")).contains(key) { key.name().into() } else { format!("{key:?}") }
+}
+
+fn explain(setback: Setback) -> &'static str {
+    match setback {
+        Setback::Removed => "removed, since no copy of its value was left",
+        Setback::Older => "may be older than its last write, which could not be kept",
+        Setback::Guessed => "its copies from release 0.2.0 differed, and the one with the later time was kept",
     }
 }
 

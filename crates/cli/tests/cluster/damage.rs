@@ -130,6 +130,8 @@ fn a_lone_node_keeps_the_values_whose_rows_are_lost_for_its_operator() {
         preview = serde_json::from_slice(&cluster.run("recover --json").out).unwrap_or_default();
         preview["code"].is_string()
     });
+    let status = String::from_utf8(cluster.run("status").out).unwrap();
+    assert!(status.contains("n1 has lost keys") && !status.contains("Next: wait"), "{status}");
     drop(node);
     cluster.run("inspect data/n1 --save-lost saved").text();
     let saved = std::collections::BTreeMap::from_iter(cluster.read("saved/keys.jsonl").lines().map(|line| {

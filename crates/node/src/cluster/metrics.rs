@@ -77,7 +77,7 @@ impl Metrics {
                 waited_us_total: Some(env.waits.microseconds_by_name()),
                 delays: Some(self.stopwatch.with(|watch| watch.read(open_batch))),
                 client_bytes_total: Some(replicas.client_bytes()),
-                // After a restart it no longer knows those that have expired, though it has yet to erase them.
+                has_lost_keys: Some(env.store.keeps_unlisted()),
                 disk: env.store.metrics(),
             }
         })

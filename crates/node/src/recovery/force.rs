@@ -4,7 +4,7 @@ use super::{ValueRepair, catch_up::await_synced, repair::Stored};
 use crate::{
     cx::Cx,
     records::page,
-    replicas::{self, Replicas},
+    replicas::{self, Replicas, remains::Remains},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared, survive},
 };
 use futures_channel::oneshot::{self, Sender};
@@ -95,17 +95,23 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     }
     let roll_call = others.iter().map(|&node| cx.call(node, Op::LaterRoutes(Vec::new()), cx.now() + FIND_WITHIN));
     survive(try_join_all(roll_call).await)?.ok_or(Error::Unavailable)?;
+    let mut remains = Remains::default();
     if !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
         for member in lost.nodes().filter(|node| others.contains(node)) {
             // Going on without a member that the operator counts on would give up what only it has.
-            match survive(gather(cx, repair, member, &lost.span).await)? {
+            match survive(gather(cx, repair, member, &lost.span, &mut remains).await)? {
                 Some(Stored::All) => {}
                 Some(Stored::NotAll) => return Err(Error::NoSpace.into()),
                 None => return Err(Error::Unavailable.into()),
             }
         }
     }
-    let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost))?;
+    let range = cx.with(|replicas, env| {
+        if !has_complete_copy(replicas, &lost.span) {
+            remains.adopt_unreadable(replicas, env)?;
+        }
+        replicas::force::refound(replicas, env, &lost, &mut remains)
+    })?;
     if let Some(survivors) = &survivors {
         cx.env(|env| env.give_up_keepers_but(survivors));
     }
@@ -115,7 +121,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     let route =
         cx.with(|replicas, _| replicas.get(range).map(|own| own.group().route())).ok_or(Error::OutcomeUnknown)?;
     try_join_all(others.iter().map(|&node| tell(cx, node, &route))).await?;
-    Ok(Response::Done)
+    Ok(if survivors.is_some() { remains.report() } else { Response::Done })
 }
 
 /// Waits until the node has a durable note of the new range. It would otherwise tell a lost node that returns that it
@@ -139,18 +145,22 @@ fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {
 }
 
 /// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
-async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span) -> Served<Stored> {
+async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, remains: &mut Remains) -> Served<Stored> {
     let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
     let mut from = Some(span.start.clone());
     while let Some(start) = from {
-        let Reply::Items { items, next, as_of } = cx.ask(member, Op::ListRemains(span.from(&start))).await? else {
+        let Reply::Items { items, next, as_of, unreadable } =
+            cx.ask(member, Op::ListRemains(span.from(&start))).await?
+        else {
             return Err(Fail::Lost);
         };
         cx.warm(items.iter().map(|(key, _)| key)).await?;
         still_wanted()?;
-        let needed = cx.with(|replicas, env| {
-            replicas::force::adopt_later(replicas, env, span, items, as_of.unwrap_or_default())
-        })?;
+        // An earlier release sends neither.
+        let as_of = as_of.into_iter().flatten().chain(std::iter::repeat(None));
+        remains.set_aside(unreadable.unwrap_or_default());
+        let rows = items.into_iter().zip(as_of).map(|((key, item), as_of)| (key, item, as_of)).collect();
+        let needed = cx.with(|replicas, env| remains.adopt(replicas, env, span, rows))?;
         if repair.copy(member, needed, still_wanted).await? == Stored::NotAll {
             return Ok(Stored::NotAll);
         }
@@ -163,7 +173,8 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span) -> S
 pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
     let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
     let (records, next) = cx.read_index(&view, move |view: &View| page(view.items(&span), limit)).await?;
-    let intact = records.into_iter().filter(|(_, record)| !record.needs_repair());
-    let (items, as_of) = intact.map(|(key, record)| ((key, record.item), record.as_of)).unzip();
-    Ok(Reply::Items { items, next, as_of: Some(as_of) })
+    let (unreadable, intact): (Vec<_>, Vec<_>) = records.into_iter().partition(|(_, record)| record.needs_repair());
+    let unreadable = unreadable.into_iter().map(|(key, record)| (key, record.item, record.as_of)).collect();
+    let (items, as_of) = intact.into_iter().map(|(key, record)| ((key, record.item), record.as_of)).unzip();
+    Ok(Reply::Items { items, next, as_of: Some(as_of), unreadable: Some(unreadable) })
 }

@@ -115,7 +115,7 @@ impl Snapshots {
             }
             None => {
                 let items = view.items(&span.from(&from)).map(|row| row.map(|(key, record)| (key, record.item)));
-                page(items, limit).map(|(items, next)| Reply::Items { items, next, as_of: None })
+                page(items, limit).map(|(items, next)| Reply::Items { items, next, as_of: None, unreadable: None })
             }
         };
         Ok(self.cx.unless_stalled(self.cx.read_index(&view, list)).await??)

@@ -3,16 +3,18 @@
 use super::{
     apply,
     count::Count,
+    remains::Remains,
     replica::Phase,
     settle, spares,
     table::{NEVER_AGAIN, Replicas},
+    watchers::Fate,
 };
 use crate::{env::Env, task::Served};
 use oncekv_placement::rescue::LEAP;
 use oncekv_replication::{Command, Proposal};
-use oncekv_storage::{Located, Place, Record, Result};
+use oncekv_storage::Result;
 use oncekv_types::{
-    AsOf, Descriptor, Error, Item, Key, LogIndex, Member, Position, RangeId, ReplicaId, Role, Span, Term,
+    Descriptor, Error, LogIndex, Member, Outcome, Position, RangeId, ReplicaId, Role, Setback, Span, Term,
 };
 use oncekv_wire::{Merge, RangeState};
 use rand::RngExt;
@@ -24,7 +26,7 @@ pub fn is_in_the_way(replicas: &Replicas, lost: &Descriptor) -> bool {
 
 /// Makes a new range with the lost one's span, and whatever keys this node has there. Nothing that the lost members
 /// say, should they return, concerns it. It is durable once it is live.
-pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Served<RangeId> {
+pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor, remains: &mut Remains) -> Served<RangeId> {
     let outdated = |other: &Descriptor| other.generation > lost.generation;
     if replicas.owners_within(&lost.span).any(outdated) || is_in_the_way(replicas, lost) {
         return Err(Error::Unavailable.into());
@@ -37,7 +39,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
         (term, last_index) = (replica.group.term(), replica.group.last().index);
         settle::settle(replicas, env, lost.id)?;
         if replicas.at(lost.id).phase() == Phase::Copying {
-            apply_last_writes(replicas, env, lost.id)?;
+            apply_last_writes(replicas, env, lost.id, remains)?;
         }
     }
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
@@ -54,7 +56,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
     if replicas.get(lost.id).is_some() {
         replicas.remove(env, lost.id, if id == lost.id { replica } else { NEVER_AGAIN });
     }
-    give_up_missing_values(replicas, env, &lost.span)?;
+    give_up_missing_values(replicas, env, &lost.span, remains)?;
     let members = vec![Member { node: env.id, replica, role: Role::Voter, born: env.store.epoch() }];
     let state = RangeState {
         range: Descriptor { id, span: lost.span.clone(), generation, members },
@@ -70,7 +72,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor) -> Ser
 
 /// An incomplete replica applies no entries, and the last that were acknowledged may be in no member's index. This
 /// applies them to the merged keys. The replica must be removed straight after.
-fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
+fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, remains: &mut Remains) -> Result<()> {
     let group = &replicas.at(range).group;
     let generation = group.range().generation;
     let commands = group.applied().index.following().zip(group.unapplied(group.last().index));
@@ -90,57 +92,30 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
             _ => false,
         };
         match proposal.filter(|_| is_wanted) {
-            Some(proposal) => drop(apply::apply(replicas, env, range, position, proposal, place)?),
+            Some(proposal) => {
+                let key = if let Command::Write(write) = &proposal.command { Some(write.key.clone()) } else { None };
+                let fate = apply::apply(replicas, env, range, position, proposal, place)?;
+                // It may have been acknowledged, and depend on a row that no copy has any more.
+                if let Some(key) =
+                    key.filter(|_| matches!(fate, Fate::Void | Fate::Written(Outcome::ConditionFailed { .. })))
+                {
+                    remains.note(key, Setback::Older);
+                }
+            }
             None => env.store.writable(replicas.custody).discard(place),
         }
     }
     Ok(())
 }
 
-/// Takes those of another incomplete copy's items that are missing or older here. Returns the values that are needed.
-pub fn adopt_later(
-    replicas: &mut Replicas,
-    env: &mut Env,
-    span: &Span,
-    items: Vec<(Key, Item)>,
-    as_of: Vec<Option<AsOf>>,
-) -> Result<Vec<Located>> {
-    replicas.disturb_copies(env, span);
-    let store = env.store.writable(replicas.custody);
-    // The operator has given up the values whose rows were lost here, and their copies may need the room.
-    if store.keeps_unlisted() && store.needs_room_of_unlisted() && !items.is_empty() {
-        store.give_up_unlisted();
-    }
-    let mut needed = Vec::new();
-    // An earlier release sends none.
-    let mut as_of = as_of.into_iter();
-    for (key, item) in items {
-        let as_of = as_of.next().flatten();
-        let old = store.view().item(&key)?;
-        if old.as_ref().is_none_or(|old| old.needs_repair() || is_older(old, &item, as_of)) {
-            store.put(&key, old.as_ref(), item, as_of, Place::default());
-            needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
-        }
-    }
-    Ok(needed)
-}
-
-fn is_older(old: &Record, item: &Item, as_of: Option<AsOf>) -> bool {
-    match old.as_of.zip(as_of) {
-        Some((own, theirs)) => own < theirs,
-        // Rows that release 0.2.0 wrote have nothing better than the time of day.
-        None => old.item.modified_unix_ms < item.modified_unix_ms,
-    }
-}
-
 /// The surviving members have had time to lend what they have. Waiting on would keep the range degraded for good.
-fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span) -> Served<()> {
+fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span, remains: &mut Remains) -> Served<()> {
     spares::reuse(replicas, env)?;
     let store = env.store.writable(replicas.custody);
     for key in store.needing_repair(span, usize::MAX)? {
-        tracing::warn!(?key, "no copy of this key's value is left; removing it");
         let record = store.view().item(&key)?.expect("it waits for repair");
         store.delete(&key, &record);
+        remains.note(key, Setback::Removed);
     }
     Ok(())
 }

@@ -23,6 +23,7 @@ pub mod presence;
 pub mod receipts;
 pub mod receive;
 mod recent;
+pub mod remains;
 mod replica;
 mod salvage;
 pub mod settle;

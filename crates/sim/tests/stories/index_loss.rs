@@ -1,10 +1,11 @@
 //! An index that loses more than its parity covers.
 
 use crate::{fill, members, tell, time_to_write, version};
+use bytes::Bytes;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::{Job, LostSpan};
-use oncekv_types::{Error, Key, LogIndex, Position, Request, Response, Space};
-use oncekv_wire::{Body, GroupMessage, Message};
+use oncekv_types::{Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Space, Version};
+use oncekv_wire::{Body, GroupMessage, Message, Reply};
 use std::ops::Range;
 
 const KEYS: usize = 48;
@@ -297,5 +298,90 @@ fn an_entry_that_only_an_incomplete_replica_has_is_handed_to_one_that_can_lead()
         cluster.end_faults();
         assert!(time_to_write(cluster, other, "later") < secs(10));
         version(cluster.get(other, "k"));
+    });
+}
+
+/// The three copies each lack other rows, and not those of `k`.
+fn lose_other_rows_and_merge(cluster: &mut Cluster) -> Vec<Response> {
+    lose_a_third_each(cluster, KEYS);
+    let rescues = cluster.preview_recovery().unwrap();
+    rescues.iter().map(|rescue| cluster.call(0, rescue.request()).unwrap()).collect()
+}
+
+/// Node 2 is down from before `change`, and the other two then find the value's blob damaged.
+fn change_and_spoil(cluster: &mut Cluster, change: impl Fn(&mut Cluster, Version, &Bytes) -> Bytes) {
+    load(cluster);
+    let write = cluster.write("k", Some(50_000));
+    let text = write.change.body().unwrap().bytes().clone();
+    let first = version(cluster.call(0, Request::Write(write)));
+    cluster.sleep(secs(3));
+    cluster.eventually("not verified", Cluster::verify);
+    cluster.kill(2);
+    let blob = change(cluster, first, &text);
+    cluster.sleep(secs(3));
+    for node in [0, 1] {
+        assert!(cluster.machines[node].media().damage_value(&mut cluster.dice, &blob) > 0);
+    }
+    [0, 1].into_iter().for_each(|node| assert!(cluster.get(node, "k").is_err()));
+    // Their checkpoints take in the change, and the damage.
+    for node in [0, 1] {
+        cluster.stop(node);
+        cluster.sleep(secs(5));
+    }
+}
+
+fn uncached() -> Shape {
+    let mut shape = Shape::default();
+    (shape.settings.storage.cache_bytes, shape.settings.suspend_after) = (0, secs(600));
+    shape
+}
+
+#[test]
+fn a_merge_joins_the_edits_of_one_copy_to_the_blob_of_another() {
+    tell(uncached(), |cluster| {
+        change_and_spoil(cluster, |cluster, first, text| {
+            let (write, _) = cluster.edit("k", first, text, 100);
+            version(cluster.call(0, Request::Write(write)));
+            text.clone()
+        });
+        assert_eq!(lose_other_rows_and_merge(cluster), [Response::Done]);
+        // The check of the history shows that it has the edit.
+        version(cluster.get(0, "k"));
+    });
+}
+
+#[test]
+fn a_merge_names_a_key_whose_last_value_no_copy_can_read() {
+    for seed in 0..4 {
+        let cluster = &mut Cluster::new(seed, uncached());
+        cluster.wait_until_healthy();
+        change_and_spoil(cluster, |cluster, _, _| {
+            let write = cluster.write("k", Some(50_000));
+            let text = write.change.body().unwrap().bytes().clone();
+            version(cluster.call(0, Request::Write(write)));
+            text
+        });
+        let keys = vec![(Key::user("k").unwrap(), Setback::Older)];
+        assert_eq!(lose_other_rows_and_merge(cluster), [Response::Setbacks(Setbacks { keys, more: 0 })]);
+        version(cluster.get(0, "k"));
+    }
+}
+
+#[test]
+fn a_merge_names_the_keys_that_it_had_to_order_by_the_time_of_day() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        version(cluster.put(0, "k", 9000));
+        cluster.eventually("not verified", Cluster::verify);
+        cluster.kill(2);
+        version(cluster.put(0, "k", 9000));
+        // As rows that release 0.2.0 wrote.
+        cluster.script.alter = Some(Box::new(|_, message| {
+            if let Message::Return { result: Ok(Reply::Items { as_of, .. }), .. } = message {
+                *as_of = None;
+            }
+        }));
+        let keys = vec![(Key::user("k").unwrap(), Setback::Guessed)];
+        assert_eq!(lose_other_rows_and_merge(cluster), [Response::Setbacks(Setbacks { keys, more: 0 })]);
     });
 }

@@ -146,7 +146,7 @@ fn replies() {
             changes_only: Some(Outline { deleted: vec![span()], tally: crate::requests::TALLY, is_estimated: true }),
         },
         Reply::Changes { changes: vec![(key(), Some(item())), (key(), None)], next: Some(key()) },
-        Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None },
+        Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None, unreadable: None },
         Reply::Receipts { receipts: vec![("r".into(), receipt)], next: Some("s".into()) },
         Reply::Update(update()),
         Reply::Routes(vec![route()]),
@@ -193,8 +193,17 @@ fn a_log_with_a_gap() {
 }
 
 #[test]
+fn remains_without_values_and_what_became_of_keys() {
+    use oncekv_types::Setback;
+    let (mut golden, unreadable) = (Golden::default(), Some(vec![(key(), item(), None)]));
+    golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable });
+    golden.variants([Setback::Removed, Setback::Older, Setback::Guessed]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn remains_with_when_they_were_current() {
     let as_of = Some(vec![Some(oncekv_types::AsOf { generation: Generation(3), index: LogIndex(70_000) })]);
-    let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of };
+    let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of, unreadable: None };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
 }

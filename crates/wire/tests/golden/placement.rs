@@ -11,6 +11,7 @@ pub fn metrics() -> NodeMetrics {
     NodeMetrics {
         client_bytes_total: None,
         waited_us_total: None,
+        has_lost_keys: None,
         ready: true,
         backlogged: false,
         replicas: 1,

@@ -148,6 +148,7 @@ fn answers() {
         Response::Table(TableReport { serial: 2, finishing: true, copy: Some(table()) }),
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
+        Response::Setbacks(oncekv_types::Setbacks { keys: vec![(key(), oncekv_types::Setback::Older)], more: 2 }),
     ]);
     golden.variants([PurgeProgress::UnderWay("u".into()), PurgeProgress::Finished, PurgeProgress::Failed("f".into())]);
     golden.variants([

@@ -122,7 +122,7 @@ pub const BUGS: [Bug; 31] = [
     },
     Bug {
         name: "merge-by-the-clock",
-        edit: ("crates/node/src/replicas/force.rs", "old.as_of.zip(as_of)", "old.as_of.zip(as_of).filter(|_| false)"),
+        edit: ("crates/node/src/replicas/remains.rs", "own.as_of.zip(as_of)", "own.as_of.zip(as_of).filter(|_| false)"),
     },
     Bug {
         name: "recover-drops-a-key",

@@ -1,0 +1,108 @@
+//! Merges the incomplete copies of a range that is being forced, and keeps account of the keys that come off badly.
+//!
+//! Each key gets its latest item whose blobs some copy has. Edits leave a key's blobs as they are, so the item may come
+//! from one copy, and the blobs from another.
+
+use super::table::Replicas;
+use crate::env::Env;
+use oncekv_storage::{Located, Place, Record, Result};
+use oncekv_types::{AsOf, Item, Key, Response, Setback, Setbacks, Span};
+use std::collections::BTreeMap;
+
+const MOST_NAMED: usize = 1000;
+
+pub type Row = (Key, Item, Option<AsOf>);
+
+#[derive(Default)]
+pub struct Remains {
+    /// Other copies' rows for which those lack a blob.
+    unreadable: Vec<Row>,
+    setbacks: BTreeMap<Key, Setback>,
+}
+
+impl Remains {
+    /// Takes those of another copy's intact rows that are missing or older here. Returns the blobs that are needed.
+    pub fn adopt(
+        &mut self,
+        replicas: &mut Replicas,
+        env: &mut Env,
+        span: &Span,
+        rows: Vec<Row>,
+    ) -> Result<Vec<Located>> {
+        replicas.disturb_copies(env, span);
+        let store = env.store.writable(replicas.custody);
+        // The operator has given up the values whose rows were lost here, and their copies may need the room.
+        if store.keeps_unlisted() && store.needs_room_of_unlisted() && !rows.is_empty() {
+            store.give_up_unlisted();
+        }
+        let mut needed = Vec::new();
+        for (key, item, as_of) in rows {
+            let own = store.view().item(&key)?;
+            let is_kept = match &own {
+                None => false,
+                Some(own) if self.is_older(&key, own, &item, as_of) => false,
+                Some(own) if !own.needs_repair() || has_blobs_of(&item, &own.item) => true,
+                Some(own) => {
+                    if own.item.version != item.version {
+                        self.note(key.clone(), Setback::Older);
+                    }
+                    false
+                }
+            };
+            if !is_kept {
+                store.put(&key, own.as_ref(), item, as_of, Place::default());
+            }
+            needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
+        }
+        Ok(needed)
+    }
+
+    pub fn set_aside(&mut self, unreadable: Vec<Row>) {
+        self.unreadable.extend(unreadable);
+    }
+
+    /// Call it once every copy's intact rows have been adopted.
+    pub fn adopt_unreadable(&mut self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+        let store = env.store.writable(replicas.custody);
+        for (key, item, as_of) in std::mem::take(&mut self.unreadable) {
+            match store.view().item(&key)? {
+                None => self.note(key, Setback::Removed),
+                Some(own) if own.item.version == item.version || !self.is_older(&key, &own, &item, as_of) => {}
+                Some(own) if has_blobs_of(&own.item, &item) => {
+                    store.put(&key, Some(&own), item, as_of, Place::default())
+                }
+                Some(_) => self.note(key, Setback::Older),
+            }
+        }
+        Ok(())
+    }
+
+    fn is_older(&mut self, key: &Key, own: &Record, other: &Item, as_of: Option<AsOf>) -> bool {
+        if let Some((own, other)) = own.as_of.zip(as_of) {
+            return own < other;
+        }
+        // Rows that release 0.2.0 wrote have nothing better than the time of day.
+        if own.item.version != other.version && !self.setbacks.contains_key(key) {
+            self.note(key.clone(), Setback::Guessed);
+        }
+        own.item.modified_unix_ms < other.modified_unix_ms
+    }
+
+    /// It goes into the log at once, since the recovery may yet fail, and the next would not see it.
+    pub(super) fn note(&mut self, key: Key, setback: Setback) {
+        tracing::warn!(?key, ?setback, "a forced recovery may have cost this key its last write");
+        self.setbacks.insert(key, setback);
+    }
+
+    pub fn report(self) -> Response {
+        if self.setbacks.is_empty() {
+            return Response::Done;
+        }
+        let more = self.setbacks.len().saturating_sub(MOST_NAMED) as u64;
+        Response::Setbacks(Setbacks { keys: self.setbacks.into_iter().take(MOST_NAMED).collect(), more })
+    }
+}
+
+fn has_blobs_of(item: &Item, other: &Item) -> bool {
+    other.blobs().all(|needed| item.blobs().any(|blob| blob == needed))
+}
