@@ -3,6 +3,7 @@
 //! It skips what both share. At a difference it looks for the nearest place where they agree again, in a stretch that
 //! grows fourfold until it holds one. So a few small edits cost little more than comparing the values.
 
+use oncekv_types::{shared_prefix, shared_suffix};
 use std::ops::Range;
 
 /// Agreement of this many bytes is looked up, at every [`STRIDE`] of the old value.
@@ -77,16 +78,6 @@ fn hash(window: &[u8; WINDOW]) -> usize {
     let number = u128::from_le_bytes(*window);
     let mixed = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29) ^ (number >> 64) as u64;
     (mixed.wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32) as usize
-}
-
-fn shared_prefix(left: &[u8], right: &[u8]) -> usize {
-    let blocks = left.as_chunks::<32>().0.iter().zip(right.as_chunks::<32>().0);
-    let whole = 32 * blocks.take_while(|(left, right)| left == right).count();
-    whole + left[whole..].iter().zip(&right[whole..]).take_while(|(left, right)| left == right).count()
-}
-
-fn shared_suffix(left: &[u8], right: &[u8]) -> usize {
-    left.iter().rev().zip(right.iter().rev()).take_while(|(left, right)| left == right).count()
 }
 
 #[cfg(test)]

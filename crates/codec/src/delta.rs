@@ -13,6 +13,7 @@ use crate::{
 };
 use bytes::Bytes;
 use minicbor::{Decoder, Encoder};
+use oncekv_types::{shared_prefix, shared_suffix};
 
 /// The base is indexed by a window of this many bytes at every stride. A shared stretch as long as both is found.
 const WINDOW: usize = 16;
@@ -27,7 +28,8 @@ const LONGEST_STEP: usize = 15;
 
 struct Finder<'a> {
     base: &'a [u8],
-    /// By a window's hash, where the last such window starts.
+    /// By a window's hash: more of the hash of the last such window, which spares most looks at the base, and its start.
+    tags: Vec<u16>,
     starts: Vec<u32>,
 }
 
@@ -38,39 +40,51 @@ struct Piece {
     len: usize,
 }
 
+/// The high half picks a slot, and the low half is the tag.
+fn hash(window: &[u8; WINDOW]) -> u64 {
+    let number = u128::from_le_bytes(*window);
+    let product = u128::from(number as u64 ^ 0x9e37_79b9_7f4a_7c15) * ((number >> 64) ^ 0xd6e8_feb8_6659_fd93);
+    product as u64 ^ (product >> 64) as u64
+}
+
 impl<'a> Finder<'a> {
     fn new(base: &'a [u8]) -> Self {
-        let mut finder = Self { base, starts: vec![0; (2 * base.len() / STRIDE).next_power_of_two()] };
-        for (number, stretch) in base.chunks(STRIDE).enumerate() {
-            if let Some(window) = stretch.first_chunk() {
-                let slot = finder.slot(window);
-                finder.starts[slot] = (number * STRIDE) as u32;
-            }
+        let slots = (2 * base.len() / STRIDE).next_power_of_two();
+        let (mut tags, mut starts) = (vec![0; slots], vec![0; slots]);
+        for (number, stretch) in base.as_chunks::<STRIDE>().0.iter().enumerate() {
+            let hash = hash(stretch.first_chunk().expect("a window is shorter than a stride"));
+            let slot = (hash >> 32) as usize & (slots - 1);
+            (tags[slot], starts[slot]) = (hash as u16, (number * STRIDE) as u32);
         }
-        finder
-    }
-
-    fn slot(&self, window: &[u8; WINDOW]) -> usize {
-        let number = u128::from_le_bytes(*window);
-        let mixed = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29) ^ (number >> 64) as u64;
-        (mixed.wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32) as usize & (self.starts.len() - 1)
+        Self { base, tags, starts }
     }
 
     /// The first piece that is found from `from` to before `to`. It starts no sooner than `from`.
     fn next_piece(&self, value: &[u8], from: usize, to: usize) -> Option<Piece> {
-        // Odd steps meet every place within a stride in turn.
-        let next = |at: &usize| Some(at + LONGEST_STEP.min(1 + (at - from) / HASTEN_AFTER * 2));
-        std::iter::successors(Some(from), next).take_while(|&at| at < to).find_map(|at| {
-            let window = value[at..].first_chunk()?;
-            let found = self.starts[self.slot(window)] as usize;
-            if self.base[found..].first_chunk() != Some(window) {
-                return None;
+        let (mut at, mut step, tags) = (from, 1, &self.tags[..]);
+        while at < to {
+            let hasten_at = to.min(at + HASTEN_AFTER);
+            while at < hasten_at {
+                let hash = hash(value.get(at..at + WINDOW)?.first_chunk()?);
+                let slot = (hash >> 32) as usize & (tags.len() - 1);
+                if tags[slot] == hash as u16
+                    && let Some(piece) = self.piece_around(value, from, at, self.starts[slot] as usize)
+                {
+                    return Some(piece);
+                }
+                at += step;
             }
-            let before = value[from..at].iter().rev().zip(self.base[..found].iter().rev());
-            let back = before.take_while(|(new, old)| new == old).count();
-            let len = back + shared_prefix(&value[at..], &self.base[found..]);
-            (len >= LEAST_PIECE).then_some(Piece { in_base: found - back, in_value: at - back, len })
-        })
+            // Odd steps meet every place within a stride in turn.
+            step = LONGEST_STEP.min(step + 2);
+        }
+        None
+    }
+
+    #[inline(never)]
+    fn piece_around(&self, value: &[u8], from: usize, at: usize, found: usize) -> Option<Piece> {
+        let back = shared_suffix(&value[from..at], &self.base[..found]);
+        let len = back + shared_prefix(&value[at..], &self.base[found..]);
+        (len >= LEAST_PIECE).then_some(Piece { in_base: found - back, in_value: at - back, len })
     }
 
     fn resembles(&self, value: &[u8]) -> bool {
@@ -79,14 +93,8 @@ impl<'a> Finder<'a> {
             let near = &value[from..value.len().min(from + 8 * STRIDE)];
             self.next_piece(near, 0, near.len().min(4 * STRIDE)).is_some()
         };
-        (0..PROBES).filter(shares).count() >= PROBES / 2
+        (0..PROBES).filter(shares).nth(PROBES / 2 - 1).is_some()
     }
-}
-
-fn shared_prefix(left: &[u8], right: &[u8]) -> usize {
-    let (left_blocks, right_blocks) = (left.as_chunks::<32>().0, right.as_chunks::<32>().0);
-    let whole = 32 * left_blocks.iter().zip(right_blocks).take_while(|(left, right)| left == right).count();
-    whole + left[whole..].iter().zip(&right[whole..]).take_while(|(left, right)| left == right).count()
 }
 
 /// `None` if the value has little in common with the base.
