@@ -1,4 +1,4 @@
-//! `cargo xtask check` runs formatting, lints and every test. It needs only Rust and a C compiler.
+//! `cargo xtask check` runs formatting, lints and every test. It needs only Rust, a C compiler and `make`.
 //! `cargo xtask upgrade` runs only its last part: an upgrade from this code to a made-up next release.
 //! `cargo xtask releases` upgrades from each real release to this code. It needs `git` with the whole history, and `tar`.
 

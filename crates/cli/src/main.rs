@@ -1,6 +1,7 @@
 //! The `oncekv` binary: `run` starts nodes, `data`, `backup` and `admin` are clients of a cluster, and `bench` measures one.
 
 mod admin;
+mod allocator;
 mod data;
 mod run;
 
@@ -11,9 +12,6 @@ use oncekv_bench as bench;
 use oncekv_command::{connect, output};
 use std::{io, process::ExitCode};
 use tokio::runtime::{Builder, Runtime};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// More threads only wake each other more often: the disk is the limit long before these are.
 const MAX_WORKERS: usize = 4;
@@ -116,7 +114,9 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
         Command::Serve(options) => options.threads.map_or((cores / 4).clamp(2, 8), usize::from),
         Command::Cp(options) if options.uploads() => several,
         Command::CheckBackup(_) => several,
-        Command::Backup(_) | Command::Restore(_) | Command::Bench(_) => cores.min(2 * MAX_WORKERS),
+        Command::Backup(_) | Command::Restore(_) => cores.min(2 * MAX_WORKERS),
+        // Making a save costs about what a node spends on it, so eight threads would limit a large machine's nodes.
+        Command::Bench(_) => cores.min(2 * MAX_WORKERS).max(cores / 2),
         // Handing each piece of an answer to another thread would cost more than anything else that these do.
         _ => return Builder::new_current_thread().enable_all().build(),
     };

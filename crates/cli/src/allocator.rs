@@ -1,0 +1,12 @@
+//! The allocator, and its settings. `journal/memory.md` has what the others cost.
+//!
+//! A node's values have every size, and most are freed by another thread than made them. With a heap for each thread,
+//! half of its memory was then free space between them.
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// All threads share a few arenas, whatever the machine. The largest values reuse their pages as the others do.
+#[allow(unsafe_code, reason = "jemalloc looks for a pointer to a C string under this name")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static SETTINGS: &u8 = &b"narenas:4,oversize_threshold:0\0"[0];
