@@ -7,6 +7,8 @@
 use std::ops::Range;
 
 const LEAST_RUNS: usize = 4;
+/// A busy index with fewer is left as it is. One that is only a few commits large would be rewritten every third commit.
+const BUSY_RUNS: usize = 8;
 /// Runs smaller than this cost about the same to write, whatever their size.
 const SMALL_BYTES: u64 = 128 << 10;
 /// Beyond this, some runs are merged even if their sizes suit badly.
@@ -22,6 +24,9 @@ pub struct Shape {
 
 /// `runs` are newest first. While the index is `idle`, it is tidied more eagerly.
 pub fn choose(runs: &[Shape], idle: bool) -> Option<Range<usize>> {
+    if runs.len() < BUSY_RUNS && !idle {
+        return None;
+    }
     let free = |window: &Range<usize>| runs[window.clone()].iter().all(|run| !run.merging);
     let sizes = |window: &Range<usize>| runs[window.clone()].iter().map(|run| run.bytes.max(SMALL_BYTES));
     let windows = || (0..runs.len()).flat_map(|start| (start + LEAST_RUNS..=runs.len()).map(move |end| start..end));
@@ -68,6 +73,19 @@ mod tests {
     }
 
     #[test]
+    fn an_index_that_is_three_commits_large_is_rewritten_less_than_they_write() {
+        let (mut runs, mut written) = (vec![run(30 << 20)], 0);
+        for _ in 0..100 {
+            runs.insert(0, run(10 << 20));
+            if let Some(window) = choose(&runs, false) {
+                runs.splice(window, [run(30 << 20)]);
+                written += 30;
+            }
+        }
+        assert!(written < 500, "merges wrote {written} MiB beside commits of 1000");
+    }
+
+    #[test]
     fn tombstones_count_for_the_space_that_they_free() {
         let deletes = Shape { tombstones: 1 << 22, ..run(32 << 20) };
         assert_eq!(choose(&[run(32 << 20), run(1 << 30)], true), None);
@@ -77,6 +95,6 @@ mod tests {
     #[test]
     fn new_runs_are_merged_while_old_ones_are_busy() {
         let busy = Shape { merging: true, ..run(1 << 20) };
-        assert_eq!(choose(&[run(1), run(1), run(1), run(1), busy, busy], false), Some(0..4));
+        assert_eq!(choose(&[run(1), run(1), run(1), run(1), busy, busy, busy, busy], false), Some(0..4));
     }
 }
