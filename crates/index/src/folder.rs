@@ -5,6 +5,7 @@ use super::{
     file::TableFile,
     janitor::Chore,
     manifest::Label,
+    pace::Pace,
     parity::Layout,
     table::{ByMemory, Cache, Table},
     writer::TableWriter,
@@ -15,6 +16,7 @@ use oncekv_system::{
     files::FileSystem,
 };
 use std::{
+    io,
     iter::Peekable,
     path::{Path, PathBuf},
     sync::{
@@ -22,12 +24,14 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
         mpsc::Sender,
     },
+    thread,
     time::{Duration, Instant},
 };
 
 pub struct TableFolder {
     pub files: Arc<dyn FileSystem>,
     pub path: PathBuf,
+    pub pace: Pace,
     writable: bool,
     cache: Arc<Cache>,
     next_number: AtomicU64,
@@ -48,6 +52,7 @@ impl TableFolder {
         Ok(Self {
             files,
             path: path.into(),
+            pace: Pace::default(),
             writable,
             cache: Arc::new(Cache::with_weighter((cache_bytes >> 12) as usize, cache_bytes, ByMemory)),
             next_number: (last.unwrap_or(0) + 1).into(),
@@ -122,16 +127,28 @@ impl TableFolder {
         let data_pages = written.layout.data_pages as u32;
         let label = Label { age, number, data_pages, root: written.root, checksum: written.checksum };
         self.ensure_present()?;
-        let stored = self.files.write(&path, &[(0, &written.bytes)], written.bytes.len() as u64);
-        let stored = stored.and_then(|()| self.files.sync_folder(&self.path));
+        let mut rested = Duration::ZERO;
+        let stored = self.store(&path, &written.bytes, &mut rested).and_then(|()| self.files.sync_folder(&self.path));
         let table = stored.map_err(|error| io_error(path.display(), error)).and_then(|()| {
-            self.count_written(written.bytes.len());
             // Nothing depends on the new table yet, so no fault in it is damage to the index.
             self.open_table(label).map_err(|error| DiskError::Io(error.to_string()))
         });
         let table = table.inspect_err(|_| unlink(&*self.files, &path))?;
         table.set_listed(false);
-        Ok(Some((table, began.elapsed())))
+        Ok(Some((table, began.elapsed().saturating_sub(rested))))
+    }
+
+    /// In as many pieces as the pace asks for.
+    fn store(&self, path: &Path, bytes: &[u8], rested: &mut Duration) -> io::Result<()> {
+        let mut at = 0;
+        while at < bytes.len() {
+            let (piece_bytes, rest) = self.pace.take(bytes.len() - at, Instant::now());
+            thread::sleep(rest);
+            self.files.write(path, &[(at as u64, &bytes[at..][..piece_bytes])], bytes.len() as u64)?;
+            self.count_written(piece_bytes);
+            (at, *rested) = (at + piece_bytes, *rested + rest);
+        }
+        Ok(())
     }
 
     pub fn remove(&self, file: &TableFile) {

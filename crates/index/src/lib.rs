@@ -12,6 +12,7 @@ mod folder;
 mod janitor;
 mod manifest;
 mod merge;
+mod pace;
 mod parity;
 mod policy;
 mod records;
@@ -168,6 +169,11 @@ impl Index {
         self.shared.folder.written_bytes()
     }
 
+    /// The most that commits and merges write in a second, together. It holds for those under way too.
+    pub fn set_pace(&self, bytes_per_s: Option<u64>) {
+        self.shared.folder.pace.set(bytes_per_s);
+    }
+
     /// Fails once a merge or the scrub has met damage that can't be mended.
     pub fn check(&self) -> Result<(), DiskError> {
         self.shared.check()
@@ -237,6 +243,7 @@ impl Index {
 
     /// Each merge ends with its current step.
     pub fn stop_merging(&self) {
+        self.set_pace(None);
         self.shared.state.lock().closed = true;
     }
 

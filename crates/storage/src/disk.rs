@@ -214,6 +214,9 @@ pub trait Disk: Send + Sync {
     /// Quick.
     fn usage(&self) -> Usage;
 
+    /// Has commits and merges spread their writes out, to this many bytes a second in all. Quick.
+    fn pace_index(&self, _bytes_per_s: Option<u64>) {}
+
     /// What was last set, unless the machine has been restarted since.
     fn witness(&self) -> Option<Witness>;
 

@@ -1,8 +1,11 @@
 //! The jobs that the disk has been given, and who is waiting for each.
 
-use crate::disk::{Job, JobId, Output, Work};
+use crate::disk::{FileId, Job, JobId, Output, Run, Work};
 use itertools::Itertools;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
+
+/// What a sync of blocks that were never written costs besides: it commits the file system's own journal.
+const COMMIT_OPERATIONS: u64 = 2;
 
 /// Why a job was started. Its owner keeps whatever else it needs to know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +44,9 @@ pub enum Chore {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Written {
     pub bytes: u64,
-    /// Writes and syncs.
+    /// The index's part of those.
+    pub index_bytes: u64,
+    /// Writes and syncs, with the file system's own.
     pub operations: u64,
 }
 
@@ -51,20 +56,51 @@ pub struct Jobs {
     unsent: Vec<(JobId, Job)>,
     started: u64,
     written: Written,
+    started_operations: u64,
+    /// The ends of new files that nothing has been written to.
+    unwritten: BTreeMap<FileId, Range<u64>>,
 }
 
 impl Jobs {
     pub fn start(&mut self, job: Job, task: Task) -> JobId {
-        let mut writes = Written::default();
-        if let Job::Write(runs) = &job {
-            writes.bytes = runs.iter().map(|run| run.region.len_bytes).sum::<u64>();
-            writes.operations = (runs.len() + runs.iter().map(|run| run.region.file).dedup().count()) as u64;
+        let writes = if let Job::Write(runs) = &job { self.cost(runs) } else { Written::default() };
+        if let Job::Remove(file) = &job {
+            self.unwritten.remove(file);
         }
+        self.started_operations += writes.operations;
         self.started += 1;
         let id = JobId(self.started);
         self.running.insert(id, (task, writes));
         self.unsent.push((id, job));
         id
+    }
+
+    fn cost(&mut self, runs: &[Run]) -> Written {
+        let mut commits = false;
+        for Run { region, .. } in runs {
+            let end_bytes = region.offset_bytes + region.len_bytes;
+            if let Some(rest) = self.unwritten.get_mut(&region.file).filter(|rest| end_bytes > rest.start) {
+                (rest.start, commits) = (end_bytes, true);
+            }
+        }
+        if commits {
+            self.unwritten.retain(|_, rest| !rest.is_empty());
+        }
+        let syncs = runs.iter().map(|run| run.region.file).dedup().count();
+        Written {
+            bytes: runs.iter().map(|run| run.region.len_bytes).sum(),
+            index_bytes: 0,
+            operations: (runs.len() + syncs) as u64 + COMMIT_OPERATIONS * u64::from(commits),
+        }
+    }
+
+    /// Its blocks are reserved, and have never been written.
+    pub fn on_new_file(&mut self, file: FileId, len_bytes: u64) {
+        self.unwritten.insert(file, 0..len_bytes);
+    }
+
+    pub fn started_operations(&self) -> u64 {
+        self.started_operations
     }
 
     /// Runs the closure off the loop.

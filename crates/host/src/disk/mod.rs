@@ -260,6 +260,10 @@ impl Disk for RealDisk {
         }
     }
 
+    fn pace_index(&self, bytes_per_s: Option<u64>) {
+        self.index.set_pace(bytes_per_s);
+    }
+
     fn witness(&self) -> Option<Witness> {
         self.witness.get()
     }

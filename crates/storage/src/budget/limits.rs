@@ -12,6 +12,9 @@ const STALL: Duration = Duration::from_millis(20);
 const RECENT_TICKS: usize = 5;
 /// A cap lets a tick's worth through at once, so a limit is what has been kept up for much longer.
 const SUSTAINED_TICKS: usize = 25;
+/// So many of the last 32 ticks prove a cap on operations. Short holes come by fits, and so do their stalls.
+const STARVED_TICKS: u32 = 6;
+const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 const CAP_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// No disk that we expect runs out of operations with fewer a second, or with longer writes.
 const FEWEST_OPERATIONS: f64 = 500.0;
@@ -25,6 +28,7 @@ const TO_SPARE: f64 = 0.85;
 struct PerSecond {
     bytes: f64,
     operations: f64,
+    index_bytes: f64,
 }
 
 #[derive(Default)]
@@ -38,6 +42,9 @@ pub struct Limits {
     stalled: bool,
     /// A bit for each of the last ticks, the latest lowest.
     stalls: u16,
+    /// The same for the stalls that came with short writes, and with bytes to spare.
+    starvings: u32,
+    stalls_matter_until: Duration,
     /// The disk has run out of operations, with bytes to spare.
     capped_until: Duration,
     given_operations_per_s: Option<f64>,
@@ -63,21 +70,26 @@ impl Limits {
         self.recent = self.rate_over(RECENT_TICKS);
         self.raise_to(self.rate_over(SUSTAINED_TICKS), 1.0);
         self.raise_to(self.recent, 0.8);
-        if !self.is_at_a_limit() {
-            return;
+        let stalled = self.stalls & 1 == 1;
+        if stalled {
+            self.stalls_matter_until = self.now + STALL_REMEMBERED_FOR;
         }
         // A disk that has only just run out of bytes, or has just stopped, also has some to spare for a moment.
-        let bytes_per_s = self.recent.bytes.max(self.rate_over(2 * RECENT_TICKS).bytes);
-        match bytes_per_s / self.most.bytes {
+        let bytes_per_s = self.recent.bytes.max(self.rate_over(2 * RECENT_TICKS).bytes).max(self.rate_over(2).bytes);
+        let has_bytes_to_spare = bytes_per_s < TO_SPARE * self.most.bytes;
+        let is_starved = stalled && has_bytes_to_spare && self.has_many_short_writes();
+        self.starvings = self.starvings << 1 | u32::from(is_starved);
+        if !self.is_at_a_limit() || !has_bytes_to_spare {
+            return;
+        }
+        if self.has_many_short_writes() {
             // What the disk does while it stalls with bytes to spare is its cap on operations.
-            ..TO_SPARE if self.has_many_short_writes() => {
-                let weight = if self.recent.operations > self.most.operations { 0.3 } else { 0.03 };
-                self.most.operations += weight * (self.recent.operations - self.most.operations);
-                self.capped_until = self.now + CAP_REMEMBERED_FOR;
-            }
+            let weight = if self.recent.operations > self.most.operations { 0.3 } else { 0.03 };
+            self.most.operations += weight * (self.recent.operations - self.most.operations);
+            self.capped_until = self.now + CAP_REMEMBERED_FOR;
+        } else {
             // It has become slower.
-            ..TO_SPARE => self.most.bytes *= 0.995,
-            _ => {}
+            self.most.bytes *= 0.995;
         }
     }
 
@@ -85,22 +97,16 @@ impl Limits {
         let Some(first) = self.history.len().checked_sub(ticks + 1) else { return PerSecond::default() };
         let ((since, before), (_, now)) = (self.history[first], self.history[first + ticks]);
         let per_s = |now: u64, before: u64| now.saturating_sub(before) as f64 / (self.now - since).as_secs_f64();
-        PerSecond { bytes: per_s(now.bytes, before.bytes), operations: per_s(now.operations, before.operations) }
+        PerSecond {
+            bytes: per_s(now.bytes, before.bytes),
+            operations: per_s(now.operations, before.operations),
+            index_bytes: per_s(now.index_bytes, before.index_bytes),
+        }
     }
 
     fn raise_to(&mut self, rate: PerSecond, part: f64) {
         self.most.bytes = self.most.bytes.max(rate.bytes * part);
         self.most.operations = self.most.operations.max(rate.operations * part);
-    }
-
-    /// The part of each limit.
-    fn used(&self) -> PerSecond {
-        let (recent, most) = (self.recent, self.most);
-        let most_operations = self.given_operations_per_s.unwrap_or(most.operations);
-        PerSecond {
-            bytes: recent.bytes / most.bytes.max(1.0),
-            operations: recent.operations / most_operations.max(1.0),
-        }
     }
 
     /// A cap stalls the disk in nearly every tick, and a mere hiccup far less often.
@@ -110,21 +116,26 @@ impl Limits {
 
     /// A burst of other work, or a busy machine, can look like a cap for a moment. So the first time it takes longer.
     pub fn is_at_a_limit(&self) -> bool {
-        self.is_saturated() && (self.operations_per_s().is_some() || (self.stalls & 0xfff).count_ones() >= 10)
+        let has_lasted = (self.stalls & 0xfff).count_ones() >= 10 || self.starvings.count_ones() >= STARVED_TICKS;
+        self.is_saturated() && (self.operations_per_s().is_some() || has_lasted)
     }
 
-    /// Whether operations are about as near their limit as bytes are, or nearer.
-    pub fn may_lack_operations(&self) -> bool {
-        self.has_many_short_writes() && self.used().operations > self.used().bytes - 0.03
+    pub fn has_stalled_lately(&self) -> bool {
+        self.now < self.stalls_matter_until
     }
 
-    pub fn has_many_short_writes(&self) -> bool {
+    /// What the index has written, on average.
+    pub fn index_bytes_per_s(&self) -> f64 {
+        self.rate_over(SUSTAINED_TICKS).index_bytes
+    }
+
+    fn has_many_short_writes(&self) -> bool {
         let many = self.recent.operations > FEWEST_OPERATIONS || self.given_operations_per_s.is_some();
         many && self.recent.bytes < LONG_WRITE_BYTES * self.recent.operations
     }
 
     pub fn lacks_bytes(&self) -> bool {
-        self.used().bytes >= NEARLY_ALL
+        self.recent.bytes >= NEARLY_ALL * self.most.bytes.max(1.0)
     }
 
     pub fn bytes_per_s(&self) -> f64 {
@@ -136,9 +147,11 @@ impl Limits {
         self.given_operations_per_s.or((self.now < self.capped_until).then_some(self.most.operations))
     }
 
-    /// The part of those that is being used, or zero.
-    pub fn operations_used(&self) -> f64 {
-        self.operations_per_s().map_or(0.0, |_| self.used().operations)
+    /// How many to keep to. That costs little, so it takes less proof. Without stalls it is a little over the most so
+    /// far, so that a cap which was set too low rises.
+    pub fn safe_operations_per_s(&self) -> Option<f64> {
+        let cap = self.operations_per_s().or((self.starvings.count_ones() >= 2).then_some(self.most.operations))?;
+        Some(cap * if self.has_stalled_lately() { 0.9 } else { 1.05 })
     }
 
     /// The disk has been worked flat out. That may have met a peer that hangs, so once can't undo what is known.

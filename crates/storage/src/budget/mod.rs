@@ -9,11 +9,14 @@
 //! | Joining holes | What clients leave of 85% of the disk, but never far from what [`thrift`] asks for |
 //! | Sorting | What clients leave of 70% of the disk, and at least a third of their traffic. Nothing beside copies, or while the disk stalls |
 //! | [`priming`] | Half as much again as the log's blobs take. Nothing while the disk stalls for lack of bytes |
+//! | The index | While the disk is known to stall: twice its own average, and at least an eighth of the disk |
 //! | The scrub | Its set pace. Beside clients, a sixteenth of their traffic, between its least pace and that |
 //!
-//! Operations are not shared out. While the disk is short of them, [`thrift`] has the log spend fewer.
+//! Operations are not shared out. While the disk is short of them, the log keeps to a [`pace`], and [`thrift`] has it
+//! spend fewer.
 
 mod limits;
+mod pace;
 mod priming;
 #[cfg(test)]
 mod tests;
@@ -23,6 +26,7 @@ mod window;
 use crate::{Settings, jobs::Written};
 use limits::Limits;
 use oncekv_types::Moment;
+use pace::Pace;
 pub use priming::BatchSize;
 use priming::Priming;
 use std::time::Duration;
@@ -103,6 +107,7 @@ pub struct Budget {
     limits: Limits,
     window: Window,
     thrift: Thrift,
+    pace: Pace,
     priming: Priming,
     duty: Duty,
     shares: [Share; 5],
@@ -125,6 +130,7 @@ impl Budget {
             busy_at: now,
             window: Window::default(),
             thrift: Thrift::default(),
+            pace: Pace::default(),
             priming: Priming::default(),
             duty: Duty::default(),
             shares: Default::default(),
@@ -154,6 +160,23 @@ impl Budget {
     /// How long the device took over a batch.
     pub fn on_write(&mut self, took: Duration) {
         self.limits.on_batch(took);
+    }
+
+    /// Call after jobs have been started. `operations_total` are those of all so far.
+    pub fn on_start(&mut self, now: Moment, operations_total: u64) {
+        self.pace.spend(now, operations_total, self.limits.safe_operations_per_s());
+    }
+
+    /// How long after the last batch, which `began` then, one that is not large may begin.
+    pub fn spacing(&self, began: Moment) -> Duration {
+        self.pace.spacing(began).max(self.thrift.spacing())
+    }
+
+    /// How fast the index may write. In one burst, a checkpoint would spend a whole slice of a capped disk's bytes.
+    pub fn index_bytes_per_s(&self) -> Option<u64> {
+        let least = self.limits.bytes_per_s() / 8.0;
+        (self.limits.has_stalled_lately() && !self.is_idle())
+            .then(|| (2.0 * self.limits.index_bytes_per_s()).max(least) as u64)
     }
 
     pub fn set_duty(&mut self, duty: Duty) {

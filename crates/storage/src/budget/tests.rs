@@ -31,7 +31,7 @@ fn copied(saves_mb: u64, leads: bool) -> f64 {
     const CHUNK_BYTES: u64 = 100_000;
     let (mut disk, mut chunks) = (Watched::new(), 0);
     disk.budget.set_duty(Duty { leads, hurry: false });
-    let saves = Written { bytes: saves_mb * 100_000, operations: 10 };
+    let saves = Written { bytes: saves_mb * 100_000, index_bytes: 0, operations: 10 };
     (0..50).for_each(|_| disk.tick(saves.bytes, saves, false));
     let mut under_way = disk.budget.begin_copy(CHUNK_BYTES);
     for tick in 0..610 {
@@ -63,13 +63,13 @@ fn copies_take_what_clients_can_spare() {
 fn moved_part(operations_per_s: u64, write_bytes: f64) -> f64 {
     let mut disk = Watched::new();
     let part = |disk: &Watched| disk.budget.thrift().joining().map_or(0.0, |joining| joining.moved_part);
-    (0..50).for_each(|_| disk.tick(10_000_000, Written { bytes: 10_000_000, operations: 40 }, true));
+    (0..50).for_each(|_| disk.tick(10_000_000, Written { bytes: 10_000_000, index_bytes: 0, operations: 40 }, true));
     for _ in 0..600 {
         let gain = 1.0 + 30.0 * disk.budget.thrift().spacing().as_secs_f64() + 2.0 * part(&disk);
         let write_bytes = (write_bytes * gain) as u64;
         let operations = (operations_per_s / 10).min(10_000_000 / write_bytes);
         let bytes = operations * write_bytes;
-        disk.tick(bytes, Written { bytes, operations }, true);
+        disk.tick(bytes, Written { bytes, index_bytes: 0, operations }, true);
     }
     part(&disk)
 }
@@ -86,7 +86,7 @@ fn bytes_are_spent_only_while_it_is_operations_that_run_out() {
 fn a_burst_of_stalls_now_and_then_is_not_taken_for_a_cap() {
     let mut disk = Watched::new();
     for tick in 0..100 {
-        disk.tick(10_000_000, Written { bytes: 10_000_000, operations: 1000 }, tick % 20 < 8);
+        disk.tick(10_000_000, Written { bytes: 10_000_000, index_bytes: 0, operations: 1000 }, tick % 20 < 8);
         assert!(disk.budget.thrift().spacing().is_zero() && disk.budget.thrift().joining().is_none());
     }
 }
@@ -97,7 +97,7 @@ fn sorting_gets_a_share_beside_clients_until_the_disk_stalls() {
     let mut sorted_mb_per_s = |stalled| {
         let mut bytes = 0;
         for _ in 0..300 {
-            disk.tick(4_000_000, Written { bytes: 4_000_000, operations: 50 }, stalled);
+            disk.tick(4_000_000, Written { bytes: 4_000_000, index_bytes: 0, operations: 50 }, stalled);
             while disk.budget.allows(User::Sorting) {
                 disk.budget.spend(User::Sorting, 500_000);
                 bytes += 500_000;
@@ -113,7 +113,11 @@ fn the_scrub_stands_back_on_a_slow_disk_that_clients_fill() {
     let scrubbed_mb = |clients_mb: u64| {
         let (mut disk, mut bytes) = (Watched::new(), 0);
         for _ in 0..1000 {
-            disk.tick(clients_mb * 100_000, Written { bytes: clients_mb * 100_000, operations: 5 }, false);
+            disk.tick(
+                clients_mb * 100_000,
+                Written { bytes: clients_mb * 100_000, index_bytes: 0, operations: 5 },
+                false,
+            );
             while disk.budget.allows(User::Scrub) {
                 disk.budget.spend(User::Scrub, 10_000);
                 bytes += 10_000;

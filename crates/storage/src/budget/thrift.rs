@@ -1,20 +1,21 @@
 //! How hard to save operations, on a disk that is short of them.
 //!
-//! Batches are spaced further apart whenever the disk seems short. Once it has plainly run out, with bytes to spare,
-//! the traffic says how long holes must be for it to keep up. Space is traded for that first: segments are left to
-//! get emptier, and short holes to grow. Bytes come last: live stretches are moved, so that holes join.
+//! Batches are spaced further apart while the disk is at either of its limits. Once it has plainly run out of
+//! operations, with bytes to spare, the traffic says how long holes must be for it to keep up. Space is traded for
+//! that first: segments are left to get emptier, and short holes to grow. Bytes come last: live stretches are moved, so
+//! that holes join.
 
 use super::limits::Limits;
 use crate::model::BLOCK;
 use std::time::Duration;
 
-const MOST_SPACING: Duration = Duration::from_millis(6);
+const MOST_SPACING: Duration = Duration::from_millis(12);
 /// By how much it falls in a tick. It rises twice as fast.
 const SPACING_STEP: Duration = Duration::from_micros(120);
 /// The most live bytes that are moved for each byte of the holes that they join.
 const MOST_MOVED_PART: f64 = 0.55;
 /// The part of the disk's operations that clients' holes should take. The rest is for batches, moves and the index.
-const PART_FOR_HOLES: f64 = 0.45;
+const PART_FOR_HOLES: f64 = 0.6;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Thrift {
@@ -36,13 +37,9 @@ pub struct Joining {
 
 impl Thrift {
     pub(super) fn tick(&mut self, limits: &Limits, saved_bytes_per_s: u64) {
-        // What costs no bytes is given up last.
-        let helps = limits.may_lack_operations() || (self.joining().is_some() && limits.has_many_short_writes());
-        // Once the cap has been met, some room is kept below it.
-        self.spacing = match if limits.is_at_a_limit() { 1.0 } else { limits.operations_used() } {
-            0.8.. if helps => (self.spacing + 2 * SPACING_STEP).min(MOST_SPACING),
-            0.7..0.8 => self.spacing,
-            _ => self.spacing.saturating_sub(SPACING_STEP),
+        self.spacing = match limits.is_at_a_limit() {
+            true => (self.spacing + 2 * SPACING_STEP).min(MOST_SPACING),
+            false => self.spacing.saturating_sub(SPACING_STEP),
         };
         let hole_bytes = |operations_per_s| saved_bytes_per_s as f64 / (operations_per_s * PART_FOR_HOLES);
         self.wanted_hole_bytes = limits.operations_per_s().map_or(0.0, hole_bytes) as u32;

@@ -48,6 +48,10 @@ impl Journal {
         self.head.offset_bytes - self.tail_bytes > self.len_bytes / 4 * 3
     }
 
+    pub fn is_nearly_full(&self) -> bool {
+        self.head.offset_bytes - self.tail_bytes > self.len_bytes / 3 * 2
+    }
+
     pub fn wants_checkpoint(&self) -> bool {
         self.synced.offset_bytes - self.tail_bytes > self.len_bytes / 2
     }

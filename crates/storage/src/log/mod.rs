@@ -172,12 +172,14 @@ impl Log {
         self.journal.on_checkpoint(replay_from);
     }
 
-    /// `spacing` is the least time between two batches that are not large.
-    pub fn next_batch_at(&self, spacing: Duration) -> Option<Moment> {
+    pub fn next_batch_at(&self, budget: &Budget) -> Option<Moment> {
+        let spacing = budget.spacing(self.started_at);
+        // A disk that is at a limit has enough to do meanwhile.
+        let large_bytes = self.settings.batch_bytes / if budget.thrift().spacing().is_zero() { 4 } else { 1 };
         let spacing = match self.in_flight.len() {
             _ if self.queue.is_empty() => return None,
             MAX_IN_FLIGHT.. => return None,
-            _ if self.queued_bytes() >= self.settings.batch_bytes / 4 => Duration::ZERO,
+            _ if self.queued_bytes() >= large_bytes => Duration::ZERO,
             0 if self.lone_batches >= 2 => Duration::ZERO,
             0 => spacing,
             _ => spacing.max(OVERLAP_AFTER),
@@ -192,18 +194,19 @@ impl Log {
         &mut self,
         now: Moment,
         index_is_behind: bool,
-        budget: &Budget,
+        budget: &mut Budget,
         space: &mut Space,
         jobs: &mut Jobs,
         mut look_ahead: impl FnMut(&[&Key], &mut Jobs, Task) -> u8,
     ) {
-        while self.next_batch_at(budget.thrift().spacing()).is_some_and(|at| at <= now) {
+        while self.next_batch_at(budget).is_some_and(|at| at <= now) {
             if index_is_behind || self.journal.is_full() {
                 self.blocked_since.get_or_insert(now);
                 break;
             }
             self.blocked_since = None;
             self.start_batch(now, space, jobs, &mut look_ahead);
+            budget.on_start(now, jobs.started_operations());
         }
     }
 

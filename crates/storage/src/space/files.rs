@@ -181,6 +181,7 @@ impl Files {
         let id = SegmentId { number: self.next_number, kind };
         self.next_number += 1;
         let job = Job::Create { file: FileId::Segment(id), len_bytes };
+        jobs.on_new_file(FileId::Segment(id), len_bytes);
         self.start(Resize::Grow { id, bytes: len_bytes as u32, is_early }, job, jobs);
         true
     }

@@ -201,7 +201,7 @@ impl Store {
 
     pub(super) fn finish_erasure_job(&mut self, job: JobId, done: Done) -> Result<()> {
         self.erasure.job = None;
-        if matches!(self.erasure.stage, Stage::Journal(_)) && self.log.next_batch_at(Duration::ZERO).is_some() {
+        if matches!(self.erasure.stage, Stage::Journal(_)) && self.log.next_batch_at(&self.budget).is_some() {
             // The log's turn.
             self.erasure.resume_at = self.now + PAUSE;
         }

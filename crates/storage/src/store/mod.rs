@@ -85,6 +85,7 @@ impl Store {
         }
         self.budget.tick(now, self.written());
         self.space.tick(self.disk.usage(), self.budget.thrift());
+        self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
         self.unlisted.tick(&mut self.index)?;
         if tidy {
             self.clean(Cleanup::tick);
@@ -99,7 +100,7 @@ impl Store {
             (self.is_behind() || self.erasure.has_the_journal(), self.space.usage().index_bytes);
         let look_ahead =
             |keys: &[&_], jobs: &mut _, task| self.lookahead.start(&self.index, index_bytes, keys, jobs, task);
-        self.log.start_batches(now, is_behind, &self.budget, &mut self.space, &mut self.jobs, look_ahead);
+        self.log.start_batches(now, is_behind, &mut self.budget, &mut self.space, &mut self.jobs, look_ahead);
         self.erase()?;
         self.checkups.flush(now, self.settings.journal_bytes, self.checkpoints.last().number, &mut self.jobs);
         self.clean(Cleanup::flush);
@@ -117,7 +118,7 @@ impl Store {
 
     /// When to flush again, even if nothing has happened by then.
     pub fn wake_at(&self) -> Option<Moment> {
-        self.log.next_batch_at(self.budget.thrift().spacing()).filter(|&at| at > self.now)
+        self.log.next_batch_at(&self.budget).filter(|&at| at > self.now)
     }
 
     /// An error is fatal. In particular, a failed sync is never tried again as if it might have worked.
@@ -234,6 +235,13 @@ impl Store {
         self.checkpoints.is_due(self.now, pressure, &self.settings)
     }
 
+    /// Whether puts wait for one, or soon will.
+    fn awaits_checkpoint(&self) -> bool {
+        self.log.journal().is_nearly_full()
+            || self.waiters.awaited_bytes() > 0
+            || self.index.fresh_bytes() > self.settings.memtable_bytes
+    }
+
     pub fn start_checkpoint(&mut self) {
         let frozen = self.freeze();
         self.frozen = Some(self.jobs.work(Task::Freeze, move || frozen.into_changes()).1);
@@ -342,8 +350,8 @@ impl Store {
 
     /// With the index's.
     fn written(&self) -> Written {
-        let written = self.jobs.written();
-        Written { bytes: written.bytes + self.space.usage().index_written_bytes, ..written }
+        let (written, index_bytes) = (self.jobs.written(), self.space.usage().index_written_bytes);
+        Written { bytes: written.bytes + index_bytes, index_bytes, ..written }
     }
 
     fn items(&mut self) -> Items<'_> {
