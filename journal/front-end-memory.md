@@ -95,6 +95,16 @@ Three nodes of a dev build shared three cores with the clients, for one run each
 
 The price: once the files are full too, slow readers are no longer thrown out for a newcomer. They end by themselves, or at `limits.idle`.
 
+## Starved cores
+
+180 clients put one text of 16 MiB through nine nodes, all on one busy core. In three runs 94, 126 and 95 of about 250 puts got 504.
+The guess was that the node's waits add up past the deadline, and for a few they did. But nearly all had never reached the store: their time ran out
+on the way through the temporary file, and the deadline knew only the request's method.
+
+Now gathering ends with 429 while 2 s are left. And a body goes to the store only with twice the time left that the slowest took there
+in the last 5 s. A fixed margin of 4 or 5 s would have refused the phones above, which wait 4 s for a store that then answers at once.
+Two runs then had one 504 each among the crowd, and one for the small puts beside it. A write that has been proposed and doesn't commit in time can get nothing else.
+
 ## Idle connections
 
 4,000 of them, each after one put, took 715 MiB: hyper keeps its read buffer at the size that the put grew it to. A smaller

@@ -26,6 +26,10 @@ const MOST_PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_PER_MB: Duration = Duration::from_secs(10);
 /// Longer than a transfer can hold its memory without counting as slow.
 const STANDSTILL: Duration = Duration::from_secs(3);
+/// An upload goes to the store only with twice the time left that the slowest has lately taken there, within these.
+pub(crate) const LEAST_TIME_TO_STORE: Duration = Duration::from_secs(2);
+const MOST_TIME_TO_STORE: Duration = Duration::from_secs(7);
+const LATELY: Duration = Duration::from_secs(5);
 /// Twice the largest page of a scan, with room for its keys and attributes.
 const LEAST_BYTES: usize = 2 * (MAX_VALUE_BYTES + PageSize::VALUE_BYTES as usize + (10 << 20));
 
@@ -53,6 +57,14 @@ struct State {
     ledger: Ledger,
     transfers: Transfers,
     waited: Duration,
+    /// The longest that the store has lately kept an upload, and when that ended.
+    slowest: (Duration, Instant),
+}
+
+impl State {
+    fn slowest_lately(&self, now: Instant) -> Duration {
+        if now - self.slowest.1 < LATELY { self.slowest.0 } else { Duration::ZERO }
+    }
 }
 
 /// A share of the memory budget, given back when dropped.
@@ -60,6 +72,8 @@ pub struct Reservation {
     budget: Arc<Budget>,
     line: Line,
     ticket: Ticket,
+    /// When an upload went to the store.
+    arrived_at: Option<Instant>,
 }
 
 impl Budget {
@@ -69,6 +83,7 @@ impl Budget {
             ledger: Ledger::new(total_bytes),
             transfers: Transfers::default(),
             waited: Duration::ZERO,
+            slowest: (Duration::ZERO, Instant::now()),
         });
         Arc::new(Self { total_bytes, state, draining })
     }
@@ -93,7 +108,7 @@ impl Budget {
     /// An empty reservation. Its place in line is that of this moment, whenever it grows.
     pub fn reservation(self: &Arc<Self>, line: Line) -> Reservation {
         let ticket = self.state().ledger.draw();
-        Reservation { budget: self.clone(), line, ticket }
+        Reservation { budget: self.clone(), line, ticket, arrived_at: None }
     }
 
     pub async fn reserve(self: &Arc<Self>, line: Line, bytes: usize) -> Result<Reservation, Error> {
@@ -160,12 +175,17 @@ impl Reservation {
         self.budget.state().transfers.share(self.ticket, caller);
     }
 
-    /// An upload has arrived whole, with this size, and goes to the store.
-    pub(crate) fn arrived(&mut self, bytes: usize) {
-        let mut state = self.budget.state();
+    /// An upload has arrived whole, with this size. Returns whether it has the time to go to the store.
+    pub(crate) fn arrived(&mut self, bytes: usize, time_left: Duration) -> bool {
+        let (mut state, now) = (self.budget.state(), Instant::now());
+        if time_left < (2 * state.slowest_lately(now)).clamp(LEAST_TIME_TO_STORE, MOST_TIME_TO_STORE) {
+            return false;
+        }
+        self.arrived_at = Some(now);
         state.transfers.end(self.ticket);
         state.ledger.try_resize(self.line, self.ticket, bytes);
         state.ledger.set_queued(self.ticket, true);
+        true
     }
 }
 
@@ -174,6 +194,12 @@ impl Drop for Reservation {
         let mut state = self.budget.state();
         state.transfers.end(self.ticket);
         state.ledger.leave(self.line, self.ticket);
+        if let Some(arrived_at) = self.arrived_at {
+            let now = Instant::now();
+            if now - arrived_at >= state.slowest_lately(now) {
+                state.slowest = (now - arrived_at, now);
+            }
+        }
     }
 }
 

@@ -61,10 +61,10 @@ impl Clock {
         };
     }
 
-    /// A pause only puts the end off, so nothing needs to wake this sooner.
-    async fn run_out(&self, alarm: &Alarm) {
-        while !matches!(*self.due(), Due::At(at) if at <= Instant::now()) {
-            alarm.until(Instant::now() + self.left().max(LOOK_AGAIN)).await;
+    /// Returns once it runs with no more than `rest` left. A pause only puts that off, so nothing needs to wake this sooner.
+    pub async fn run_down_to(&self, rest: Duration, alarm: &Alarm) {
+        while !matches!(*self.due(), Due::At(at) if at <= Instant::now() + rest) {
+            alarm.until(Instant::now() + self.left().saturating_sub(rest).max(LOOK_AGAIN)).await;
         }
     }
 
@@ -90,6 +90,6 @@ pub async fn in_time<F: Future>(
     tokio::select! {
         biased;
         answer = answer(request) => Ok(answer),
-        () = caller.clock.run_out(&caller.link.lateness) => Err(late),
+        () = caller.clock.run_down_to(Duration::ZERO, &caller.link.lateness) => Err(late),
     }
 }

@@ -2,20 +2,20 @@
 //!
 //! An upload that is short of memory because of slow clients, itself among them, goes on in the spool, and asks for
 //! memory again once it is whole. One that is short because the disks are behind is left unread, to hold its client back.
+//!
+//! One that has used so much of its time that the store might not answer in the rest is refused. Handed on, it would
+//! end with an unknown outcome.
 
 use crate::{
     Caller, Gate, Reservation,
-    budget::{Wait, patience},
+    budget::{LEAST_TIME_TO_STORE, Wait, patience},
     ledger::Line,
 };
 use bytes::{BufMut, Bytes};
 use futures_util::{Stream, StreamExt};
 use oncekv_types::{MAX_VALUE_BYTES, ValueBuffer};
-use std::{io, pin::pin, time::Duration};
+use std::{io, pin::pin};
 use tokio_util::sync::CancellationToken;
-
-/// A spooled upload took long to send, so it waits for memory until only this much of its time is left.
-const TIME_TO_STORE: Duration = Duration::from_secs(2);
 
 /// In every case nothing was stored.
 #[derive(Debug, thiserror::Error)]
@@ -64,14 +64,22 @@ impl Gate {
             declared => declared.map(|bytes| bytes as usize),
         };
         let mut chunks = Chunks { stream: pin!(chunks), declared_bytes, seen_bytes: 0 };
-        let mut reservation = self.budget.reservation(Line::Uploads);
-        let (bytes, is_whole) = into_memory(caller, &mut chunks, &mut reservation).await?;
-        let (value, mut reservation) = match is_whole {
-            true => (bytes, reservation),
-            false => Box::pin(self.through_spool(caller, &mut chunks, bytes, reservation)).await?,
+        let gather = async {
+            let mut reservation = self.budget.reservation(Line::Uploads);
+            match into_memory(caller, &mut chunks, &mut reservation).await? {
+                (bytes, true) => Ok((bytes, reservation)),
+                (bytes, false) => Box::pin(self.through_spool(caller, &mut chunks, bytes, reservation)).await,
+            }
         };
-        reservation.arrived(value.len());
-        Ok((value, reservation))
+        let (value, mut reservation) = tokio::select! {
+            biased;
+            gathered = gather => gathered?,
+            () = caller.clock.run_down_to(LEAST_TIME_TO_STORE, &caller.link.haste) => return Err(UploadError::Overloaded),
+        };
+        reservation
+            .arrived(value.len(), caller.clock.left())
+            .then_some((value, reservation))
+            .ok_or(UploadError::Overloaded)
     }
 
     async fn through_spool<E>(
@@ -90,10 +98,9 @@ impl Gate {
         while let Some(chunk) = chunks.next().await? {
             spooled = spooled.append(chunk).await.map_err(refused)?;
         }
-        let (reservation, patience) =
-            (self.budget.reservation(Line::Uploads), caller.clock.left().saturating_sub(TIME_TO_STORE));
-        let reservation =
-            reservation.filled(spooled.len_bytes(), patience).await.map_err(|_| UploadError::Overloaded)?;
+        // It took long to send, so it waits for as long as it can.
+        let filled = self.budget.reservation(Line::Uploads).filled(spooled.len_bytes(), caller.clock.left());
+        let reservation = filled.await.map_err(|_| UploadError::Overloaded)?;
         Ok((spooled.read().await.map_err(refused)?, reservation))
     }
 }

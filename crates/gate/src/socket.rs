@@ -43,6 +43,8 @@ pub(crate) struct Link {
     pub silence: Alarm,
     /// For a request whose answer is due.
     pub lateness: Alarm,
+    /// For a body that has too little time left to be stored.
+    pub haste: Alarm,
     moved_bytes: AtomicUsize,
     answered: AtomicBool,
     reads_again: AtomicBool,

@@ -148,11 +148,31 @@ async fn uploads_that_are_slow_to_arrive_hold_nobody_up() {
         reservations.last_mut().unwrap().begin_transfer(&Caller::default(), Some(CancellationToken::new()));
     }
     assert_eq!(began.elapsed(), 2 * LOOK_AGAIN);
-    reservations.iter_mut().for_each(|reservation| reservation.arrived(16 * MIB));
+    assert!(reservations.iter_mut().all(|reservation| reservation.arrived(16 * MIB, Duration::MAX)));
     assert!(budget.reserve(Line::Uploads, 16 * MIB).await.is_err(), "now they are queued for the disk");
 }
 
 #[tokio::test(start_paused = true)]
 async fn clients_that_share_a_gigabit_link_are_not_slow() {
     assert_eq!(cut_off_at(15, Duration::ZERO).await, [false; 7]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_refused_if_the_store_would_not_answer_in_its_time() {
+    let gate = crate::Gate::new(crate::Limits::default(), std::env::temp_dir());
+    // Its body takes this long to be read, as on a starved node, and the store then takes that long.
+    let is_taken = async |reading_s, storing_s| {
+        let body = futures_util::stream::once(async {
+            sleep(Duration::from_secs(reading_s)).await;
+            Ok::<_, ()>(bytes::Bytes::from("value"))
+        });
+        let began = Instant::now();
+        let gathered = gate.gather(&Caller::default(), body, Some(5)).await;
+        assert!(began.elapsed() < Duration::from_secs(8));
+        sleep(Duration::from_secs(storing_s)).await;
+        gathered.is_ok()
+    };
+    assert_eq!([is_taken(60, 0).await, is_taken(7, 0).await], [false, true]);
+    assert_eq!([is_taken(0, 3).await, is_taken(4, 0).await], [true, false]);
+    assert_eq!([is_taken(0, 8).await, is_taken(1, 0).await, is_taken(6, 0).await], [true; 3]);
 }

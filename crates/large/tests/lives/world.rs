@@ -153,7 +153,8 @@ impl Process {
     }
 
     pub async fn stage(&self, bytes: &Bytes) -> Staged {
-        self.large.receive(&key(), body(bytes, true), NoDigest).await.unwrap().0
+        let request = Large::new(self.link.clone(), self.gate.clone(), Caller::default());
+        request.receive(&key(), body(bytes, true), NoDigest).await.unwrap().0
     }
 
     pub async fn put(&self, bytes: &Bytes) -> Result<Outcome, CommitError> {
