@@ -45,6 +45,31 @@ collector waits for the holds that existed when it found the value unwanted. Lat
 being read would keep all its old versions. A scan's hold begins with its second page. Beginning with the first would make
 each cursor that is never followed cost a write.
 
+## Pieces that piled up under faults
+
+The scenario `large-values` replaces about 45 MB a second on a cluster that holds 1.2 GB, and restarts a node every ten seconds or so.
+Its puts got 507 for 4 to 8% of all requests.
+
+The guess was that rounds of 5 s were too long for nodes that live so briefly. Rounds of 1 s alone didn't help. A log of each round showed why:
+about 19 scans that faults had cut short held 50 replaced values, though each could show two at most. A collector took for a reader every scan
+that existed once a value had been unwanted for 10 s, so also those that began after it was replaced, and those whose node had since crashed.
+
+| Option | Why not, or why |
+|---|---|
+| Shorter waits when space is short | A cluster that is always 80% full would break its slow readers |
+| Compare a scan's start with the time of the overwrite | It trusts clocks |
+| **Ask a scan that has not been renewed what it has at the key** | Chosen. It is exact, and a scan that is gone says so |
+
+The question counts as a use of the scan, so its cursor may last up to a minute longer than its large values. Each collector asks only once.
+
+| Dev build, folders in memory, three cores, seed 1 | 507s | Requests |
+|---|---|---|
+| Before | 85 | 2,177 |
+| Rounds of 1 s | 206 | 2,984 |
+| And asking the scans | 0 | 1,510 |
+
+The runs differ in their faults' timing, and the last shared its cores with a compiler.
+
 ## Written 1.24 times
 
 The first measurements on the reference disk gave 1.04 to 1.06 for boto3's parts, but 1.22 to 1.29 for one stream, at 80 to

@@ -37,11 +37,12 @@ impl Api {
         let (large, allowed) = (self.large(&call), call.grant.span());
         let (_keep_alive, resumed) = match &start {
             Start::New(_) => (values.then(|| large.keep_alive(span.clone())), None),
-            Start::Resume(cursor) => (None, Some(cursor.scan)),
+            Start::Resume(cursor) => (None, Some(cursor.clone())),
         };
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
         // Even without values, since a later page may ask for them.
-        let page_keep_alive = resumed.map(|scan| self.scan_keep_alives.keep_alive(scan, span.intersection(&allowed)));
+        let page_keep_alive =
+            resumed.map(|cursor| self.scan_keep_alives.keep_alive(&cursor, span.intersection(&allowed)));
         let writer = Writer { pages, span, allowed, attributes, count: 0, _keep_alive, page_keep_alive };
         // The first step can still fail with a status of its own.
         let (first, writer) = writer.step().await?;

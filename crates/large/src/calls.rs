@@ -2,7 +2,7 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_types::{
-    Change, Condition, Error, Folders, Item, Key, Outcome, PageSize, Request, Response, Route, Scan, ScanEntry,
+    Change, Condition, Cursor, Error, Folders, Item, Key, Outcome, PageSize, Request, Response, Route, Scan, ScanEntry,
     Service, Span, Value, Version, Write,
 };
 use std::{sync::Arc, time::Duration};
@@ -61,7 +61,7 @@ impl Store {
         Ok(self.0.call(Request::Flush(key.clone())).await? == Response::Done)
     }
 
-    async fn write(&self, key: &Key, change: Change, condition: Condition) -> Result<Outcome, Error> {
+    pub async fn write(&self, key: &Key, change: Change, condition: Condition) -> Result<Outcome, Error> {
         let write = Write { key: key.clone(), change, condition, idempotency_key: None, permit: None };
         match self.0.call(Request::Write(write)).await? {
             Response::Written(outcome) => Ok(outcome),
@@ -85,6 +85,26 @@ impl Store {
         let rest = span.from(&cursor.next);
         self.0.call(Request::CloseScan(cursor)).await?;
         Ok((page.entries, Some(rest).filter(|rest| !rest.is_empty())))
+    }
+
+    /// The item that a scan has at its cursor's very key. A scan that is gone has none.
+    pub async fn item_at(&self, cursor: Cursor) -> Result<Option<Item>, Error> {
+        let (wanted, mut next) = (cursor.next.clone(), Some(cursor));
+        let page = PageSize { entries: 1, values: false, room_bytes: 0 };
+        while let Some(cursor) = next.filter(|cursor| cursor.next <= wanted) {
+            let page = match self.0.call(Request::NextPage { cursor, page }).await {
+                Ok(Response::Page(page)) => page,
+                Ok(other) => panic!("a scan was answered with {other:?}"),
+                Err(Error::ScanGone) => break,
+                Err(error) => return Err(error),
+            };
+            match page.entries.into_iter().next() {
+                Some(ScanEntry::Item { key, item, .. }) if key == wanted => return Ok(Some(item)),
+                Some(_) => break,
+                None => next = page.cursor,
+            }
+        }
+        Ok(None)
     }
 
     /// The ranges that this node knows within a span. A scan of one range holds up no writes, as one of several may.

@@ -3,7 +3,8 @@
 //! Each node walks the ranges that it leads, a bounded stretch in each round. It adds no key, so it works on a full
 //! disk. Two nodes may meet the same bundle, and any step may be repeated or cut short.
 //!
-//! It reads no clock: it counts [`Rounds`], so a clock's jump brings forward one.
+//! It trusts no clock: it counts [`Rounds`], each for the seconds since the last but at most five, so a clock's jump brings
+//! forward one. They are short while it has something to wait for, so that a node which lives for only seconds gets on too.
 
 use crate::{
     BundleId, Manifest, Rounds, Wait,
@@ -12,42 +13,51 @@ use crate::{
     layout::{self, Phase, ROUNDS, Record, Summary},
     write::ONLY_RUN,
 };
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, future::join_all, stream};
 use oncekv_types::{Condition, Error, Item, Key, NodeId, Request, Response, ScanEntry, Service, Span, Value, Version};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::timeout};
 
-const ROUND: Duration = Duration::from_secs(5);
+const LEAST_PAUSE_S: u32 = 1;
+const MOST_PAUSE_S: u32 = 5;
 const PAGES_IN_A_ROUND: usize = 64;
 const ENTRIES_IN_A_ROUND: usize = 2000;
 pub(crate) const BUNDLES_AT_ONCE: usize = 16;
 /// A manifest is compared with its bundle's runs in one walk of this many, as that takes a read from disk.
 const WALKS_BETWEEN_PRUNINGS: u128 = 8;
-/// A keep-alive that has not been renewed for this many rounds is that of a dead process.
-const KEEP_ALIVE_ROUNDS: u32 = 5;
+const ASK_SCANS_WITHIN: Duration = Duration::from_millis(500);
+/// Whoever is alive writes its keep-alive more often than this. So one that has a stored count was not renewed in time.
+const RENEWED_WITHIN_S: u32 = 7;
+/// A keep-alive that has not been renewed for this long is that of a dead process.
+const KEEP_ALIVE: Wait = Wait {
+    attribute: ROUNDS,
+    length: 25,
+    stored_from: RENEWED_WITHIN_S,
+    step: |seconds| seconds.min(MOST_PAUSE_S.into()) as u32,
+};
 /// A scan's keep-alive is not renewed between pages, and its cursor lasts a minute.
-const SCAN_KEEP_ALIVE_ROUNDS: u32 = 14;
+const SCAN_KEEP_ALIVE: Wait = Wait { length: 70, ..KEEP_ALIVE };
 
-/// How long a bundle must have been unwanted.
+/// For how many seconds a bundle must have been unwanted.
 fn patience(record: &Record) -> Wait {
-    let rounds = match record.phase {
+    match record.phase {
         // Its last readers have written their keep-alives by then.
-        Phase::Settled => 2,
-        // Only before format 3, while a leader may ignore a manifest's guard. This is five minutes.
-        Phase::Sealed if record.is_broken => 60,
+        Phase::Settled => Wait { length: 10, stored_from: 1, ..KEEP_ALIVE },
+        // Only before format 3, while a leader may ignore a manifest's guard.
+        Phase::Sealed if record.is_broken => Wait { length: 300, ..KEEP_ALIVE },
         // A writer that is alive has written its keep-alive by then, even through an election.
-        Phase::Open | Phase::Sealed => 4,
-    };
-    Wait { attribute: ROUNDS, rounds }
+        Phase::Open | Phase::Sealed => Wait { length: 20, stored_from: 3, ..KEEP_ALIVE },
+    }
 }
 
 /// Works in the background, for as long as the current runtime does.
 pub fn start_collecting(service: Arc<dyn Service>, node: NodeId) {
     tokio::spawn(async move {
         let (store, mut collector) = (Store::new(service), Collector::default());
+        let mut pause_s = LEAST_PAUSE_S;
         loop {
-            tokio::time::sleep(ROUND).await;
-            collector.round(&store, node).await;
+            tokio::time::sleep(Duration::from_secs(pause_s.into())).await;
+            pause_s = collector.round(&store, node).await;
         }
     });
 }
@@ -68,6 +78,8 @@ struct Suspect {
     rounds: Rounds,
     /// The keep-alives that it waits for. Those that began later can't be for it.
     readers: Option<Vec<u64>>,
+    /// For each of those whose scan has been asked: whether it can show the bundle.
+    shown_by: BTreeMap<u64, bool>,
 }
 
 /// What the walk met of one bundle.
@@ -90,13 +102,17 @@ impl Met {
 }
 
 impl Collector {
-    async fn round(&mut self, store: &Store, node: NodeId) {
+    /// Returns the pause before the next.
+    async fn round(&mut self, store: &Store, node: NodeId) -> u32 {
         let mut met = BTreeMap::<BundleId, Met>::new();
         let walks = self.walks;
-        note(self.walk(store, node, &mut met).await);
+        let walked = note(self.walk(store, node, &mut met).await);
         for bundle in self.suspects.keys() {
             met.entry(*bundle).or_default().record = true;
         }
+        // However short the rounds, they meet no more in a second than the longest may.
+        let entries: usize = met.values().map(|met| met.runs.len() + usize::from(met.record)).sum();
+        let earned_s = (entries * MOST_PAUSE_S as usize).div_ceil(ENTRIES_IN_A_ROUND) as u32;
         let round = Round { store, keep_alives: OnceCell::new(), walks };
         let (round, suspects) = (&round, &self.suspects);
         let visit = |(bundle, met)| async move {
@@ -107,6 +123,10 @@ impl Collector {
         let visited: Vec<_> = stream::iter(met).map(visit).buffer_unordered(BUNDLES_AT_ONCE).collect().await;
         self.suspects = visited.into_iter().flatten().collect();
         note(self.expire_keep_alives(round, node).await);
+        match walked.is_some() && self.suspects.is_empty() && self.keep_alives.is_empty() {
+            true => MOST_PAUSE_S,
+            false => earned_s.clamp(LEAST_PAUSE_S, MOST_PAUSE_S),
+        }
     }
 
     async fn walk(&mut self, store: &Store, node: NodeId, met: &mut BTreeMap<BundleId, Met>) -> Result<(), Error> {
@@ -139,18 +159,19 @@ impl Collector {
             self.keep_alives.clear();
             return Ok(());
         }
-        let mut kept = BTreeMap::new();
+        let mut counts = Vec::new();
         for (key, StoredKeepAlive { item, value, .. }) in round.keep_alives().await? {
-            let rounds = if layout::is_scan_keep_alive(key) { SCAN_KEEP_ALIVE_ROUNDS } else { KEEP_ALIVE_ROUNDS };
-            let wait = Wait { attribute: ROUNDS, rounds };
-            let rounds = wait.count(round.store.service(), key, item, value, self.keep_alives.get(key).copied()).await;
-            if rounds.is_over {
-                round.store.delete(key, Condition::version(rounds.version)).await?;
-            } else {
-                kept.insert(key.clone(), rounds);
-            }
+            let wait = if layout::is_scan_keep_alive(key) { SCAN_KEEP_ALIVE } else { KEEP_ALIVE };
+            let before = self.keep_alives.get(key).copied();
+            counts.push(async move {
+                let rounds = wait.count(round.store.service(), key, item, value, before).await;
+                let is_gone =
+                    rounds.is_over && note(round.store.delete(key, Condition::version(rounds.version)).await).is_some();
+                (!is_gone).then(|| (key.clone(), rounds))
+            });
         }
-        self.keep_alives = kept;
+        let kept: Vec<_> = stream::iter(counts).buffer_unordered(BUNDLES_AT_ONCE).collect().await;
+        self.keep_alives = kept.into_iter().flatten().collect();
         Ok(())
     }
 }
@@ -194,15 +215,17 @@ impl Round<'_> {
         if is_wanted {
             return Ok(None);
         }
+        let shown_by = before.as_ref().map(|before| before.shown_by.clone()).unwrap_or_default();
         let before = before.filter(|before| before.rounds.version == item.version);
         let (key, value) = (bundle.record(), record.in_phase(record.phase));
         if record.last_readers.is_some() {
-            let suspect = Suspect { rounds: Rounds::over(item.version), readers: record.last_readers.clone() };
+            let suspect =
+                Suspect { rounds: Rounds::over(item.version), readers: record.last_readers.clone(), shown_by };
             return self.delete_unless_held(bundle, &record, suspect).await;
         }
         let counted = before.as_ref().map(|before| before.rounds);
         let rounds = patience(&record).count(self.store.service(), &key, &item, &value, counted).await;
-        let suspect = Suspect { rounds, readers: before.and_then(|before| before.readers) };
+        let suspect = Suspect { rounds, readers: before.and_then(|before| before.readers), shown_by };
         match record.phase {
             Phase::Sealed if rounds.is_over || record.is_broken => self.settle(bundle, &record, suspect).await,
             // It has never been a value, so nobody reads it.
@@ -241,7 +264,9 @@ impl Round<'_> {
         };
         let readers = suspect.readers.get_or_insert_with(|| covering().collect());
         let version = suspect.rounds.version;
-        if !covering().any(|keep_alive| readers.contains(&keep_alive)) {
+        let awaited =
+            keep_alives.iter().filter(|(key, it)| may_read(key, it) && readers.contains(&layout::keep_alive_id(key)));
+        if !self.is_shown(bundle, record, awaited.collect(), &mut suspect.shown_by).await {
             return self.store.delete_bundle(bundle, version).await.map(|()| None);
         }
         // Or each new collector would also wait for those who have begun since.
@@ -250,6 +275,35 @@ impl Round<'_> {
             let _or_it_is_kept_in_memory = self.store.set_phase(bundle, &noted, version, Phase::Settled).await;
         }
         Ok(Some(suspect))
+    }
+
+    /// Whether any of these may still show the bundle. A scan that was left would keep for over a minute all that was
+    /// replaced just before it began, or keep values although its node has crashed. So it is asked what it has at the key.
+    /// That counts as a use of the scan, so it is asked only once.
+    async fn is_shown(
+        &self,
+        bundle: BundleId,
+        record: &Record,
+        keep_alives: Vec<(&Key, &StoredKeepAlive)>,
+        shown_by: &mut BTreeMap<u64, bool>,
+    ) -> bool {
+        let known = &*shown_by;
+        let ask = async |key: &Key, keep_alive: &Item| {
+            let id = layout::keep_alive_id(key);
+            if let Some(&shows) = known.get(&id) {
+                return Some((id, shows));
+            }
+            let cursor = layout::cursor_at(keep_alive, &record.object).filter(|_| layout::is_overdue(keep_alive))?;
+            let item = timeout(ASK_SCANS_WITHIN, self.store.item_at(cursor)).await.ok()?.ok()?;
+            Some((id, item.is_some_and(|item| names(&item, bundle))))
+        };
+        let mut questions = Vec::new();
+        for (key, keep_alive) in keep_alives {
+            questions.push(ask(key, &keep_alive.item));
+        }
+        let answers = join_all(questions).await;
+        shown_by.extend(answers.iter().flatten().copied());
+        answers.iter().any(|answer| answer.is_none_or(|(_, shows)| shows))
     }
 
     async fn keep_alives(&self) -> Result<&KeepAlives, Error> {

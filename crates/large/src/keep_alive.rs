@@ -3,7 +3,9 @@
 //! A keep-alive that can't be written only makes its reader or writer liable to fail.
 
 use crate::{Large, calls::Store, layout};
-use oncekv_types::{Condition, Error, Key, ScanEntry, Service, Span, Unique, Value, format};
+use oncekv_types::{
+    Attributes, Change, Condition, Cursor, Error, Key, ScanEntry, Service, Span, Unique, Value, format,
+};
 use std::{
     collections::{HashMap, hash_map::Entry},
     sync::{
@@ -42,7 +44,7 @@ impl Large {
         tokio::spawn(async move {
             let mut wait = FIRST_AFTER;
             while tokio::time::timeout(wait, ended.cancelled()).await.is_err() {
-                store.renew(&key, &span).await;
+                store.renew(&key, &span, Attributes::new()).await;
                 wait = AGAIN_AFTER;
             }
             if wait != FIRST_AFTER {
@@ -78,11 +80,11 @@ impl ScanKeepAlives {
     }
 
     /// However many pages a scan has, this writes once in a few seconds.
-    pub fn keep_alive(self: &Arc<Self>, scan: Unique, span: Span) -> PageKeepAlive {
-        let is_last = match self.renewed().entry(scan) {
+    pub fn keep_alive(self: &Arc<Self>, cursor: &Cursor, span: Span) -> PageKeepAlive {
+        let is_last = match self.renewed().entry(cursor.scan) {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(new) => {
-                tokio::spawn(self.clone().keep_renewing(scan, span));
+                tokio::spawn(self.clone().keep_renewing(cursor.scan, span, layout::scan_attributes(cursor)));
                 new.insert(Arc::default()).clone()
             }
         };
@@ -90,10 +92,10 @@ impl ScanKeepAlives {
         PageKeepAlive { is_last }
     }
 
-    async fn keep_renewing(self: Arc<Self>, scan: Unique, span: Span) {
+    async fn keep_renewing(self: Arc<Self>, scan: Unique, span: Span, attributes: Attributes) {
         let key = layout::scan_keep_alive(scan);
         let is_over = loop {
-            self.store.renew(&key, &span).await;
+            self.store.renew(&key, &span, attributes.clone()).await;
             tokio::time::sleep(AGAIN_AFTER).await;
             if let Entry::Occupied(pages) = self.renewed().entry(scan)
                 && Arc::strong_count(pages.get()) == 1
@@ -120,7 +122,7 @@ impl Store {
             if let ScanEntry::Item { key, item, value: Some(value) } = entry
                 && layout::decode::<Span>(value.bytes())?.contains(object)
             {
-                let is_renewed = !item.attributes.contains_key(layout::ROUNDS);
+                let is_renewed = !layout::is_overdue(&item);
                 scans.push((is_renewed, layout::keep_alive_id(&key)));
             }
         }
@@ -128,8 +130,10 @@ impl Store {
         Ok(scans.into_iter().map(|(_, id)| id).take(MOST_EARLIER_SCANS).collect())
     }
 
-    async fn renew(&self, keep_alive: &Key, span: &Span) {
-        if let Err(error) = self.put(keep_alive, Value::new(format::encode(span)), Condition::default()).await {
+    async fn renew(&self, keep_alive: &Key, span: &Span, attributes: Attributes) {
+        let change =
+            Change::Put { value: Value::new(format::encode(span)), attributes, modified_unix_ms: None, guard: None };
+        if let Err(error) = self.write(keep_alive, change, Condition::default()).await {
             tracing::debug!(%error, "a hold was not renewed");
         }
     }

@@ -5,13 +5,13 @@
 //! | The client's | A [`Manifest`]. The attribute `oncekv-pieces` has the bundle's id, the size and the checksum |
 //! | `large/BUNDLE` | A [`Record`] |
 //! | `large/BUNDLE/RUN.NUMBER` | A piece |
-//! | `large-hold/ID`, `large-hold/scan/SCAN` | The span of keys whose replaced values someone is still reading |
+//! | `large-hold/ID`, `large-hold/scan/SCAN` | The span of keys whose replaced values someone is still reading. A scan's attribute `cursor` has its node and id |
 //!
 //! Ids and numbers are hexadecimal, of fixed width. A bundle's id is never used again, nor a run's for other bytes.
 
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Attributes, Error, Folders, Item, Key, Space, Span, Unique, format};
+use oncekv_types::{Attributes, Cursor, Error, Folders, Item, Key, NodeId, Space, Span, Unique, format};
 use std::{fmt, num::ParseIntError, ops::Range, str::FromStr};
 
 /// A short range that straddles two pieces reads both, so this is what bounds its cost.
@@ -19,8 +19,9 @@ pub const PIECE_BYTES: usize = 1 << 20;
 const PIECE: u64 = PIECE_BYTES as u64;
 
 const SUMMARY: &str = oncekv_types::PIECES;
-/// The attribute in which collectors count the rounds that a record or a keep-alive has stood unchanged.
+/// The attribute in which collectors count the seconds for which a record or a keep-alive has stood unchanged.
 pub(crate) const ROUNDS: &str = "rounds";
+const CURSOR: &str = "cursor";
 const BUNDLES: &str = "large/";
 const KEEP_ALIVES: &str = "large-hold/";
 const SCAN_KEEP_ALIVES: &str = "large-hold/scan/";
@@ -251,6 +252,21 @@ pub(crate) fn new_keep_alive() -> Key {
 
 pub(crate) fn scan_keep_alive(scan: Unique) -> Key {
     internal(&format!("{SCAN_KEEP_ALIVES}{scan}"))
+}
+
+pub(crate) fn scan_attributes(cursor: &Cursor) -> Attributes {
+    [(CURSOR.into(), format!("{:x} {}", cursor.node.0, cursor.scan))].into()
+}
+
+/// For the scan that has this keep-alive. `None` for a request's, and for one that release 0.2.0 wrote.
+pub(crate) fn cursor_at(keep_alive: &Item, next: &Key) -> Option<Cursor> {
+    let (node, scan) = keep_alive.attributes.get(CURSOR)?.split_once(' ')?;
+    Some(Cursor { node: NodeId(u64::from_str_radix(node, 16).ok()?), scan: scan.parse().ok()?, next: next.clone() })
+}
+
+/// Whether a collector has found that the keep-alive was not renewed in time.
+pub(crate) fn is_overdue(keep_alive: &Item) -> bool {
+    keep_alive.attributes.contains_key(ROUNDS)
 }
 
 pub(crate) fn scan_keep_alives() -> Span {

@@ -6,7 +6,7 @@ use crate::{
     bundle::{Found, SEAL_LASTS},
     calls::Store,
     collect::{BUNDLES_AT_ONCE, Met},
-    layout::{self, Phase, ROUNDS},
+    layout::{self, Phase},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_types::{Condition, Error, Item, Key, Service, Span, Version};
@@ -85,9 +85,8 @@ impl Store {
         let bundle = doubt.bundle;
         // A step fails only if a writer or a collector has just changed the record.
         while let Some(Found { record, item }) = self.record(bundle).await? {
-            let is_unrenewed = |keep_alive: &Item| {
-                Some(keep_alive.version) == doubt.keeper || keep_alive.attributes.contains_key(ROUNDS)
-            };
+            let is_unrenewed =
+                |keep_alive: &Item| Some(keep_alive.version) == doubt.keeper || layout::is_overdue(keep_alive);
             let keeper = self.head(&record.keeper).await?;
             let is_dead = keeper.is_none_or(|keeper| layout::is_keep_alive(&record.keeper) && is_unrenewed(&keeper));
             match record.phase {

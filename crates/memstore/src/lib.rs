@@ -187,7 +187,11 @@ impl State {
             Request::Scan { scan, page } => {
                 let cursor = Cursor { node: NodeId(1), scan: self.unique(), next: Key::default() };
                 self.scans.insert(cursor.scan, self.snapshot(&scan));
-                self.page(cursor, page)
+                let (id, answer) = (cursor.scan, self.page(cursor, page));
+                if matches!(answer, Ok(Response::Page(Page { cursor: None, .. }))) {
+                    self.scans.remove(&id);
+                }
+                answer
             }
             Request::List { scan, .. } if scan.span == Span::prefix(node_key("")) => {
                 let entries = self.nodes.iter().map(|info| ScanEntry::Folder(node_key(&info.name))).collect();
@@ -280,9 +284,6 @@ impl State {
             entries = entries.into_iter().map(without_value).collect();
         }
         let next = rest.next().map(|(next, _)| Cursor { next, ..cursor });
-        if next.is_none() {
-            self.scans.remove(&cursor.scan);
-        }
         Ok(Response::Page(Page { entries, cursor: next }))
     }
 }

@@ -3,7 +3,7 @@
 mod world;
 
 use oncekv_large::{Body, CommitError, Manifest, ReceiveError, ScanKeepAlives, checksum, collect_now, is_large};
-use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Service, Space, Span, Unique, Value};
+use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Request, Service, Space, Span, Value};
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use world::*;
 
@@ -130,9 +130,10 @@ async fn a_slow_reader_keeps_its_own_version_and_no_other() {
 async fn a_scan_keeps_its_values_from_page_to_page_until_it_ends_or_is_left() {
     let node = Process::start();
     let nodes = [(); 2].map(|()| ScanKeepAlives::new(node.another().link));
-    for (serial, ends) in [(1, true), (2, false)] {
-        let page = |number: usize| nodes[number % 2].keep_alive(Unique { serial, ..Unique::default() }, Span::all());
+    for ends in [true, false] {
         node.put(&bytes(1, SIZE)).await.unwrap();
+        let cursor = node.begin_scan().await;
+        let page = |number: usize| nodes[number % 2].keep_alive(&cursor, Span::all());
         drop(page(0));
         node.delete(key()).await;
         for number in 1..10 {
@@ -288,7 +289,7 @@ async fn collectors_that_keep_dying_still_get_to_the_end_of_every_wait() {
     let node = Process::alone();
     let dying = node.another();
     let _never_committed = dying.stage(&bytes(1, SIZE)).await;
-    let _left_scan = ScanKeepAlives::new(dying.link.clone()).keep_alive(Unique::default(), Span::all());
+    let _left_scan = ScanKeepAlives::new(dying.link.clone()).keep_alive(&node.begin_scan().await, Span::all());
     pass(3).await;
     dying.link.calls_left.store(0, SeqCst);
     for _ in 0..16 {
@@ -298,10 +299,23 @@ async fn collectors_that_keep_dying_still_get_to_the_end_of_every_wait() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn collectors_that_live_for_three_seconds_free_a_replaced_value_but_not_within_ten() {
+    let node = Process::alone();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    node.delete(key()).await;
+    let began = tokio::time::Instant::now();
+    while node.internal_keys() > 0 {
+        assert!(began.elapsed() < Duration::from_secs(30));
+        tokio::join!(node.collect_for(3), node.collect_for(3));
+    }
+    assert!(began.elapsed() > Duration::from_secs(10));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_scan_keeps_no_value_that_was_put_after_it_began() {
     let node = Process::start();
     node.put(&bytes(0, SIZE)).await.unwrap();
-    let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(Unique::default(), Span::all());
+    let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(&node.begin_scan().await, Span::all());
     pass(1).await;
     for seed in 1..4 {
         node.put(&bytes(seed, SIZE)).await.unwrap();
@@ -323,4 +337,22 @@ async fn a_new_collector_waits_for_no_reader_that_came_after_the_last_one_looked
     drop(reader);
     node.collect_for(6).await;
     assert_eq!(node.internal_keys(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_was_left_keeps_only_what_it_can_show() {
+    for is_gone in [false, true] {
+        let node = Process::start();
+        for seed in 0..3 {
+            node.put(&bytes(seed, SIZE)).await.unwrap();
+        }
+        let cursor = node.begin_scan().await;
+        drop(ScanKeepAlives::new(node.link.clone()).keep_alive(&cursor, Span::all()));
+        node.delete(key()).await;
+        if is_gone {
+            node.link.call(Request::CloseScan(cursor)).await.unwrap();
+        }
+        pass(20).await;
+        assert_eq!(node.internal_keys(), if is_gone { 1 } else { KEYS + 1 });
+    }
 }

@@ -148,6 +148,14 @@ impl Process {
         Self { large: Large::new(link.clone(), gate.clone(), Caller::default()), link, gate }
     }
 
+    /// Of all keys, of which there must be two or more.
+    pub async fn begin_scan(&self) -> Cursor {
+        let (scan, page) =
+            (Scan { span: Span::all(), folders: None }, PageSize { entries: 1, values: false, room_bytes: 0 });
+        let Ok(Response::Page(page)) = self.link.call(Request::Scan { scan, page }).await else { panic!("it failed") };
+        page.cursor.unwrap()
+    }
+
     pub fn internal_keys(&self) -> usize {
         self.link.store.keys(&Span::prefix(Key::new(Space::Internal, ""))).len()
     }

@@ -12,7 +12,7 @@ use oncekv_types::{Change, Item, Key, Space, Span, Value};
 use s3s::S3Result;
 use std::{collections::HashMap, sync::Weak, time::Duration};
 
-const LIFETIME: Wait = Wait { attribute: "s3-sweeps", rounds: 24 };
+const LIFETIME: Wait = Wait { attribute: "s3-sweeps", length: 24, stored_from: 1, step: |_| 1 };
 /// A completion that is under way has ended by then.
 const COMPLETES_WITHIN: Duration = Duration::from_secs(10);
 const DELETES_AT_ONCE: usize = 128;
@@ -24,7 +24,7 @@ type Counts = HashMap<Key, Rounds>;
 pub async fn keep_sweeping(store: Weak<Store>, lifetime: Duration) {
     let mut counts = Counts::new();
     loop {
-        tokio::time::sleep(lifetime / LIFETIME.rounds).await;
+        tokio::time::sleep(lifetime / LIFETIME.length).await;
         let Some(store) = store.upgrade() else { return };
         let cutoff_unix_ms = now_unix_ms().saturating_sub(lifetime.as_millis() as u64);
         let swept = async {
