@@ -7,7 +7,7 @@ parts, and let a small archive fill memory or the temporary folder. The tests in
 | Question | Chosen | Not chosen |
 |---|---|---|
 | Which cluster does a plan belong to? | The id drawn at founding, checked at the start, after each part and at the end | The nodes' URLs: a new cluster often has the old one's. They are used only where 0.2.0 gives no id. A sample of keys' versions: overwrites would refuse the right cluster |
-| Is a file of zeros an empty archive? | Only if it has 1,024 bytes, which is 0.1.0's backup of no keys | Refusing all: that backup must restore. Also passing 10,240 bytes, GNU tar's empty archive: a small backup can have that size |
+| Is a file of zeros an empty archive? | If it has 1,024 bytes, which is 0.1.0's backup of no keys. `restore` also takes 10,240, GNU tar's empty archive, and a backup that would have that size gets one more block | Refusing all: those two must restore. Having `check-backup` pass 10,240 too: a small backup by an earlier release can have that size |
 | How do part boundaries come back? | As the runs of the value's manifest, with their sizes at the start of the put's body | A longer attribute: 8 KiB holds about 900 of 10,000 sizes. A new header: it would take 100 KB, and an old node would ignore it |
 | Where does the archive keep them? | In the attribute `s3-part-sizes`, under the checksum | A new field: either 0.2.0 would call the archive damaged, or no checksum would cover it |
 | How is a pipe read twice? | Its bytes are copied as they come, while the first reading judges them | A decompressed copy first, as before: a few KB of zstd give 1 GiB |

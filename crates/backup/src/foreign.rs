@@ -1,4 +1,5 @@
 //! Another program's tar archive. Its keys are the files that `tar -x` would leave in an empty folder.
+//! What else it would leave there is named and skipped.
 //!
 //! A later member may replace an earlier one, or be a hard link to it. So the archive is read twice: first for the
 //! names that each member ends up with, and then for the contents. Only the names of hard links are kept in between.
@@ -8,7 +9,8 @@ use crate::{
     members::{Kind, Member, Members},
 };
 use anyhow::{Context, Result, ensure};
-use std::collections::HashMap;
+use oncekv_command::output::warn;
+use std::collections::{HashMap, HashSet};
 
 /// These two keep the memory to some hundred MB, however well the archive's headers compress.
 const MAX_MEMBERS: u32 = 10_000_000;
@@ -52,6 +54,10 @@ pub struct Names {
     /// The further keys of the member at each place. Some may have been given to later members.
     links: HashMap<u32, Vec<String>>,
     link_bytes: usize,
+    /// The places of members that are no files.
+    special: HashSet<u32>,
+    /// How many files were skipped, since their names can't be keys.
+    pub misnamed: u64,
     /// The first name whose key is not the name itself, and that key.
     pub changed: Option<(String, String)>,
 }
@@ -79,22 +85,39 @@ impl Names {
         if self.changed.is_none() && key != Naming::Exact.key(path)? {
             self.changed = Some((path.clone(), key.clone()));
         }
-        let Kind::HardLink(target) = &member.kind else {
-            self.places.insert(hash(&key), place);
-            return Ok(());
+        let place = match &member.kind {
+            Kind::HardLink(target) => {
+                let lacking = || format!("{path:?} is a hard link to {target:?}, which is not in the archive");
+                *self.places.get(&hash(&self.naming.key(target)?)).with_context(lacking)?
+            }
+            _ => place,
         };
-        let lacking = || format!("{path:?} is a hard link to {target:?}, which is not in the archive");
-        let place = *self.places.get(&hash(&self.naming.key(target)?)).with_context(lacking)?;
+        // Even what is skipped replaces an earlier member, and can be linked to.
+        self.places.insert(hash(&key), place);
+        if let Kind::Special(what) = member.kind {
+            self.special.insert(place);
+            warn(format_args!("Skipped {path:?}, which is {what}"));
+        } else if self.special.contains(&place) {
+            warn(format_args!("Skipped {path:?}, which is a hard link to what is no file"));
+        } else if !member.is_utf8 {
+            self.misnamed += 1;
+            warn(format_args!("Skipped the file \"{path}\", since a key must be UTF-8"));
+        } else if member.kind != Kind::File {
+            self.add_link(place, key)?;
+        }
+        Ok(())
+    }
+
+    fn add_link(&mut self, place: u32, key: String) -> Result<()> {
         self.link_bytes += key.len() + LINK_BYTES;
         ensure!(self.link_bytes <= MAX_LINK_BYTES, "the names of its hard links are over {} MiB", MAX_LINK_BYTES >> 20);
-        self.places.insert(hash(&key), place);
         self.links.entry(place).or_default().push(key);
         Ok(())
     }
 
     fn keys(&self, place: u32, member: &Member) -> Result<Vec<String>> {
         let mut keys = self.links.get(&place).cloned().unwrap_or_default();
-        keys.push(self.naming.key(&member.path)?);
+        keys.extend(member.is_utf8.then(|| self.naming.key(&member.path)).transpose()?);
         keys.retain(|key| self.places.get(&hash(key)) == Some(&place));
         keys.sort();
         keys.dedup();

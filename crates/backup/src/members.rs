@@ -25,10 +25,14 @@ pub enum Kind {
     Folder,
     /// To the earlier member of this name.
     HardLink(String),
+    /// It has no contents, and is what this says.
+    Special(&'static str),
 }
 
 pub struct Member {
     pub path: String,
+    /// If not, `path` is only near its name.
+    pub is_utf8: bool,
     pub kind: Kind,
     /// With a sparse file's holes.
     pub size: u64,
@@ -117,7 +121,7 @@ impl Members {
 
     /// `None` for what `tar -x` makes nothing of.
     fn describe(&mut self, entry: &ParsedEntry, sparse: Option<(Vec<SparseEntry>, u64)>) -> Result<Option<Member>> {
-        let name = |bytes: &[u8]| String::from_utf8(bytes.into()).context("its name is not UTF-8");
+        let name = |bytes: &[u8]| String::from_utf8(bytes.into()).unwrap_or_else(|_| bytes.escape_ascii().to_string());
         let has_contents = !matches!(entry.entry_type, EntryType::Directory);
         self.unread_bytes = entry.size.checked_next_multiple_of(HEADER_SIZE as u64).context("its size is damaged")?;
         self.unread_bytes *= u64::from(has_contents);
@@ -126,12 +130,14 @@ impl Members {
             EntryType::Directory | EntryType::Other(b'D') => Kind::Folder,
             EntryType::Regular if entry.path.ends_with(b"/") => Kind::Folder,
             EntryType::Regular | EntryType::Continuous | EntryType::GnuSparse => Kind::File,
-            EntryType::Link if entry.size == 0 => Kind::HardLink(name(entry.link_target.as_deref().unwrap_or(b""))?),
+            EntryType::Link if entry.size == 0 => Kind::HardLink(name(entry.link_target.as_deref().unwrap_or(b""))),
             // A label.
             EntryType::Other(b'V') => return Ok(None),
             EntryType::Other(b'M') => bail!("it is continued from another volume; unpack them all, and use `cp -r`"),
-            EntryType::Symlink => bail!("it is a symbolic link, which no key can be; `tar -ch` stores its target"),
-            _ => bail!("it is not a regular file"),
+            EntryType::Symlink => Kind::Special("a symbolic link"),
+            EntryType::Char | EntryType::Block => Kind::Special("a device"),
+            EntryType::Fifo => Kind::Special("a named pipe"),
+            _ => bail!("it is of a kind that is not known"),
         };
         let mut records = PaxExtensions::new(entry.pax.unwrap_or_default()).flatten();
         let says_sparse = records.any(|record| record.key_bytes().starts_with(b"GNU.sparse."));
@@ -142,7 +148,8 @@ impl Members {
         self.runs = runs(&map, size, entry.size).context("its map of holes does not fit its size")?;
         let extended_attributes = entry.xattrs.iter().map(|(name, text)| (name.to_vec(), text.to_vec())).collect();
         Ok(Some(Member {
-            path: name(&entry.path)?,
+            path: name(&entry.path),
+            is_utf8: str::from_utf8(&entry.path).is_ok(),
             kind,
             size,
             is_sparse,

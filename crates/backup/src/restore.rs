@@ -105,6 +105,8 @@ impl Options {
         })?;
         let totals = restored.into_iter().fold(meter.finish(), |sum, totals| sum + totals);
         report(cluster, totals, registries)?;
+        let misnamed = chain.last().foreign_names().map_or(0, |names| names.misnamed);
+        ensure!(misnamed == 0, "left out {}, since a key must be UTF-8", counted(misnamed, "file"));
         ensure!(
             totals.skipped == 0 || self.keep_existing,
             "{} had a value other than the backup's, and kept it; choose --overwrite or --keep-existing",
@@ -116,7 +118,8 @@ impl Options {
     /// Reads the backups through once first, so that a damaged one changes nothing. A pipe can't be read twice.
     fn open_checked(&self, cluster: &Cluster) -> Result<Chain> {
         let naming = if self.exact_names { Naming::Exact } else { Naming::Unpacked };
-        let chain = Chain::open(&self.backups, Settings { ca: cluster.ca.as_deref(), naming })?;
+        let chain =
+            Chain::open(&self.backups, Settings { ca: cluster.ca.as_deref(), naming, takes_empty_archive: true })?;
         if let Some((path, key)) = chain.last().foreign_names().and_then(|names| names.changed.as_ref()) {
             warn(format_args!("Names are taken as `tar -x` takes them, so {path:?} is {key:?}; see --exact-names"));
         }

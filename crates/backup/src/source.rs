@@ -1,7 +1,7 @@
 //! Opens a backup of any kind, wherever it is, as a list of archives.
 
 use crate::{
-    archive::{self, Header, Reader, Saved, Summary, Value},
+    archive::{self, EMPTY_TAR_BYTES, Header, Reader, Saved, Summary, Value},
     foreign::{self, Naming},
     input::Input,
     listing::{self, Line},
@@ -13,6 +13,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
+use oncekv_command::output::warn;
 use std::{
     fs::File,
     io::{self, Cursor, Read},
@@ -37,6 +38,8 @@ pub struct Settings<'a> {
     /// A file with a further certificate authority to trust, for a bucket.
     pub ca: Option<&'a Path>,
     pub naming: Naming,
+    /// Whether to take what `tar` writes when it is given no files.
+    pub takes_empty_archive: bool,
 }
 
 pub struct Backup {
@@ -66,15 +69,16 @@ fn members(path: &Path) -> Result<Members> {
 }
 
 /// To `tar`, zeros are an archive of nothing. They are far more likely to be a backup that has been wiped, unless they
-/// are the two blocks that release 0.1 wrote when there were no keys.
-fn refuse_zeros(mut input: Input) -> Result<Input> {
+/// are just as many as `tar` writes for no files, or as release 0.1 wrote for no keys.
+fn refuse_zeros(mut input: Input, takes_empty_archive: bool) -> Result<Input> {
     if is_zero(&input.start) {
         let mut zeros = Vec::new();
-        (&mut input).take(EMPTY_BACKUP_BYTES as u64 + 1).read_to_end(&mut zeros)?;
+        (&mut input).take(EMPTY_TAR_BYTES + 1).read_to_end(&mut zeros)?;
         ensure!(
-            zeros.len() == EMPTY_BACKUP_BYTES,
+            zeros.len() == EMPTY_BACKUP_BYTES || (takes_empty_archive && zeros.len() as u64 == EMPTY_TAR_BYTES),
             "it begins with zeros, so it has been overwritten or holds no files"
         );
+        warn("The archive has only zeros, as one of no files does");
         input.give_back(&zeros);
     }
     Ok(input)
@@ -93,7 +97,7 @@ impl Backup {
         };
         match Repository::is_at(location) {
             true => backup.open_parts(location, settings.ca),
-            false => backup.open_archive(location, purpose, settings.naming),
+            false => backup.open_archive(location, purpose, settings),
         }
         .with_context(|| backup.name.clone())?;
         Ok(backup)
@@ -112,7 +116,7 @@ impl Backup {
         Ok(())
     }
 
-    fn open_archive(&mut self, location: &Path, purpose: Use, naming: Naming) -> Result<()> {
+    fn open_archive(&mut self, location: &Path, purpose: Use, settings: Settings) -> Result<()> {
         let file =
             if location == "-" { io::stdin().as_fd().try_clone_to_owned()?.into() } else { File::open(location)? };
         let is_pipe = location == "-" || !file.metadata()?.is_file();
@@ -122,7 +126,7 @@ impl Backup {
         } else {
             (None, Input::from_file(file)?)
         };
-        let input = refuse_zeros(input)?;
+        let input = refuse_zeros(input, settings.takes_empty_archive)?;
         let is_ours = archive::begins_as_ours(&input.start);
         ensure!(is_ours || purpose == Use::Values, "it is not an archive that `oncekv backup` wrote");
         let mut copy = None;
@@ -145,7 +149,7 @@ impl Backup {
                 self.listing = Some(reader.listing()?);
             }
         } else {
-            foreign = Some(foreign::Names::read(Members::new(input), naming)?);
+            foreign = Some(foreign::Names::read(Members::new(input), settings.naming)?);
         }
         self.archives = match copy {
             None if is_pipe => Archives::Pipe(Box::new(Mutex::new(unread))),

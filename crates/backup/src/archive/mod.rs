@@ -29,6 +29,8 @@ use serde::{Deserialize, Serialize};
 use std::{fmt, io::Read};
 
 pub const FORMAT: u32 = 2;
+/// What `tar` writes for no files, all zeros. No backup is of this size, so that one which was wiped is refused.
+pub const EMPTY_TAR_BYTES: u64 = 10_240;
 /// Begins the names of our extended attributes.
 const FIELD: &str = "user.oncekv.";
 const HEADER: &str = ".oncekv/backup.json";
@@ -215,6 +217,14 @@ mod tests {
             assert!(if passed { contents == all } else { all.starts_with(&contents) }, "damage at {at} went unseen");
             assert!(!read(&archive[..at]).1, "a cut at {at} went unseen");
         }
+    }
+
+    #[test]
+    fn no_backup_is_as_long_as_an_empty_tar_archive() {
+        let of_blocks = |blocks: usize| vec![(sample()[2].0.clone(), vec![7; blocks * 512])];
+        let sizes = Vec::from_iter((0..20).map(|blocks| write(&of_blocks(blocks)).len() as u64));
+        assert!(sizes.contains(&(EMPTY_TAR_BYTES - 512)) && !sizes.contains(&EMPTY_TAR_BYTES), "{sizes:?}");
+        assert!((0..20).all(|blocks| read(&write(&of_blocks(blocks))) == (of_blocks(blocks), true)));
     }
 
     #[test]

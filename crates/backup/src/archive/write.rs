@@ -1,8 +1,8 @@
 //! Writes an archive. One that is not finished has neither a summary nor an end mark.
 
 use super::{
-    Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, MAX_HEADER_BYTES, SUMMARY, Saved, Summary, Value, chained,
-    paths::Paths,
+    EMPTY_TAR_BYTES, Ending, FIELD, HEADER, Header, LATE_CHECKSUM, LISTING, MAX_HEADER_BYTES, SUMMARY, Saved, Summary,
+    Value, chained, paths::Paths,
 };
 use crate::{listing, spool::Spool};
 use anyhow::{Result, ensure};
@@ -23,17 +23,35 @@ const SHORT_PATH_BYTES: usize = 100;
 /// From here on, a size needs the extended header too.
 const LONG_SIZE_BYTES: u64 = 8 << 30;
 
+struct Counted<'a> {
+    out: &'a mut dyn Write,
+    bytes: u64,
+}
+
+impl Write for Counted<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.out.write(bytes).inspect(|&count| self.bytes += count as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
 pub struct Writer<'a> {
     /// Dropping it would write the end mark.
-    tar: ManuallyDrop<Builder<&'a mut dyn Write>>,
+    tar: ManuallyDrop<Builder<Counted<'a>>>,
     paths: Paths,
     checksum: String,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(out: &'a mut dyn Write, header: &Header) -> Result<Self> {
-        let mut writer =
-            Self { tar: ManuallyDrop::new(Builder::new(out)), paths: Paths::default(), checksum: "".into() };
+        let mut writer = Self {
+            tar: ManuallyDrop::new(Builder::new(Counted { out, bytes: 0 })),
+            paths: Paths::default(),
+            checksum: "".into(),
+        };
         let header = serde_json::to_vec(header)?;
         ensure!(header.len() <= MAX_HEADER_BYTES, "the buckets' settings are over {} MiB", MAX_HEADER_BYTES >> 20);
         writer.append(HEADER, &Saved::default(), Value::Whole(header.into()))?;
@@ -53,7 +71,11 @@ impl<'a> Writer<'a> {
         self.append(LISTING, &Saved::default(), Value::read(&mut file, size)?)?;
         let ending = Ending { summary, checksum: self.checksum.clone() };
         self.append(SUMMARY, &Saved::default(), Value::Whole(serde_json::to_vec(&ending)?.into()))?;
-        ManuallyDrop::into_inner(self.tar).into_inner()?.flush()?;
+        let mut out = ManuallyDrop::into_inner(self.tar).into_inner()?;
+        if out.bytes == EMPTY_TAR_BYTES {
+            out.write_all(&[0; HEADER_SIZE])?;
+        }
+        out.flush()?;
         Ok((ending, listing))
     }
 

@@ -77,15 +77,42 @@ fn other_programs_archives_give_what_tar_gives() {
 }
 
 #[test]
-fn what_tar_would_not_give_as_plain_files_is_refused_whole() {
+fn what_is_no_file_is_named_and_the_files_are_restored() {
+    let cluster = Cluster::start("--nodes 1");
+    shell(
+        &cluster,
+        "mkdir in && cd in && echo old > note && echo old > gone && mkfifo pipe && tar -cf ../a note gone pipe -C / dev/null &&
+        rm gone && ln -s note gone && ln -P gone twin && tar -rf ../a gone twin",
+    );
+    for ran in [cluster.run("restore a"), cluster.pipe(&fs::read(cluster.path("a")).unwrap(), "restore")] {
+        assert!(
+            ran.ok
+                && ["gone", "twin", "pipe", "dev/null"].iter().all(|it| ran.err.contains(&format!("Skipped {it:?}"))),
+            "{}",
+            ran.err
+        );
+    }
+    assert_eq!(keys(&cluster, ""), [("note".into(), b"old\n".into())].into());
+
+    shell(&cluster, r"cd in && echo x > $(printf 'caf\351') && ln caf* cafe && tar -cf ../b $(printf 'caf\351') cafe");
+    cluster.run("restore b").fails_with(r"caf\xe9");
+    assert_eq!(cluster.run("get cafe").text(), "x\n");
+
+    shell(&cluster, "tar -cf empty -T /dev/null && tar -czf empty.gz -T /dev/null");
+    for name in ["empty", "empty.gz"] {
+        assert_eq!(cluster.run(&format!("restore {name} --json")).json()["keys"], 0);
+        cluster.run(&format!("check-backup {name}")).fails_with("zeros");
+    }
+}
+
+#[test]
+fn a_damaged_or_partial_archive_is_refused_whole() {
     let cluster = Cluster::start("--nodes 1");
     shell(&cluster, MAKE_FILES);
     cluster.node(1).put("note", "saved");
     cluster.run("backup '' ours.tar").text();
     cluster.run("rm --all").text();
     let refusals = [
-        ("ln -s note in/soft; tar -C in -cf a note soft", "symbolic link"),
-        ("mkfifo in/pipe; tar -C in -cf a note pipe", "not a regular file"),
         ("tar -C in -cf a note sub/link; tar --delete -f a note", "hard link"),
         ("tar -C in/sub -cPf a link ../empty", "`..`"),
         ("tar -C in -cf b note; cat b b > a", "another follows it"),
@@ -99,7 +126,7 @@ fn what_tar_would_not_give_as_plain_files_is_refused_whole() {
         ("tar -C in -cf a empty; tar -Af a ours.tar", "from a backup"),
         (": > a", "empty"),
         ("head -c $(wc -c < ours.tar) /dev/zero > a", "zeros"),
-        ("head -c 10240 /dev/zero | gzip > a", "zeros"),
+        ("head -c 10752 /dev/zero | gzip > a", "zeros"),
         ("tar -C in -czf a note; printf '\\0\\0more' >> a", "end of file"),
     ];
     for (maker, cause) in refusals {
