@@ -63,3 +63,9 @@ The last clause trusts that forgotten nodes are stopped, and matters only if the
 the table's value and an optional field of a copy, so 0.2.0 ignores it, and it needs no new format.
 
 Secrets are stored as they are, not hashed, because checking an S3 signature takes the secret itself.
+
+## A pause that a hypervisor hides
+
+A node whose clocks all stood still uses the rest of its lease, up to 3 s. Writes are safe, as their leader checks too. For reads, each answer
+that confirms one would have to bring the table's serial. That is a change to every read, and would still not stop a download that is under way.
+So this was left, and the manual states it.

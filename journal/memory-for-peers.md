@@ -49,3 +49,6 @@ had no failure, and the nodes peaked at 447 MiB.
 HAProxy by default needs three failed checks, 2 s apart. A fixed delay would slow every stop, also where there is no balancer,
 and a setting would leave the default wrong. So a node serves on for 7 s only while `/readyz` is being checked. A rolling
 restart failed 24 of 9,474 requests before, and none of 25,602 after.
+
+The balancer's third failure comes 6 s after its last check that passed, wherever the stop falls between two. So the node now serves until 6.5 s after that check.
+Six stops behind HAProxy took 6.6 to 7.4 s, and none of 22,372 requests failed. With no balancer a stop took 0.9 s.

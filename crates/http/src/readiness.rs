@@ -6,8 +6,8 @@ use std::{
 };
 use tokio::time::{Instant, sleep_until};
 
-/// HAProxy by default checks every 2 s, and takes a server out at the third failure.
-const NOTICE: Duration = Duration::from_secs(7);
+/// From the last check that passed. HAProxy by default checks every 2 s, and takes a server out at the third failure.
+const NOTICE: Duration = Duration::from_millis(6500);
 /// With no check for this long, nobody is watching.
 const QUIET: Duration = Duration::from_secs(3);
 /// Whoever only waits for the node to start asks no more after the first yes.
@@ -35,8 +35,11 @@ impl Watchers {
 
     /// Fails every check from now on, and returns once any balancer has seen enough of them.
     pub async fn give_notice(&self) {
-        self.state().is_leaving = true;
-        let end = Instant::now() + NOTICE;
+        let end = {
+            let mut state = self.state();
+            state.is_leaving = true;
+            state.last_check.unwrap_or_else(Instant::now) + NOTICE
+        };
         while let Some(until) = self.watched_until().map(|until| until.min(end)).filter(|&until| until > Instant::now())
         {
             sleep_until(until).await;
@@ -50,5 +53,31 @@ impl Watchers {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::sleep;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stop_waits_for_the_third_failed_check_and_for_no_other() {
+        for stop_after_ms in [1, 1000, 1999] {
+            let (watchers, mut failures) = (Watchers::default(), 0);
+            assert!(watchers.check(true));
+            let balancer = async {
+                loop {
+                    failures += u32::from(!watchers.check(true));
+                    sleep(Duration::from_secs(2)).await;
+                }
+            };
+            let (began, stop) = (Instant::now(), sleep(Duration::from_millis(stop_after_ms)));
+            tokio::select! {
+                () = balancer => {}
+                () = async { stop.await; watchers.give_notice().await } => {}
+            }
+            assert_eq!((failures, began.elapsed()), (3, NOTICE));
+        }
     }
 }
