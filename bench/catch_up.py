@@ -9,7 +9,6 @@ from pathlib import Path
 from urllib.parse import quote
 
 from cluster import Cluster, Results
-from disk import run
 
 VALUE_BYTES = 32
 # A thousandth of ten million.
@@ -17,10 +16,12 @@ CHANGED_KEYS = 10_000
 # Enough to fill the kept log twice over, on a disk of 4 GiB.
 WRITES_PER_KEY = 12
 WRITERS = 16
-# A node that is killed sooner after the load replays the load's end, which is no part of catching up.
-CHECKPOINT_S = 35
-# The overwrites split ranges, and the other nodes then count the halves' keys.
-COUNTING_S = 3
+PREFIX = "documents/"
+
+
+def key(document: int) -> str:
+    """As `oncekv bench` names it."""
+    return f"{PREFIX}u{document // 100:08}/f{document // 20 % 5}/d{document % 20:02}"
 
 
 def overwrite(address: str, keys: list[str]) -> None:
@@ -41,25 +42,29 @@ def costs(pid: int) -> tuple[float, int]:
 
 
 def catch_up(keys: int, cluster: Cluster) -> Results:
-    """The same number of keys, scattered over all, is overwritten while the first node is down."""
+    """The first node is killed as the load ends, and the same number of keys, scattered over all, is overwritten.
+
+    The figures run from its start until the cluster is healthy. So they include its replay, and all else that nodes do.
+    """
     cluster.start_in_memory()
-    results = cluster.bench(f"--size={VALUE_BYTES} --load={keys * VALUE_BYTES} --steady=0 --workers=512")
+    results = cluster.bench(
+        f"--prefix={PREFIX} --size={VALUE_BYTES} --load={keys * VALUE_BYTES} --steady=0 --workers=512"
+    )
     cluster.until_healthy()
-    listed = run(cluster.options.binary, "ls", f"--endpoint={cluster.endpoint}").splitlines()
-    changed, ranges = random.sample(listed, CHANGED_KEYS), cluster.status()["ranges"]
-    time.sleep(CHECKPOINT_S)
+    changed, ranges = list(map(key, random.sample(range(keys), CHANGED_KEYS))), cluster.status()["ranges"]
     cluster.kill_first()
     time.sleep(5)
     address = cluster.endpoint.split(",")[1].removeprefix("http://")
     with ThreadPoolExecutor(WRITERS) as pool:
         list(pool.map(lambda writer: overwrite(address, changed[writer::WRITERS]), range(WRITERS)))
-    time.sleep(COUNTING_S)
     before = [(0.0, 0), *map(costs, cluster.pids[1:])]
     cluster.restart_first()
     seconds = cluster.until_healthy(600)
     used = [(now[0] - then[0], now[1] - then[1]) for then, now in zip(before, map(costs, cluster.pids), strict=True)]
     status = cluster.status()
     cluster.command("verify")
+    if cluster.status()["keys"] != keys:
+        raise RuntimeError("the keys that were written are not those of the load")
     return results | {
         "caught-up": {
             "seconds": seconds,
