@@ -16,6 +16,9 @@
 //! straight to the leader. Reads of a busy range spread over its replicas. A missing or stale route costs one more
 //! hop, never a wrong answer.
 //!
+//! While a node answers writes a quarter of a second later than it can, the client sends it fewer at a time. The rest
+//! wait in the client, and go elsewhere if their range does.
+//!
 //! # Retries
 //!
 //! A request that certainly had no effect is tried again, on other nodes too, until [`Builder::timeout`]. A write
@@ -39,6 +42,7 @@ mod routes;
 mod scan;
 mod transport;
 mod watch;
+mod window;
 mod write;
 
 pub use builder::Builder;

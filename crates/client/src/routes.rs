@@ -1,7 +1,7 @@
 //! Which node to ask. Everything here is a hint, since any node answers any request.
 
-use crate::builder::origin;
-use oncekv_api::{RouteHints, unescape};
+use crate::{builder::origin, window::Window};
+use oncekv_api::{RouteHints, encode, unescape};
 use rand::seq::IteratorRandom;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -10,7 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// A route in use is looked up again this often, which is how splits and moves are followed.
+/// A route in use is looked up again this often, which is how splits and moves are followed. One change brings on
+/// another, so a route is trusted no longer than it has stayed the same.
 const FRESH_FOR: Duration = Duration::from_secs(3);
 /// Or this often, after a sign of trouble.
 const SUSPECT_FRESH_FOR: Duration = Duration::from_millis(200);
@@ -24,8 +25,16 @@ struct Route {
     /// The leader first, if it is known.
     replicas: Vec<Url>,
     asked: Instant,
+    changed: Instant,
     /// Each read under way holds a clone.
     readers: Arc<()>,
+}
+
+impl Route {
+    fn is_fresh(&self, suspect: bool) -> bool {
+        let steady_for = if suspect { Duration::ZERO } else { self.asked - self.changed };
+        self.asked.elapsed() < steady_for.clamp(SUSPECT_FRESH_FOR, FRESH_FOR)
+    }
 }
 
 #[derive(Default)]
@@ -35,6 +44,7 @@ struct Node {
     probed: bool,
     /// It fails probes that others answer.
     silent: bool,
+    window: Arc<Window>,
 }
 
 pub(crate) struct Routes {
@@ -49,11 +59,15 @@ pub(crate) struct Routes {
 
 pub(crate) struct Choice {
     pub url: Url,
+    /// What a write must pass. There is none for a stand-in, which keeps writes waiting until their range has a leader.
+    pub window: Option<Arc<Window>>,
     _reader: Option<Arc<()>>,
 }
 
 /// Leave to look a route up. Drop it when done.
 pub(crate) struct Lookup {
+    /// For all that the old route covered, so that one answer has every part of a range that has split.
+    pub path: String,
     _slot: Arc<()>,
 }
 
@@ -63,9 +77,13 @@ impl Routes {
         Self { endpoints, secure, by_start: BTreeMap::new(), nodes, lookups: Arc::default() }
     }
 
+    fn find_with_start(&mut self, key: &[u8]) -> Option<(&Vec<u8>, &mut Route)> {
+        let found = self.by_start.range_mut::<[u8], _>((Bound::Unbounded, Bound::Included(key))).next_back();
+        found.filter(|(_, route)| route.end.as_deref().is_none_or(|end| key < end))
+    }
+
     fn find(&mut self, key: &[u8]) -> Option<&mut Route> {
-        let (_, route) = self.by_start.range_mut::<[u8], _>((Bound::Unbounded, Bound::Included(key))).next_back()?;
-        route.end.as_deref().is_none_or(|end| key < end).then_some(route)
+        Some(self.find_with_start(key)?.1)
     }
 
     /// `None` also if it has just failed us.
@@ -75,7 +93,7 @@ impl Routes {
 
     pub fn choose_via(&mut self, via: Option<&Url>, key: Option<&str>, reads: bool) -> Choice {
         match via.filter(|&url| self.nodes.contains_key(url) && self.is_well(url)) {
-            Some(url) => Choice { url: url.clone(), _reader: None },
+            Some(url) => Choice { url: url.clone(), window: None, _reader: None },
             None => self.choose(key, reads),
         }
     }
@@ -89,8 +107,10 @@ impl Routes {
             let turn = rand::random_range(0..replicas.len());
             replicas.rotate_left(turn);
         }
-        let url = replicas.into_iter().find(|url| self.is_well(url)).unwrap_or_else(|| self.any_node());
-        Choice { url, _reader: reader }
+        let url = replicas.iter().find(|url| self.is_well(url)).cloned().unwrap_or_else(|| self.any_node());
+        let is_first_choice = replicas.first().is_none_or(|leader| *leader == url);
+        let window = (!reads && is_first_choice).then(|| self.node(&url).window.clone());
+        Choice { url, window, _reader: reader }
     }
 
     /// Whom to ask for a key's route. Only a member is sure to know who has replaced a `suspect` leader.
@@ -120,9 +140,14 @@ impl Routes {
         self.node(url).failed = Some(Instant::now());
     }
 
-    pub fn heard_from(&mut self, url: &Url) {
+    pub fn heard_from(&mut self, url: &Url) -> &Window {
         let node = self.node(url);
         (node.answered, node.silent) = (Some(Instant::now()), false);
+        &node.window
+    }
+
+    pub fn has_answered_since(&self, url: &Url, since: Instant) -> bool {
+        self.nodes.get(url).is_some_and(|node| node.answered >= Some(since))
     }
 
     /// Whether every node has just failed us, and none has ever answered.
@@ -168,12 +193,16 @@ impl Routes {
         if Arc::strong_count(&self.lookups) > MAX_LOOKUPS {
             return None;
         }
-        match self.find(key.as_bytes()) {
-            Some(route) if route.asked.elapsed() < if suspect { SUSPECT_FRESH_FOR } else { FRESH_FOR } => return None,
-            Some(route) => route.asked = Instant::now(),
-            None => {}
-        }
-        Some(Lookup { _slot: self.lookups.clone() })
+        let (start, end) = match self.find_with_start(key.as_bytes()) {
+            Some((_, route)) if route.is_fresh(suspect) => return None,
+            Some((start, route)) => {
+                route.asked = Instant::now();
+                (encode(start), route.end.as_ref().map(encode))
+            }
+            None => (encode(key), Some(encode([key, "\0"].concat()))),
+        };
+        let path = format!("/v1/routes?start={start}&end={}", end.unwrap_or_default());
+        Some(Lookup { path, _slot: self.lookups.clone() })
     }
 
     pub fn learn(&mut self, hints: RouteHints) {
@@ -187,13 +216,16 @@ impl Routes {
             for url in &replicas {
                 self.nodes.entry(url.clone()).or_default();
             }
+            let same = self.by_start.get(&start).filter(|old| old.end == end && old.replicas == replicas);
+            let asked = Instant::now();
+            let changed = same.map_or(asked, |old| old.changed);
             let later = self.by_start.range(start.clone()..).map(|(start, _)| start);
             let covered: Vec<_> =
                 later.take_while(|&start| end.as_ref().is_none_or(|end| start < end)).cloned().collect();
             for start in covered {
                 self.by_start.remove(&start);
             }
-            self.by_start.insert(start, Route { end, replicas, asked: Instant::now(), readers: Arc::default() });
+            self.by_start.insert(start, Route { end, replicas, asked, changed, readers: Arc::default() });
         }
     }
 }

@@ -4,7 +4,9 @@ use crate::{
     Error, MAX_OBJECT_BYTES,
     error::root_cause,
     payload::{Body, Payload},
-    routes::{Routes, Url},
+    routes::{Choice, Routes, Url},
+    watch::LOOK_EVERY,
+    window::Pass,
 };
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header};
@@ -18,6 +20,7 @@ use hyper_util::client::legacy::{
 use oncekv_api::ErrorBody;
 use oncekv_types::{Key, MAX_VALUE_BYTES};
 use std::{
+    pin::pin,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -31,6 +34,9 @@ const LOOKUP_TIME: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// The store remembers an idempotency key for five minutes.
 const LONGEST_REPEAT: Duration = Duration::from_secs(240);
+
+/// A larger write passes no window: its time says little of the node, and small ones would wait behind it.
+const SMALL_BYTES: u64 = 1 << 20;
 
 const SILENT: &str = "the node fell silent";
 
@@ -139,8 +145,16 @@ impl Transport {
         let mut last_problem = None;
         loop {
             self.refresh_route(call, None);
-            let choice = self.routes().choose_via(call.via.as_ref(), call.key.as_deref(), call.reads());
-            let setback = match self.attempt(&choice.url, call, &finish).await {
+            let (choice, pass) = self.take_turn(call, began).await;
+            let answer = self.attempt(&choice.url, call, &finish).await;
+            if let Some(pass) = pass {
+                match &answer {
+                    Ok(_) => pass.answered(),
+                    Err(Setback::Busy(_)) => pass.refused(),
+                    Err(_) => {}
+                }
+            }
+            let setback = match answer {
                 Ok(answer) => return Ok(answer),
                 Err(setback) => setback,
             };
@@ -174,6 +188,30 @@ impl Transport {
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }
+    }
+
+    /// Chooses a node. A write that has to wait for that node's window follows its range meanwhile.
+    async fn take_turn(self: &Arc<Self>, call: &Call, began: Instant) -> (Choice, Option<Pass>) {
+        let choose = || self.routes().choose_via(call.via.as_ref(), call.key.as_deref(), call.reads());
+        let is_small_write = call.key.is_some() && call.body.size().is_some_and(|size| size <= SMALL_BYTES);
+        let mut choice = choose();
+        while let Some(window) = choice.window.clone().filter(|_| is_small_write) {
+            let (mut entering, since) = (pin!(window.clone().enter(began)), Instant::now());
+            loop {
+                if let Ok(pass) = timeout(LOOK_EVERY, &mut entering).await {
+                    return (choice, Some(pass));
+                }
+                if window.is_stuck(since) || began.elapsed() >= self.timeout {
+                    return (choose(), None);
+                }
+                self.refresh_route(call, Some(&choice.url));
+                let earlier = std::mem::replace(&mut choice, choose());
+                if earlier.url != choice.url {
+                    break;
+                }
+            }
+        }
+        (choice, None)
     }
 
     async fn attempt<T, F: Future<Output = Result<T, Setback>>>(
@@ -215,13 +253,15 @@ impl Transport {
     pub fn refresh_route(self: &Arc<Self>, call: &Call, suspect: Option<&Url>) {
         let Some(key) = call.key.as_deref() else { return };
         let Some(lookup) = self.routes().begin_lookup(key, suspect.is_some()) else { return };
-        let (transport, start) = (self.clone(), oncekv_api::encode(key));
+        let (transport, began) = (self.clone(), Instant::now());
         let url = self.routes().informant(key, suspect);
         tokio::spawn(async move {
-            let call = Call::new(Method::GET, format!("/v1/routes?start={start}&end={start}%00"));
+            let call = Call::new(Method::GET, lookup.path.clone());
             let ask = async { read_whole(transport.send(&url, transport.request(&url, &call)?).await?).await };
             match timeout(LOOKUP_TIME, ask).await.map(|answer| serde_json::from_slice(answer.ok()?.body()).ok()) {
                 Ok(Some(hints)) => transport.routes().learn(hints),
+                // It is only busy, and writes that went round it would still end up there.
+                Err(_) if transport.routes().has_answered_since(&url, began) => {}
                 Ok(None) | Err(_) => transport.routes().shun(&url),
             }
             drop(lookup);
@@ -239,11 +279,12 @@ impl Transport {
     }
 
     async fn send(&self, url: &Url, request: Request<Body>) -> Result<Response<Incoming>, Setback> {
+        let began = Instant::now();
         let response = self.http.request(request).await.map_err(|error| match error.is_connect() {
             true => Setback::Unreachable(root_cause(&error)),
             false => Setback::InDoubt(root_cause(&error)),
         })?;
-        self.routes().heard_from(url);
+        self.routes().heard_from(url).note_round_trip(began.elapsed());
         if response.status().is_success() { Ok(response) } else { Err(setback(read_whole(response).await?)) }
     }
 }

@@ -16,7 +16,7 @@ use std::{
 };
 use tokio::time::{sleep, timeout};
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A node is probed once it has answered nothing for this long.
 const QUIET_FOR: Duration = Duration::from_millis(300);
 /// A node is given this long after the other's answer, and [`SLOWER_BY`] times as long as that took.
@@ -67,7 +67,15 @@ async fn probe(transport: Weak<Transport>, url: Url) {
     for _ in 0..PROBES {
         let Some(transport) = transport.upgrade() else { return };
         let judge = async {
-            while !another_answers_far_sooner(&transport, &url).await {}
+            loop {
+                let began = Instant::now();
+                // A busy node may answer other requests before it takes the probe's new connection.
+                if another_answers_far_sooner(&transport, &url).await
+                    && !transport.routes().has_answered_since(&url, began)
+                {
+                    break;
+                }
+            }
             transport.routes().mark_silent(&url);
             pending().await
         };

@@ -1,6 +1,7 @@
 //! What the client sends again, and where, against nodes that answer from a script.
 
 use bytes::Bytes;
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use http::{Request, Response};
 use http_body_util::Full;
 use oncekv_client::{Client, Error};
@@ -136,6 +137,24 @@ async fn a_slow_node_is_waited_for() {
     let client = first.client();
     client.load_routes("").await.unwrap();
     assert_eq!((client.put("k", "").await.unwrap(), first.seen().len()), ("v1".into(), 0));
+}
+
+#[tokio::test]
+async fn writes_that_wait_for_a_busy_node_follow_their_range() {
+    let (busy, heir) = (Node::start(&[]).await, Node::start(&[]).await);
+    busy.script.lock().unwrap().leader = Some(busy.url.clone());
+    busy.script.lock().unwrap().delay = Duration::from_secs(3600);
+    let client = busy.client();
+    client.load_routes("").await.unwrap();
+    let mut puts: FuturesUnordered<_> = (0..40).map(|_| client.put("k", "").into_future()).collect();
+    assert!(puts.next().now_or_never().is_none());
+    for node in [&busy, &heir] {
+        node.script.lock().unwrap().leader = Some(heir.url.clone());
+    }
+    client.load_routes("").await.unwrap();
+    // Had they all been sent, none could be sent again.
+    assert!(puts.any(|put| std::future::ready(put.is_ok())).await);
+    assert!(!heir.seen().is_empty());
 }
 
 #[tokio::test]
