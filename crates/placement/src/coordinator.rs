@@ -121,6 +121,10 @@ impl Coordinator {
             let warm = report.tallies.iter().filter(|&&(_, _, load)| load > cold_load).map(|&(id, ..)| id);
             let changed = report.ranges.iter().map(|range| range.route.range.id).chain(warm).collect();
             self.take(now, slot, report, has_base);
+            // A surge can't wait for the next tick: this node's next report is a second away.
+            if self.atlas.nodes.total.load > 2 * self.outlook.load + self.settings.trifle_load() {
+                self.outlook = shares::refresh(&mut self.atlas, now, Duration::ZERO, &self.settings);
+            }
             orders = self.plan(now, slot, changed);
         }
         let accepted = has_base && self.atlas.nodes.all[slot].is_synced();
@@ -244,7 +248,9 @@ impl Coordinator {
         node.contact = Some(Contact { boot: report.boot, epoch: report.epoch, serial: report.serial, synced });
         (node.heard, node.metrics) = (now, report.metrics);
         if !node.recovered {
-            (node.recovered, node.recovered_at) = (node.looks_whole(), now);
+            // Of a node that is in no range, no leader has said anything that a restart could have outdated.
+            let is_blank = self.informed && node.holds.count + node.shedding.count == 0;
+            (node.recovered, node.recovered_at) = (node.looks_whole(), if is_blank { self.started } else { now });
         }
         let mut pace = std::mem::take(&mut node.pace);
         pace.judge(node, now, self.norm, is_continuous);

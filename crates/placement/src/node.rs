@@ -2,7 +2,13 @@
 
 use crate::{Settings, events::Logged, pace::Pace, streak::Streak};
 use oncekv_types::{BootId, Epoch, Moment, NodeId, NodeInfo, NodeMetrics, RangeId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+const SWAMPED: f64 = 3.0;
+const RESTART_NOTICED_WITHIN: Duration = Duration::from_secs(1);
 
 /// A node's place in the atlas. Each coordinator numbers nodes in its own way.
 pub type Slot = usize;
@@ -51,7 +57,7 @@ pub struct Node {
     /// Whether it has looked whole since it last started or was down. Its counts trail every move and split, so the
     /// latest alone would often say no.
     pub recovered: bool,
-    /// When it last was not `recovered`.
+    /// When it last had replicas and was not `recovered`.
     pub recovered_at: Moment,
     pub pace: Pace,
     /// The ranges whose latest figures came from this node, and that it still claims to lead.
@@ -64,6 +70,8 @@ pub struct Node {
     pub sending: Sum,
     pub receiving: Sum,
     pub shedding: Sum,
+    /// When a copy to it was last given up.
+    pub turned_back: Option<Moment>,
     /// The ranges in which it has a vote, and lags.
     pub behind: Sum,
     /// What it has to send for the ranges that it leads to have all their replicas.
@@ -108,6 +116,11 @@ impl Node {
         self.contact.is_some_and(|contact| contact.synced)
     }
 
+    /// Whether it has been well since before then, so that what its leaders said of it was about this boot.
+    pub fn was_steady(&self, then: Moment) -> bool {
+        self.recovered && then - self.recovered_at >= RESTART_NOTICED_WITHIN
+    }
+
     /// Whether it can be given more work.
     pub fn is_fit(&self, now: Moment, settings: &Settings) -> bool {
         !self.draining && !self.pace.is_resting() && self.is_working(now, settings)
@@ -130,6 +143,11 @@ impl Node {
     pub fn has_room(&self, bytes: u64, spare_parts: u64) -> bool {
         let disk = &self.metrics.disk;
         !disk.full && disk.available_bytes >= self.receiving.bytes + bytes + disk.capacity_bytes / spare_parts
+    }
+
+    /// Whether it has several times its share of the load, as the first nodes of a new cluster do.
+    pub fn is_swamped(&self) -> bool {
+        self.fair_load > 0.0 && self.holds.load as f64 > SWAMPED * self.fair_load
     }
 
     pub fn excess_bytes(&self) -> f64 {

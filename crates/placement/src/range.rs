@@ -8,7 +8,7 @@ use std::time::Duration;
 const WRITE_CHARGE_BYTES: u64 = 4 << 10;
 const READ_CHARGE_BYTES: u64 = 8 << 10;
 /// How long after a planned change a new leader may take to report, and to hear from its followers.
-const SETTLING_TIME: Duration = Duration::from_secs(3);
+pub const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// The one figure by which ranges' traffic is compared, in bytes a second.
 pub fn load_of(report: &RangeReport) -> u64 {
@@ -88,6 +88,8 @@ pub struct Range {
     pub keeps_leader_until: Moment,
     /// The last node that it was ordered off, and when.
     pub left: Option<(Slot, Moment)>,
+    /// Whether nothing but balance needs its last move.
+    pub moves_for_balance: bool,
     pub footprint: Footprint,
 }
 
@@ -112,6 +114,7 @@ impl Range {
             warm: now,
             keeps_leader_until: now,
             left: None,
+            moves_for_balance: false,
             footprint: Footprint::default(),
         }
     }

@@ -16,6 +16,7 @@ pub struct Outlook {
     pub nodes: usize,
     pub hosts: usize,
     pub zones: usize,
+    pub load: u64,
     /// Whether there is enough load to split and move ranges for.
     pub heavy: bool,
     /// The furthest that a node which could take more is below its share. Never above zero.
@@ -44,6 +45,7 @@ pub fn refresh(atlas: &mut Atlas, now: Moment, elapsed: Duration, settings: &Set
         nodes: nodes.len(),
         hosts: distinct(|node| node.host),
         zones: distinct(|node| node.zone),
+        load: total.load,
         heavy: total.load >= settings.heavy_load_bytes_per_s,
         ..Outlook::default()
     };

@@ -3,7 +3,12 @@
 //! It says `Healthy` only on fresh word from every member's node. A change that was meant, such as a move, a split or a
 //! hand-over, is no fault: for a moment after it, a range that was sound needs no word from its new leader.
 
-use crate::{Settings, atlas::Atlas, node::Node, range::Range};
+use crate::{
+    Settings,
+    atlas::Atlas,
+    node::Node,
+    range::{Range, SETTLING_TIME},
+};
 use oncekv_types::{
     ClusterStatus, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, Outage, REPLICAS, RangeId, Span, Tally,
 };
@@ -11,7 +16,6 @@ use std::{collections::BTreeSet, time::Duration};
 
 /// How long a range may be between two leaders' reports, with its majority up, before it counts as unavailable.
 const HAND_OVER_GRACE: Duration = Duration::from_secs(2);
-const RESTART_NOTICED_WITHIN: Duration = Duration::from_secs(1);
 /// The most stretches of unavailable keys that a status lists.
 const MOST_OUTAGES: usize = 1000;
 
@@ -72,11 +76,6 @@ pub(crate) fn of_atlas(
     census.finish()
 }
 
-/// Whether the node has been well since before then, so that what its leaders said of it was about this boot.
-fn was_steady(node: &Node, then: Moment) -> bool {
-    node.recovered && then - node.recovered_at >= RESTART_NOTICED_WITHIN
-}
-
 impl<'a> Row<'a> {
     fn new(node: &'a Node, now: Moment, up: bool, hearsay: Hearsay) -> Option<Self> {
         let matters = node.holds.count > 0 || node.shedding.count > 0 || node.draining;
@@ -98,7 +97,9 @@ impl<'a> Row<'a> {
             metrics,
             ..NodeStatus::default()
         };
-        Some(Self { node, status, in_flux: false })
+        // A learner's node may report it before its leader does, and after.
+        let in_flux = node.receiving.count > 0 || node.turned_back.is_some_and(|at| now - at < SETTLING_TIME);
+        Some(Self { node, status, in_flux })
     }
 
     /// Whether its own counts bear out what the leaders say of it.
@@ -107,7 +108,7 @@ impl<'a> Row<'a> {
         let counts_agree =
             metrics.replicas >= expected && metrics.replicas_recovering == 0 && metrics.disk.missing_values == 0;
         // A node that is down has no say: its voters are known to be missing, and its learners don't matter.
-        expected == 0 || !self.status.up || counts_agree || (self.in_flux && was_steady(self.node, now))
+        expected == 0 || !self.status.up || counts_agree || (self.in_flux && self.node.was_steady(now))
     }
 
     fn takes_puts(&self) -> bool {
@@ -130,7 +131,7 @@ impl<'a> Census<'a> {
         let vouched_for = !range.lagging.contains(&id) && (node.recovered || !node.lacks_replicas());
         let present = status.up && (node.recovered || (vouched_for && range.claimant.is_some()));
         let confirmed = present && vouched_for && !node.metrics.disk.stalled;
-        let was_sound = range.unconfirmed_since(self.now).is_some_and(|since| was_steady(node, since));
+        let was_sound = range.unconfirmed_since(self.now).is_some_and(|since| node.was_steady(since));
         let excused = present && was_sound && !node.metrics.disk.stalled;
         Some(Replica { node: id, row, present, confirmed, sound: confirmed || excused })
     }

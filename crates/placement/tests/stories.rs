@@ -128,6 +128,40 @@ fn a_hand_over_is_no_outage_unless_no_new_leader_follows() {
 }
 
 #[test]
+fn a_first_load_is_split_at_once_and_a_move_is_given_up_when_one_part_gets_it_all() {
+    let (mut story, all) = (Story::new(24), Vec::from_iter(0..24));
+    let part = |number: u64, write_bytes_per_s| {
+        let bound = |number: u64| Key::user(&format!("{number:02}")).unwrap();
+        let mut part = range(number + 1, Span { start: bound(number), end: bound(number + 1) }, 1, &[0, 1, 2]);
+        part.route.range.generation = Generation(2);
+        RangeReport { write_bytes_per_s, splittable: true, tally: Tally::default(), ..part }
+    };
+    story.reporters[0].set_range(RangeReport { tally: Tally::default(), ..everything() });
+    (0..3).for_each(|_| assert_eq!(story.second(&all), []));
+    let surge = RangeReport { write_bytes_per_s: 100 << 20, splittable: true, ..everything() };
+    story.reporters[0].set_range(surge);
+    let split = Order::Split { range: RangeId(101), generation: Generation(1), parts: Some(10) };
+    assert_eq!(story.exchange(0).orders, [split]);
+
+    (0..10).for_each(|number| story.reporters[0].set_range(part(number, 10 << 20)));
+    let moves = story.second(&all).into_iter().filter_map(|order| match order {
+        Order::Move { range, add: Some((learner, _)), remove, .. } => Some((range, learner, remove)),
+        _ => None,
+    });
+    let moves = Vec::from_iter(moves);
+    assert!(moves.iter().all(|&(.., remove)| remove != Some(id(0))), "its leader has nobody to hand over to yet");
+
+    let (range, learner, replaces) = moves[0];
+    let mut moving = part(range.0 - 101, 500 << 20);
+    let role = Role::Learner { replaces };
+    moving.route.range.members.push(Member { node: learner, replica: ReplicaId(3), role, born: Epoch(7) });
+    moving.route.range.generation = Generation(3);
+    story.reporters[0].set_range(moving);
+    let give_up = Order::Move { range, generation: Generation(3), add: None, remove: Some(learner) };
+    assert!(story.exchange(0).orders.contains(&give_up));
+}
+
+#[test]
 fn a_deposed_leader_does_not_win() {
     let mut story = Story::new(3);
     story.second(&[0, 1, 2]);

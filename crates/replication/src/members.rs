@@ -20,7 +20,7 @@ pub enum Step {
 }
 
 impl Group {
-    /// The first step towards adding one node, removing one, or both. The range must be settled.
+    /// The first step towards adding one node, removing one, or both. The range must be settled, unless a learner is to go.
     pub fn begin_move(
         &self,
         add: Option<(NodeId, Epoch)>,
@@ -38,6 +38,7 @@ impl Group {
                 };
                 Some(self.step_to(self.range().members.iter().copied().chain([learner]).collect()))
             }
+            (None, Some(node)) if self.range().is_learner(node) => Some(self.without(node)),
             (None, Some(node)) if self.range().member(node).is_some() => self.swap(None, Some(node), around),
             _ => None,
         }

@@ -24,7 +24,8 @@ impl Cluster {
             0..6 => {
                 routes.find(&led.span.end).map(|right| Order::Merge { range, generation, right: right.range.clone() })
             }
-            6 | 7 => Some(Order::Split { range, generation }),
+            choice @ (6 | 7) => Some(Order::Split { range, generation, parts: (choice == 7).then_some(5) }),
+            8 if led.is_learner(member) => Some(Order::Move { range, generation, add: None, remove: Some(member) }),
             8 => Some(Order::Lead { range, to: member }),
             _ => stranger.map(|to| Order::Move {
                 range,

@@ -52,13 +52,16 @@ pub enum Order {
         #[n(1)]
         to: NodeId,
     },
-    /// At the median of the keys in recent traffic.
+    /// Into parts that get equal shares of the recent traffic.
     #[n(2)]
     Split {
         #[n(0)]
         range: RangeId,
         #[n(1)]
         generation: Generation,
+        /// At most so many. Absent for two, which is all that release 0.2.0 makes.
+        #[n(2)]
+        parts: Option<u64>,
     },
     /// Both ranges are settled, adjacent and on the same nodes.
     #[n(3)]

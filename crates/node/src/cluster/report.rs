@@ -127,7 +127,7 @@ fn describe(replica: &Replica, env: &Env) -> RangeReport {
         writes_per_s: traffic.writes.round() as u64,
         reads_per_s: traffic.reads.round() as u64,
         lagging: replica.range().nodes().filter(|&node| !group.is_near(node, &env.peers)).collect(),
-        splittable: replica.meter().middle().is_some(),
+        splittable: replica.meter().is_splittable(),
         merging: *replica.merge() != Merge::None,
     }
 }

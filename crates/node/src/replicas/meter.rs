@@ -1,14 +1,25 @@
 //! A range's recent traffic, for placement. Every replica meters writes, so a new leader knows them at once.
 //!
 //! Rates are averaged over a few hundred requests, so that noise moves no data. A change that chance can't explain
-//! cuts the average short, so a new load shows within a second.
+//! cuts the average short, so a new load shows within a second, and a surge within a tick.
 
+use crate::TICK;
 use oncekv_types::Key;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
-const RECENT_KEYS: usize = 64;
+/// It remembers the keys of this long, but no fewer and no more than these.
+const RECENT_SECONDS: f64 = 0.25;
+const RECENT_KEYS: (usize, usize) = (64, 1024);
 /// Fewer say too little about where the traffic is.
 const KEYS_TO_SPLIT: usize = 12;
+const KEYS_PER_PART: usize = 6;
+/// A surge is this many requests within a second, if that is this many times the range's peak. The peak fades by this
+/// much each second, so what has queued up in a stall is no surge.
+const SURGE_REQUESTS: f64 = 300.0;
+const SURGE_TIMES: f64 = 3.0;
+const PEAK_FADE: f64 = 0.9;
+/// A shorter time says too little of a rate.
+const SHORTEST_SAMPLE: Duration = Duration::from_millis(500);
 /// The average covers about this many requests, within these seconds.
 const WINDOW_REQUESTS: f64 = 1000.0;
 const WINDOW_SECONDS: (f64, f64) = (3.0, 30.0);
@@ -47,15 +58,22 @@ pub struct Meter {
     averaged_seconds: f64,
     /// What is not in the average yet.
     fresh: Traffic,
-    fresh_seconds: f64,
+    fresh_time: Duration,
+    /// The part of that since its first request.
+    busy_time: Duration,
+    peak_requests: f64,
     silent_seconds: f64,
     was_whole: bool,
     recent: VecDeque<Key>,
 }
 
 impl Meter {
+    /// A replica that has just been copied, and may lead already, has no average yet.
     pub fn per_second(&self) -> Traffic {
-        self.per_second
+        match self.averaged_seconds == 0.0 {
+            true => self.fresh.times(1.0 / self.fresh_time.max(SHORTEST_SAMPLE).as_secs_f64()),
+            false => self.per_second,
+        }
     }
 
     pub fn note_write(&mut self, key: &Key, bytes: u64) {
@@ -70,17 +88,35 @@ impl Meter {
     }
 
     fn note_key(&mut self, key: &Key) {
-        self.recent.truncate(RECENT_KEYS - 1);
+        let wanted = (self.per_second.requests() * RECENT_SECONDS).max(self.fresh.requests().min(SURGE_REQUESTS));
+        self.recent.truncate((wanted as usize).clamp(RECENT_KEYS.0, RECENT_KEYS.1) - 1);
         self.recent.push_front(key.clone());
     }
 
-    /// Call once a second. A replica that is copying applies the writes of that whole time just afterwards.
-    pub fn roll(&mut self, whole: bool) {
-        self.fresh_seconds += 1.0;
-        if !(std::mem::replace(&mut self.was_whole, whole) && whole) {
-            return;
+    /// Call it each tick. Returns whether traffic has surged, so that placement should hear at once.
+    pub fn tick(&mut self) -> bool {
+        self.fresh_time += TICK;
+        if self.fresh.requests() > 0.0 {
+            self.busy_time += TICK;
         }
-        let (fresh, seconds) = (std::mem::take(&mut self.fresh), std::mem::take(&mut self.fresh_seconds));
+        let is_timely = self.averaged_seconds > 0.0 && self.fresh_time < Duration::from_secs(1) + SHORTEST_SAMPLE;
+        let surges = is_timely && self.fresh.requests() >= SURGE_REQUESTS.max(SURGE_TIMES * self.peak_requests);
+        if surges {
+            self.take_fresh(self.busy_time);
+        }
+        surges
+    }
+
+    /// Call it once a second. A replica that is copying applies the writes of that whole time just afterwards.
+    pub fn roll(&mut self, whole: bool) {
+        if std::mem::replace(&mut self.was_whole, whole) && whole && self.fresh_time >= SHORTEST_SAMPLE {
+            self.take_fresh(self.fresh_time);
+        }
+    }
+
+    fn take_fresh(&mut self, time: Duration) {
+        let (fresh, seconds) = (std::mem::take(&mut self.fresh), time.as_secs_f64());
+        (self.fresh_time, self.busy_time) = Default::default();
         let (rate, count) = (self.per_second.requests(), fresh.requests());
         self.silent_seconds = if count == 0.0 { self.silent_seconds + seconds } else { 0.0 };
         let stopped = self.silent_seconds >= SILENCE_SECONDS || rate * self.silent_seconds > SILENCE_REQUESTS;
@@ -93,6 +129,7 @@ impl Meter {
         };
         self.averaged_seconds = past_seconds + seconds;
         self.per_second = self.per_second.times(past_seconds).plus(fresh).times(1.0 / self.averaged_seconds);
+        self.peak_requests = self.per_second.requests().max(self.peak_requests * PEAK_FADE);
     }
 
     /// Gives the keys from `at` on their part of the traffic, going by the recent keys.
@@ -105,6 +142,7 @@ impl Meter {
         let side = |recent, part| Self {
             per_second: self.per_second.times(part),
             fresh: self.fresh.times(part),
+            peak_requests: self.peak_requests * part,
             recent,
             ..*self
         };
@@ -113,17 +151,29 @@ impl Meter {
         upper
     }
 
-    /// Where to split so that each side gets about half of the requests. `None` if one key gets nearly all.
-    pub fn middle(&self) -> Option<Key> {
+    pub fn is_splittable(&self) -> bool {
+        !self.cuts(2).is_empty()
+    }
+
+    /// Where to split, in rising order, so that up to `parts` parts get about equal shares of the requests. Nowhere if
+    /// one key gets nearly all.
+    pub fn cuts(&self, parts: usize) -> Vec<Key> {
         if self.recent.len() < KEYS_TO_SPLIT || self.silent_seconds > 1.0 {
-            return None;
+            return Vec::new();
         }
         let mut keys: Vec<_> = self.recent.iter().collect();
         keys.sort_unstable();
-        let central = &keys[keys.len() / 8..keys.len() - keys.len() / 8];
-        let gaps = (0..).zip(central.windows(2)).filter(|(_, pair)| pair[0] != pair[1]);
-        let (_, pair) = gaps.min_by_key(|(at, _)| usize::abs_diff(2 * at + 2, central.len()))?;
-        Some(boundary(pair[0], pair[1]))
+        let (count, parts) = (keys.len(), parts.clamp(2, keys.len() / KEYS_PER_PART));
+        // A cut may leave its place by three quarters of a part, to get past a hot key.
+        let leeway = count * 3 / (4 * parts);
+        let cut = |part: usize| {
+            let place = count * part / parts;
+            let gaps = (place + 1 - leeway..place + leeway).filter(|&at| keys[at - 1] != keys[at]);
+            gaps.min_by_key(|at| at.abs_diff(place))
+        };
+        let mut cuts: Vec<_> = (1..parts).filter_map(cut).collect();
+        cuts.dedup();
+        cuts.into_iter().map(|at| boundary(keys[at - 1], keys[at])).collect()
     }
 }
 
@@ -142,11 +192,16 @@ mod tests {
         Key::user(&format!("{number:03}")).unwrap()
     }
 
+    fn pass_second(meter: &mut Meter, whole: bool) {
+        (0..10).for_each(|_| assert!(!meter.tick()));
+        meter.roll(whole);
+    }
+
     /// Returns the writes a second after these seconds.
     fn feed(meter: &mut Meter, counts: impl IntoIterator<Item = u64>) -> f64 {
         for count in counts {
             (0..count).for_each(|number| meter.note_write(&key(number), 1));
-            meter.roll(true);
+            pass_second(meter, true);
         }
         meter.per_second.writes
     }
@@ -163,7 +218,7 @@ mod tests {
     #[test]
     fn the_writes_that_follow_a_copy_are_spread_over_its_time() {
         let meter = &mut Meter::default();
-        (0..8).for_each(|_| meter.roll(false));
+        (0..8).for_each(|_| pass_second(meter, false));
         assert_eq!(feed(meter, [90, 10]), 10.0);
     }
 
@@ -171,9 +226,24 @@ mod tests {
     fn a_split_halves_the_traffic_unless_one_key_has_it_all() {
         let meter = &mut Meter::default();
         feed(meter, [40, 40]);
-        let upper = meter.split(&meter.middle().unwrap());
+        let upper = meter.split(&meter.cuts(2)[0]);
         assert!((upper.per_second.writes - 20.0).abs() < 1.0 && (meter.per_second.writes - 20.0).abs() < 1.0);
         feed(meter, [1; 64]);
-        assert_eq!(meter.middle(), None);
+        assert_eq!(meter.cuts(2), []);
+    }
+
+    #[test]
+    fn a_surge_shows_in_one_tick_and_can_be_cut_into_many() {
+        let meter = &mut Meter::default();
+        feed(meter, [0, 3]);
+        let burst = |meter: &mut Meter| (0..300).for_each(|number| meter.note_write(&key(number), 1));
+        burst(meter);
+        assert!(meter.tick());
+        assert_eq!(meter.per_second().writes, 3000.0);
+        assert_eq!(meter.cuts(3), ["1", "2"].map(|name| Key::user(name).unwrap()));
+        assert_eq!(meter.cuts(1000).len(), 300 / KEYS_PER_PART - 1);
+        assert_eq!(feed(meter, [0, 0]), 0.0);
+        burst(meter);
+        assert!(!meter.tick(), "that was only a stall");
     }
 }

@@ -88,11 +88,12 @@ pub(super) fn copy_anonymous(store: &mut Store, from: &Key, to: &Key) -> Result<
     records::receipts(&view, &first, &escape(&from.successor())).map(copy).collect()
 }
 
-/// Whether the range that begins at `start` should neither split nor be absorbed until its anonymous receipts have
-/// expired. Digests are spread evenly, so it counts only those that begin with a zero.
-pub(super) fn are_too_many_to_copy(view: &View, start: &Key) -> bool {
+/// How often the range that begins at `start` may be split at once, or whether it may be absorbed, before its anonymous
+/// receipts have expired. Digests are spread evenly, so it counts only those that begin with a zero.
+pub(super) fn affordable_copies(view: &View, start: &Key) -> usize {
     let [first, end] = [0, 1].map(|byte| filed_under(start, &[ANONYMOUS, byte]));
-    records::receipts(view, &first, &end).nth(MOST_TO_COPY / 256).is_some()
+    let most = MOST_TO_COPY / 256;
+    most / records::receipts(view, &first, &end).take(most + 1).count().max(1)
 }
 
 /// The user's key that a receipt is filed under.

@@ -10,7 +10,9 @@ use super::{
     watchers::Watchers,
 };
 use oncekv_replication::Group;
-use oncekv_types::{AsOf, Descriptor, Generation, Key, LogIndex, Moment, NodeId, Role, Route, Term, Unique, Version};
+use oncekv_types::{
+    AsOf, Descriptor, Generation, Key, LogIndex, Moment, NodeId, Order, Role, Route, Term, Unique, Version,
+};
 use oncekv_wire::{Basis, Merge, RangeState};
 use std::{fmt, time::Duration};
 
@@ -85,6 +87,8 @@ pub struct Replica {
     splits_at: Option<Key>,
     /// The generation at which placement found it too large to balance.
     halve_at: Option<Generation>,
+    /// Placement's last order, and the term and the time at which it came.
+    order: Option<Box<(Order, Term, Moment)>>,
 }
 
 impl Replica {
@@ -111,6 +115,7 @@ impl Replica {
             steered_at: None,
             splits_at: None,
             halve_at: None,
+            order: None,
         }
     }
 
@@ -313,6 +318,16 @@ impl Replica {
 
     pub(super) fn set_steered_at(&mut self, at: Option<Moment>, splits_at: Option<Key>) {
         (self.steered_at, self.splits_at) = (at, splits_at);
+    }
+
+    pub(super) fn take_order(&mut self, order: Order, now: Moment) {
+        self.order = Some(Box::new((order, self.group.term(), now)));
+    }
+
+    /// It lapses before a change that it led to would be proposed again.
+    pub(super) fn standing_order(&mut self, now: Moment) -> Option<Order> {
+        self.order.take_if(|taken| taken.1 != self.group.term() || now - taken.2 >= PATIENCE);
+        self.order.as_ref().map(|taken| taken.0.clone())
     }
 
     pub(super) fn order_halving(&mut self) {

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
-use oncekv_types::{Generation, Key, LogIndex, NodeId, Order, RangeId, Role};
+use oncekv_types::{Generation, Key, LogIndex, NodeId, Order, RangeId};
 use oncekv_wire::{Merge, Vitals};
 use rand::RngExt;
 use std::time::Duration;
@@ -35,10 +35,9 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
     let peers = &env.peers;
     let is_absent = |node| peers.is_silent_for(node, env.settings.suspend_after);
     let is_gone = |node| {
-        let is_learner = replica.range().member(node).is_some_and(|member| matches!(member.role, Role::Learner { .. }));
         peers.is_given_up(node)
             || peers.is_silent_for(node, env.settings.repair_after)
-            || (is_learner && peers.is_silent_for(node, LEARNER_PATIENCE))
+            || (replica.range().is_learner(node) && peers.is_silent_for(node, LEARNER_PATIENCE))
     };
     let step = match replica.merge() {
         _ if env.peers.own().stopping => Some(Step::HandOver),
@@ -48,6 +47,9 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
         Merge::Frozen(_) => None,
     };
     step.into_iter().for_each(|step| take_step(replicas, env, range, step));
+    if let Some(order) = replicas.at(range).standing_order(now) {
+        carry_out(replicas, env, order);
+    }
 }
 
 /// For entries that don't commit, though a majority can be reached. Returns true if it has stopped leading.
@@ -147,7 +149,8 @@ fn take_step(replicas: &mut Replicas, env: &mut Env, range: RangeId, step: Step)
     }
 }
 
-pub fn propose_split(replicas: &mut Replicas, env: &mut Env, range: RangeId, at: Key) {
+/// `cuts` rise. Each is a split of its own, but they go into the log together, so writes are made void only once.
+pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, cuts: Vec<Key>) {
     let Some(replica) = replicas.get(range).filter(|own| range != RangeId::SYSTEM && may_reshape(own, env)) else {
         return;
     };
@@ -155,12 +158,16 @@ pub fn propose_split(replicas: &mut Replicas, env: &mut Env, range: RangeId, at:
     if replica.range().nodes().any(|node| env.peers.vitals(node).is_some_and(|vitals| vitals.stopping)) {
         return;
     }
-    if receipts::are_too_many_to_copy(env.store.view(), &replica.range().span.start) {
+    if receipts::affordable_copies(env.store.view(), &replica.range().span.start) < cuts.len() {
         return;
     }
-    let epochs = replica.range().nodes().map(|node| (node, env.peers.last_epoch(node))).collect();
-    let (generation, right) = (replica.range().generation, RangeId(env.rng.random()));
-    take_step(replicas, env, range, Step::Propose(Command::Split { generation, at, right, epochs }));
+    let epochs: Vec<_> = replica.range().nodes().map(|node| (node, env.peers.last_epoch(node))).collect();
+    let mut generation = replica.range().generation;
+    for at in cuts.into_iter().rev() {
+        let (right, epochs) = (RangeId(env.rng.random()), epochs.clone());
+        take_step(replicas, env, range, Step::Propose(Command::Split { generation, at, right, epochs }));
+        generation = generation.next();
+    }
 }
 
 /// The range's lower neighbour wants to absorb it.
@@ -170,12 +177,27 @@ pub fn freeze(replicas: &mut Replicas, env: &mut Env, range: RangeId, generation
     }
 }
 
+/// An order often comes just after an election, before the leader can act on it. So it stands for a moment.
 pub fn obey(replicas: &mut Replicas, env: &mut Env, order: Order) {
-    let range = order.range();
-    let may_obey = if matches!(order, Order::Lead { .. }) { may_hand_over } else { may_reshape };
-    let Some(replica) = replicas.get_mut(range).filter(|replica| may_obey(replica, env)) else { return };
-    let descriptor = replica.range();
     tracing::debug!(?order, "placement has sent an order");
+    if let Some(replica) = replicas.get_mut(order.range()) {
+        replica.take_order(order.clone(), env.now.moment);
+        carry_out(replicas, env, order);
+    }
+}
+
+/// Does nothing if it has been carried out already.
+fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
+    let range = order.range();
+    let may_obey = |replica: &Replica| match order {
+        Order::Lead { .. } => may_hand_over(replica, env),
+        Order::Move { add: None, remove: Some(node), .. } if replica.range().is_learner(node) => {
+            may_hand_over(replica, env) && !replica.range().is_joint()
+        }
+        _ => may_reshape(replica, env),
+    };
+    let Some(replica) = replicas.get_mut(range).filter(|replica| may_obey(replica)) else { return };
+    let descriptor = replica.range();
     // A node that is still working off other ranges' entries would keep this one's writes waiting behind them.
     // A slow leader is worse still.
     let may_lead = |vitals: &Vitals| !vitals.stopping && (!vitals.backlogged || !env.peers.is_prompt(env.id));
@@ -188,15 +210,17 @@ pub fn obey(replicas: &mut Replicas, env: &mut Env, order: Order) {
             let step = replica.group.begin_move(add, remove, &env.peers);
             step.into_iter().for_each(|step| take_step(replicas, env, range, step));
         }
-        Order::Split { generation, .. } if generation == descriptor.generation => {
-            replica.meter.middle().into_iter().for_each(|at| propose_split(replicas, env, range, at));
+        Order::Split { generation, parts, .. } if generation == descriptor.generation => {
+            let copies = receipts::affordable_copies(env.store.view(), &descriptor.span.start);
+            let cuts = replica.meter.cuts((parts.unwrap_or(2) as usize).min(copies.saturating_add(1)));
+            propose_splits(replicas, env, range, cuts);
         }
         Order::Halve { generation, .. } if generation == descriptor.generation => replica.order_halving(),
         Order::Merge { generation, right, .. } if generation == descriptor.generation && range != RangeId::SYSTEM => {
             let same_nodes = right.members.len() == descriptor.members.len()
                 && right.nodes().all(|node| descriptor.member(node).is_some());
             let fits = same_nodes && right.is_settled() && right.span.start == descriptor.span.end;
-            if fits && !receipts::are_too_many_to_copy(env.store.view(), &right.span.start) {
+            if fits && receipts::affordable_copies(env.store.view(), &right.span.start) > 0 {
                 take_step(replicas, env, range, Step::Propose(Command::Intend { generation, right }));
             }
         }

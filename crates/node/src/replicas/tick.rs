@@ -1,6 +1,11 @@
 //! What every replica does as time passes.
 
-use super::{gaps, membership, presence, salvage, spares, standing::Title, steer, table::Replicas};
+use super::{
+    gaps, membership, presence, salvage, spares,
+    standing::Title,
+    steer,
+    table::{Notice, Replicas},
+};
 use crate::env::Env;
 use oncekv_replication::{Surroundings, Ticked};
 use oncekv_storage::Result;
@@ -34,7 +39,7 @@ impl Ticker {
         }
         let (now, each_second) = (env.now.moment, env.peers.tick().is_multiple_of(10));
         let may_stand = !env.peers.own().stopping && !env.peers.own().stalled;
-        let (mut elections, mut retained_bytes) = (Elections::default(), 0);
+        let (mut elections, mut retained_bytes, mut has_surge) = (Elections::default(), 0, false);
         let (mut led, mut busy, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
         for replica in replicas.iter_mut() {
             let range = replica.range().id;
@@ -45,6 +50,7 @@ impl Ticker {
             elections.failovers += replica.group.take_failovers();
             replica.watchers.expire(now);
             replica.note_progress(now, false);
+            has_surge |= replica.meter.tick() && replica.group.is_leader();
             if each_second {
                 if !replica.group.is_leader() {
                     replica.recent = Default::default();
@@ -58,6 +64,9 @@ impl Ticker {
             busy.extend(replica.group.has_news().then_some(range));
             led.extend(replica.group.is_leader().then_some(range));
             retained_bytes += replica.group.retained_bytes();
+        }
+        if has_surge {
+            replicas.notify(Notice::Changed);
         }
         busy.into_iter().for_each(|range| replicas.touch(range));
         partners.into_iter().for_each(|node| env.peers.watch(node));

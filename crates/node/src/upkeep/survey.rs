@@ -91,7 +91,7 @@ async fn split(cx: &Cx, range: RangeId) -> Served<()> {
     let at = walk(cx, &view, span, middle, Middle::visit).await?.best.ok_or(Fail::Lost)?;
     cx.with(|replicas, env| {
         replicas.in_shape(range, shape)?;
-        steer::propose_split(replicas, env, range, at);
+        steer::propose_splits(replicas, env, range, vec![at]);
         Ok(())
     })
 }

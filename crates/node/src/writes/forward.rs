@@ -21,6 +21,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 /// How many messages' worth of puts may always be on their way to one leader.
 const FORWARDED_MESSAGES: u64 = 6;
+/// But all nodes together get no more than this many. What waits here follows its range, and costs a busy leader nothing.
+const FORWARDED_BY_ALL: u64 = 32;
 
 pub struct Forwarder {
     cx: Cx,
@@ -29,13 +31,11 @@ pub struct Forwarder {
     inbox: Arc<Shared<Inbox>>,
     /// Puts under way, by the leader that they went to.
     flights: Shared<BTreeMap<NodeId, Flight>>,
-    least_flight_bytes: u64,
 }
 
 impl Forwarder {
     pub fn new(cx: Cx, router: Arc<Router>, leader: Arc<Leader>, inbox: Arc<Shared<Inbox>>) -> Self {
-        let least_flight_bytes = FORWARDED_MESSAGES * cx.env(|env| env.settings.message_bytes);
-        Self { cx, router, leader, inbox, flights: Shared::default(), least_flight_bytes }
+        Self { cx, router, leader, inbox, flights: Shared::default() }
     }
 
     pub fn on_tick(&self, now: Moment) {
@@ -116,7 +116,10 @@ impl Forwarder {
     }
 
     fn is_jammed(&self, leader: NodeId) -> bool {
-        self.flights.with(|flights| flights.get(&leader).is_some_and(|flight| flight.is_full(self.least_flight_bytes)))
+        let (message_bytes, peers) =
+            self.cx.env(|env| (env.settings.message_bytes, env.peers.iter().size_hint().0 as u64));
+        let least_bytes = (FORWARDED_MESSAGES * message_bytes).min(FORWARDED_BY_ALL * message_bytes / peers.max(1));
+        self.flights.with(|flights| flights.get(&leader).is_some_and(|flight| flight.is_full(least_bytes)))
     }
 
     /// It fails with `Elsewhere` only if the attempt will never apply.

@@ -102,8 +102,14 @@ impl Planner<'_> {
     /// The replicas of a range that might be better off elsewhere, judged against the emptiest and idlest nodes.
     pub(super) fn candidates(&self, range: &Range) -> impl Iterator<Item = Candidate> {
         let settled = self.now - range.resized >= self.settings.load_settles_after;
-        let movable =
-            move |&&from: &&Slot| range.pairing(self.now).is_none() && (settled || self.haste(from) == Haste::Brisk);
+        // A leader that leaves must first hand over to a member that stays, which is no help if that is swamped too.
+        let is_swamped = |slot: &Slot| *slot == self.leader || self.node(*slot).is_swamped();
+        let leader_stays = range.footprint.homes.iter().all(is_swamped);
+        let movable = move |&&from: &&Slot| {
+            range.pairing(self.now).is_none()
+                && (settled || self.haste(from) == Haste::Brisk)
+                && !(leader_stays && from == self.leader)
+        };
         range.footprint.homes.iter().filter(movable).filter_map(move |&from| {
             let node = self.node(from);
             let (least_bytes, least_load) = (self.outlook.least_excess_bytes, self.outlook.least_excess_load);
@@ -172,6 +178,7 @@ impl Planner<'_> {
                     self.agenda.precedence.on_overload(self.now);
                 }
                 self.order_move(id, to, Some(from));
+                self.atlas.ranges.get_mut(&id).expect("just ordered").moves_for_balance = true;
             }
         }
     }

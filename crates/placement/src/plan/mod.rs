@@ -18,10 +18,10 @@ use crate::{
     range::{Pending, Range},
     shares::Outlook,
 };
-use oncekv_types::{Moment, Order, RangeId};
+use oncekv_types::{Moment, NodeId, Order, RangeId};
 use precedence::Precedence;
 pub use split::cold_load;
-use std::collections::VecDeque;
+use std::{collections::BTreeSet, time::Duration};
 
 /// The most ranges of one leader that are looked at for one report.
 const MOST_LOOKS: usize = 1024;
@@ -29,18 +29,20 @@ const MOST_LOOKS: usize = 1024;
 /// at a time. Those that it reports a change of are always looked at.
 const CALM_REPORTS: usize = 8;
 const LEAST_LOOKS: usize = 32;
+/// A leader tries to hand over for a second, and the election takes a moment.
+const HAND_OVER_TIME: Duration = Duration::from_millis(1500);
 
 /// What planning carries from one report to the next.
 #[derive(Default)]
 pub struct Agenda {
     /// Orders in the order in which they expire.
-    deadlines: VecDeque<(Moment, RangeId)>,
+    deadlines: BTreeSet<(Moment, RangeId)>,
     pub precedence: Precedence,
 }
 
 impl Agenda {
     pub fn expire_orders(&mut self, atlas: &mut Atlas, now: Moment) {
-        while let Some((_, id)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+        for (_, id) in self.deadlines.extract_if(..=(now, RangeId(u64::MAX)), |_| true) {
             atlas.edit(now, id, |range| drop(range.pending.take_if(|pending| pending.expires <= now)));
         }
     }
@@ -61,6 +63,7 @@ pub struct Planner<'a> {
 struct Shortlist {
     flawed: Vec<(repair::Flaw, RangeId)>,
     warm: Vec<RangeId>,
+    to_turn_back: Vec<(RangeId, NodeId)>,
     to_split: Vec<RangeId>,
     to_hand_over: Vec<RangeId>,
     to_merge: Vec<RangeId>,
@@ -76,6 +79,7 @@ impl Planner<'_> {
             self.atlas.ranges.get_mut(&id).expect("just looked at").warm = self.now;
         }
         self.repair(shortlist.flawed);
+        shortlist.to_turn_back.into_iter().for_each(|(id, learner)| self.turn_back(id, learner));
         // A range takes one order at a time, so what copies nothing goes first.
         self.split(shortlist.to_split);
         self.hand_over(shortlist.to_hand_over);
@@ -119,6 +123,7 @@ impl Planner<'_> {
                 shortlist.warm.push(id);
             }
             shortlist.to_hand_over.extend(self.successors(range).next().map(|_| id));
+            shortlist.to_turn_back.extend(self.hopeless_learner(range).map(|learner| (id, learner)));
             if !range.is_free() {
                 continue;
             }
@@ -154,22 +159,32 @@ impl Planner<'_> {
 
     fn order(&mut self, order: Order) {
         let (id, expires) = (order.range(), self.now + self.settings.order_timeout);
+        let hands_over = matches!(order, Order::Lead { .. });
+        let expires = if hands_over { expires.min(self.now + HAND_OVER_TIME) } else { expires };
         self.atlas.edit(self.now, id, |range| {
             range.on_planned_change(self.now);
             range.pending = Some(Pending { order: order.clone(), expires });
-            if matches!(order, Order::Lead { .. }) {
+            if hands_over {
                 // A leader refuses to hand over to a node whose disk is behind. Other orders then get their turn.
                 range.keeps_leader_until = expires + self.settings.order_timeout;
             }
         });
-        self.agenda.deadlines.push_back((expires, id));
+        self.agenda.deadlines.insert((expires, id));
         self.orders.push(order);
+    }
+
+    fn turn_back(&mut self, id: RangeId, learner: NodeId) {
+        let slot = self.atlas.nodes.slot(self.now, learner);
+        self.atlas.nodes.all[slot].turned_back = Some(self.now);
+        let generation = self.range(id).route.range.generation;
+        self.order(Order::Move { range: id, generation, add: None, remove: Some(learner) });
     }
 
     fn order_move(&mut self, id: RangeId, to: Option<Slot>, from: Option<Slot>) {
         let add = to.map(|to| self.node(to)).map(|node| (node.id, node.contact.expect("a target has reported").epoch));
         let remove = from.map(|from| self.node(from).id);
         let range = self.atlas.ranges.get_mut(&id).expect("just looked at");
+        range.moves_for_balance = false;
         range.left = from.map(|from| (from, self.now));
         let generation = range.route.range.generation;
         self.order(Order::Move { range: id, generation, add, remove });

@@ -124,6 +124,54 @@ fn a_follower_that_missed_a_merge_gets_what_the_upper_range_s_log_wrote() {
 }
 
 #[test]
+fn splits_that_were_proposed_together_outlive_their_leader_and_reach_a_follower_that_missed_them() {
+    for retained_log_bytes in [0, 1 << 20] {
+        let mut shape = Shape::default();
+        (shape.settings.retained_log_bytes, shape.settings.repair_after) = (retained_log_bytes, secs(600));
+        tell(shape, |cluster| {
+            let whole = prepare(cluster);
+            let [leader, other, deaf] = members(cluster, LOW);
+            cluster.set_load(Some(Load { gap: ms(2)..ms(5), keys: 0..64, value_bytes: 8..100, ..Load::default() }));
+            cluster.sleep(secs(2));
+            let splits = |command: &Command| matches!(command, Command::Split { .. });
+            let is_lost = move |_, to, message: &Message| to == deaf && carries(message, splits);
+            censor_and_watch(cluster, splits, is_lost);
+            let split = Order::Split { range: whole.id, generation: whole.generation, parts: Some(4) };
+            order(cluster, split, |cluster| range_of(cluster, HIGH).id != whole.id);
+            cluster.kill(leader);
+            cluster.script.censor = None;
+            time_to_write(cluster, other, HIGH);
+            cluster.start(leader);
+            cluster.set_load(None);
+            assert!(cluster.wait_until_healthy().ranges > 3, "it split only once");
+            cluster.verify().unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_move_can_be_given_up_and_made_again() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        let whole = prepare(cluster);
+        let [leader, leaving, _] = members(cluster, LOW);
+        let stranger = cluster.nodes().map(|node| cluster.id(node)).find(|&id| whole.member(id).is_none()).unwrap();
+        let (range, add, remove) = (whole.id, Some((stranger, Epoch::default())), Some(cluster.id(leaving)));
+        cluster.script.censor = Some(Box::new(move |_, _, message| asks_to_copy(message, range)));
+        let begin = |generation| Order::Move { range, generation, add, remove };
+        order(cluster, begin(whole.generation), |cluster| range_of(cluster, LOW).is_learner(stranger));
+        let generation = range_of(cluster, LOW).generation;
+        let give_up = Order::Move { range, generation, add: None, remove: Some(stranger) };
+        order(cluster, give_up, |cluster| range_of(cluster, LOW).members == whole.members);
+        cluster.script.censor = None;
+        version(cluster.put(leader, LOW, 3000));
+        let generation = range_of(cluster, LOW).generation;
+        order(cluster, begin(generation), |cluster| range_of(cluster, LOW).voters().any(|node| node == stranger));
+        cluster.wait_until_healthy();
+        cluster.verify().unwrap();
+    });
+}
+
+#[test]
 fn a_frozen_replica_that_falls_behind_does_not_copy() {
     let mut shape = Shape::default();
     shape.settings.retained_log_bytes = 0;

@@ -148,12 +148,19 @@ fn orders_and_verdicts() {
     golden.variants([
         Order::Move { range, generation, add: Some((NodeId(3), Epoch(4))), remove: Some(NodeId(5)) },
         Order::Lead { range, to: NodeId(3) },
-        Order::Split { range, generation },
+        Order::Split { range, generation, parts: None },
         Order::Merge { range, generation, right: descriptor() },
         Order::Halve { range, generation },
     ]);
     golden.variants([Health::Healthy, Health::Degraded, Health::Unavailable]);
     golden.variants([Affected::ClusterRecords, Affected::Pieces, Affected::Keys]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_split_into_many() {
+    let mut golden = Golden::default();
+    golden.record(Order::Split { range: RangeId(1), generation: Generation(2), parts: Some(3) });
     insta::assert_snapshot!(golden);
 }
 

@@ -10,6 +10,14 @@ impl Cluster {
         else {
             return;
         };
+        if let Order::Move { generation, add: None, remove: Some(node), .. } = order
+            && (actual, generation) == (Some(leader), range.generation)
+            && range.is_learner(node)
+        {
+            self.copies.remove(&range.id);
+            self.node(node).copies_in -= 1;
+            return self.change(range.id, |range| range.members.retain(|member| member.node != node));
+        }
         if actual != Some(leader) || !range.is_settled() {
             return;
         }
@@ -21,8 +29,10 @@ impl Cluster {
                 self.costs.hand_overs += 1;
                 self.set_leader(range.id, Some(to));
             }
-            Order::Split { generation, .. } if generation == range.generation => self.split(range.id, true),
-            Order::Halve { generation, .. } if generation == range.generation => self.split(range.id, false),
+            Order::Split { generation, parts, .. } if generation == range.generation => {
+                (2..=parts.unwrap_or(2)).rev().for_each(|parts| self.split(range.id, Some(parts)));
+            }
+            Order::Halve { generation, .. } if generation == range.generation => self.split(range.id, None),
             Order::Merge { generation, right, .. } if generation == range.generation => self.merge(&range, &right),
             _ => {}
         }
@@ -94,26 +104,26 @@ impl Cluster {
         winners.into_iter().for_each(|(id, winner)| self.set_leader(id, winner));
     }
 
-    pub(super) fn split(&mut self, id: RangeId, by_load: bool) {
+    /// Cuts off the last of so many parts of the load, or else half of the keys.
+    pub(super) fn split(&mut self, id: RangeId, parts: Option<u64>) {
         assert_ne!(id, RangeId::SYSTEM);
         let keys = self.ranges[&id].keys.clone();
         if keys.end - keys.start < 2 {
             return;
         }
-        let median = self
-            .traffic
-            .as_ref()
-            .filter(|_| by_load)
-            .map_or(keys.start.midpoint(keys.end), |traffic| traffic.median(&keys));
+        let lost = 1.0 / parts.unwrap_or(2) as f64;
+        let by_load = self.traffic.as_ref().filter(|_| parts.is_some());
+        let median = by_load.map_or(keys.start.midpoint(keys.end), |traffic| traffic.quantile(&keys, 1.0 - lost));
         let middle = median.clamp(keys.start + 1, keys.end - 1);
         self.change(id, |range| range.span = span(&(keys.start..middle)));
         let right = RangeId(self.fresh());
         let left = self.ranges.get_mut(&id).expect("just changed");
         let moved_bytes =
             (u128::from(left.bytes) * u128::from(keys.end - middle) / u128::from(keys.end - keys.start)) as u64;
-        (left.keys.end, left.bytes, left.load) = (middle, left.bytes - moved_bytes, left.load / 2.0);
+        let load = left.load * lost;
+        (left.keys.end, left.bytes, left.load) = (middle, left.bytes - moved_bytes, left.load - load);
         let range = Descriptor { id: right, span: span(&(middle..keys.end)), ..left.route.range.clone() };
-        let (leader, load, nodes) = (left.route.leader, left.load, range.nodes().collect::<Vec<_>>());
+        let (leader, nodes) = (left.route.leader, range.nodes().collect::<Vec<_>>());
         let route = Route { range, term: Term(0), leader: None };
         self.ranges.insert(right, Range { route, bytes: moved_bytes, load, keys: middle..keys.end });
         nodes.into_iter().for_each(|node| self.node(node).replicas += 1);

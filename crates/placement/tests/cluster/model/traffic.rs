@@ -37,9 +37,9 @@ impl Traffic {
         self.below[keys.end as usize] - self.below[keys.start as usize]
     }
 
-    pub(super) fn median(&self, keys: &Keys<u64>) -> u64 {
-        let half = self.below[keys.start as usize] + self.part(keys) / 2.0;
-        self.below.partition_point(|&below| below < half) as u64
+    pub(super) fn quantile(&self, keys: &Keys<u64>, share: f64) -> u64 {
+        let sought = self.below[keys.start as usize] + self.part(keys) * share;
+        self.below.partition_point(|&below| below < sought) as u64
     }
 }
 
@@ -66,6 +66,6 @@ impl Cluster {
                 oversized.push(id);
             }
         }
-        oversized.into_iter().for_each(|id| self.split(id, false));
+        oversized.into_iter().for_each(|id| self.split(id, None));
     }
 }
