@@ -4,7 +4,7 @@ use crate::{Effect, Event, Now, Settings, Start, core::Core, task::Task};
 use futures_util::{
     StreamExt,
     stream::FuturesUnordered,
-    task::{ArcWake, waker},
+    task::{ArcWake, waker_ref},
 };
 use oncekv_storage::{Result, disk::Disk};
 use std::{
@@ -46,14 +46,24 @@ impl Node {
     }
 
     pub fn flush(&mut self, now: Now) -> Result<Vec<Effect>> {
-        let waker = waker(self.woken.clone());
         loop {
             self.core.work(now)?;
+            if !self.run_tasks()? {
+                return self.core.take_effects();
+            }
+        }
+    }
+
+    /// Until none can go on, so that the writes which they queue are proposed together. Returns whether any ran.
+    fn run_tasks(&mut self) -> Result<bool> {
+        let (waker, mut has_run) = (waker_ref(&self.woken), false);
+        loop {
             let running = self.tasks.len();
             self.tasks.extend(self.spawned.try_iter());
             if !self.woken.0.swap(false, Ordering::Relaxed) && self.tasks.len() == running {
-                return self.core.take_effects();
+                return Ok(has_run);
             }
+            has_run = true;
             while let Poll::Ready(Some(ended)) = self.tasks.poll_next_unpin(&mut Context::from_waker(&waker)) {
                 ended?;
             }

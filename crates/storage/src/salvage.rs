@@ -60,8 +60,7 @@ impl Loss {
     }
 
     pub fn touches_item(&self, key: &Key) -> bool {
-        let key = Table::Items.key(key.raw());
-        self.0.iter().any(|span| span.start <= key && key < span.end)
+        self.0.iter().any(|span| (&span.start..&span.end).contains(&&Table::Items.key(key.raw())))
     }
 
     fn touches(&self, start: &[u8], end: &[u8]) -> bool {

@@ -1,9 +1,10 @@
 //! What a leader remembers in order to make deltas cheaply: recent bases, reads of others, and where deltas have been paying.
 
+use foldhash::HashMap;
 use lru::LruCache;
 use oncekv_types::{Key, Moment, RangeId, Value, Version};
 use std::{
-    collections::{BTreeMap, HashMap, hash_map::Entry},
+    collections::{BTreeMap, hash_map::Entry},
     time::Duration,
 };
 
@@ -31,7 +32,7 @@ struct Cached {
 impl BaseCache {
     pub fn new(capacity_bytes: u64) -> Self {
         let room_bytes = capacity_bytes.try_into().unwrap_or(i64::MAX);
-        Self { classes: BTreeMap::new(), class_of: HashMap::new(), uses: 0, room_bytes }
+        Self { classes: BTreeMap::new(), class_of: HashMap::default(), uses: 0, room_bytes }
     }
 
     pub fn get(&mut self, version: Version) -> Option<Value> {

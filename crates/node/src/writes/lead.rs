@@ -85,7 +85,14 @@ impl Leader {
         let since = Moment(self.cx.now().0.saturating_sub(waited));
         if let Change::Patch(patch) = change {
             let (fate, told) = oneshot::channel();
-            self.ask(&key, Asked { range, term, version, patch, condition, idempotency_key, since, expiry, fate })?;
+            let edit = Asked { range, term, version, patch, condition, idempotency_key, since, expiry, fate };
+            if self.turns.turns_away(&edit, self.cx.env(|env| env.settings.waiting_bytes) / 2) {
+                return Err(Error::Overloaded(Limit::Contention).into());
+            }
+            // The key's first edit runs its own round. That is nearly always the only one.
+            if self.turns.join(&key, edit) && self.edit_round(&key).await? {
+                self.spawn_rounds(key.clone());
+            }
             return self.outcome(&key, told.await.ok());
         }
         let guarded_at = match &change {
@@ -106,27 +113,18 @@ impl Leader {
         self.submit(Ready { range, term, version, command, blob, since, expiry, guarded_at }).await
     }
 
-    fn ask(self: &Arc<Self>, key: &Key, edit: Asked) -> Served<()> {
-        if self.turns.turns_away(&edit, self.cx.env(|env| env.settings.waiting_bytes) / 2) {
-            return Err(Error::Overloaded(Limit::Contention).into());
-        }
-        if self.turns.join(key, edit) {
-            let (this, key) = (self.clone(), key.clone());
-            self.cx.spawn(async move {
-                loop {
-                    this.turns.begin_round(&key).await;
-                    this.edit_round(&key).await?;
-                    if !this.turns.end_round(&key) {
-                        return Ok(());
-                    }
-                }
-            });
-        }
-        Ok(())
+    fn spawn_rounds(self: &Arc<Self>, key: Key) {
+        let this = self.clone();
+        self.cx.spawn(async move {
+            while this.edit_round(&key).await? {}
+            Ok(())
+        });
     }
 
-    /// Proposes the edits that wait for the key, each building on the last, and waits for their fates.
-    async fn edit_round(&self, key: &Key) -> oncekv_storage::Result<()> {
+    /// Proposes the edits that wait for the key, each building on the last, and waits for their fates. Returns whether
+    /// there must be another round.
+    async fn edit_round(&self, key: &Key) -> oncekv_storage::Result<bool> {
+        self.turns.begin_round(key).await;
         let (mut draft, mut writes) = (self.editor.open(key).await?, Vec::with_capacity(1));
         while !draft.is_closed
             && writes.len() < ROUND_EDITS
@@ -155,7 +153,7 @@ impl Leader {
             }
             self.admission.with(|admission| admission.on_answered(version));
         }
-        Ok(())
+        Ok(self.turns.end_round(key))
     }
 
     /// Gives the key's value a new blob that needs no base, unless its version has changed.

@@ -9,7 +9,8 @@ use crate::task::Shared;
 
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_types::Key;
-use std::collections::{HashMap, VecDeque, hash_map::Entry};
+use foldhash::HashMap;
+use std::collections::{VecDeque, hash_map::Entry};
 
 #[derive(Default)]
 pub struct Turns(Shared<State>);
