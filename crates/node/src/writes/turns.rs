@@ -7,9 +7,9 @@
 use super::{backlog::Backlog, editor::Asked};
 use crate::task::Shared;
 
+use foldhash::HashMap;
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_types::Key;
-use foldhash::HashMap;
 use std::collections::{VecDeque, hash_map::Entry};
 
 #[derive(Default)]
