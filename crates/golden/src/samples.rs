@@ -22,7 +22,7 @@ pub fn attributes() -> Attributes {
 }
 
 pub fn condition() -> Condition {
-    Condition { if_match: Some(Versions::OneOf(vec![UNIQUE])), if_none_match: Some(Versions::Any) }
+    Condition { if_match: Some(Versions::OneOf(UNIQUE.into())), if_none_match: Some(Versions::Any) }
 }
 
 pub fn descriptor() -> Descriptor {

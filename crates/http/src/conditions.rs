@@ -2,7 +2,7 @@
 
 use crate::failure::Failure;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
-use oncekv_types::{ByteRange, Condition, Item, Version, Versions};
+use oncekv_types::{ByteRange, Condition, Few, Item, Version, Versions};
 use std::{
     ops::Range,
     time::{Duration, SystemTime},
@@ -76,7 +76,7 @@ impl ReadCondition {
 /// A well-formed tag that we never gave out matches nothing. A malformed one is refused, not ignored.
 fn versions(headers: &HeaderMap, name: HeaderName) -> Result<Option<Versions>, Failure> {
     let malformed = || Failure::bad("bad_header", format!("{name} must be `*`, or up to {MAX_TAGS} quoted versions"));
-    let mut versions = Vec::new();
+    let mut versions = Few::default();
     for line in headers.get_all(&name) {
         for tag in line.to_str().map_err(|_| malformed())?.split(',').map(str::trim) {
             if tag == "*" {

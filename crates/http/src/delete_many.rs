@@ -11,7 +11,7 @@ use http::StatusCode;
 use oncekv_access::Role;
 use oncekv_api::{DeleteMany, MAX_DELETE_KEYS, Skipped};
 use oncekv_gate::Upload;
-use oncekv_types::{Answer, Change, Condition, Key, Outcome, Request, Response, Versions, Write};
+use oncekv_types::{Answer, Change, Condition, Key, Outcome, Request, Response, Version, Versions, Write};
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 impl Api {
@@ -31,7 +31,7 @@ impl Api {
         let delete = |(index, name): (usize, &String)| {
             let version = versions.as_ref().map(|versions| versions[index].parse()).transpose();
             let version = version.map_err(|_| Failure::bad("bad_body", format!("{name:?} has a malformed version")))?;
-            let if_match = version.map(|version| Versions::OneOf(vec![version]));
+            let if_match = version.map(|version: Version| Versions::OneOf(version.into()));
             let key = Key::user(name).map_err(|error| Failure::bad("bad_key", error))?;
             call.grant.require_key(Role::ReadWrite, &key)?;
             Ok(Request::Write(Write {

@@ -117,7 +117,7 @@ pub struct WriteCommand {
     #[n(3)]
     pub idempotency_key: Option<String>,
     #[cbor(n(4), decode_with = "format::strict")]
-    pub edit: Option<Box<EditCommand>>,
+    pub edit: Option<EditCommand>,
 }
 
 impl WriteCommand {

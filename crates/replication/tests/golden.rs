@@ -78,7 +78,7 @@ fn edits() {
         put: put(COMPRESSED),
         condition: condition(),
         idempotency_key: None,
-        edit: Some(edit.into()),
+        edit: Some(edit),
     });
     golden.variants([
         Effect::Nothing,

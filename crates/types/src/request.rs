@@ -5,7 +5,7 @@ use crate::{
     NodeMetrics, Page, PageSize, Permit, Position, PurgeProgress, Route, Scan, Span, Step, TableCopy, TableReport,
     Tally, Unique, Value, Version,
 };
-use crate::{LogIndex, format};
+use crate::{Few, LogIndex, format};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -66,7 +66,7 @@ pub enum Versions {
     #[n(0)]
     Any,
     #[n(1)]
-    OneOf(#[n(0)] Vec<Version>),
+    OneOf(#[n(0)] Few<Version>),
 }
 
 impl Versions {
@@ -85,12 +85,12 @@ impl Condition {
     }
 
     pub fn version(version: Version) -> Self {
-        Self { if_match: Some(Versions::OneOf(vec![version])), if_none_match: None }
+        Self { if_match: Some(Versions::OneOf(version.into())), if_none_match: None }
     }
 
     /// A write on this condition changes nothing.
     pub fn never() -> Self {
-        Self { if_match: Some(Versions::OneOf(Vec::new())), if_none_match: None }
+        Self { if_match: Some(Versions::OneOf(Few::default())), if_none_match: None }
     }
 
     pub fn holds(&self, current: Option<Version>) -> bool {

@@ -1,8 +1,7 @@
 //! Tells apart the disks and processes that have acted as one replica, and orders them.
 
-use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, decode, encode};
-use oncekv_types::{Epoch, ReplicaId};
-use smallvec::SmallVec;
+use minicbor::{CborLen, Decode, Encode};
+use oncekv_types::{Epoch, Few, ReplicaId};
 use std::cmp::Ordering;
 
 /// A stretch of a replica's life in which it has forgotten nothing. The default is before any.
@@ -39,26 +38,9 @@ impl Incarnation {
 /// The latest known incarnation of each replica of a range, in the order of their ids.
 ///
 /// Every message has a copy, so three are kept in line.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Incarnations(SmallVec<[(ReplicaId, Incarnation); 3]>);
-
-impl<C> Encode<C> for Incarnations {
-    fn encode<W: encode::Write>(&self, to: &mut Encoder<W>, context: &mut C) -> Result<(), encode::Error<W::Error>> {
-        self.0[..].encode(to, context)
-    }
-}
-
-impl<C> CborLen<C> for Incarnations {
-    fn cbor_len(&self, context: &mut C) -> usize {
-        self.0[..].cbor_len(context)
-    }
-}
-
-impl<C> Decode<'_, C> for Incarnations {
-    fn decode(from: &mut Decoder<'_>, context: &mut C) -> Result<Self, decode::Error> {
-        from.array_iter_with(context)?.collect::<Result<_, _>>().map(Self)
-    }
-}
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct Incarnations(Few<(ReplicaId, Incarnation), 3>);
 
 impl Incarnations {
     pub fn of(&self, replica: ReplicaId) -> Incarnation {
@@ -74,7 +56,8 @@ impl Incarnations {
         let before = self.of(replica);
         let after = Some(before.join(incarnation)).filter(|&after| after != before)?;
         self.retain(|id| id != replica);
-        self.0.insert(self.0.partition_point(|(id, _)| *id < replica), (replica, after));
+        let at = self.0.partition_point(|(id, _)| *id < replica);
+        self.0.insert(at, (replica, after));
         Some(before)
     }
 

@@ -167,7 +167,7 @@ fn decide(
     version: Version,
     condition: &Condition,
     put: Option<Put>,
-    edit: Option<Box<EditCommand>>,
+    edit: Option<EditCommand>,
 ) -> Decision {
     let current = old_item.map(|item| item.version);
     if !condition.holds(current) {

@@ -78,7 +78,7 @@ impl Plan {
         let Asked { range, term, version, patch, condition, idempotency_key, since, expiry, fate } = asked;
         let edit = EditCommand { body: patch.edits.fingerprint(), from: self.from, effect: self.effect };
         let (put, blob) = self.folded.unzip();
-        let command = WriteCommand { key: key.clone(), put, condition, idempotency_key, edit: Some(Box::new(edit)) };
+        let command = WriteCommand { key: key.clone(), put, condition, idempotency_key, edit: Some(edit) };
         (Ready { range, term, version, command, blob, since, expiry, guarded_at: None }, fate)
     }
 }

@@ -77,7 +77,7 @@ fn items_and_ranges() {
 #[test]
 fn requests() {
     let (mut golden, node) = (Golden::default(), NodeId(3));
-    golden.variants([Versions::Any, Versions::OneOf(vec![UNIQUE])]);
+    golden.variants([Versions::Any, Versions::OneOf(UNIQUE.into())]);
     golden.variants([
         Change::Put { value: value(), attributes: attributes(), modified_unix_ms: Some(1), guard: None },
         Change::Delete,
