@@ -87,7 +87,24 @@ impl Outbox {
 
     /// The messages that may leave now.
     pub fn take_messages(&mut self) -> Vec<(NodeId, GroupMessage)> {
-        self.held.extract_if(.., |(lsn, ..)| *lsn <= self.synced).map(|(_, node, message)| (node, message)).collect()
+        let free = self.held.extract_if(.., |(lsn, ..)| *lsn <= self.synced);
+        let mut messages = Vec::from_iter(free.map(|(_, node, message)| (node, message)));
+        messages.dedup_by(|(_, later), (_, earlier)| absorb(earlier, later));
+        messages
+    }
+}
+
+/// One sync often covers several appends, and then their last acknowledgement says all that the others do.
+fn absorb(earlier: &mut GroupMessage, later: &GroupMessage) -> bool {
+    let is_alike = (earlier.to, earlier.term, &earlier.incarnations) == (later.to, later.term, &later.incarnations);
+    match (&mut earlier.body, &later.body) {
+        (Body::Appended { index, rejected: None }, Body::Appended { index: next, rejected: None })
+            if is_alike && *index <= *next =>
+        {
+            *index = *next;
+            true
+        }
+        _ => false,
     }
 }
 
