@@ -68,6 +68,11 @@ impl StoreHandle {
         self.0.record_to_replace(key)
     }
 
+    /// The same, even if it has to wait for the disk.
+    pub fn look_up_to_replace(&mut self, key: &Key) -> Result<Option<Arc<Record>>> {
+        self.record_to_replace(key).unwrap_or_else(|| Ok(self.view().item(key)?.map(Arc::new)))
+    }
+
     pub fn read(&mut self, wanted: Vec<Located>) -> Reading {
         self.0.read(wanted)
     }

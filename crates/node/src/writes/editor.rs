@@ -100,7 +100,7 @@ impl Editor {
             Some(record) => record?,
             None => {
                 Box::pin(self.cx.warm([key])).await?;
-                self.cx.env(|env| env.store.view().item(key))?.map(Arc::new)
+                self.cx.env(|env| env.store.look_up_to_replace(key))?
             }
         };
         let is_intact = record.as_ref().is_some_and(|record| !record.needs_repair());
@@ -205,7 +205,8 @@ impl Editor {
         let locate = || {
             self.cx.with(|replicas, env| {
                 let leads = replicas.serving(key).is_some_and(|replica| replica.group().is_leader());
-                let record = env.store.view().item(key)?.filter(|record| leads && record.item.blob() == item.blob());
+                let record =
+                    env.store.look_up_to_replace(key)?.filter(|record| leads && record.item.blob() == item.blob());
                 let located = record.ok_or_else(|| env.elsewhere(key))?.locate_all(key);
                 Served::Ok(located.zip(&cached).filter(|(_, it)| it.is_none()).map(|(blob, _)| blob).collect())
             })

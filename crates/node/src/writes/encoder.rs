@@ -197,7 +197,7 @@ impl Encoder {
 
     /// Whether this disk has that base intact, and no write under way will replace it.
     fn is_base(&self, key: &Key, base: Version) -> Result<bool> {
-        let record = self.cx.env(|env| env.store.view().item(key))?;
+        let record = self.cx.env(|env| env.store.look_up_to_replace(key))?;
         let is_held = record.is_some_and(|record| !record.needs_repair() && record.item.base_version() == base);
         Ok(is_held && !self.state.with(|state| state.replacing.contains(key)))
     }
