@@ -139,7 +139,7 @@ pub fn current_part(
 ) -> Served<Span> {
     let reached = replicas.get_mut(range).is_some_and(|replica| replica.group.learn_commit(commit));
     settle(replicas, env, range)?;
-    let touches = |command: &bytes::Bytes| match Proposal::decode(command).map(|proposal| proposal.command) {
+    let touches = |proposal: Option<&Proposal>| match proposal.map(|proposal| &proposal.command) {
         Some(Command::Write(write)) => span.contains(&write.key),
         Some(Command::DeleteSpan(deletion)) => span.overlaps(&deletion.step),
         Some(Command::Barrier | Command::Age { .. } | Command::Anonymize(_) | Command::Check(_)) | None => false,
@@ -147,7 +147,11 @@ pub fn current_part(
     };
     let current = replicas.get_mut(range).filter(|replica| {
         let serves = replica.standing().serves() && replica.range().span.contains(&span.start);
-        serves && reached && !replica.group.unapplied(commit.index).any(touches)
+        let Replica { group, decoded, .. } = &**replica;
+        let is_touched = |(command, index): (&Bytes, _)| {
+            touches(decoded.get(group.position(index).expect("the log holds it"), command).as_deref())
+        };
+        serves && reached && !group.unapplied(commit.index).zip(group.applied().index.following()).any(is_touched)
     });
     let replica = current.ok_or_else(|| env.elsewhere(&span.start))?;
     replica.meter.note_read(&span.start);
