@@ -120,6 +120,11 @@ impl Layer {
         self.shared.written.read().latest.len()
     }
 
+    /// Whether an eighth of its changes or more were to keys that it had already.
+    pub fn has_many_repeats(&self) -> bool {
+        8 * (self.changes - self.keys()) >= self.changes.max(1)
+    }
+
     /// In key order.
     pub fn range(&self, mut span: Span) -> impl Iterator<Item = (Key, Change)> + use<'_> {
         self.order_new_keys();

@@ -224,7 +224,7 @@ impl Frozen {
 
 pub struct Index {
     view: View,
-    /// The items of the last commit, until the next begins. A key that is being edited is soon written again, and is
+    /// The items of the last commit, until the next begins, if the same keys are being written again and again. They are
     /// found here far sooner than in the tables.
     cached_items: Option<Layer>,
     fresh_extents: ExtentChanges,
@@ -384,8 +384,8 @@ impl Index {
         self.frozen_bytes = 0;
         self.refresh(tables);
         let (rows, items) = (std::mem::take(&mut self.view.frozen), std::mem::take(&mut self.view.frozen_items));
-        self.cached_items = items.first().cloned();
-        self.view.cached_items = items.first().map(Layer::downgrade).unwrap_or_default();
+        self.cached_items = items.first().filter(|layer| layer.has_many_repeats()).cloned();
+        self.view.cached_items = self.cached_items.as_ref().map(Layer::downgrade).unwrap_or_default();
         Frozen { rows, items, extents: std::mem::take(&mut self.frozen_extents), outdated: None }
     }
 
@@ -425,6 +425,21 @@ mod tests {
         [a, c].into_iter().for_each(|extent| index.unlist_extent(extent));
         let changes = index.freeze().into_changes();
         assert_eq!((live(&index), changes.values().map(Option::is_some).collect_vec()), (vec![b], vec![false, true]));
+    }
+
+    #[test]
+    fn committed_items_stay_in_memory_only_while_their_keys_are_written_again() {
+        let mut index = Index::new(Arc::new(Empty));
+        let (a, b) = (Key::from_raw(b"a"), Key::from_raw(b"b"));
+        let mut commit = |keys: &[&Key]| {
+            keys.iter().for_each(|key| index.set_item(key, None));
+            index.freeze();
+            index.committed(Arc::new(Empty));
+            [&a, &b].map(|key| index.has_in_memory(key))
+        };
+        assert_eq!(commit(&[&a, &b]), [false, false]);
+        assert_eq!(commit(&[&a, &a]), [true, false]);
+        assert_eq!(commit(&[&b]), [false, false]);
     }
 
     #[test]
