@@ -15,6 +15,11 @@ fn since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted")
 }
 
+/// By the time of day as it is now set. So it changes by as much as that clock is stepped.
+pub fn booted_at_unix_ms() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64 - since_boot().as_millis() as i64
+}
+
 impl Uptime {
     pub fn start() -> Self {
         Self { started_after_boot: since_boot() }

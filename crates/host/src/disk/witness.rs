@@ -2,10 +2,14 @@
 //! disk can bring it back. It is named by the disk's id, so an old copy of the disk meets the newer witness.
 //!
 //! A node can do without one: its next start then counts as a reboot. What it must never leave is one that lags.
+//!
+//! A second record follows it, with when the machine had booted by the time of day. That shows if the clock has been set
+//! back since, which would make an absence seem shorter than it was.
 
 use crate::{
     errors::io_error,
-    seal::{body, seal},
+    seal::{PREFIX_BYTES, body, seal},
+    uptime::booted_at_unix_ms,
 };
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{DiskError, Witness};
@@ -20,6 +24,9 @@ use std::{
     sync::Once,
     time::UNIX_EPOCH,
 };
+
+/// The two clocks are not read at the same instant.
+const LEAST_STEP_MS: u64 = 1000;
 
 /// Drawn at random when a folder is first used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -53,15 +60,29 @@ impl WitnessFile {
     }
 
     pub fn get(&self) -> Option<Witness> {
-        format::decode(&self.body()?).ok()?
+        let bytes = self.bytes()?;
+        let first = body(&bytes)?;
+        let witness = format::decode::<Option<Witness>>(first).ok()??;
+        let booted_at =
+            body(&bytes[PREFIX_BYTES + first.len()..]).and_then(|second| format::decode::<i64>(second).ok());
+        let step_ms = booted_at.and_then(|then| u64::try_from(then - booted_at_unix_ms()).ok());
+        let set_back_ms = step_ms.filter(|&ms| ms >= LEAST_STEP_MS).unwrap_or(0);
+        Some(Witness {
+            present_at_unix_ms: witness.present_at_unix_ms.map(|ms| ms.saturating_sub(set_back_ms)),
+            ..witness
+        })
     }
 
     /// The record, not yet decoded.
     pub fn body(&self) -> Option<Vec<u8>> {
+        body(&self.bytes()?).map(<[u8]>::to_vec)
+    }
+
+    fn bytes(&self) -> Option<Vec<u8>> {
         let (file, mut bytes) = (self.file.lock(), Vec::new());
         let mut file = file.as_ref()?;
         io::Seek::rewind(&mut file).and_then(|()| file.read_to_end(&mut bytes)).ok()?;
-        body(&bytes).map(<[u8]>::to_vec)
+        Some(bytes)
     }
 
     pub fn written_at_unix_ms(&self) -> Option<u64> {
@@ -75,7 +96,8 @@ impl WitnessFile {
         // systemd removes a user's files from /dev/shm when that user logs out.
         held.take_if(|file| file.metadata().is_ok_and(|found| found.nlink() == 0));
         let written = held.take().map_or_else(|| claim(&self.path), Ok);
-        let Err(error) = written.and_then(|file| held.insert(file).write_all_at(&seal(&witness), 0)) else {
+        let records = [seal(&witness), seal(&booted_at_unix_ms())].concat();
+        let Err(error) = written.and_then(|file| held.insert(file).write_all_at(&records, 0)) else {
             return Ok(());
         };
         self.warning.call_once(|| {
@@ -109,6 +131,16 @@ mod tests {
         file.set(witness(3)).unwrap();
         drop(file);
         assert_eq!(WitnessFile::at(path).get(), witness(3));
+    }
+
+    #[test]
+    fn setting_the_clock_back_does_not_shorten_an_absence() {
+        let root = tempfile::tempdir().unwrap();
+        let (path, hour_ms) = (root.path().join("witness"), 3_600_000);
+        let noted = witness(1).map(|witness| Witness { present_at_unix_ms: Some(10 * hour_ms), ..witness });
+        std::fs::write(&path, [seal(&noted), seal(&(booted_at_unix_ms() + 2 * hour_ms as i64))].concat()).unwrap();
+        let present_at = WitnessFile::at(path).get().unwrap().present_at_unix_ms.unwrap();
+        assert!(present_at.abs_diff(8 * hour_ms) < hour_ms / 2, "{present_at}");
     }
 
     #[test]
