@@ -44,10 +44,22 @@ The story of two nodes that hang passed with their rule removed, since the news 
 ## What it costs, and what is not covered
 
 - If all three replicas were away for a minute and one never returns, the range waits until an empty node takes its name.
-- A clock that is set back during the absence, to within the minute after the last note, makes the absence seem short.
-- Nodes that go on running while cut off, or whose clocks stand still in a pause, were never stopped as `recover` requires.
-- `recover` goes by the survivors' routes. A node that has been forgotten is no longer asked. Nor is one asked by nodes that joined
-  after its replicas had been rebuilt elsewhere. If it is then the only survivor, the lost nodes can confirm each other.
+- The operator has to vouch for two things, [which no rule can check](#what-no-rule-can-check).
+- While a dead node counts, the others write a small checkpoint every 5 s. Without it, a disk after a power cut 10 s ago is the same as one
+  after a cut an hour ago. So the simulator's `never quiet` lets exactly that checkpoint pass, until the node has been forgotten.
+
+## Clocks
+
+A wrong clock could make a long absence seem brief. One such node was enough, since it then vouched for the other.
+
+| Case | Now |
+|---|---|
+| The clock is set back while the process is down | The witness has the time of the machine's boot, which shows the step |
+| The machine reboots, and its clock stood still. The time was on its disk, as a node was suspended or dead | The first peer's time shows that it is behind. It is then silent again |
+| Two that meet first both stood still | Nothing can show it. Dropping the note on the disk would close it, but then no reboot of all could go on beside a dead node |
+
+Judging the absence by cluster time at the end of the first round was not enough: the wrong node may start first, and alone.
+Any later leap can't count, since one node with a wrong clock would then silence all the others at once.
 
 ## When all three members were lost
 
@@ -64,28 +76,61 @@ that `recover` tells.
 | A third, and over two thirds | Three lost of four could not be recovered without erasing one of them |
 | **`recover` tells a quarter, and a start asks over three quarters** | Chosen. The loss of any three nodes can be recovered |
 
-Only *keepers* count, the nodes that have replicas. A node that joins after the loss is none, which matters since the lost nodes would not ask it. Routes are kept only in
-memory, so each node stores the keepers, and the first descriptor after each recovery of any key. The second also mends an
-older hole: a surviving member that had handed the range on and restarted knew of nothing later.
+Only *keepers* count for `recover`, the nodes that have replicas. Routes are kept only in memory, so each node stores the first
+descriptor after each recovery of any key. That also mends an older hole: a surviving member that had handed the range on and
+restarted knew of nothing later.
 
 At first a dead node stopped counting once it was repaired. In 2 of 1,750 runs that lose nodes, such a node had only been cut off,
-was the survivor, and recovered by its old routes. So a former keeper counts until it answers or is forgotten, with the quarter
-that it last knew of. One dead node thus holds up a cold start only if it knew of four keepers or fewer.
+was the survivor, and recovered by its old routes. So it counts until it is forgotten, with the quarter that it last knew of.
+One dead node thus holds up a cold start only if it knew of four keepers or fewer.
 
 The end of a repair can't end that wait. To a lone node, a cut followed by a repair and the others' loss looks just like their
 loss at once, which `recover` must accept. To the others, its recovery and silence look just like its death. Only the operator
-knows which it was, and `forget` says so. A node that was away during a `forget` used to miss it for good, so each node now
-looks up the record of a silent former keeper every 10 s.
+knows which it was, and `forget` says so.
 
 The first version also had a survivor that restarted in the middle of `recover` wait for the lost keepers, so that every range had to
-be forced again. A node that forces a range now stops counting the keepers that were given up, until they answer. It thus doesn't
-notice a second `recover` that is run on those alone, while it is down itself.
+be forced again. A node that forces a range now stops counting the nodes that were given up, until they answer.
 
 In a cluster of four, a cold start now waits for the fourth keeper. Three quarters of the ranges waited for it already, as
 their member. No rule can spare the rest while one survivor may recover. From five nodes on, one keeper may be down; from nine, two.
 
 Where fewer than a quarter are left, an empty node under a lost one's name counts as that keeper. Its old folder has to be
 erased, as `recover` says: with that disk back, the lost nodes have all the answers that they need.
+
+## When the nodes have changed
+
+Each node used to work out from its own routes who was or had been a keeper. That failed wherever two nodes had seen different
+histories. Each of these has a story in `former_nodes.rs`, which failed before its rule.
+
+| The lost nodes served again because | Rule |
+|---|---|
+| One of them had joined, or been emptied, after the survivor's replicas were rebuilt. It had never counted the survivor | Every peer counts, keeper or not. Placement keeps each node's quarter in one record, which all nodes copy. With no entry, it is one |
+| The survivor's record was missing, as after a recovery of the system range, and that passed for a `forget` | `forget` leaves a mark. A silent node with neither is registered again, so that it can be forgotten |
+| Nodes had joined after the loss and got replicas, so they made up the quarter | No node is registered while a range has no member up |
+| One member was lost before nodes joined, and its fellows after | It first meets the peers that they know |
+
+`recover` also tells every node that is up, and counts every node that is down in its total. So its quarter is never less than the record says.
+
+| Other option | Verdict |
+|---|---|
+| Each node notes a peer's quarter when that answers a ping | All would ping all whenever the cluster grows by four, and a ping doesn't show that the peer's routes are current |
+| `recover` counts only the survivors that the lost ones knew | Each node would need the order in which it met all others, and an empty node under an old name has none |
+| Drop the quorums, and have the operator erase every lost folder | Simplest, but an old folder that starts by itself would give wrong answers in the common case too |
+
+It costs one lookup for each node every 3 s. A node that was drained and stopped now holds up a cold start of up to four nodes, until it is forgotten.
+
+## What no rule can check
+
+Let X be cut off from A and B. In the first history, A and B are then destroyed. In the second, they rebuild X's replicas on C, the operator
+forgets X, and all three lose power. X sees the same in both, and in the first `recover` must work. So it works in the second too.
+
+A, B and C then start while X is silent. They see the same as if X had really died, and then they must serve, or a forgotten node would
+hold up every cold start. So both sides serve. The argument is the same if an empty node took X's name, or if an earlier `recover` gave X up.
+Each time the operator has told the others that X's folder is out of use, and only the operator knows that this is untrue.
+
+The same holds for time. A node that was frozen with its clock, or cut off while it ran, has seen nothing that a brief restart would not show.
+
+So the preview and [the manual](../docs/faults.md#what-you-vouch-for) state these two conditions, and that erasing the lost folders replaces both.
 
 ## Merging incomplete copies
 
@@ -115,3 +160,7 @@ older rows over those that the first was fetching. A repeat now waits for the fi
 
 A merge also went on without a member that had stopped since the preview. The request now names the survivors, and is refused
 unless all answer.
+
+A merge passed over rows whose blobs were damaged. Edits keep a key's blobs, so the later item and an intact blob can be on different
+nodes, and it now joins them. Where it can't keep a later write that it knows of, or has only times of day to go by, it names the key.
+Rows that 0.2.0 wrote can't be ordered afterwards: an outdated one looks like a current one.

@@ -150,13 +150,13 @@ Giving a gap its parent's members would have been a guess, which a new coordinat
 | 30576 | Two members were silent, the third was dead, and so was a former keeper. Their warning named only the member. Once that had been replaced they waited for the keeper, and never said so | They name every node that they will need, and repeat the warning each minute. The wait itself is right |
 | 35366 | A nearly full node was healthy in one status. In the next, 7 ms later, it had removed a file, whose space counted neither as its own nor as free until the next tick. Sorting then left it full for good, with no put | The store asks for the file system's free space after each change in a file's size |
 
-In seed 35366 the check was wrong too, as in seed 462. It deleted no keys since it had seen health, and then demanded health again. The second look now
-accepts a full node as the only complaint. Health is still demanded before that, or else after deletes, and once more at the end.
+In seed 35366 the check was wrong too, as in seed 462. It deleted no keys since it had seen health, and then demanded health again. For a while the second look
+accepted a full node as the only complaint. It demands health again, since the seed passes with the product's fix alone.
 
 On 4429df3, each seed passes with the fixes to the product and the old check, and 35366 also with the new check alone. The other two still fail with that.
 Each fix has a story that fails without it.
 
-Writing the story of seed 30576 showed a gap that is still open. If the two members are also in doubt, their inquiry makes a replica on the empty node
+Writing the story of seed 30576 showed a gap, which [has since been closed](given-up-nodes.md#when-the-nodes-have-changed). If the two members are also in doubt, their inquiry makes a replica on the empty node
 that replaces the third. That node has never heard of the former keeper, so it doesn't wait for it, and its answer then ends the wait of the other two.
 This matters only if `recover` was run on that keeper meanwhile.
 

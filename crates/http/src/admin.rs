@@ -8,7 +8,9 @@ use crate::{
 use http::StatusCode;
 use oncekv_access::Role;
 use oncekv_gate::Upload;
-use oncekv_types::{Change, ClusterStatus, Error, Format, Key, NodeStatus, Request, Value, Write, drain_key, node_key};
+use oncekv_types::{
+    Change, ClusterStatus, Error, Format, Key, NodeStatus, Request, Value, Write, drain_key, forgotten_key, node_key,
+};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -45,13 +47,7 @@ impl Api {
             status.drain_targets(node).map_err(|why| Failure::new(StatusCode::CONFLICT, "no_room_to_drain", why))?;
         }
         tracing::info!(node = node.name, draining, "an admin is changing whether a node is drained");
-        let mark = Change::Put {
-            value: Value::new(Default::default()),
-            attributes: Default::default(),
-            modified_unix_ms: None,
-            guard: None,
-        };
-        self.change(call, drain_key(&node.name), if draining { mark } else { Change::Delete }).await
+        self.change(call, drain_key(&node.name), if draining { mark() } else { Change::Delete }).await
     }
 
     pub(crate) async fn forget_node(&self, call: &Call, name: &str) -> Result<Reply, Failure> {
@@ -64,6 +60,7 @@ impl Api {
         }
         tracing::info!(node = node.name, "an admin is forgetting a node");
         self.change(call, drain_key(&node.name), Change::Delete).await?;
+        self.change(call, forgotten_key(&node.name), mark()).await?;
         self.change(call, node_key(&node.name), Change::Delete).await
     }
 
@@ -109,6 +106,15 @@ impl Api {
         self.write(call, Write { key, change, condition: Default::default(), idempotency_key: None, permit: None })
             .await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
+    }
+}
+
+fn mark() -> Change {
+    Change::Put {
+        value: Value::new(Default::default()),
+        attributes: Default::default(),
+        modified_unix_ms: None,
+        guard: None,
     }
 }
 

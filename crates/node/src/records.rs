@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
+use oncekv_placement::keepers::Quarters;
 use oncekv_replication::{Ballot, Proposal};
 use oncekv_storage::{
     Result, Shelf, Store, View,
@@ -11,7 +12,7 @@ use oncekv_storage::{
 };
 use oncekv_types::{Descriptor, Epoch, NodeId, NodeInfo, RangeId, ReplicaId, format};
 use oncekv_wire::{RangeState, Receipt};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// The first byte of a key in the node's table. An id follows, big-endian.
 #[derive(Clone, Copy)]
@@ -28,8 +29,8 @@ enum Tag {
     Tombstone = b't' as isize,
     /// By the sum of its id and generation: the descriptor of a range whose keys have been through a forced recovery.
     Recovered = b'f' as isize,
-    /// Under the id 0: [`oncekv_placement::keepers::Keepers::last_known`].
-    Keepers = b'k' as isize,
+    /// Under the id 0: the [`Quarters`].
+    Quarters = b'k' as isize,
     /// Under the id 0: those that a forced recovery here went on without, and that have not answered since.
     GivenUp = b'g' as isize,
 }
@@ -111,12 +112,12 @@ pub fn save_recovered(store: &mut Store, range: &Descriptor) {
     store.shelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation.0)), range);
 }
 
-pub fn load_keepers(view: &View) -> Result<Option<BTreeMap<NodeId, usize>>> {
-    view.shelved(Shelf::Node, &Tag::Keepers.key(0))
+pub fn load_quarters(view: &View) -> Result<Quarters> {
+    Ok(view.shelved(Shelf::Node, &Tag::Quarters.key(0))?.unwrap_or_default())
 }
 
-pub fn save_keepers(store: &mut Store, keepers: &BTreeMap<NodeId, usize>) {
-    store.shelve(Shelf::Node, &Tag::Keepers.key(0), keepers);
+pub fn save_quarters(store: &mut Store, quarters: &Quarters) {
+    store.shelve(Shelf::Node, &Tag::Quarters.key(0), quarters);
 }
 
 pub fn load_given_up(view: &View) -> Result<BTreeSet<NodeId>> {

@@ -1,20 +1,17 @@
-//! The *keepers* are the nodes that have a replica of any range. They are the quorum for ranges that lose every member.
+//! The quorums that keep ranges which `recover` has given up from serving again, though none of their members hears of it.
 //!
-//! No member of such a range hears that `recover` has given it up. So `recover` tells a quarter of the keepers, and
-//! members that have all been away ask over three quarters. One that is asked has then been told.
-//!
-//! A keeper that was cut off still counts itself as one after its replicas have been rebuilt elsewhere, and `recover`
-//! would believe it. So the others go on counting it too, until it has answered again or been forgotten.
+//! `recover` needs a quarter of the *keepers*, the nodes that have a replica of any range. Members that have all been away
+//! wait until the nodes that are silent are too few for that. A node that has been cut off goes by the cluster as it last
+//! knew it, so each has a quarter of its own. Every node counts until it is forgotten. See `journal/given-up-nodes.md`.
 
 use oncekv_types::{Descriptor, Key, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
+#[derive(Default)]
 pub struct Keepers {
     pub nodes: BTreeSet<NodeId>,
-    /// Whether members are known for all keys. If not, the caller adds the nodes that may have the rest.
+    /// Whether members are known for all keys.
     pub complete: bool,
-    /// For present and former keepers: [`Self::least_told`] as it was when each last answered.
-    pub last_known: BTreeMap<NodeId, usize>,
 }
 
 impl Keepers {
@@ -26,29 +23,20 @@ impl Keepers {
             end = &range.span.end;
             nodes.extend(range.nodes());
         }
-        Self { nodes, complete: complete && *end == Key::END, last_known: BTreeMap::new() }
+        Self { nodes, complete: complete && *end == Key::END }
     }
 
-    /// How many `recover` has to tell.
-    pub fn least_told(&self) -> usize {
+    /// How many `recover` needs.
+    pub fn quarter(&self) -> usize {
         self.nodes.len().div_ceil(4)
     }
+}
 
-    /// Whether its replicas have all been rebuilt elsewhere, and it may not know that.
-    pub fn is_former(&self, node: NodeId) -> bool {
-        self.last_known.contains_key(&node) && !self.nodes.contains(&node)
-    }
+/// For each node, [`Keepers::quarter`] as it was when that node last heard from placement.
+pub type Quarters = BTreeMap<NodeId, usize>;
 
-    pub fn present_and_former(&self) -> BTreeSet<NodeId> {
-        self.nodes.iter().chain(self.last_known.keys()).copied().collect()
-    }
-
-    /// Whether those that have not `answered` are too few to have gone through a recovery by themselves.
-    pub fn is_heard(&self, answered: impl Fn(NodeId) -> bool) -> bool {
-        let silent = Vec::from_iter(self.present_and_former().into_iter().filter(|&node| !answered(node)));
-        silent.iter().all(|node| {
-            let as_keeper = self.nodes.contains(node).then(|| self.least_told());
-            as_keeper.iter().chain(self.last_known.get(node)).all(|&enough| silent.len() < enough)
-        })
-    }
+/// Whether the `silent` nodes are too few to have gone through a recovery by themselves. One whose quarter is unknown
+/// might have done so alone.
+pub fn are_too_few(silent: &[NodeId], quarters: &Quarters) -> bool {
+    silent.iter().all(|node| quarters.get(node).is_some_and(|&quarter| silent.len() < quarter))
 }

@@ -34,7 +34,7 @@ pub struct Rescue {
     pub kept: Option<Tally>,
     /// Whether incomplete copies are merged instead.
     pub merged: bool,
-    /// The keepers that answered.
+    /// The nodes that answered.
     survivors: Vec<NodeId>,
 }
 
@@ -95,16 +95,18 @@ pub async fn plan<E: From<String>>(
     let up: Vec<_> = names.into_iter().filter(|name| !unreachable.contains(name)).collect();
     let (found, lost) = survey(&mut ask, &up).await?;
     let first_up = up.first().filter(|_| lost.is_empty()).ok_or_else(|| format!("{lost:?} stopped answering"))?;
-    // A node that has no replica may have joined since the loss, and the lost ones would never ask it.
+    // A node that is up and has no replica may have joined since the loss, and the lost ones would never ask it. One that
+    // is down may have had some, as far as they know.
     let mut keepers = Keepers::of(&latest);
-    if !keepers.complete {
-        keepers.nodes.extend(unreachable.iter().map(|name| NodeId::of(name)));
+    let (mut lost, others): (Vec<_>, Vec<_>) =
+        unreachable.iter().cloned().partition(|name| keepers.nodes.contains(&NodeId::of(name)));
+    keepers.nodes.extend(others.iter().map(|name| NodeId::of(name)));
+    let survivors: Vec<_> = up.iter().map(|name| NodeId::of(name)).collect();
+    let to_replace = keepers.quarter().saturating_sub(survivors.iter().filter(|it| keepers.nodes.contains(it)).count());
+    if lost.len() < to_replace {
+        lost.extend(others);
     }
-    let survivors: Vec<_> = up.iter().map(|name| NodeId::of(name)).filter(|it| keepers.nodes.contains(it)).collect();
-    let too_few = (survivors.len() < keepers.least_told()).then(|| TooFew {
-        to_replace: keepers.least_told() - survivors.len(),
-        lost: unreachable.iter().filter(|name| keepers.nodes.contains(&NodeId::of(name))).cloned().collect(),
-    });
+    let too_few = (to_replace > 0).then_some(TooFew { to_replace, lost });
     let rescue = |range: Descriptor| {
         let best = survivors::best(&range, &found);
         let holder = best.or(survivors::best_remains(&range, &found));

@@ -3,8 +3,8 @@
 use crate::{Cluster, cluster::Life, ms, secs};
 use oncekv_node::{Event, RequestId};
 use oncekv_types::{
-    Answer, Attributes, Change, ClusterStatus, Condition, Error, Key, NodeMetrics, Request, Response, Route, Space,
-    Span, Value, Write, drain_key, node_key,
+    Answer, Attributes, Change, ClusterStatus, Condition, Error, Key, NodeId, NodeMetrics, Request, Response, Route,
+    Space, Span, Value, Write, drain_key, forgotten_key, node_key,
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -184,10 +184,13 @@ impl Cluster {
         let status = self.status(via).ok_or("placement can't be reached")?;
         for node in status.nodes.iter().filter(|node| !node.up && node.replicas == 0 && node.safe_to_stop) {
             self.coverage.hit("operator: a dead node forgotten");
-            for key in [drain_key(&node.name), node_key(&node.name)] {
-                let write = Write { key, ..self.write("", None) };
+            let name = &node.name;
+            for (key, size_bytes) in [(drain_key(name), None), (forgotten_key(name), Some(8)), (node_key(name), None)] {
+                let write = Write { key, ..self.write("", size_bytes) };
                 self.call(via, Request::Write(write)).map_err(|error| format!("{}: {error:?}", node.name))?;
             }
+            let node = self.number(NodeId::of(&node.name));
+            self.machines[node].forgotten = true;
         }
         Ok(())
     }

@@ -24,6 +24,11 @@ impl Cluster {
             self.isolate(lagging, Cut::Drop);
         }
         self.work_for_a_while();
+        if self.machines.len() < MAX_NODES && self.dice.chance(30) {
+            self.coverage.hit("operator: a node joins shortly before a loss");
+            self.join();
+            self.work_for_a_while();
+        }
         let mut dead = vec![self.lurk(secs(2))];
         for _ in 1..self.dice.within(2..self.machines.len()) {
             dead.extend(self.dice.pick_any(self.nodes().filter(|node| !dead.contains(node))));

@@ -10,7 +10,7 @@ use crate::{
 };
 use oncekv_node::{Event, Genesis, Node, Now, Settings, Start};
 use oncekv_storage::disk::{DiskError, Job};
-use oncekv_types::{BootId, Moment, NodeId};
+use oncekv_types::{BootId, Formats, Moment, NodeId};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 /// Where the wall clocks start.
@@ -36,6 +36,8 @@ pub struct Machine {
     pub held_down: bool,
     /// It is down for good.
     pub destroyed: bool,
+    /// An operator has forgotten it, and it has not started since.
+    pub forgotten: bool,
     /// Why its release was refused, when it last tried to start or ended.
     pub refusal: Option<oncekv_types::Unsupported>,
     /// Another machine has been given its name. It may be running all the same.
@@ -111,6 +113,7 @@ impl Cluster {
             wall_skew_ms: 0,
             held_down: false,
             destroyed: false,
+            forgotten: false,
             refusal: None,
             displaced: false,
             changed_at: Duration::ZERO,
@@ -147,11 +150,14 @@ impl Cluster {
         tracing::info!("start n{node} ({}) as {boot}", self.id(node));
         let _span = tracing::error_span!("n", node).entered();
         let others = self.nodes().filter(|&other| self.id(other) != self.id(node) && !self.machines[other].displaced);
-        let known = others.map(|other| self.machines[other].settings.info.clone()).collect();
+        // A member tells an empty node of all the others. Later it finds only those that run.
+        let is_empty = self.machines[node].media().formats == Formats::default();
+        let found = others.map(|other| &self.machines[other]).filter(|it| it.is_up() || (is_empty && !it.forgotten));
+        let known = found.map(|machine| machine.settings.info.clone()).collect();
         let Some(formats) = self.formats_at_start(node) else { return };
         let machine = &mut self.machines[node];
         let fuse = machine.fuse.take();
-        machine.powered = true;
+        (machine.powered, machine.forgotten) = (true, false);
         machine.disk.set_fuse(fuse);
         let now = machine.clocks(self.now, Duration::ZERO);
         let opened =

@@ -33,9 +33,15 @@ impl NodeInfo {
     }
 }
 
-/// Placement keeps each node's [`NodeInfo`] under this key. Deleting it forgets a node that is down and empty.
+/// Placement keeps each node's [`NodeInfo`] under this key.
 pub fn node_key(name: &str) -> Key {
     Key::new(Space::System, &format!("node/{name}"))
+}
+
+/// To forget a node that is down and empty, put this key, and then delete its [`node_key`]. A record that is merely
+/// absent may have been lost.
+pub fn forgotten_key(name: &str) -> Key {
+    Key::new(Space::System, &format!("forgotten/{name}"))
 }
 
 /// While this key exists, placement moves every replica off the node.

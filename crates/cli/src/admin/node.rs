@@ -55,7 +55,12 @@ impl Command {
             }
             Self::Forget { name } => {
                 cluster.call(Method::DELETE, &path("nodes", &name)).await?;
-                cluster.report(json!({ "node": name, "forgotten": true }), format_args!("{name} is forgotten"))
+                cluster.report(
+                    json!({ "node": name, "forgotten": true }),
+                    format_args!(
+                        "{name} is forgotten\nNext: erase its folder; the others no longer ask it about a `recover`"
+                    ),
+                )
             }
             Self::CanStop { name, wait } => can_stop(cluster, &name, *wait).await,
         }

@@ -171,7 +171,14 @@ impl Plan {
                 lines.push(format!("So does starting {names} with an empty folder, if no other disk was lost."));
             }
             lines.push(
-                "Otherwise make sure that they are stopped: while they are cut off, they may still be serving.".into(),
+                "Otherwise make sure that they are stopped, on machines whose clocks run on: while they are cut off or \
+                 frozen, they may still serve.".into(),
+            );
+            lines.push(
+                "By going ahead you also vouch that no node which answers is on a folder that was written off: by `node \
+                 forget`, by starting another under its name, or by an earlier `recover`. If one is, or you can't tell, \
+                 erase the unreachable nodes' folders before they ever start again."
+                    .into(),
             );
         }
         lines.push(format!("To go ahead: oncekv recover --accept-data-loss {}", self.code()));

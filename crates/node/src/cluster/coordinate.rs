@@ -1,5 +1,6 @@
 //! Runs placement while this node leads the system range, which holds the list of nodes and those to be drained.
 
+use super::forgotten::{self, Record, quarters_key};
 use crate::{
     Settings,
     cx::Cx,
@@ -9,18 +10,23 @@ use crate::{
     task::{Fail, Served, Shared, survive},
     writes::Forwarder,
 };
+use bytes::Bytes;
 use futures_util::future::join_all;
-use oncekv_placement::{Coordinator, status_from_reports};
+use oncekv_placement::{Coordinator, keepers::Quarters, status_from_reports};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
-    Attributes, Change, ClusterStatus, Condition, Key, Moment, NodeId, NodeInfo, Position, RangeId, Report, Request,
-    Response, Span, Term, Value, Write, drain_key, format, node_key,
+    Attributes, Change, ClusterStatus, Condition, Format, Key, Moment, NodeId, NodeInfo, Position, RangeId, Report,
+    Request, Response, Span, Term, Value, Write, drain_key, format, node_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const POLL_WITHIN: Duration = Duration::from_millis(1500);
+/// A node that has not reported for this long may have been lost.
+const HEARD_WITHIN: Duration = Duration::from_secs(3);
+const RECORDS_EVERY_TICKS: u64 = 10;
+const STRANGERS_EVERY_TICKS: u64 = 100;
 const SETTLE_WITHIN: Duration = Duration::from_millis(400);
 const STATUS_WITHIN: Duration = Duration::from_millis(2500);
 
@@ -38,6 +44,13 @@ struct Running {
     /// As of `read_at`, with the nodes that have reported since.
     roster: BTreeMap<NodeId, NodeInfo>,
     read_at: Position,
+    /// When each node last reported.
+    heard: BTreeMap<NodeId, Moment>,
+    /// Of the nodes that have reported in this term.
+    quarters: Quarters,
+    /// What it has stored of them.
+    stored_quarters: Quarters,
+    is_storing: bool,
 }
 
 fn settings(env: &Env) -> oncekv_placement::Settings {
@@ -49,7 +62,24 @@ impl Running {
     fn new(env: &mut Env, term: Term) -> Self {
         let mut coordinator = Coordinator::new(env.now.moment, env.unique(), settings(env), &env.routes);
         coordinator.inherit_slow(env.now.moment, env.peers.slow());
-        Self { coordinator, term, roster: BTreeMap::new(), read_at: Position::default() }
+        let (roster, read_at, heard, quarters, stored_quarters, is_storing) = Default::default();
+        Self { coordinator, term, roster, read_at, heard, quarters, stored_quarters, is_storing }
+    }
+
+    /// No node joins while a range has no member up. It would get replicas, and count as a survivor for `recover`, though
+    /// those members would never ask it.
+    fn admits(&self, node: NodeId, env: &Env) -> bool {
+        let is_up = |member| self.heard.get(&member).is_some_and(|&heard| env.now.moment - heard < HEARD_WITHIN);
+        let keepers = env.roll.keepers();
+        self.roster.contains_key(&node)
+            || keepers.nodes.contains(&node)
+            || (keepers.complete && env.routes.iter().all(|route| route.range.nodes().any(is_up)))
+    }
+
+    /// If they are due to be stored.
+    fn take_quarters(&mut self) -> Option<Quarters> {
+        let is_due = self.quarters != self.stored_quarters && !std::mem::replace(&mut self.is_storing, true);
+        is_due.then(|| self.quarters.clone())
     }
 }
 
@@ -58,7 +88,11 @@ impl Coordination {
         Self { cx, router, writes, running: Shared::default() }
     }
 
-    pub fn on_tick(&self, replicas: &Replicas, env: &mut Env) -> Result<()> {
+    pub fn on_tick(self: &Arc<Self>, replicas: &Replicas, env: &mut Env) -> Result<()> {
+        // Release 0.2.0 leaves no mark of a `forget`.
+        if env.peers.tick().is_multiple_of(STRANGERS_EVERY_TICKS) && env.formats.active() >= Format::THIRD {
+            forgotten::gone(env).into_iter().for_each(|info| self.cx.spawn(self.clone().register_if_missing(info)));
+        }
         let leading = replicas.get(RangeId::SYSTEM).map(|replica| replica.group()).filter(|group| {
             group.is_leader() && group.applied().term == group.term() && group.has_working_quorum(&env.peers)
         });
@@ -70,6 +104,11 @@ impl Coordination {
                 let (nodes, draining) = read_roster(&mut env.store)?;
                 running.roster = nodes.iter().map(|info| (info.id(), info.clone())).collect();
                 running.coordinator.set_roster(env.now.moment, nodes, draining);
+            }
+            if env.peers.tick().is_multiple_of(RECORDS_EVERY_TICKS)
+                && let Some(quarters) = running.take_quarters()
+            {
+                self.cx.spawn(self.clone().store_quarters(quarters));
             }
             running.coordinator.tick(env.now.moment);
             Ok(())
@@ -83,31 +122,76 @@ impl Coordination {
 
     pub fn on_report(self: &Arc<Self>, from: NodeId, report: Report) -> Served<Reply> {
         let (info, now) = (report.info.clone(), self.cx.now());
-        let (update, known) = self.with_running(|running| {
-            (running.coordinator.on_report(now, from, report), running.roster.insert(from, info.clone()))
+        let (update, is_new, is_admitted) = self.with_running(|running| {
+            let update = running.coordinator.on_report(now, from, report);
+            running.heard.insert(from, now);
+            self.cx.env(|env| {
+                // Having no node left to hear of, it knows the cluster to be at least as large as the routes here say.
+                if update.nodes.is_empty() && env.roll.keepers().complete {
+                    running.quarters.insert(from, env.roll.keepers().quarter());
+                }
+                let (is_new, is_admitted) = (running.roster.get(&from) != Some(&info), running.admits(from, env));
+                if is_new && is_admitted {
+                    running.roster.insert(from, info.clone());
+                }
+                (update, is_new, is_admitted)
+            })
         })?;
-        if known.as_ref() != Some(&info) {
+        if is_new {
             self.cx.env(|env| env.peers.meet(info.clone(), true));
-            self.cx.spawn(self.clone().register(info));
+            if is_admitted {
+                self.cx.spawn(self.clone().register(info));
+            }
         }
         Ok(Reply::Update(Box::new(update)))
     }
 
     async fn register(self: Arc<Self>, info: NodeInfo) -> Served<()> {
-        let value = Value::new(format::encode(&info));
-        let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
-        let write = Write {
-            key: node_key(&info.name),
-            change,
-            condition: Condition::default(),
-            idempotency_key: None,
-            permit: None,
-        };
-        let written = self.writes.write(write).await;
+        let written = self.put(node_key(&info.name), format::encode(&info), Condition::default()).await;
         if written.is_err() {
             self.with_running(|running| running.roster.remove(&info.id())).ok();
         }
-        written.map(drop)
+        written
+    }
+
+    /// This node still counts that one, so the status must show it, for an operator to forget.
+    async fn register_if_missing(self: Arc<Self>, info: NodeInfo) -> Served<()> {
+        // It must not get around `Running::admits`.
+        if forgotten::look_up(&self.cx, &self.router, &info.name).await? == Record::Missing
+            && matches!(self.status().await?, Response::Status(status) if status.ranges_unavailable == 0)
+        {
+            self.put(node_key(&info.name), format::encode(&info), Condition::absent()).await?;
+        }
+        Ok(())
+    }
+
+    async fn store_quarters(self: Arc<Self>, quarters: Quarters) -> Served<()> {
+        let written = self.merge_quarters(&quarters).await;
+        self.with_running(|running| {
+            running.is_storing = false;
+            if written.is_ok() {
+                running.stored_quarters = quarters;
+            }
+        })?;
+        written
+    }
+
+    /// Those of the nodes that are down stay as they were, until they are forgotten.
+    async fn merge_quarters(&self, news: &Quarters) -> Served<()> {
+        let (_, stored) = forgotten::read_quarters(&self.cx, &self.router).await?.unzip();
+        let mut merged = stored.clone().unwrap_or_default();
+        merged.extend(news);
+        self.cx.env(|env| merged.retain(|&node, _| env.peers.knows(node)));
+        if Some(&merged) == stored.as_ref() {
+            return Ok(());
+        }
+        self.put(quarters_key(), format::encode(&merged), Condition::default()).await
+    }
+
+    async fn put(&self, key: Key, bytes: Bytes, condition: Condition) -> Served<()> {
+        let value = Value::new(bytes);
+        let change = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
+        self.writes.write(Write { key, change, condition, idempotency_key: None, permit: None }).await.map(drop)
     }
 
     /// From placement if it can be reached, or else straight from the nodes that can.

@@ -1,35 +1,80 @@
-//! Finds out about a `forget` that this node has missed.
+//! Keeps this node's roll in step with the system range: the quarters, and any `forget` that it has missed.
 //!
-//! Placement passes one on only until its leader changes. A node that was away meanwhile would go on counting the dead
-//! one as a keeper, and no command could stop that.
+//! Placement passes a `forget` on only until its leader changes. A node that was away meanwhile would go on counting the
+//! dead one, and no command could stop that.
 
 use crate::{
     cx::Cx,
-    routing::{Router, Who},
+    env::Env,
+    routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, survive},
 };
-use oncekv_replication::Surroundings;
-use oncekv_types::{Request, Response, node_key};
-use oncekv_wire::{Op, Reply};
+use oncekv_placement::keepers::Quarters;
+use oncekv_types::{Key, NodeInfo, Request, Response, Space, Version, forgotten_key, format, node_key};
+use oncekv_wire::Op;
 use std::{sync::Arc, time::Duration};
 
-const EVERY: Duration = Duration::from_secs(10);
+const EVERY: Duration = Duration::from_secs(3);
+
+/// Placement keeps the [`Quarters`] under this key.
+pub(super) fn quarters_key() -> Key {
+    Key::new(Space::System, "quarters")
+}
+
+#[derive(PartialEq)]
+pub(super) enum Record {
+    Present,
+    Forgotten,
+    /// The node was never registered, or the system range has lost that. It may still have replicas on its disk.
+    Missing,
+}
 
 pub async fn look_for_forgotten_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
+    let mut version = None;
     loop {
         cx.sleep(EVERY).await;
-        let dead: Vec<_> = cx.env(|env| {
-            let keepers = env.keepers();
-            let dead = env.peers.iter().filter(|&(node, _)| keepers.is_former(node) && !env.peers.is_up(node));
-            dead.map(|(node, info)| (node, node_key(&info.name))).collect()
-        });
-        for (node, key) in dead {
-            let get = Op::Client(Request::Get { key: key.clone(), value: false });
-            let record = survive(router.call(&key, Who::Reader, cx.now() + FIND_WITHIN, get).await)?;
-            if let Some((_, Reply::Client(Response::Absent))) = record {
-                // Its address stays: a founder that hung at once has no record either, and may yet wake.
-                cx.env(|env| env.forget_keeper(node));
+        survive(follow_quarters(&cx, &router, &mut version).await)?;
+        for info in cx.env(|env| gone(env)) {
+            if survive(look_up(&cx, &router, &info.name).await)? == Some(Record::Forgotten) {
+                cx.env(|env| env.peers.forget(info.id()));
             }
         }
     }
+}
+
+/// The peers that are down, and have no replicas.
+pub(super) fn gone(env: &Env) -> Vec<NodeInfo> {
+    env.peers.iter().filter(|&(node, _)| env.roll.is_gone(node, &env.peers)).map(|(_, info)| info.clone()).collect()
+}
+
+pub(super) async fn look_up(cx: &Cx, router: &Router, name: &str) -> Served<Record> {
+    Ok(if get(cx, router, node_key(name), false).await? != Response::Absent {
+        Record::Present
+    } else if get(cx, router, forgotten_key(name), false).await? != Response::Absent {
+        Record::Forgotten
+    } else {
+        Record::Missing
+    })
+}
+
+async fn follow_quarters(cx: &Cx, router: &Router, last: &mut Option<Version>) -> Served<()> {
+    if matches!(get(cx, router, quarters_key(), false).await?, Response::Found { item, .. } if Some(item.version) != *last)
+        && let Some((version, quarters)) = read_quarters(cx, router).await?
+    {
+        *last = Some(version);
+        cx.env(|env| env.set_quarters(quarters));
+    }
+    Ok(())
+}
+
+pub(super) async fn read_quarters(cx: &Cx, router: &Router) -> Served<Option<(Version, Quarters)>> {
+    Ok(match get(cx, router, quarters_key(), true).await? {
+        Response::Found { item, value: Some(value) } => format::decode(value.bytes()).ok().map(|it| (item.version, it)),
+        _ => None,
+    })
+}
+
+async fn get(cx: &Cx, router: &Router, key: Key, value: bool) -> Served<Response> {
+    let op = Op::Client(Request::Get { key: key.clone(), value });
+    response(router.call(&key, Who::Reader, cx.now() + FIND_WITHIN, op).await?.1)
 }

@@ -2,39 +2,21 @@
 //!
 //! See `recovery/rejoin.rs` for their use.
 
-use super::{Peers, routes::Routes};
 use crate::records;
-use oncekv_placement::{keepers::Keepers, rescue::era};
-use oncekv_replication::Surroundings;
+use oncekv_placement::rescue::era;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Descriptor, Key, NodeId};
-use std::collections::{BTreeMap, BTreeSet};
+use oncekv_types::{Descriptor, Key};
 
 pub struct LastingRoutes {
     /// For each key that has been through a recovery, the first descriptor of each era that this node heard of.
     recovered: Vec<Descriptor>,
     /// The checkpoint that has them all.
     checkpoint: u64,
-    /// See [`Keepers::last_known`]. `None` if the routes have never been complete.
-    keepers: Option<BTreeMap<NodeId, usize>>,
-    /// By the routes, as of `route_changes_seen`.
-    present: Keepers,
-    /// Keepers that a recovery here went on without. Were they counted, a restart would have the survivors wait for them.
-    given_up: BTreeSet<NodeId>,
-    route_changes_seen: u64,
 }
 
 impl LastingRoutes {
     pub(super) fn load(view: &View) -> Result<Self> {
-        let (recovered, keepers) = (records::load_recovered(view)?, records::load_keepers(view)?);
-        Ok(Self {
-            recovered,
-            checkpoint: 0,
-            keepers,
-            present: Keepers::of([]),
-            given_up: records::load_given_up(view)?,
-            route_changes_seen: 0,
-        })
+        Ok(Self { recovered: records::load_recovered(view)?, checkpoint: 0 })
     }
 
     /// Call it with each route that is news.
@@ -65,64 +47,5 @@ impl LastingRoutes {
     /// Once it is durable, so are the recoveries that this node has heard of.
     pub fn checkpoint(&self) -> u64 {
         self.checkpoint
-    }
-
-    pub(super) fn give_up(&mut self, store: &mut Store, nodes: impl Iterator<Item = NodeId>) {
-        self.given_up.extend(nodes);
-        records::save_given_up(store, &self.given_up);
-    }
-
-    pub(super) fn forget(&mut self, store: &mut Store, node: NodeId) {
-        let Some(keepers) = &mut self.keepers else { return };
-        keepers.remove(&node);
-        records::save_keepers(store, keepers);
-        store.request_checkpoint();
-    }
-
-    pub(super) fn save_keepers(&mut self, store: &mut Store, routes: &Routes, peers: &mut Peers) {
-        if self.given_up.iter().any(|&node| peers.is_up(node)) {
-            self.given_up.retain(|&node| !peers.is_up(node));
-            records::save_given_up(store, &self.given_up);
-            store.request_checkpoint();
-        }
-        if std::mem::replace(&mut self.route_changes_seen, routes.changes()) != routes.changes() {
-            self.present = Keepers::of(routes.iter().map(|route| &route.range));
-        }
-        if !self.present.complete {
-            return;
-        }
-        let (present, mut keepers) = (&self.present, self.keepers.clone().unwrap_or_default());
-        keepers.retain(|&node, _| present.nodes.contains(&node) || (peers.knows(node) && !peers.is_up(node)));
-        for &node in keepers.keys().filter(|node| !present.nodes.contains(node)) {
-            peers.watch(node);
-        }
-        for &node in &present.nodes {
-            // One that has never answered may be the node that this one has joined to replace.
-            let known = keepers.entry(node).or_insert((present.nodes.len() - 1).div_ceil(4));
-            if peers.is_up(node) {
-                *known = present.least_told();
-            }
-        }
-        if self.keepers.as_ref() != Some(&keepers) {
-            records::save_keepers(store, &keepers);
-            store.request_checkpoint();
-            self.keepers = Some(keepers);
-        }
-    }
-
-    /// Where the routes have gaps, as after a start, it has to go by what was saved, or else counts all nodes.
-    pub(super) fn keepers(&self, routes: &Routes, peers: &Peers) -> Keepers {
-        let mut keepers = Keepers::of(routes.iter().map(|route| &route.range));
-        match &self.keepers {
-            Some(saved) => keepers.last_known.clone_from(saved),
-            None if !keepers.complete => keepers.nodes.extend(peers.iter().map(|(node, _)| node)),
-            None => {}
-        }
-        if !keepers.complete {
-            keepers.nodes.extend(keepers.last_known.keys());
-        }
-        keepers.nodes.retain(|node| !self.given_up.contains(node));
-        keepers.last_known.retain(|node, _| !self.given_up.contains(node));
-        keepers
     }
 }

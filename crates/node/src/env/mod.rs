@@ -3,6 +3,7 @@
 mod clock;
 mod lasting_routes;
 mod peers;
+mod roll;
 mod routes;
 mod store;
 mod waiters;
@@ -11,12 +12,13 @@ mod waits;
 use crate::{Effect, Now, Settings, Start, task::Fail};
 use clock::Clock;
 use lasting_routes::LastingRoutes;
-use oncekv_placement::{FormatKeeper, keepers::Keepers};
+use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_storage::{Result, Store, disk::Disk};
 use oncekv_types::{BootId, ClusterTime, Epoch, Error, Format, Formats, Key, Limit, NodeId, Route, Unique};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
 pub use peers::{PeerNews, Peers};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use roll::Roll;
 use routes::Routes;
 use std::sync::Arc;
 pub use store::{Custody, StoreHandle};
@@ -33,6 +35,7 @@ pub struct Env {
     pub peers: Peers,
     pub routes: Routes,
     pub lasting_routes: LastingRoutes,
+    pub roll: Roll,
     pub waiters: Waiters,
     pub waits: Waits,
     pub formats: FormatKeeper,
@@ -53,7 +56,7 @@ impl Env {
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
-        let lasting_routes = LastingRoutes::load(store.view())?;
+        let (lasting_routes, roll) = (LastingRoutes::load(store.view())?, Roll::load(store.view())?);
         let (store, custody) = StoreHandle::new(store);
         let env = Self {
             id,
@@ -65,6 +68,7 @@ impl Env {
             peers,
             routes,
             lasting_routes,
+            roll,
             waiters,
             waits: Waits::default(),
             formats,
@@ -109,27 +113,19 @@ impl Env {
         }
     }
 
-    /// Has any change in the [`Self::keepers`] made durable. It walks all routes.
-    pub fn save_keepers(&mut self) {
-        self.lasting_routes.save_keepers(&mut self.store.0, &self.routes, &mut self.peers);
+    /// It may walk all routes.
+    pub fn update_roll(&mut self) {
+        self.roll.update(&mut self.store.0, &self.routes, &mut self.peers);
     }
 
-    pub fn keepers(&self) -> Keepers {
-        self.lasting_routes.keepers(&self.routes, &self.peers)
-    }
-
-    pub fn forget_keeper(&mut self, node: NodeId) {
-        self.lasting_routes.forget(&mut self.store.0, node);
+    pub fn set_quarters(&mut self, quarters: Quarters) {
+        self.roll.set_quarters(&mut self.store.0, quarters);
     }
 
     /// The rest no longer count until they answer again. The next checkpoint makes that durable.
-    pub fn give_up_keepers_but(&mut self, survivors: &[NodeId]) {
-        let lost = self
-            .keepers()
-            .present_and_former()
-            .into_iter()
-            .filter(|node| *node != self.id && !survivors.contains(node));
-        self.lasting_routes.give_up(&mut self.store.0, lost);
+    pub fn give_up_all_but(&mut self, survivors: &[NodeId]) {
+        let lost = self.peers.iter().map(|(node, _)| node).filter(|node| !survivors.contains(node));
+        self.roll.give_up(&mut self.store.0, lost);
     }
 
     pub fn learn_formats(&mut self, formats: Formats) {

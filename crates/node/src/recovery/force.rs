@@ -113,7 +113,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
         replicas::force::refound(replicas, env, &lost, &mut remains)
     })?;
     if let Some(survivors) = &survivors {
-        cx.env(|env| env.give_up_keepers_but(survivors));
+        cx.env(|env| env.give_up_all_but(survivors));
     }
     while cx.with(|replicas, _| replicas.get(range).is_some_and(|replica| !replica.standing().takes_entries())) {
         cx.tick().await;

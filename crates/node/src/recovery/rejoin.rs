@@ -5,7 +5,7 @@
 //!
 //! - The node was away for less than [`LONG_ABSENCE`], which is less than `recover` waits.
 //! - Every other member has answered, so the one that an operator would have kept has too. In case there was none to
-//!   keep, so have enough [`Keepers`] that `recover` would have told one.
+//!   keep, so have enough of the nodes which any of them knows that `recover` would have told one (`env/roll.rs`).
 //! - A member answers whose own replica is not silent.
 //!
 //! Later it asks the same about any range that has no leader. See `journal/given-up-nodes.md`.
@@ -18,12 +18,11 @@ use crate::{
     task::{FIND_WITHIN, Served, survive},
 };
 use futures_util::future::try_join_all;
-use oncekv_placement::{
-    keepers::Keepers,
-    rescue::{LONG_ABSENCE, WAIT, era},
-};
+use oncekv_placement::rescue::{LONG_ABSENCE, WAIT, era};
 use oncekv_replication::Surroundings;
-use oncekv_types::{ClusterTime, Generation, Key, Member, NodeId, RangeId, Route, RouteTable, Term};
+use oncekv_types::{
+    ClusterTime, Generation, Key, Member, NodeId, RangeId, Request, Response, Route, RouteTable, Span, Term,
+};
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
 use std::{
@@ -34,11 +33,11 @@ use std::{
 const PATIENCE: Duration = Duration::from_secs(1);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// A node that is not pinged counts as down, and the warning must name only those that are.
-const WATCH_KEEPERS_AFTER_ROUNDS: u32 = 5;
+const WATCH_ALL_AFTER_ROUNDS: u32 = 5;
 const WARN_AFTER_ROUNDS: u32 = 15;
 /// About a minute. The nodes that it waits for may have changed.
 const WARN_EVERY_ROUNDS: u32 = 300;
-/// How many peers are asked about every range, even if no range has to hear from the keepers.
+/// How many peers are asked about every range, even if no range has to hear from all.
 const SAMPLED_PEERS: usize = 4;
 
 /// Call before the node's clock is set to `now`. A process that hung is no different from one that was stopped. And a
@@ -59,8 +58,8 @@ pub async fn rejoin_forever(cx: Cx, long_from: ClusterTime) -> Served<()> {
             cx.tick().await;
         } else {
             unfinished_rounds += 1;
-            if unfinished_rounds >= WATCH_KEEPERS_AFTER_ROUNDS {
-                cx.env(watch_keepers);
+            if unfinished_rounds >= WATCH_ALL_AFTER_ROUNDS {
+                cx.env(watch_all);
             }
             if unfinished_rounds % WARN_EVERY_ROUNDS == WARN_AFTER_ROUNDS {
                 cx.with(|replicas, env| warn_of_wait(replicas, env));
@@ -95,8 +94,18 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     let ask = |(node, ranges)| async move { Served::Ok(ask(cx, node, ranges, patience).await?.then_some(node)) };
     let answered: BTreeSet<_> = try_join_all(questions.into_iter().map(ask)).await?.into_iter().flatten().collect();
     cx.with(membership::remove_obsolete);
-    let keepers = cx.env(|env| env.keepers());
-    let answers = &Answers { answered, informants, keepers };
+    let mut introduced = BTreeSet::new();
+    if cx.with(|replicas, env| needs_strangers(replicas, env)) {
+        let fellows = cx.with(|replicas, env| fellow_members(replicas, env));
+        let meet = |&node| async move { Served::Ok((node, meet_peers_of(cx, node, patience).await?)) };
+        introduced = try_join_all(fellows.intersection(&answered).map(meet))
+            .await?
+            .into_iter()
+            .filter(|it| it.1)
+            .map(|it| it.0)
+            .collect();
+    }
+    let answers = &Answers { answered, informants, introduced };
     let settle = |range| async move {
         let was_away_briefly =
             matches!(round, Round::First { long_from } if cx.env(|env| env.clock.time()) < long_from);
@@ -115,18 +124,19 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
 struct Answers {
     answered: BTreeSet<NodeId>,
     informants: BTreeSet<NodeId>,
-    keepers: Keepers,
+    /// The fellow members whose peers this node has met.
+    introduced: BTreeSet<NodeId>,
 }
 
 /// Those that have answered know of no range that has taken its place.
 async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool> {
-    let (Answers { answered, informants, keepers }, me) = (answers, cx.env(|env| env.id));
+    let Answers { answered, informants, introduced } = answers;
     let Some(mut others) = cx.with(|replicas, env| replicas.get(range).map(|own| other_members(own, env))) else {
         return Ok(false);
     };
     let was_asked = |node| informants.contains(&node) || others.iter().any(|member| member.node == node);
-    if others.iter().all(|member| answered.contains(&member.node))
-        && keepers.is_heard(|node| node == me || (was_asked(node) && answered.contains(&node)))
+    if others.iter().all(|member| introduced.contains(&member.node))
+        && cx.env(|env| env.roll.is_heard(&env.peers, |node| was_asked(node) && answered.contains(&node)))
     {
         return Ok(true);
     }
@@ -138,6 +148,25 @@ async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool
         }
     }
     Ok(false)
+}
+
+/// Nodes may have joined after this one was lost, and before its fellow was. Returns whether that answered.
+async fn meet_peers_of(cx: &Cx, fellow: NodeId, patience: Duration) -> Served<bool> {
+    let question = Op::Client(Request::Routes(Span::system()));
+    let reply = survive(cx.call(fellow, question, cx.now() + patience).await)?;
+    let Some(Reply::Client(Response::Routes { nodes, .. })) = reply else { return Ok(false) };
+    cx.env(|env| {
+        for info in nodes {
+            if !env.peers.knows(info.id()) {
+                env.peers.meet(info, false);
+            }
+        }
+    });
+    Ok(true)
+}
+
+fn fellow_members(replicas: &Replicas, env: &Env) -> BTreeSet<NodeId> {
+    replicas.unconfirmed().flat_map(|replica| other_members(replica, env)).map(|member| member.node).collect()
 }
 
 /// By the latest descriptor that this node knows.
@@ -155,22 +184,21 @@ pub fn awaited(replicas: &Replicas, env: &Env) -> Vec<Member> {
 }
 
 /// Whether a silent replica here has all its fellow members up.
-fn needs_keepers(replicas: &Replicas, env: &Env) -> bool {
+fn needs_strangers(replicas: &Replicas, env: &Env) -> bool {
     replicas.unconfirmed().any(|replica| other_members(replica, env).iter().all(|it| env.peers.is_up(it.node)))
 }
 
-/// The keepers that are down, if silent replicas here wait for some of them, or still would once the [`awaited`] members
+/// The nodes that are down, if silent replicas here wait for some of them, or still would once the [`awaited`] members
 /// are back. So it is enough to start the nodes that the two name.
 pub fn awaited_keepers(replicas: &Replicas, env: &Env) -> Vec<NodeId> {
-    let keepers = env.keepers();
     let members = BTreeSet::from_iter(awaited(replicas, env).into_iter().map(|member| member.node));
     let waits = replicas.unconfirmed().next().is_some()
-        && !keepers.is_heard(|node| env.peers.is_up(node) || members.contains(&node));
-    keepers.present_and_former().into_iter().filter(|&node| waits && !env.peers.is_up(node)).collect()
+        && !env.roll.is_heard(&env.peers, |node| env.peers.is_up(node) || members.contains(&node));
+    env.roll.nodes(&env.peers).filter(|&node| waits && !env.peers.is_up(node)).collect()
 }
 
-fn watch_keepers(env: &mut Env) {
-    for node in env.keepers().present_and_former() {
+fn watch_all(env: &mut Env) {
+    for node in Vec::from_iter(env.roll.nodes(&env.peers)) {
         env.peers.watch(node);
     }
 }
@@ -189,8 +217,8 @@ fn warn_of_wait(replicas: &Replicas, env: &Env) {
 /// The peers to ask about every range.
 fn informants(replicas: &Replicas, env: &mut Env) -> BTreeSet<NodeId> {
     let mut nodes = BTreeSet::from_iter(env.peers.iter().map(|(node, _)| node).sample(&mut env.rng, SAMPLED_PEERS));
-    if needs_keepers(replicas, env) {
-        nodes.extend(env.keepers().present_and_former().into_iter().filter(|&node| node != env.id));
+    if needs_strangers(replicas, env) {
+        nodes.extend(env.roll.nodes(&env.peers));
     }
     nodes
 }

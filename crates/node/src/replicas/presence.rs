@@ -11,12 +11,12 @@ use oncekv_types::ClusterTime;
 use std::time::Duration;
 
 const SAVE_EVERY_TICKS: u64 = 50;
-const KEEPERS_EVERY_TICKS: u64 = 10;
+const ROLL_EVERY_TICKS: u64 = 10;
 
 /// Call each tick.
 pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
-    if env.peers.tick().is_multiple_of(KEEPERS_EVERY_TICKS) {
-        env.save_keepers();
+    if env.peers.tick().is_multiple_of(ROLL_EVERY_TICKS) {
+        env.update_roll();
     }
     if replicas.unconfirmed().next().is_some() {
         return Ok(());
@@ -34,9 +34,7 @@ pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
 /// that a reboot loses the note in memory, since replicas in doubt wait for all voters anyway.
 fn would_wait_for_the_dead(replicas: &Replicas, env: &Env) -> bool {
     let has_suspended = |replica: &Replica| replica.range().suspended().next().is_some();
-    let keepers = env.keepers();
-    let is_dead_and_repaired = |node| keepers.is_former(node) && !env.peers.is_up(node);
-    replicas.iter().any(has_suspended) || !keepers.is_heard(|node| !is_dead_and_repaired(node))
+    replicas.iter().any(has_suspended) || !env.roll.is_heard(&env.peers, |node| !env.roll.is_gone(node, &env.peers))
 }
 
 /// Call at the start. When the absence becomes a long one: at once, if the clock has gone back.

@@ -10,6 +10,7 @@ mod discoveries;
 mod edits;
 mod failover;
 mod forced;
+mod former_nodes;
 mod gaps;
 mod index_loss;
 mod later_formats;

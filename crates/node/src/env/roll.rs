@@ -1,0 +1,73 @@
+//! Which of its peers a node must hear from after a long absence: see `placement/keepers.rs`.
+
+use super::{Peers, routes::Routes};
+use crate::records;
+use oncekv_placement::keepers::{Keepers, Quarters, are_too_few};
+use oncekv_replication::Surroundings;
+use oncekv_storage::{Result, Store, View};
+use oncekv_types::NodeId;
+use std::collections::BTreeSet;
+
+pub struct Roll {
+    quarters: Quarters,
+    /// Nodes that a recovery here went on without. Were they counted, a restart would have the survivors wait for them.
+    given_up: BTreeSet<NodeId>,
+    /// By the routes, as of `route_changes_seen`.
+    keepers: Keepers,
+    route_changes_seen: u64,
+}
+
+impl Roll {
+    pub(super) fn load(view: &View) -> Result<Self> {
+        let (quarters, given_up) = (records::load_quarters(view)?, records::load_given_up(view)?);
+        Ok(Self { quarters, given_up, keepers: Keepers::default(), route_changes_seen: 0 })
+    }
+
+    /// As of the last [`super::Env::update_roll`].
+    pub fn keepers(&self) -> &Keepers {
+        &self.keepers
+    }
+
+    /// Whether it is known to have no replica, and is down.
+    pub fn is_gone(&self, node: NodeId, peers: &Peers) -> bool {
+        self.keepers.complete && !self.keepers.nodes.contains(&node) && peers.silent_ticks(node) > 0
+    }
+
+    /// The peers that count.
+    pub fn nodes(&self, peers: &Peers) -> impl Iterator<Item = NodeId> {
+        peers.iter().map(|(node, _)| node).filter(|node| !self.given_up.contains(node))
+    }
+
+    /// Whether one that has `answered` would know of any recovery.
+    pub fn is_heard(&self, peers: &Peers, answered: impl Fn(NodeId) -> bool) -> bool {
+        are_too_few(&Vec::from_iter(self.nodes(peers).filter(|&node| !answered(node))), &self.quarters)
+    }
+
+    pub(super) fn set_quarters(&mut self, store: &mut Store, quarters: Quarters) {
+        if self.quarters != quarters {
+            records::save_quarters(store, &quarters);
+            store.request_checkpoint();
+            self.quarters = quarters;
+        }
+    }
+
+    pub(super) fn give_up(&mut self, store: &mut Store, nodes: impl Iterator<Item = NodeId>) {
+        self.given_up.extend(nodes);
+        records::save_given_up(store, &self.given_up);
+    }
+
+    pub(super) fn update(&mut self, store: &mut Store, routes: &Routes, peers: &mut Peers) {
+        if self.given_up.iter().any(|&node| peers.is_up(node)) {
+            self.given_up.retain(|&node| !peers.is_up(node));
+            records::save_given_up(store, &self.given_up);
+            store.request_checkpoint();
+        }
+        if std::mem::replace(&mut self.route_changes_seen, routes.changes()) != routes.changes() {
+            self.keepers = Keepers::of(routes.iter().map(|route| &route.range));
+        }
+        let is_idle = |node: &NodeId| self.keepers.complete && !self.keepers.nodes.contains(node);
+        for node in Vec::from_iter(peers.iter().map(|(node, _)| node).filter(is_idle)) {
+            peers.watch(node);
+        }
+    }
+}
