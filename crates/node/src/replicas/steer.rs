@@ -186,6 +186,12 @@ pub fn obey(replicas: &mut Replicas, env: &mut Env, order: Order) {
     }
 }
 
+/// Whether it is far behind in a range that is led here. All ranges' entries take one line to it.
+fn is_owed_entries(replicas: &Replicas, env: &Env, node: NodeId) -> bool {
+    let mut led = replicas.iter().filter(|it| it.group().is_leader() && it.range().voters().any(|voter| voter == node));
+    led.any(|replica| replica.group().is_far_behind(node, &env.peers))
+}
+
 /// Does nothing if it has been carried out already.
 fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
     let range = order.range();
@@ -196,11 +202,16 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
         }
         _ => may_reshape(replica, env),
     };
-    let Some(replica) = replicas.get_mut(range).filter(|replica| may_obey(replica)) else { return };
+    if !replicas.get(range).is_some_and(may_obey) {
+        return;
+    }
+    let is_owed_entries = matches!(order, Order::Lead { to, .. } if is_owed_entries(replicas, env, to));
+    let replica = replicas.at(range);
     let descriptor = replica.range();
     // A node that is still working off other ranges' entries would keep this one's writes waiting behind them.
     // A slow leader is worse still.
-    let may_lead = |vitals: &Vitals| !vitals.stopping && (!vitals.backlogged || !env.peers.is_prompt(env.id));
+    let is_busy = |vitals: &Vitals| vitals.backlogged || is_owed_entries;
+    let may_lead = |vitals: &Vitals| !vitals.stopping && (!is_busy(vitals) || !env.peers.is_prompt(env.id));
     match order {
         Order::Lead { to, .. } if env.peers.vitals(to).is_some_and(may_lead) => {
             replica.group.hand_over(to, &env.peers);

@@ -398,6 +398,11 @@ impl Group {
         self.followers.is_near(&self.raft, node, around)
     }
 
+    /// Whether it follows the log, and is not [near](Self::is_near).
+    pub fn is_far_behind(&self, node: NodeId, around: &impl Surroundings) -> bool {
+        self.is_sound(node, around) && !self.is_near(node, around)
+    }
+
     /// Whether new writes should wait for a voter that is falling behind.
     pub fn waits_for_a_follower(&self, around: &impl Surroundings) -> bool {
         self.followers.throttle_writes(&self.raft, around)
