@@ -17,6 +17,7 @@ use driver::{Arrivals, Driver, Manner};
 use oncekv_command::{connect::Cluster, output::warn, told_to_stop, transfer::finish_deletion};
 use oncekv_types::Key;
 use std::{path::PathBuf, sync::Arc, time::Duration};
+use tokio_util::task::AbortOnDropHandle;
 use trace::Trace;
 use workload::{Shape, Workload};
 
@@ -86,12 +87,14 @@ impl Options {
             trace,
             Manner { exactly_once: self.exactly_once, edits: self.edits },
         ));
+        // Among the workers, beginning an operation wakes no other thread.
+        let (keep, phases) = (self.keep, AbortOnDropHandle::new(tokio::spawn(self.phases(driver.clone()))));
         let outcome = tokio::select! {
-            outcome = self.phases(&driver) => outcome,
+            outcome = phases => outcome?,
             () = told_to_stop()? => Err(anyhow!("interrupted")),
         };
         driver.finish_running().await;
-        if self.keep || driver.saw_wrong_answer() {
+        if keep || driver.saw_wrong_answer() {
             warn(format_args!("The keys are still there; `oncekv rm --prefix {prefix}` deletes them."));
             return outcome;
         }
@@ -101,7 +104,7 @@ impl Options {
         }
     }
 
-    async fn phases(&self, driver: &Arc<Driver>) -> Result<()> {
+    async fn phases(self, driver: Arc<Driver>) -> Result<()> {
         let closed = Arrivals::Closed { workers: self.workers };
         driver.phase("load", driver.workload.load(), closed, Duration::MAX).await?;
         let by_default = if self.duration.is_some() { u64::MAX } else { self.load.0.saturating_mul(3) };
