@@ -25,7 +25,6 @@ struct Shared {
     name: &'static str,
     max_threads: usize,
     state: Mutex<State>,
-    work_came: Condvar,
     thread_left: Condvar,
 }
 
@@ -33,6 +32,8 @@ struct Shared {
 struct State {
     tasks: VecDeque<Task>,
     threads: usize,
+    /// What wakes each idle thread. The last to fall asleep is woken first, as its memory is still in the core's caches.
+    sleepers: Vec<Arc<Condvar>>,
     closed: bool,
 }
 
@@ -105,7 +106,7 @@ impl Pool {
         let mut state = self.shared.state.lock();
         state.closed = true;
         state.tasks.clear();
-        self.shared.work_came.notify_all();
+        state.sleepers.drain(..).for_each(|sleeper| _ = sleeper.notify_one());
     }
 }
 
@@ -122,23 +123,25 @@ impl Shared {
     }
 
     /// Finds a thread for the tasks that wait, if any do.
-    fn recruit(self: &Arc<Self>, state: MutexGuard<State>) {
-        let (waiting, may_grow) = (!state.tasks.is_empty(), state.threads < self.max_threads);
-        drop(state);
-        if waiting && !self.work_came.notify_one() && may_grow {
-            let mut state = self.state.lock();
-            if !state.tasks.is_empty() && state.threads < self.max_threads {
-                // Failing that, the task waits for a thread that is already there.
-                let _ = self.add_thread(&mut state);
-            }
+    fn recruit(self: &Arc<Self>, mut state: MutexGuard<State>) {
+        if state.tasks.is_empty() {
+            return;
+        }
+        if let Some(sleeper) = state.sleepers.pop() {
+            drop(state);
+            sleeper.notify_one();
+        } else if state.threads < self.max_threads {
+            // Failing that, the task waits for a thread that is already there.
+            let _ = self.add_thread(&mut state);
         }
     }
 
     fn work(self: &Arc<Self>) {
-        let mut state = self.state.lock();
+        let (mut state, work_came) = (self.state.lock(), Arc::new(Condvar::new()));
         while !state.closed {
             let Some(task) = state.tasks.pop_front() else {
-                self.work_came.wait(&mut state);
+                state.sleepers.push(work_came.clone());
+                work_came.wait(&mut state);
                 continue;
             };
             self.recruit(state);
