@@ -6,7 +6,8 @@
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// All threads share a few arenas, whatever the machine. The largest values reuse their pages as the others do.
+/// All threads share a few arenas, whatever the machine. Free pages go back after a second, those of the largest values
+/// no sooner.
 #[allow(unsafe_code, reason = "jemalloc looks for a pointer to a C string under this name")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static SETTINGS: &u8 = &b"narenas:4,oversize_threshold:0\0"[0];
+static SETTINGS: &u8 = &b"narenas:4,dirty_decay_ms:1000,oversize_threshold:0\0"[0];
