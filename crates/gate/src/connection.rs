@@ -2,6 +2,7 @@
 //!
 //! hyper keeps a connection's buffers, of up to 136 KiB, until it closes. So a connection is taken away from hyper
 //! between its requests, and waits with no buffer. Only a few hundred may keep theirs, while requests follow closely.
+//! Once half of those places are taken, further buffers stay small: see [`Sips`].
 
 use crate::{
     Gate, MAX_HEAD_BYTES, Upload,
@@ -9,6 +10,7 @@ use crate::{
     deadline::Clock,
     echo::Echoes,
     listen::last_call,
+    sips::Sips,
     socket::{Link, Socket},
 };
 use http::{HeaderValue, Request, Response, Version, header};
@@ -95,6 +97,7 @@ impl Gate {
             link.end_idle();
             let Some(_seat) = self.seats.busy(link).await else { return Ending::NoSeat };
             let warm_place = self.warm.try_acquire().ok();
+            let is_crowded = self.warm.available_permits() < WARM_CONNECTIONS / 2;
             link.begin_idle();
             link.set_has_buffers(true);
             link.begin_request();
@@ -105,7 +108,7 @@ impl Gate {
                     .max_header_size(MAX_HEAD_BYTES)
                     // A request whose client has left still runs to its end, so that its bytes stay counted.
                     .half_close(true)
-                    .serve_connection(TokioIo::new(socket), service),
+                    .serve_connection(TokioIo::new(Sips::new(socket, is_crowded)), service),
             );
             let turn = poll_fn(|cx| {
                 if let Poll::Ready(ended) = echoes.absorb(cx, |cx| Pin::new(&mut connection).poll(cx)) {
@@ -136,7 +139,7 @@ impl Gate {
             }
             link.set_has_buffers(false);
             let parts = connection.into_parts();
-            socket = parts.io.into_inner();
+            socket = parts.io.into_inner().into_inner();
             socket.put_back(&parts.read_buf);
         }
     }

@@ -17,6 +17,7 @@ mod listen;
 mod pages;
 mod seats;
 mod sending;
+mod sips;
 mod socket;
 mod spool;
 mod transfers;

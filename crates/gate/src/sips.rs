@@ -1,0 +1,104 @@
+//! Keeps hyper's read buffer small, for the connections of a crowd.
+//!
+//! hyper doubles that buffer whenever a read fills it, and has it still while the request waits for the store. No
+//! budget counts it. So these reads stop just short of filling it, until the body is far larger than the buffer gets.
+
+use crate::MAX_HEAD_BYTES;
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+
+/// hyper begins with room for one more.
+const SIP_BYTES: u64 = (8 << 10) - 1;
+const LARGE_BYTES: usize = 4 * MAX_HEAD_BYTES;
+
+pub(crate) struct Sips<S> {
+    stream: S,
+    is_crowded: bool,
+    /// Since the last answer.
+    read_bytes: usize,
+}
+
+impl<S> Sips<S> {
+    pub fn new(stream: S, is_crowded: bool) -> Self {
+        Self { stream, is_crowded, read_bytes: 0 }
+    }
+
+    pub fn into_inner(self) -> S {
+        self.stream
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Sips<S> {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let most_bytes = if self.is_crowded && self.read_bytes < LARGE_BYTES { SIP_BYTES } else { u64::MAX };
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut (&mut self.stream).take(most_bytes)).poll_read(cx, buffer))?;
+        self.read_bytes += buffer.filled().len() - before;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<S> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.read_bytes = 0;
+        Pin::new(&mut self.stream).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use http_body_util::{BodyExt, Empty};
+    use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+    use hyper_util::rt::TokioIo;
+    use std::{cell::RefCell, convert::Infallible};
+
+    /// The chunks in which hyper hands over a body that has all arrived.
+    async fn chunks(size_bytes: usize, is_crowded: bool) -> Vec<usize> {
+        let head = format!("PUT / HTTP/1.1\r\ncontent-length: {size_bytes}\r\n\r\n");
+        let request = [head.into_bytes(), vec![0; size_bytes]].concat();
+        let (stream, chunks) = (tokio::io::join(&request[..], tokio::io::sink()), RefCell::new(Vec::new()));
+        let service = service_fn(async |mut request: http::Request<Incoming>| {
+            while let Some(frame) = request.body_mut().frame().await {
+                chunks.borrow_mut().push(frame.unwrap().into_data().unwrap().len());
+            }
+            Ok::<_, Infallible>(http::Response::new(Empty::<bytes::Bytes>::new()))
+        });
+        let stream = TokioIo::new(Sips::new(stream, is_crowded));
+        http1::Builder::new().half_close(true).serve_connection(stream, service).await.unwrap();
+        assert_eq!(chunks.borrow().iter().sum::<usize>(), size_bytes);
+        chunks.into_inner()
+    }
+
+    #[tokio::test]
+    async fn in_a_crowd_only_a_large_body_is_read_in_large_chunks() {
+        let largest = async |size_bytes, is_crowded| chunks(size_bytes, is_crowded).await.into_iter().max().unwrap();
+        assert!(largest(200_000, true).await < 8 << 10);
+        assert!(largest(200_000, false).await >= 64 << 10);
+        assert!(largest(2_000_000, true).await >= 64 << 10);
+    }
+}
