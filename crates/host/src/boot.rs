@@ -9,6 +9,7 @@ use crate::{
     folder::{Charter, Folder},
     founding::{self, Membership},
     inbox::Inbox,
+    memory,
     peers::Peers,
     tls::Certificates,
     uptime::Uptime,
@@ -113,8 +114,7 @@ impl Site {
         if membership.is_some() {
             RealDisk::discard(path, disk_id)?;
         }
-        // Reserves follow from this, so it is never more than the file system has, whatever the limit.
-        let capacity_bytes = self.folder.identity.offered_bytes.clamp(LEAST_CAPACITY.0, self.limit_bytes());
+        let capacity_bytes = self.capacity_bytes();
         let cache_bytes =
             self.config.storage.cache.map_or((capacity_bytes / 128).clamp(32 << 20, 128 << 20), |size| size.0);
         let disk = RealDisk::open(path, disk_id, cache_bytes)?;
@@ -131,6 +131,11 @@ impl Site {
         disk.look_after(self.folder.clone());
         tracing::info!(name = self.config.name, capacity_bytes, "the node is running");
         Ok((node, disk))
+    }
+
+    /// Reserves follow from this, so it is never more than the file system has, whatever the limit.
+    fn capacity_bytes(&self) -> u64 {
+        self.folder.identity.offered_bytes.clamp(LEAST_CAPACITY.0, self.limit_bytes())
     }
 
     /// Storage keeps its accounts in signed numbers.
@@ -172,10 +177,12 @@ impl Site {
         let inbox = driver.inbox.clone();
         peers.admit(inbox.clone());
         self.door.lead_to(Some(inbox.clone()));
+        let bases_bytes = self.settings(self.capacity_bytes()).base_cache_bytes;
         tokio::select! {
             biased;
             refusal = peers.ousted() => Err(refusal.into()),
             Err(stranded) = discovery::run(&self.config, peers) => Err(stranded),
+            never = memory::divide(&self.config, bases_bytes, &inbox) => match never {},
             Err(error) = self.store_formats(peers, &inbox) => Err(error),
             ended = AbortOnDropHandle::new(tokio::spawn(driver.run())) => ended?,
         }

@@ -12,6 +12,7 @@ mod folder;
 mod founding;
 mod inbox;
 mod inspect;
+mod memory;
 mod migration;
 mod peers;
 mod secrets;

@@ -91,6 +91,7 @@ impl Core {
             Event::Disk { id, done } => self.cx.with(|replicas, env| self.on_disk(replicas, env, id, done))?,
             Event::Computed(id) => self.cx.env(|env| env.waiters.on_computed(id)),
             Event::FormatsStored(formats) => self.cx.env(|env| env.formats.on_stored(formats)),
+            Event::RoomForBases { bytes } => self.services.leader.make_room_for_bases(bytes),
             Event::Tick => {
                 self.cx.with(|replicas, env| self.on_tick(replicas, env))?;
                 let has_requests = !self.requests.is_idle();

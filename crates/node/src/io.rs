@@ -72,6 +72,10 @@ pub enum Event {
     FormatsStored(Formats),
     /// The work of an [`Effect::Compute`] has run.
     Computed(WorkId),
+    /// What the bases of deltas may take from now on.
+    RoomForBases {
+        bytes: u64,
+    },
     Tick,
     /// Begins a clean stop: the node hands over its ranges, and finishes its requests.
     Stop,

@@ -20,7 +20,7 @@ pub struct Settings {
     /// Placement's paces. Its range sizes and `repair_after` are taken from above.
     pub placement: oncekv_placement::Settings,
     pub compression: Compression,
-    /// Memory for the bases of deltas, on the leader.
+    /// Memory for the bases of deltas, on the leader, until [`crate::Event::RoomForBases`] says otherwise.
     pub base_cache_bytes: u64,
     /// Memory for applied entries, without their values. A follower that is further behind copies the difference.
     pub retained_log_bytes: u64,

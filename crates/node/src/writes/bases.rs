@@ -21,7 +21,8 @@ pub struct BaseCache {
     class_of: HashMap<Version, u32>,
     /// Counts uses, and so stands for time.
     uses: u64,
-    room_bytes: i64,
+    held_bytes: u64,
+    capacity_bytes: u64,
 }
 
 struct Cached {
@@ -31,8 +32,7 @@ struct Cached {
 
 impl BaseCache {
     pub fn new(capacity_bytes: u64) -> Self {
-        let room_bytes = capacity_bytes.try_into().unwrap_or(i64::MAX);
-        Self { classes: BTreeMap::new(), class_of: HashMap::default(), uses: 0, room_bytes }
+        Self { classes: BTreeMap::new(), class_of: HashMap::default(), uses: 0, held_bytes: 0, capacity_bytes }
     }
 
     pub fn get(&mut self, version: Version) -> Option<Value> {
@@ -44,7 +44,7 @@ impl BaseCache {
 
     pub fn insert(&mut self, version: Version, blob: Value) {
         self.remove(version);
-        self.room_bytes -= weight(&blob);
+        self.held_bytes += weight(&blob);
         self.uses += 1;
         let class = weight(&blob).ilog2();
         self.class_of.insert(version, class);
@@ -52,7 +52,12 @@ impl BaseCache {
             .entry(class)
             .or_insert_with(LruCache::unbounded)
             .put(version, Cached { blob, last_use: self.uses });
-        while self.room_bytes < 0 {
+        self.resize(self.capacity_bytes);
+    }
+
+    pub fn resize(&mut self, capacity_bytes: u64) {
+        self.capacity_bytes = capacity_bytes;
+        while self.held_bytes > capacity_bytes {
             let oldest = self.classes.iter().filter_map(|(&class, blobs)| Some((class, blobs.peek_lru()?)));
             let idlest = oldest.max_by_key(|(class, (_, cached))| u128::from(self.uses + 1 - cached.last_use) << class);
             let (_, (&version, _)) = idlest.expect("an empty cache has room");
@@ -62,12 +67,12 @@ impl BaseCache {
 
     pub fn remove(&mut self, version: Version) {
         let removed = self.class_of.remove(&version).and_then(|class| self.classes.get_mut(&class)?.pop(&version));
-        self.room_bytes += removed.map_or(0, |cached| weight(&cached.blob));
+        self.held_bytes -= removed.map_or(0, |cached| weight(&cached.blob));
     }
 }
 
-fn weight(blob: &Value) -> i64 {
-    (blob.size_bytes() + OVERHEAD_BYTES) as i64
+fn weight(blob: &Value) -> u64 {
+    blob.size_bytes() + OVERHEAD_BYTES
 }
 
 /// The reads of bases that are under way. It decides whether one more is better than storing a value whole.
@@ -189,6 +194,8 @@ mod tests {
             cache.get(version(0));
         }
         assert_eq!(Vec::from_iter((0..10).filter(|&serial| cache.get(version(serial)).is_some())), [0, 8, 9]);
+        cache.resize(1000 + OVERHEAD_BYTES);
+        assert_eq!(Vec::from_iter((0..10).filter(|&serial| cache.get(version(serial)).is_some())), [9]);
     }
 
     #[test]

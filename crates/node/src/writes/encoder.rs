@@ -104,6 +104,10 @@ impl Encoder {
         self.state.with(|state| state.bases.insert(version, blob));
     }
 
+    pub fn resize_cache(&self, capacity_bytes: u64) {
+        self.state.with(|state| state.bases.resize(capacity_bytes));
+    }
+
     pub fn uncache(&self, version: Version) {
         self.state.with(|state| state.bases.remove(version));
     }

@@ -208,6 +208,10 @@ impl Leader {
         Ok(before)
     }
 
+    pub fn make_room_for_bases(&self, bytes: u64) {
+        self.encoder.resize_cache(bytes);
+    }
+
     pub fn on_removed(&self, range: RangeId) {
         self.encoder.forget(range);
     }
