@@ -2,7 +2,7 @@
 //!
 //! hyper keeps a connection's buffers, of up to 136 KiB, until it closes. So a connection is taken away from hyper
 //! between its requests, and waits with no buffer. Only a few hundred may keep theirs, while requests follow closely.
-//! Once half of those places are taken, further buffers stay small: see [`Sips`].
+//! The others' buffers also stay small: see [`Sips`].
 
 use crate::{
     Gate, MAX_HEAD_BYTES, Upload,
@@ -97,7 +97,6 @@ impl Gate {
             link.end_idle();
             let Some(_seat) = self.seats.busy(link).await else { return Ending::NoSeat };
             let warm_place = self.warm.try_acquire().ok();
-            let is_crowded = self.warm.available_permits() < WARM_CONNECTIONS / 2;
             link.begin_idle();
             link.set_has_buffers(true);
             link.begin_request();
@@ -108,7 +107,7 @@ impl Gate {
                     .max_header_size(MAX_HEAD_BYTES)
                     // A request whose client has left still runs to its end, so that its bytes stay counted.
                     .half_close(true)
-                    .serve_connection(TokioIo::new(Sips::new(socket, is_crowded)), service),
+                    .serve_connection(TokioIo::new(Sips::new(socket, warm_place.is_none())), service),
             );
             let turn = poll_fn(|cx| {
                 if let Poll::Ready(ended) = echoes.absorb(cx, |cx| Pin::new(&mut connection).poll(cx)) {

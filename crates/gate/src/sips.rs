@@ -18,7 +18,6 @@ const LARGE_BYTES: usize = 4 * MAX_HEAD_BYTES;
 pub(crate) struct Sips<S> {
     stream: S,
     is_crowded: bool,
-    /// Since the last answer.
     read_bytes: usize,
 }
 
@@ -52,7 +51,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<S> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.read_bytes = 0;
         Pin::new(&mut self.stream).poll_write_vectored(cx, slices)
     }
 
