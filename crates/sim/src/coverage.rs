@@ -1,6 +1,9 @@
 //! Counts what runs actually did, so that a passing run is known to have tried something.
 
-use oncekv_storage::disk::{BLOCK_BYTES, FileId, Job, Run, SegmentKind};
+use oncekv_storage::{
+    disk::{BLOCK_BYTES, FileId, Job, Run, SegmentKind},
+    log::Batch,
+};
 use oncekv_types::{Answer, Change, Error, Form, NodeMetrics, Outcome, Request, Response, Write};
 use std::{collections::BTreeMap, fmt};
 
@@ -8,6 +11,11 @@ use std::{collections::BTreeMap, fmt};
 pub struct Coverage {
     /// For each kind of event: how many runs had it, and how often it happened in all.
     counts: BTreeMap<&'static str, (u64, u64)>,
+}
+
+fn is_header(bytes: &[u8]) -> bool {
+    let decoded = bytes.first_chunk().map(|salt| Batch::decode(bytes, u64::from_le_bytes(*salt)));
+    matches!(decoded, Some(Ok(Some(_))))
 }
 
 impl Coverage {
@@ -41,6 +49,8 @@ impl Coverage {
             let packed =
                 runs.iter().flat_map(|run| &run.parts).filter(|(at, _)| !(*at as u64).is_multiple_of(BLOCK_BYTES));
             self.add("disk: value packed into a shared block", packed.count() as u64);
+            let in_segments = runs.iter().filter(|run| run.region.file != FileId::Journal).flat_map(|run| &run.parts);
+            self.add("disk: header beside its blobs", in_segments.filter(|(_, part)| is_header(part)).count() as u64);
         }
         let is_priming =
             |run: &Run| run.region.file != FileId::Journal && run.region.len_bytes > 0 && run.parts.is_empty();

@@ -103,6 +103,7 @@ impl Shape {
         storage.operations_per_s = dice.pick(&[None, None, Some(4), Some(30)]);
         storage.cold_after = ms(dice.pick(&[0, 1000]));
         storage.batch_bytes = dice.pick(&[16, 48, 1024]) * KIB;
+        storage.annex_above_bytes = dice.pick(&[0, 200, 4 * KIB]);
         settings.range_max_bytes = dice.pick(&[32, 64, 64, 512]) * KIB;
         settings.base_cache_bytes = dice.pick(&[0, 16, 1024]) * KIB;
         settings.range_max_keys = dice.pick(&[10, 1000, 1000]);

@@ -16,6 +16,7 @@ fn three_hundred_seeds_pass_and_reach_every_mechanism() {
         "range: a voter suspended",
         "range: copy of the changed keys only",
         "disk: checkpoint",
+        "disk: header beside its blobs",
         "disk: punch",
         "disk: zeros ahead of the log",
         "disk: remove a file",

@@ -73,7 +73,7 @@ impl Inspection {
         if journal_bytes < last.journal_bytes {
             self.note_fault(format_args!("the journal has {journal_bytes} of its {} bytes", last.journal_bytes));
         }
-        let found = find_batches(disk, last, journal_bytes)?;
+        let found = find_batches(disk, last, &disk.files()?)?.batches;
         let expected = last.replay_from.batch + 1..;
         self.batches_since = expected.take_while(|number| found.contains_key(number)).count() as u64;
         let lost = last.replay_from.batch + self.batches_since + 1;

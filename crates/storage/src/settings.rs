@@ -18,6 +18,8 @@ pub struct Settings {
     pub max_segment_bytes: u64,
     /// A batch of the log ends with the value that brings it to this size.
     pub batch_bytes: u64,
+    /// A longer header may lie beside its blobs. A shorter one would leave a hole that is hardly worth a write.
+    pub annex_above_bytes: u64,
     /// The most that waits for a fast disk. Less does for a slow one.
     pub backlog_bytes: u64,
     /// A checkpoint starts once this much is dead, or the index's changes take `memtable_bytes` of memory, or the
@@ -67,6 +69,7 @@ impl Settings {
             min_segment_bytes: share(256, MIB, 4 * MIB),
             max_segment_bytes: share(64, 4 * MIB, 256 * MIB),
             batch_bytes: 4 * MIB,
+            annex_above_bytes: BLOCK_BYTES,
             backlog_bytes: 8 * MIB,
             checkpoint_dead_bytes: share(48, MIB, if roomy { 2 * GIB } else { 256 * MIB }),
             checkpoint_age: Duration::from_secs(30),

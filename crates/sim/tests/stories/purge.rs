@@ -79,7 +79,18 @@ fn reboot_all(cluster: &mut Cluster) {
 
 #[test]
 fn no_dead_byte_is_left_wherever_it_was() {
-    tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
+    erases_every_dead_byte(Shape { nodes: 4, ..Shape::tiny() });
+}
+
+#[test]
+fn nor_in_a_header_that_lay_beside_its_blobs() {
+    let mut shape = Shape { nodes: 4, ..Shape::tiny() };
+    shape.settings.storage.annex_above_bytes = 0;
+    erases_every_dead_byte(shape);
+}
+
+fn erases_every_dead_byte(shape: Shape) {
+    tell(shape, |cluster| {
         // Those that are sent together share blocks.
         let sizes = [300, 1300, 1300, 1500, 2500, 2500, 5000, 30_000];
         let keys = Vec::from_iter((0..48).map(|number| (format!("p/{number:02}"), sizes[number % 8], number % 3 > 0)));

@@ -15,8 +15,9 @@ const HEADER_WEIGHT: u64 = 4;
 /// What a batch wrote.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BatchSize {
-    /// Into segments.
     pub blob_bytes: u64,
+    /// Those, and its header if that lies beside them.
+    pub segment_bytes: u64,
     /// Without its padding.
     pub header_bytes: u64,
 }
@@ -25,21 +26,24 @@ pub struct BatchSize {
 pub struct Priming {
     blobs: Rate,
     overhead: Rate,
+    segments: Rate,
 }
 
 impl Priming {
     pub fn on_batch(&mut self, size: BatchSize) {
         self.blobs.since_tick += size.blob_bytes;
+        self.segments.since_tick += size.segment_bytes;
         self.overhead.since_tick += HEADER_WEIGHT * size.header_bytes + COMMIT_BYTES * u64::from(size.blob_bytes > 0);
     }
 
     pub fn tick(&mut self, elapsed: Duration) {
         self.blobs.tick(elapsed);
         self.overhead.tick(elapsed);
+        self.segments.tick(elapsed);
     }
 
     /// How fast zeros are needed, if they are worth it.
     pub fn bytes_per_s(&self) -> Option<u64> {
-        (self.blobs.per_s < self.overhead.per_s).then_some(self.blobs.per_s)
+        (self.blobs.per_s < self.overhead.per_s).then_some(self.segments.per_s)
     }
 }

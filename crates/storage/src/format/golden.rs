@@ -55,6 +55,7 @@ fn checkpoint() -> Checkpoint {
     Checkpoint {
         lost_batches: false,
         kept_below: None,
+        annexes: Vec::new(),
         number: 1,
         epoch: Epoch(3),
         salt: 4,
@@ -88,7 +89,7 @@ fn records_keep_their_bytes() {
         Note::Ballot { range: RangeId(3), ballot: Bytes::from_static(b"vote") },
         Note::Entry { range: RangeId(4), commit: LogIndex(5), entry: entries().remove(1) },
     ];
-    let batch = Batch { number: 7, synced: 6, notes };
+    let batch = Batch { number: 7, synced: 6, notes, annex: None };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
 
@@ -114,6 +115,16 @@ fn a_record_keeps_when_its_item_was_current() {
 }
 
 #[test]
+fn headers_and_checkpoints_name_annexes() {
+    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(SORTED) };
+    let header = batch.encode(0x5a17);
+    assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
+    let checkpoint = Checkpoint { annexes: vec![SORTED], ..checkpoint() };
+    let checkpoint = row("checkpoint", &checkpoint, encode(&CheckpointRow::from(&checkpoint)), rows::checkpoint);
+    insta::assert_snapshot!([line("header", &header), checkpoint].join("\n"));
+}
+
+#[test]
 fn a_later_format_is_refused_by_name() {
     let error = rows::checkpoint(&encode(&(3u16, "whatever it holds"))).unwrap_err();
     assert!(error.to_string().starts_with("the data is in format 3"), "{error}");
@@ -132,7 +143,8 @@ fn a_note_takes_no_more_than_is_allowed_for_it() {
         value,
     };
     let note = Note::Entry { range: RangeId(u64::MAX), commit: LogIndex::MAX, entry };
-    let len_bytes = |notes| Batch { number: 0, synced: 0, notes }.encode(0).len() as u64;
+    let len_bytes = |notes| Batch { number: u64::MAX, synced: u64::MAX, notes, annex: None }.encode(0).len() as u64;
+    assert!(len_bytes(vec![note.clone(); 30]) <= super::header::len_bytes([&note; 30].into_iter(), 0));
     let allowed_bytes = super::header::most_bytes(&note) + 100 * super::header::EXTENT_BYTES;
     assert!(len_bytes(vec![note]) - len_bytes(Vec::new()) <= allowed_bytes);
 }

@@ -1,4 +1,4 @@
-//! A batch's header, as the journal holds it. It starts on a fresh block.
+//! A batch's header, as the journal or an annex holds it. It starts on a fresh block.
 //!
 //! | Bytes | Little-endian |
 //! |---|---|
@@ -7,7 +7,10 @@
 //! | 4 | length of the body |
 //! | n | body, in CBOR |
 
-use super::{decode, rows::EntryRow};
+use super::{
+    decode, place,
+    rows::{self, EntryRow},
+};
 use crate::{
     Result,
     model::{Batch, Note, Site},
@@ -29,6 +32,9 @@ struct Body<'a> {
     synced: u64,
     #[b(2)]
     notes: Vec<NoteRow<'a>>,
+    /// Since format 3.
+    #[n(3)]
+    annex: Option<u64>,
 }
 
 #[derive(Encode, Decode, CborLen)]
@@ -75,12 +81,19 @@ pub fn most_bytes(note: &Note) -> u64 {
     NOTE_BYTES + own_bytes as u64
 }
 
+/// The most that a header takes that names no annex, once these notes have got so many more extents.
+pub fn len_bytes<'a>(notes: impl Iterator<Item = &'a Note>, extents: u64) -> u64 {
+    /// With the body's numbers, and the lengths of its arrays.
+    const FRAME_BYTES: u64 = PREFIX_BYTES as u64 + 28;
+    FRAME_BYTES + extents * EXTENT_BYTES + notes.map(|note| minicbor::len(NoteRow::from(note)) as u64).sum::<u64>()
+}
+
 impl Batch {
     pub fn encode(&self, salt: u64) -> Bytes {
         let mut bytes = Vec::with_capacity(64 + self.notes.iter().map(most_bytes).sum::<u64>() as usize);
         bytes.resize(PREFIX_BYTES, 0);
-        let notes = self.notes.iter().map(NoteRow::from).collect();
-        encode_onto(&Body { number: self.number, synced: self.synced, notes }, &mut bytes);
+        let (notes, annex) = (self.notes.iter().map(NoteRow::from).collect(), self.annex.map(place::segment_code));
+        encode_onto(&Body { number: self.number, synced: self.synced, notes, annex }, &mut bytes);
         let body_bytes = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..8].copy_from_slice(&salt.to_le_bytes());
         bytes[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
@@ -93,8 +106,9 @@ impl Batch {
     /// and can't be decoded is an error.
     pub fn decode(bytes: &[u8], salt: u64) -> Result<Option<(Self, u64)>> {
         let Some(body) = intact_body(bytes, salt) else { return Ok(None) };
-        let Body { number, synced, notes } = decode(body)?;
-        let batch = Self { number, synced, notes: notes.into_iter().map(Note::from).collect() };
+        let Body { number, synced, notes, annex } = decode(body)?;
+        let notes = notes.into_iter().map(Note::from).collect();
+        let batch = Self { number, synced, notes, annex: annex.map(rows::segment).transpose()? };
         Ok(Some((batch, (PREFIX_BYTES + body.len()) as u64)))
     }
 }

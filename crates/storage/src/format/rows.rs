@@ -90,7 +90,7 @@ impl SegmentRow {
     }
 
     pub fn id(&self) -> Result<SegmentId> {
-        place::segment_of(self.code).ok_or_else(|| DiskError::Malformed(format!("{} names no segment", self.code)))
+        segment(self.code)
     }
 }
 
@@ -163,6 +163,10 @@ pub fn group(bytes: &[u8]) -> Result<GroupLog> {
     Ok(GroupLog { ballot: Bytes::copy_from_slice(ballot), commit, entries })
 }
 
+pub fn segment(code: u64) -> Result<SegmentId> {
+    place::segment_of(code).ok_or_else(|| DiskError::Malformed(format!("{code} names no segment")))
+}
+
 /// What every format's checkpoint begins with.
 #[derive(Decode)]
 struct Versioned {
@@ -194,6 +198,9 @@ pub struct CheckpointRow {
     lost_batches: Option<bool>,
     #[n(10)]
     kept_below: Option<u32>,
+    /// Since format 3.
+    #[n(11)]
+    annexes: Option<Vec<u64>>,
 }
 
 impl From<&Checkpoint> for CheckpointRow {
@@ -210,6 +217,8 @@ impl From<&Checkpoint> for CheckpointRow {
             scrub_from: checkpoint.scrub_from.clone(),
             lost_batches: checkpoint.lost_batches.then_some(true),
             kept_below: checkpoint.kept_below,
+            annexes: (!checkpoint.annexes.is_empty())
+                .then(|| checkpoint.annexes.iter().copied().map(place::segment_code).collect()),
         }
     }
 }
@@ -230,5 +239,6 @@ pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
         scrub_from: row.scrub_from,
         lost_batches: row.lost_batches.unwrap_or_default(),
         kept_below: row.kept_below,
+        annexes: row.annexes.into_iter().flatten().map(segment).collect::<Result<_>>()?,
     })
 }

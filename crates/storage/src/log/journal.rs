@@ -52,8 +52,9 @@ impl Journal {
         self.head.offset_bytes - self.tail_bytes > self.len_bytes / 3 * 2
     }
 
-    pub fn wants_checkpoint(&self) -> bool {
-        self.synced.offset_bytes - self.tail_bytes > self.len_bytes / 2
+    /// `annexed_bytes` of headers lie elsewhere. They take as long to replay.
+    pub fn wants_checkpoint(&self, annexed_bytes: u64) -> bool {
+        self.synced.offset_bytes - self.tail_bytes + annexed_bytes > self.len_bytes / 2
     }
 
     /// Whether the file's byte at this offset belongs to a header that replay would need.
@@ -77,6 +78,11 @@ impl Journal {
         );
         let region = Region { file: FileId::Journal, offset_bytes: at % self.len_bytes, len_bytes };
         Run { region, parts: vec![(0, header)] }
+    }
+
+    /// For a batch whose header lies in an annex.
+    pub fn pass(&mut self, batch: u64) {
+        self.head.batch = batch;
     }
 
     pub fn on_sync(&mut self, through: JournalPoint) {

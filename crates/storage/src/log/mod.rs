@@ -1,11 +1,15 @@
 //! The one log that all of a node's Raft groups share.
 //!
 //! Records wait in a queue, and leave it in batches. A batch is a header in the journal, which orders the
-//! records, and their blobs in whatever blocks were free; one round of syncs covers it all. Batches count as
-//! synced strictly in order, so after a crash the log is a prefix of what was appended.
+//! records, and their blobs in whatever blocks were free; one round of syncs covers it all. The header of many small
+//! records lies beside their blobs instead, in one of the journal's [`annexes`].
+//!
+//! Batches count as synced strictly in order, so after a crash the log is a prefix of what was appended.
 
+mod annexes;
 mod groups;
 mod journal;
+mod layout;
 mod queue;
 pub(crate) mod replay;
 
@@ -13,21 +17,24 @@ pub use crate::model::{Batch, Entry, GroupLog, Note, Placed};
 use crate::{
     Settings,
     budget::{BatchSize, Budget},
-    disk::Job,
+    disk::{Job, SegmentId},
     garbage::Garbage,
     index::Index,
     jobs::{Jobs, Task},
     model::{Extent, JournalPoint, Place},
     read::Reads,
-    space::{Space, Target},
+    space::Space,
 };
+use annexes::Annexes;
 use bytes::Bytes;
 pub(crate) use groups::Groups;
+use itertools::Itertools;
 pub(crate) use journal::Journal;
+use layout::Laid;
 pub use oncekv_types::Lsn;
 use oncekv_types::{Key, LogIndex, Moment, RangeId};
 pub use queue::NewEntry;
-use queue::{Queue, Queued};
+use queue::Queue;
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -47,6 +54,8 @@ struct InFlight {
     appended: usize,
     last: Lsn,
     size: BatchSize,
+    /// The blocks that were taken for its header in an annex.
+    header: Option<Extent>,
     /// The most that its blobs could have taken.
     value_bytes: u64,
     /// Its own blobs, and those of the batches that were ahead of it.
@@ -59,6 +68,9 @@ pub(crate) struct Log {
     settings: Settings,
     groups: Groups,
     journal: Journal,
+    annexes: Annexes,
+    /// Whether the cluster's format has them.
+    may_annex: bool,
     queue: Queue,
     /// Applied indexes, which ride along with the next batch.
     applied: BTreeMap<RangeId, LogIndex>,
@@ -81,6 +93,8 @@ impl Log {
             settings,
             groups,
             journal,
+            annexes: Annexes::default(),
+            may_annex: false,
             applied: BTreeMap::new(),
             in_flight: VecDeque::new(),
             void_through: BTreeMap::new(),
@@ -133,7 +147,8 @@ impl Log {
     /// Those of entries that are being written, or have been and are not taken yet.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         let writing = self.in_flight.iter().flat_map(|batch| &batch.notes).flat_map(Note::extents);
-        writing.copied().chain(self.groups.held_extents())
+        let headers = self.in_flight.iter().filter_map(|batch| batch.header);
+        writing.copied().chain(headers).chain(self.groups.held_extents())
     }
 
     pub fn append_ballot(&mut self, range: RangeId, ballot: Bytes) -> Lsn {
@@ -164,8 +179,19 @@ impl Log {
         self.void_through.insert(range, self.queue.appended());
     }
 
-    pub fn save(&mut self, index: &mut Index) {
+    pub fn allow_annexes(&mut self) {
+        self.may_annex = true;
+    }
+
+    pub fn wants_checkpoint(&self) -> bool {
+        self.journal.wants_checkpoint(self.annexes.header_bytes())
+    }
+
+    /// A checkpoint begins. Returns the annexes that it has to name, as it will cover the batches that did.
+    pub fn save(&mut self, index: &mut Index) -> Vec<SegmentId> {
         self.groups.save(index);
+        self.annexes = Annexes::default();
+        self.in_flight.iter().filter_map(|batch| Some(batch.header?.segment)).dedup().collect()
     }
 
     pub fn on_checkpoint(&mut self, replay_from: JournalPoint) {
@@ -226,18 +252,8 @@ impl Log {
         let keys = Vec::from_iter(queued.iter().filter_map(|queued| queued.key.as_ref()));
         let jobs_left = 1 + look_ahead(&keys, jobs, Task::Batch(number));
 
-        let blobs = Vec::from_iter(queued.iter().filter_map(|queued| queued.unplaced.as_ref()));
-        let (places, mut runs) = space.allocate(&blobs, Target::Holes);
-        let mut places = places.into_iter();
-        let riders = riders.into_iter().map(|(range, index)| Note::Applied { range, index });
-        let notes = riders.chain(queued.into_iter().map(|queued: Queued| queued.into_note(&mut places))).collect();
-        let batch = Batch { number, synced: self.journal.synced().batch, notes };
-        let header = batch.encode(self.journal.salt());
-        let size = BatchSize {
-            blob_bytes: runs.iter().map(|run| run.region.len_bytes).sum(),
-            header_bytes: header.len() as u64,
-        };
-        runs.push(self.journal.append(number, header));
+        let riders = Vec::from_iter(riders.into_iter().map(|(range, index)| Note::Applied { range, index }));
+        let Laid { batch, runs, size, header } = self.lay_out(number, riders, queued, space);
         jobs.start(Job::Write(runs), Task::Batch(number));
 
         self.in_flight.push_back(InFlight {
@@ -246,6 +262,7 @@ impl Log {
             appended,
             last,
             size,
+            header,
             value_bytes,
             load_bytes: self.in_flight_bytes() + value_bytes,
             started: now,
@@ -278,6 +295,8 @@ impl Log {
                 }
             }
             assert_eq!(self.synced, batch.last);
+            // From now on, a checkpoint covers it.
+            garbage.bury(batch.header.as_slice());
             budget.on_batch(batch.size, batch.load_bytes, now - batch.started);
             self.journal.on_sync(batch.end);
         }

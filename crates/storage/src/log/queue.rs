@@ -30,6 +30,10 @@ pub struct Queued {
 }
 
 impl Queued {
+    pub fn note(&self) -> &Note {
+        &self.note
+    }
+
     fn disk_bytes(&self) -> u64 {
         self.unplaced.as_ref().map_or(0, |blob| (blob.len() as u64).next_multiple_of(BLOCK_BYTES))
     }

@@ -1,86 +1,136 @@
-//! Reads the journal when a store opens. It blocks, and changes nothing.
+//! Reads the journal and its annexes when a store opens. It blocks, and changes nothing.
 //!
 //! A torn end is dropped. So is everything from a damaged header on, but the caller is told. A failure that is not
 //! damage, such as a lack of memory or a header that can't be decoded, drops nothing: it is an error.
 
-use super::groups::Groups;
+use super::{annexes::LONGEST_HEADER_BYTES, groups::Groups};
 use crate::{
     Result,
-    disk::{BLOCK_BYTES, Disk, DiskError, FileId, Job, Region, Run},
+    disk::{BLOCK_BYTES, Disk, DiskError, FileId, FileInfo, Job, Region, Run},
     model::{Batch, Checkpoint, Extent, Note},
     read,
 };
 use bytes::Bytes;
 use itertools::Itertools;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How much of an annex is in memory at a time.
+const PIECE_BYTES: u32 = 8 << 20;
 
 pub struct Replayed {
     /// The last batch that was replayed.
     pub batch: u64,
     /// Batches that had been synced are lost.
     pub damaged: bool,
-    /// The blobs of entries that later ones replaced. Another replay may check them, until the next checkpoint.
-    pub overwritten: Vec<Extent>,
+    /// Headers may be lost with a file, though none that is left says so.
+    pub lacks_annex: bool,
+    /// What another replay needs, until the next checkpoint: headers, and the blobs of entries that later ones replaced.
+    pub still_needed: Vec<Extent>,
 }
 
 /// Folds the batches since the checkpoint into `groups`. Those up to `witnessed` are known to have been synced.
 pub fn replay(
     disk: &dyn Disk,
     last: &Checkpoint,
-    len_bytes: u64,
+    files: &[FileInfo],
     witnessed: u64,
     groups: &mut Groups,
 ) -> Result<Replayed> {
-    let found = find_batches(disk, last, len_bytes)?;
+    let Found { batches: found, headers: mut still_needed, lacks_annex } = find_batches(disk, last, files)?;
     let synced = found.values().map(|batch| batch.synced).fold(witnessed, u64::max);
     let mut replayed = last.replay_from.batch;
-    let mut overwritten = Vec::new();
     for batch in found.into_values() {
         if batch.number != replayed + 1 || (batch.number > synced && !sync_values(disk, &batch)?) {
             break;
         }
         replayed = batch.number;
-        overwritten.extend(batch.notes.into_iter().flat_map(|note| groups.fold(note)));
+        still_needed.extend(batch.notes.into_iter().flat_map(|note| groups.fold(note)));
     }
-    Ok(Replayed { batch: replayed, damaged: replayed < synced, overwritten })
+    Ok(Replayed { batch: replayed, damaged: replayed < synced, lacks_annex, still_needed })
 }
 
-/// Every intact header after the checkpoint, by number. `len_bytes` is the length of the journal's file.
-pub fn find_batches(disk: &dyn Disk, last: &Checkpoint, len_bytes: u64) -> Result<BTreeMap<u64, Batch>> {
-    let journal = read_journal(disk, len_bytes.min(last.journal_bytes) / BLOCK_BYTES)?;
-    let (mut found, mut at) = (BTreeMap::new(), 0);
-    while at < journal.len() {
-        let (batch, len_bytes) = Batch::decode(&journal[at..], last.salt)?.unzip();
-        found.extend(batch.filter(|batch| batch.number > last.replay_from.batch).map(|batch| (batch.number, batch)));
-        at += len_bytes.unwrap_or(1).next_multiple_of(BLOCK_BYTES) as usize;
+/// What follows a checkpoint.
+#[derive(Default)]
+pub struct Found {
+    /// Every intact header, by number.
+    pub batches: BTreeMap<u64, Batch>,
+    /// The blocks of those that lie in annexes.
+    headers: Vec<Extent>,
+    /// The file of an annex is missing.
+    lacks_annex: bool,
+}
+
+impl Found {
+    /// Looks at each block of `bytes` before `until`. Returns where the headers were, as offset and length.
+    fn search(&mut self, bytes: &[u8], until: usize, last: &Checkpoint) -> Result<Vec<(u32, u32)>> {
+        let (mut places, mut at) = (Vec::new(), 0);
+        while at < until.min(bytes.len()) {
+            let (batch, len_bytes) = Batch::decode(&bytes[at..], last.salt)?.unzip();
+            let len_bytes = len_bytes.unwrap_or(1).next_multiple_of(BLOCK_BYTES) as usize;
+            if let Some(batch) = batch.filter(|batch| batch.number > last.replay_from.batch) {
+                self.batches.insert(batch.number, batch);
+                places.push((at as u32, len_bytes as u32));
+            }
+            at += len_bytes;
+        }
+        Ok(places)
+    }
+}
+
+/// Searches the journal, and then the annexes that it and the checkpoint name.
+pub fn find_batches(disk: &dyn Disk, last: &Checkpoint, files: &[FileInfo]) -> Result<Found> {
+    let len_bytes = |file| Some(files.iter().find(|info| info.file == file)?.len_bytes / BLOCK_BYTES * BLOCK_BYTES);
+    let journal_bytes = len_bytes(FileId::Journal).unwrap_or(0).min(last.journal_bytes);
+    let journal = Region { file: FileId::Journal, offset_bytes: 0, len_bytes: journal_bytes };
+    let read_journal = || {
+        read_what_is_left(disk, journal)?
+            .ok_or_else(|| DiskError::Io("no block of the journal can be read; check the device".into()))
+    };
+    let mut found = Found::default();
+    found.search(&read_journal()?, usize::MAX, last)?;
+
+    let named = found.batches.values().filter_map(|batch| batch.annex).chain(last.annexes.iter().copied());
+    for segment in BTreeSet::from_iter(named) {
+        // A short file proves nothing: it may have been cut before it became an annex.
+        let end_bytes = len_bytes(FileId::Segment(segment));
+        found.lacks_annex |= end_bytes.is_none();
+        let end_bytes = end_bytes.unwrap_or(0) as u32;
+        for from in (0..end_bytes).step_by(PIECE_BYTES as usize) {
+            let piece = Extent::between(segment, from, end_bytes.min(from + PIECE_BYTES + LONGEST_HEADER_BYTES as u32));
+            let Some(bytes) = read_what_is_left(disk, piece.region())? else {
+                // It is damaged only if the device is still there.
+                read_journal()?;
+                continue;
+            };
+            let places = found.search(&bytes, PIECE_BYTES as usize, last)?;
+            found
+                .headers
+                .extend(places.into_iter().map(|(at, len)| Extent::between(segment, from + at, from + at + len)));
+        }
     }
     Ok(found)
 }
 
-/// A block that can't be read comes as zeros, so that it costs no header but its own.
-fn read_journal(disk: &dyn Disk, blocks: u64) -> Result<Bytes> {
-    let region = |first, count| Region {
-        file: FileId::Journal,
-        offset_bytes: first * BLOCK_BYTES,
-        len_bytes: count * BLOCK_BYTES,
-    };
-    if blocks == 0 {
-        return Ok(Bytes::new());
+/// A block that can't be read comes as zeros, so that it costs no header but its own. `None` if that goes for all.
+fn read_what_is_left(disk: &dyn Disk, region: Region) -> Result<Option<Bytes>> {
+    if region.len_bytes == 0 {
+        return Ok(Some(Bytes::new()));
     }
-    let read_whole = || read_regions(disk, vec![region(0, blocks)]).map(|mut regions| regions.remove(0));
+    let read_whole = || read_regions(disk, vec![region]).map(|mut regions| regions.remove(0));
     if let Some(whole) = read_whole()? {
-        return Ok(whole);
+        return Ok(Some(whole));
     }
-    let pieces = read_regions(disk, (0..blocks).map(|block| region(block, 1)).collect())?;
+    let block = |at| Region { offset_bytes: region.offset_bytes + at * BLOCK_BYTES, len_bytes: BLOCK_BYTES, ..region };
+    let pieces = read_regions(disk, (0..region.len_bytes / BLOCK_BYTES).map(block).collect())?;
     // A device that drops out for a moment fails reads just as bad sectors do.
     if let Some(whole) = read_whole()? {
-        return Ok(whole);
+        return Ok(Some(whole));
     }
     if pieces.iter().all(Option::is_none) {
-        return Err(DiskError::Io("no block of the journal can be read; check the device".into()));
+        return Ok(None);
     }
     let zeros = Bytes::from_static(&[0; BLOCK_BYTES as usize]);
-    Ok(pieces.into_iter().map(|piece| piece.unwrap_or_else(|| zeros.clone())).collect_vec().concat().into())
+    Ok(Some(pieces.into_iter().map(|piece| piece.unwrap_or_else(|| zeros.clone())).collect_vec().concat().into()))
 }
 
 /// `None` for each region that is unreadable. Any other failure must end the start, which would void the journal.

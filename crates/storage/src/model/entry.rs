@@ -1,6 +1,7 @@
 //! The log's contents, and the checkpoint that says where replay begins.
 
 use super::{Extent, Located, Place, Slot};
+use crate::disk::SegmentId;
 use bytes::Bytes;
 use oncekv_types::{Epoch, Fingerprint, Key, LogIndex, Position, RangeId, Version};
 use std::collections::VecDeque;
@@ -90,6 +91,8 @@ pub struct Batch {
     /// The last batch known to be synced when this one was made. A fault at or before it is damage, not a torn end.
     pub synced: u64,
     pub notes: Vec<Note>,
+    /// Later headers may lie in it, so replay has to search it.
+    pub annex: Option<SegmentId>,
 }
 
 /// A point between two batches. Offsets count on past the journal's end, and wrap only when they are used.
@@ -115,4 +118,6 @@ pub struct Checkpoint {
     pub lost_batches: bool,
     /// Segments with lower numbers may hold blobs that the index has lost.
     pub kept_below: Option<u32>,
+    /// Those of the batches that were under way when it began.
+    pub annexes: Vec<SegmentId>,
 }

@@ -19,8 +19,9 @@ use crate::{
     disk::{FileInfo, JobId, Run, SegmentId, SegmentKind, Usage},
     index::{Index, View},
     jobs::Jobs,
-    model::{Extent, Place, Site},
+    model::{Extent, Extents, Place, Site},
 };
+pub use allocate::runs;
 use bytes::Bytes;
 use files::Files;
 use holes::Holes;
@@ -126,19 +127,31 @@ impl Space {
     /// Places for the blobs, which become busy, and the writes that put them there.
     pub fn allocate(&mut self, blobs: &[&Bytes], target: Target) -> (Vec<Place>, Vec<Run>) {
         let sizes = Vec::from_iter(blobs.iter().map(|blob| blob.len() as u32));
+        let places = self.place(&sizes, target);
+        let runs = runs(blobs.iter().copied().zip(&places));
+        (places.into_iter().map(|extents| Place(Site::Extents(extents))).collect(), runs)
+    }
+
+    /// The segment in which the next [`Space::place`] in holes would give a first size of this many blocks one extent.
+    /// [`Space::ready_bytes`] must cover it.
+    pub fn next_in_one_piece(&mut self, bytes: u32) -> Option<SegmentId> {
+        (self.open.choose(bytes) >= bytes).then(|| self.open.chosen())
+    }
+
+    /// Extents for these sizes, which become busy.
+    pub fn place(&mut self, sizes: &[u32], target: Target) -> Vec<Extents> {
         let places = match target {
-            Target::Holes => allocate::in_holes(&mut self.open, &sizes),
+            Target::Holes => allocate::in_holes(&mut self.open, sizes),
             Target::Sorted => {
                 let room = self.sorted.as_mut().expect("room was checked");
-                let places = allocate::in_order(*room, &sizes);
+                let places = allocate::in_order(*room, sizes);
                 let filled_bytes = places.last().map_or(room.offset_bytes, |last| last[0].end_bytes());
                 *room = Extent::between(room.segment, filled_bytes, room.end_bytes());
                 places
             }
         };
         places.iter().flatten().for_each(|&extent| self.segments.hold(extent));
-        let runs = allocate::runs(blobs.iter().copied().zip(&places));
-        (places.into_iter().map(|extents| Place(Site::Extents(extents))).collect(), runs)
+        places
     }
 
     /// A busy extent becomes live.

@@ -182,6 +182,10 @@ impl OpenSegments {
         self.ahead[0].holes.longest()
     }
 
+    pub fn chosen(&self) -> SegmentId {
+        self.ahead[0].id
+    }
+
     /// The length of the hole that small blobs should fill next, in the segment just chosen. Long and short holes take
     /// turns, or the disk would run out of bytes for a while, and then out of operations.
     pub fn next_hole_bytes(&self, wanted_bytes: u32) -> u32 {

@@ -224,7 +224,7 @@ impl Store {
     /// If so, the node shelves what it has applied, and calls [`Store::start_checkpoint`].
     pub fn wants_checkpoint(&self) -> bool {
         let pressure = Pressure {
-            journal_is_half_full: self.log.journal().wants_checkpoint(),
+            journal_is_half_full: self.log.wants_checkpoint(),
             journal_age: self.uncovered_since.map_or(Duration::ZERO, |since| self.now - since),
             index_memory_bytes: self.index.fresh_bytes(),
             dead_bytes: self.garbage.buried_bytes(),
@@ -248,6 +248,7 @@ impl Store {
     }
 
     fn freeze(&mut self) -> Frozen {
+        let annexes = self.log.save(&mut self.index);
         let checkpoint = Checkpoint {
             number: self.checkpoints.last().number + 1,
             epoch: self.epoch,
@@ -258,9 +259,9 @@ impl Store {
             scrub_from: self.cleanup.scrub().next_key().clone(),
             lost_batches: self.lost_batches,
             kept_below: self.unlisted.kept_below(),
+            annexes,
         };
         self.space.save(&mut self.index);
-        self.log.save(&mut self.index);
         self.index.insert(Table::Checkpoint, &[], &CheckpointRow::from(&checkpoint));
         self.garbage.on_checkpoint_start(self.index.footprint());
         self.uncovered_since = None;

@@ -51,14 +51,15 @@ impl Store {
         }
         let mut replayed = if loss.is_total() {
             groups.forget_entries();
-            Replayed { batch: last.replay_from.batch, damaged: true, overwritten: Vec::new() }
+            Replayed { batch: last.replay_from.batch, damaged: true, lacks_annex: false, still_needed: Vec::new() }
         } else {
-            replay(&*disk, &last, journal_bytes, witnessed, &mut groups)?
+            replay(&*disk, &last, &files, witnessed, &mut groups)?
         };
-        // With no witness, nothing else shows what a journal that is cut short had held. One that a checkpoint has seen
-        // in use had its full length.
+        // With no witness, nothing else shows what a journal that is cut short, or a missing annex, had held. A journal
+        // that a checkpoint has seen in use had its full length.
         let was_used = last.replay_from.offset_bytes > 0 || (journal_bytes == 0 && last.number > 1);
-        replayed.damaged |= witness.is_none() && was_used && journal_bytes < last.journal_bytes;
+        replayed.damaged |=
+            witness.is_none() && (replayed.lacks_annex || (was_used && journal_bytes < last.journal_bytes));
         if !loss.is_empty() {
             let rebuild = Rebuild { disk: &*disk, index: &mut index, loss: &loss, step_bytes: settings.memtable_bytes };
             let found = rebuild.run(&files, &groups.held_extents())?;
@@ -76,7 +77,7 @@ impl Store {
         let unlisted = Unlisted::load(index.view(), last.kept_below)?;
         let least_free_bytes = settings.index_reserve_bytes / 2;
         if disk.usage().free_bytes < least_free_bytes && loss.is_empty() && last.kept_below.is_none() {
-            reclaim_now(&*disk, &index, &[groups.held_extents(), replayed.overwritten].concat(), least_free_bytes)?;
+            reclaim_now(&*disk, &index, &[groups.held_extents(), replayed.still_needed].concat(), least_free_bytes)?;
             files = disk.files()?;
         }
         let space = Space::load(settings.clone(), index.view(), &files, &groups.held_extents(), last.kept_below)?;

@@ -1,5 +1,6 @@
 //! The store by itself. The simulator's stories add crashes, faults and peers.
 
+mod annexes;
 mod blobs;
 mod opening;
 mod priming;

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 31] = [
+pub const BUGS: [Bug; 34] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -45,6 +45,26 @@ pub const BUGS: [Bug; 31] = [
             "space: &mut Space) {
                 self.buried_bytes = 0;
                 self.unread.push_back((JobId(0), std::mem::take(&mut self.buried)));",
+        ),
+    },
+    Bug {
+        name: "checkpoint-forgets-annex",
+        edit: (
+            "crates/storage/src/log/mod.rs",
+            "Some(batch.header?.segment)).dedup()",
+            "Some(batch.header?.segment)).take(0)",
+        ),
+    },
+    Bug {
+        name: "annex-named-only-once",
+        edit: ("crates/storage/src/log/mod.rs", "self.annexes = Annexes::default();", "self.annexes.on_header(0);"),
+    },
+    Bug {
+        name: "trust-a-torn-batch",
+        edit: (
+            "crates/storage/src/log/replay.rs",
+            "batch.number > synced && !sync_values(disk, &batch)?",
+            "batch.number > synced && still_needed.is_empty() && !sync_values(disk, &batch)?",
         ),
     },
     Bug {

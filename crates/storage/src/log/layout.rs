@@ -1,0 +1,77 @@
+//! Decides where a batch's header goes, and makes the batch's writes.
+
+use super::{Log, annexes::LONGEST_HEADER_BYTES, queue::Queued};
+use crate::{
+    budget::BatchSize,
+    disk::{BLOCK_BYTES, Run},
+    format::header,
+    model::{Batch, Extent, Note, Place, Site},
+    space::{self, Space, Target},
+};
+use bytes::Bytes;
+
+/// Beside more blobs than this many times its length, a header's write and sync matter little, and its hole would be
+/// too small a part of the segment to be used again soon.
+const MOST_BLOBS_PER_HEADER: u64 = 8;
+
+pub struct Laid {
+    pub batch: Batch,
+    pub runs: Vec<Run>,
+    pub size: BatchSize,
+    /// The blocks that were taken for its header in an annex.
+    pub header: Option<Extent>,
+}
+
+impl Log {
+    pub(super) fn lay_out(&mut self, number: u64, riders: Vec<Note>, queued: Vec<Queued>, space: &mut Space) -> Laid {
+        let blobs = Vec::from_iter(queued.iter().filter_map(|queued| queued.unplaced.clone()));
+        let wanted = self.header_beside(&blobs, riders.iter().chain(queued.iter().map(Queued::note)), space);
+        let granted = wanted.filter(|&bytes| space.next_in_one_piece(bytes).is_some_and(|id| self.annexes.has(id)));
+
+        let sizes = Vec::from_iter(granted.into_iter().chain(blobs.iter().map(|blob| blob.len() as u32)));
+        let extents = space.place(&sizes, Target::Holes);
+        let (of_header, of_blobs) = extents.split_at(sizes.len() - blobs.len());
+        let mut places = of_blobs.iter().map(|extents| Place(Site::Extents(extents.clone())));
+        let notes = riders.into_iter().chain(queued.into_iter().map(|queued| queued.into_note(&mut places))).collect();
+        // The blobs keep the file from being removed while a replay would look for it.
+        let to_name = wanted.filter(|_| granted.is_none()).map(|_| of_blobs[0][0].segment);
+        let annex = to_name.filter(|&id| self.annexes.name(id, space.segments()[id].size));
+        let batch = Batch { number, synced: self.journal.synced().batch, notes, annex };
+
+        let encoded = batch.encode(self.journal.salt());
+        let header_bytes = encoded.len() as u64;
+        let taken = of_header.first().map(|extents| extents[0]);
+        // Blobs that had to be cut up may have made it too long after all. Its blocks then get zeros.
+        let fits = taken.is_some_and(|taken| header_bytes <= taken.len_bytes.into());
+        let padded = taken.map(|taken| {
+            let mut bytes = Vec::with_capacity(taken.len_bytes as usize);
+            bytes.extend_from_slice(if fits { &encoded } else { &[] });
+            bytes.resize(taken.len_bytes as usize, 0);
+            Bytes::from(bytes)
+        });
+        let mut runs = space::runs(padded.iter().chain(&blobs).zip(&extents));
+        let segment_bytes = runs.iter().map(|run| run.region.len_bytes).sum::<u64>();
+        let taken_bytes = granted.map_or(0, u64::from);
+        self.annexes.on_header(taken_bytes);
+        match fits {
+            true => self.journal.pass(number),
+            false => runs.push(self.journal.append(number, encoded)),
+        }
+        let size = BatchSize { blob_bytes: segment_bytes - taken_bytes, segment_bytes, header_bytes };
+        Laid { batch, runs, size, header: taken }
+    }
+
+    /// The whole blocks that the header of these notes would take beside their blobs, if it had better lie there.
+    fn header_beside<'a>(&self, blobs: &[Bytes], notes: impl Iterator<Item = &'a Note>, space: &Space) -> Option<u32> {
+        if !self.may_annex || blobs.is_empty() {
+            return None;
+        }
+        let len_bytes = header::len_bytes(notes, blobs.len() as u64);
+        let blocks_bytes = len_bytes.next_multiple_of(BLOCK_BYTES);
+        let blob_bytes: u64 = blobs.iter().map(|blob| (blob.len() as u64).next_multiple_of(BLOCK_BYTES)).sum();
+        let pays = len_bytes > self.settings.annex_above_bytes && blob_bytes <= MOST_BLOBS_PER_HEADER * blocks_bytes;
+        // Blobs were promised their room, and a header was not.
+        let has_room = self.queued_bytes() + blob_bytes + blocks_bytes <= space.ready_bytes();
+        (pays && has_room && blocks_bytes <= LONGEST_HEADER_BYTES).then_some(blocks_bytes as u32)
+    }
+}

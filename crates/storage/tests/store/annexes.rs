@@ -1,0 +1,76 @@
+//! Headers that lie beside their blobs.
+
+use crate::rig::{MIB, RANGE, Rig, key};
+use oncekv_storage::{Settings, disk::FileId};
+use oncekv_types::{Form, Format};
+
+const PUTS: usize = 12;
+
+/// A batch like one of autosaves: most of its values lie in the header, which is two blocks long.
+fn save(rig: &mut Rig, batch: usize) {
+    let size_bytes = |number| if number < 2 { 3000 } else { 600 };
+    let puts = (0..PUTS).map(|number| (key(batch * PUTS + number), rig.value(size_bytes(number)), Form::Plain));
+    let puts = puts.collect();
+    assert!(rig.put_all(puts));
+}
+
+/// With two batches in the journal, which name the annex.
+fn after_ten_batches(format: Format) -> Rig {
+    let mut rig = Rig::new(Settings::new(256 * MIB));
+    rig.store.set_format(format);
+    (0..10).for_each(|batch| save(&mut rig, batch));
+    rig.store.audit().unwrap();
+    rig
+}
+
+fn replayed_batches(rig: &mut Rig) -> usize {
+    rig.reopen().unwrap();
+    rig.store.groups().get(&RANGE).map_or(0, |log| log.entries.len()) / PUTS
+}
+
+fn journal(rig: &Rig) -> Vec<u8> {
+    rig.disk.image().files[&FileId::Journal].clone()
+}
+
+#[test]
+fn a_batch_of_small_records_is_one_write_and_is_replayed() {
+    let mut rig = after_ten_batches(Format::THIRD);
+    let before = (rig.writes, journal(&rig));
+    save(&mut rig, 10);
+    assert!((rig.writes - 1, journal(&rig)) == before);
+    assert_eq!(replayed_batches(&mut rig), 11);
+    assert!(!rig.store.has_lost_batches());
+}
+
+#[test]
+fn the_last_release_finds_every_header_in_the_journal_until_the_format_is_raised() {
+    let mut rig = after_ten_batches(Format::OLDEST);
+    let bytes = journal(&rig);
+    assert_eq!(bytes.chunks(4096).filter(|block| block[..8] == bytes[..8]).count(), 10);
+    assert_eq!(replayed_batches(&mut rig), 10);
+}
+
+#[test]
+fn batches_after_a_checkpoint_are_found_and_the_blocks_of_those_before_it_come_free() {
+    let mut rig = after_ten_batches(Format::THIRD);
+    rig.checkpoint();
+    assert_eq!(rig.store.metrics().freed_bytes_total, 8 * 8192);
+    (10..15).for_each(|batch| save(&mut rig, batch));
+    assert_eq!(replayed_batches(&mut rig), 5);
+    rig.assert_all_readable();
+}
+
+#[test]
+fn after_a_reboot_neither_a_damaged_name_nor_a_missing_annex_passes_for_a_torn_end() {
+    for damaged_header in [Some(0), Some(1), None] {
+        let mut rig = after_ten_batches(Format::THIRD);
+        let mut image = rig.disk.image();
+        image.witness = None;
+        match damaged_header {
+            Some(number) => image.files.get_mut(&FileId::Journal).unwrap()[number * 8192 + 100] ^= 1,
+            None => image.files.retain(|&file, _| file == FileId::Journal),
+        }
+        drop(image);
+        assert!(replayed_batches(&mut rig) < 2 && rig.store.has_lost_batches(), "{damaged_header:?}");
+    }
+}
