@@ -13,7 +13,7 @@ const RECENT_TICKS: usize = 5;
 /// A cap lets a tick's worth through at once, so a limit is what has been kept up for much longer.
 const SUSTAINED_TICKS: usize = 25;
 /// So many of the last 32 ticks prove a cap on operations. Short holes come by fits, and so do their stalls.
-const STARVED_TICKS: u32 = 6;
+const STARVED_TICKS: u32 = 4;
 const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 const CAP_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// No disk that we expect runs out of operations with fewer a second, or with longer writes.
@@ -120,6 +120,11 @@ impl Limits {
         self.is_saturated() && (self.operations_per_s().is_some() || has_lasted)
     }
 
+    /// In the last few ticks.
+    pub fn has_just_stalled(&self) -> bool {
+        self.stalls & 0b1111 != 0
+    }
+
     pub fn has_stalled_lately(&self) -> bool {
         self.now < self.stalls_matter_until
     }
@@ -147,11 +152,10 @@ impl Limits {
         self.given_operations_per_s.or((self.now < self.capped_until).then_some(self.most.operations))
     }
 
-    /// How many to keep to. That costs little, so it takes less proof. Without stalls it is a little over the most so
-    /// far, so that a cap which was set too low rises.
+    /// How many to keep to. Once stalls have ceased it is over the most so far, so that a cap which was set too low rises.
+    /// If it was right, that costs one short stall.
     pub fn safe_operations_per_s(&self) -> Option<f64> {
-        let cap = self.operations_per_s().or((self.starvings.count_ones() >= 2).then_some(self.most.operations))?;
-        Some(cap * if self.has_stalled_lately() { 0.9 } else { 1.05 })
+        Some(self.operations_per_s()? * if self.starvings == 0 { 1.35 } else { 0.9 })
     }
 
     /// The disk has been worked flat out. That may have met a peer that hangs, so once can't undo what is known.

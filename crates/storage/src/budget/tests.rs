@@ -92,6 +92,30 @@ fn a_burst_of_stalls_now_and_then_is_not_taken_for_a_cap() {
 }
 
 #[test]
+fn spacing_ends_soon_after_a_load_that_filled_the_disk() {
+    let mut disk = Watched::new();
+    let written = |bytes| Written { bytes, index_bytes: 0, operations: 40 };
+    (0..100).for_each(|_| disk.tick(10_000_000, written(10_000_000), true));
+    assert_eq!(disk.budget.thrift().spacing(), Duration::from_millis(12));
+    (0..16).for_each(|_| disk.tick(5_000_000, written(5_000_000), false));
+    assert_eq!(disk.budget.thrift().spacing(), Duration::ZERO);
+}
+
+#[test]
+fn a_cap_that_noise_made_up_does_not_hold_the_log_for_long() {
+    let mut disk = Watched::new();
+    let written = |bytes, operations| Written { bytes, index_bytes: 0, operations };
+    (0..50).for_each(|_| disk.tick(10_000_000, written(10_000_000, 40), false));
+    (0..30).for_each(|tick| disk.tick(2_000_000, written(2_000_000, 100), tick >= 25));
+    let allowed = |disk: &Watched| disk.budget.limits.safe_operations_per_s().expect("it was believed") as u64;
+    assert!(allowed(&disk) < 1000);
+    for _ in 0..120 {
+        disk.tick(2_000_000, written(2_000_000, allowed(&disk) / 10), false);
+    }
+    assert!(allowed(&disk) > 3000, "{}", allowed(&disk));
+}
+
+#[test]
 fn sorting_gets_a_share_beside_clients_until_the_disk_stalls() {
     let mut disk = Watched::new();
     let mut sorted_mb_per_s = |stalled| {

@@ -10,7 +10,7 @@ use crate::model::BLOCK;
 use std::time::Duration;
 
 const MOST_SPACING: Duration = Duration::from_millis(12);
-/// By how much it falls in a tick. It rises twice as fast.
+/// The least that it falls in a tick. It rises twice as fast.
 const SPACING_STEP: Duration = Duration::from_micros(120);
 /// The most live bytes that are moved for each byte of the holes that they join.
 const MOST_MOVED_PART: f64 = 0.55;
@@ -37,9 +37,12 @@ pub struct Joining {
 
 impl Thrift {
     pub(super) fn tick(&mut self, limits: &Limits, saved_bytes_per_s: u64) {
-        self.spacing = match limits.is_at_a_limit() {
-            true => (self.spacing + 2 * SPACING_STEP).min(MOST_SPACING),
-            false => self.spacing.saturating_sub(SPACING_STEP),
+        // Moves are held back only while the disk stalls, so spacing must not end its stalls while they are made.
+        let most_spacing = if self.needs_long_holes() { MOST_SPACING / 2 } else { MOST_SPACING };
+        self.spacing = match () {
+            () if limits.is_at_a_limit() => (self.spacing + 2 * SPACING_STEP).min(most_spacing),
+            () if limits.has_just_stalled() => self.spacing.saturating_sub(SPACING_STEP),
+            () => (self.spacing / 4 * 3).saturating_sub(SPACING_STEP),
         };
         let hole_bytes = |operations_per_s| saved_bytes_per_s as f64 / (operations_per_s * PART_FOR_HOLES);
         self.wanted_hole_bytes = limits.operations_per_s().map_or(0.0, hole_bytes) as u32;
