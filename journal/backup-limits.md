@@ -14,3 +14,15 @@ parts, and let a small archive fill memory or the temporary folder. The tests in
 | A large file with several hard links? | The archive is read again for each name | A temporary copy, as before: a sparse file can claim 1 TiB |
 | `/srv/a` in another program's tar? | `srv/a`, as in 0.2.0 and `tar -x`, with a warning and `--exact-names` | 0.1.0's `/srv/a` by default: it would change the keys a second time |
 | A purge ends a backup's scan? | A file is begun again. A pipe fails | Going on from the last key: the archive would no longer be one point in time |
+
+## A pipe beside a purge
+
+A purge must erase what the backup's scan still needs, and a pipe can't be begun again. These were reasoned, and none was built. The backup fails, and says why.
+
+| Option | Against |
+|---|---|
+| The purge waits for scans that are being read | A slow reader puts off the erasure without limit |
+| The purge spares a scan that keeps no dead blob | Its snapshot still shows deleted names and small values, and one overwrite in its span ends it anyway |
+| Write the archive to `TMPDIR` first | It needs the room that the pipe was meant to save |
+| Go on with a new scan if the keys that were written are unchanged | It works only on a cluster that nobody writes to |
+| Go on with a new scan, and withdraw in the archive what has changed | The only complete answer. But a restore from a pipe has stored those values by then, and must remember every key to take them back; and `tar -x` would give deleted keys |

@@ -67,8 +67,9 @@ The question counts as a use of the scan, so its cursor may last up to a minute 
 | Before | 85 | 2,177 |
 | Rounds of 1 s | 206 | 2,984 |
 | And asking the scans | 0 | 1,510 |
+| The final code | 0 | 1,417 |
 
-The runs differ in their faults' timing, and the last shared its cores with a compiler.
+The runs differ in their faults' timing, and the last two shared their cores with a compiler. They stored 3.8 and 3.6 GB, and the first 3.6.
 
 ## Written 1.24 times
 

@@ -68,4 +68,7 @@ its bounds until they have expired. Each write with an idempotency key pays one 
 The receipt of a prefix's step also names the key at which the next step begins. That is masked with a stream made from the receipt's own name,
 which a repeat brings along.
 
+A range's bound is the beginning of a key's name too, and only a merge removes it. To fail for that would fail nearly every purge after `rm -r`
+in a large cluster, for good. So `purge` succeeds, and names the bounds that no live key begins with.
+
 The manifest was also overwritten in place and never cut, so the end of a longer one could keep a key at which a merge had paused.

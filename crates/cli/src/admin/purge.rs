@@ -6,17 +6,18 @@ use crate::{
     output::{counted, progress, say},
 };
 use anyhow::{Result, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream};
 use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
-use oncekv_types::{NodeStatus, PurgeProgress, Request, Response, Span};
+use oncekv_types::{NodeStatus, PurgeProgress, Request, Response, Space, Span};
 use serde::Serialize;
 use std::time::Duration;
 
 /// Enough to sit out an election, or a node's restart.
 const ATTEMPTS: usize = 5;
 const PAUSE: Duration = Duration::from_secs(1);
+const LOOKUPS_AT_ONCE: usize = 16;
 
 #[derive(Default, Serialize)]
 struct Report {
@@ -27,6 +28,8 @@ struct Report {
     purged: Vec<String>,
     unreachable: Vec<String>,
     problems: Vec<String>,
+    /// A range begins with as much of a key's name as tells it from the key before. No live key begins with these.
+    bounds_left: Vec<String>,
 }
 
 pub async fn run(cluster: &Cluster) -> Result<()> {
@@ -50,17 +53,36 @@ pub async fn run(cluster: &Cluster) -> Result<()> {
         });
     }
 
+    report.bounds_left = bounds_left(cluster).await;
+    let note = report.bounds_left.first().map(|first| {
+        let bounds = counted(report.bounds_left.len() as u64, "range bound");
+        format!("Left: the beginnings of deleted keys' names in {bounds}, such as {first:?}. `--json` lists all")
+    });
+
     report.ok = report.problems.is_empty();
     let purged = counted(report.purged.len() as u64, "node");
     let verdict = match report.ok {
+        true if note.is_some() => format!("OK: deleted and overwritten values are gone from the files of {purged}"),
         true => format!("OK: what was deleted or overwritten is gone from the files of {purged}"),
         false => format!("INCOMPLETE: {}", counted(report.problems.len() as u64, "problem")),
     };
     cluster.report(&report, verdict)?;
-    report.problems.iter().filter(|_| !cluster.json).try_for_each(say)?;
+    report.problems.iter().chain(&note).filter(|_| !cluster.json).try_for_each(say)?;
     ensure!(report.unreachable.is_empty(), "could not reach {}", report.unreachable.join(", "));
     ensure!(report.ok, "some of what was deleted may remain");
     Ok(())
+}
+
+/// One that can't be looked up counts as left.
+async fn bounds_left(cluster: &Cluster) -> Vec<String> {
+    let routes = Map::fetch(cluster, Span::all()).await.map(|map| map.routes).unwrap_or_default();
+    let starts = routes.into_iter().map(|route| route.range.span.start).filter(|start| start.is_in(Space::User));
+    let if_left = async |bound: String| {
+        let has_key = async { anyhow::Ok(cluster.client.scan(&bound).limit(1).await?.next().await?.is_some()) };
+        (!has_key.await.unwrap_or(false)).then_some(bound)
+    };
+    let bounds = starts.map(|start| start.name().into_owned()).filter(|bound| !bound.is_empty());
+    stream::iter(bounds).map(if_left).buffered(LOOKUPS_AT_ONCE).filter_map(async |left| left).collect().await
 }
 
 /// Every call of a purge may be repeated. One that is refused for good, as for a lack of rights, is not.

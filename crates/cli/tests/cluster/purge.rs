@@ -120,6 +120,22 @@ fn purge_erases_the_names_of_deleted_keys_and_their_writes_still_take_effect_onc
 }
 
 #[test]
+fn purge_names_the_range_bounds_that_only_deleted_keys_began_with() {
+    let cluster = Cluster::start("--nodes 1 --set range.max_size=1MiB");
+    let bounds = || {
+        let routes = cluster.node(1).get("/v1/routes").json()["routes"].take();
+        let starts = routes.as_array().unwrap().iter().map(|route| route["start"].as_str().unwrap().to_owned());
+        Vec::from_iter(starts.filter(|start| !start.is_empty()))
+    };
+    ["ada", "zoe"].into_iter().for_each(|key| _ = cluster.node(1).put(key, noise(1 << 20)));
+    until("it has split", || bounds() == ["z"]);
+    assert_eq!(cluster.run("purge --json").json()["bounds_left"], json!([]));
+    cluster.run("rm zoe").text();
+    let left = cluster.run("purge --json").json()["bounds_left"].take();
+    assert!(left == json!(["z"]) || bounds().is_empty(), "{left}");
+}
+
+#[test]
 fn purge_erases_the_pieces_of_a_put_whose_node_was_killed() {
     let mut cluster = Cluster::start("");
     let value = noise(20 << 20);
