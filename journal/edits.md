@@ -69,8 +69,8 @@ row says otherwise. Bytes are the kernel's count, for each save and replica. The
 | `appends`, of 400 bytes | 2 KB | 32 MiB | 31,300 | 1,830 | 529 |
 | `appends` to one key at a time, with 64 workers | 2 KB | 32 MiB | 5,500 | 1,690 | 135 |
 
-- Both goals for speed are missed. Each node's loop is busy for 0.95 of the time, at about 32 µs a save. Its profile is flat, and
-  little of it is the edits' own. The disks were at half of their bytes, 70% of their writes and a third of their reads.
+- Both goals for speed are missed. Each node's loop was busy for 0.95 of the time, at about 32 µs a save.
+  [A later entry](loop.md#where-an-edits-time-goes) brings that to 20. The disks were at half of their bytes, 70% of their writes and a third of their reads.
 - We had expected the folds to cost most. With a journal of 16 MiB it was the index, at 1,400 bytes a save. A checkpoint comes
   whenever the journal is half full, which was before most open drafts had been saved twice. With 32 MiB the index takes 700.
 - With 512 workers a node goes over its 512 MiB, whether the saves are whole or not.
