@@ -13,10 +13,9 @@ use super::{
 use oncekv_storage::disk::DiskError;
 use oncekv_system::{
     errors::{if_present, io_error},
-    files::FileSystem,
+    files::{Depth, FileSystem},
 };
 use std::{
-    io,
     iter::Peekable,
     path::{Path, PathBuf},
     sync::{
@@ -126,29 +125,36 @@ impl TableFolder {
         let (written, path, began) = (writer.finish(number), self.table_path(age, number), Instant::now());
         let data_pages = written.layout.data_pages as u32;
         let label = Label { age, number, data_pages, root: written.root, checksum: written.checksum };
-        self.ensure_present()?;
-        let mut rested = Duration::ZERO;
-        let stored = self.store(&path, &written.bytes, &mut rested).and_then(|()| self.files.sync_folder(&self.path));
-        let table = stored.map_err(|error| io_error(path.display(), error)).and_then(|()| {
+        let table = self.store(&path, &written.bytes).and_then(|rested| {
             // Nothing depends on the new table yet, so no fault in it is damage to the index.
-            self.open_table(label).map_err(|error| DiskError::Io(error.to_string()))
+            self.open_table(label).map(|table| (table, rested)).map_err(|error| DiskError::Io(error.to_string()))
         });
-        let table = table.inspect_err(|_| unlink(&*self.files, &path))?;
+        let (table, rested) = table.inspect_err(|_| unlink(&*self.files, &path))?;
         table.set_listed(false);
         Ok(Some((table, began.elapsed().saturating_sub(rested))))
     }
 
-    /// In as many pieces as the pace asks for.
-    fn store(&self, path: &Path, bytes: &[u8], rested: &mut Duration) -> io::Result<()> {
-        let mut at = 0;
+    /// Durably, in as many pieces as the pace asks for. Returns how long it rested between them.
+    fn store(&self, path: &Path, bytes: &[u8]) -> Result<Duration, DiskError> {
+        let failed = |error| io_error(path.display(), error);
+        let write = |at: usize, len_bytes: usize| {
+            self.ensure_present()?;
+            self.files.write(path, &[(at as u64, &bytes[at..][..len_bytes])], bytes.len() as u64).map_err(failed)?;
+            self.count_written(len_bytes);
+            Ok::<_, DiskError>(())
+        };
+        let (mut at, mut pieces, mut rested) = (0, 0, Duration::ZERO);
         while at < bytes.len() {
             let (piece_bytes, rest) = self.pace.take(bytes.len() - at, Instant::now());
             thread::sleep(rest);
-            self.files.write(path, &[(at as u64, &bytes[at..][..piece_bytes])], bytes.len() as u64)?;
-            self.count_written(piece_bytes);
-            (at, *rested) = (at + piece_bytes, *rested + rest);
+            write(at, piece_bytes)?;
+            (at, pieces, rested) = (at + piece_bytes, pieces + 1, rested + rest);
         }
-        Ok(())
+        // A file that was deleted between two pieces has begun again, with a hole.
+        if pieces > 1 && if_present(self.files.read(path, Depth::Cache)).map_err(failed)?.as_deref() != Some(bytes) {
+            write(0, bytes.len())?;
+        }
+        self.files.sync_folder(&self.path).map_err(failed).map(|()| rested)
     }
 
     pub fn remove(&self, file: &TableFile) {
@@ -177,5 +183,57 @@ pub fn list(files: &dyn FileSystem, folder: &Path) -> Result<Vec<(u64, u64)>, Di
 pub fn unlink(files: &dyn FileSystem, path: &Path) {
     if let Err(error) = if_present(files.remove(path)) {
         tracing::warn!(%error, file = %path.display(), "cannot remove an unused table of the index");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_system::files::{OpenFile, real};
+    use std::{ffi::OsString, io};
+
+    /// The file's folder is deleted just after its second piece has been written.
+    struct Meddled(Arc<dyn FileSystem>);
+
+    impl FileSystem for Meddled {
+        fn write(&self, path: &Path, pieces: &[(u64, &[u8])], most_bytes: u64) -> io::Result<()> {
+            self.0.write(path, pieces, most_bytes)?;
+            if pieces[0].0 == 1 << 20 { std::fs::remove_dir_all(path.with_file_name("")) } else { Ok(()) }
+        }
+        fn open(&self, path: &Path, depth: Depth) -> io::Result<Box<dyn OpenFile>> {
+            self.0.open(path, depth)
+        }
+        fn read(&self, path: &Path, depth: Depth) -> io::Result<Vec<u8>> {
+            self.0.read(path, depth)
+        }
+        fn len_bytes(&self, path: &Path) -> io::Result<u64> {
+            self.0.len_bytes(path)
+        }
+        fn remove(&self, path: &Path) -> io::Result<()> {
+            self.0.remove(path)
+        }
+        fn list(&self, folder: &Path) -> io::Result<Vec<OsString>> {
+            self.0.list(folder)
+        }
+        fn make_folder(&self, folder: &Path) -> io::Result<bool> {
+            self.0.make_folder(folder)
+        }
+        fn rename_folder(&self, from: &Path, to: &Path) -> io::Result<()> {
+            self.0.rename_folder(from, to)
+        }
+        fn sync_folder(&self, folder: &Path) -> io::Result<()> {
+            self.0.sync_folder(folder)
+        }
+    }
+
+    #[test]
+    fn a_table_that_is_deleted_between_its_pieces_ends_whole() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (files, chores) = (Arc::new(Meddled(real())), std::sync::mpsc::channel().0);
+        let folder = TableFolder::open(files, &scratch.path().join("index"), 0, true, chores).unwrap();
+        folder.pace.set(Some(1 << 30));
+        let (path, bytes) = (folder.table_path(1, 1), vec![7; 3 << 20]);
+        folder.store(&path, &bytes).unwrap();
+        assert!(std::fs::read(path).unwrap() == bytes);
     }
 }
