@@ -6,6 +6,7 @@ use crate::{
 };
 use rustix::process::{Signal, kill_process};
 use std::{
+    fs,
     io::{BufRead, BufReader, Write},
     net::TcpStream,
     thread::sleep,
@@ -33,6 +34,12 @@ fn signal(cluster: &Cluster, nodes: &[u16], signal: Signal) {
     }
 }
 
+/// On a busy machine, some of a node's threads run on for a while after the signal is sent.
+fn has_stopped(cluster: &Cluster, node: u16) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(node))).unwrap();
+    threads.all(|it| fs::read_to_string(it.unwrap().path().join("status")).is_ok_and(|text| text.contains("State:\tT")))
+}
+
 /// A node that does not lead the users' keys, and the other two.
 fn follower_and_others(cluster: &Cluster) -> (u16, Vec<u16>) {
     let routes = cluster.node(1).get("/v1/routes").json();
@@ -47,6 +54,7 @@ fn no_write_that_waited_for_a_paused_node_takes_effect() {
     let mut sockets = Vec::from_iter((0..12).map(|_| connect(&cluster, 1)));
     cluster.node(1).put("other", "all of those have been accepted");
     signal(&cluster, &[1], Signal::STOP);
+    until("it has stopped", || has_stopped(&cluster, 1));
     sockets.extend((12..20).map(|_| connect(&cluster, 1)));
     // These stand for the ones that a paused machine's kernel never took, and that come again some time after it wakes.
     let (resent, unread) = sockets.split_at(4);
