@@ -56,8 +56,8 @@ pub const BUGS: [Bug; 34] = [
         ),
     },
     Bug {
-        name: "annex-named-only-once",
-        edit: ("crates/storage/src/log/mod.rs", "self.annexes = Annexes::default();", "self.annexes.on_header(0);"),
+        name: "header-in-an-unnamed-annex",
+        edit: ("crates/storage/src/log/annexes.rs", "== Some(&NAMED_TIMES)", "<= Some(&NAMED_TIMES)"),
     },
     Bug {
         name: "trust-a-torn-batch",
