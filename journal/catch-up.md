@@ -69,7 +69,7 @@ overwrites split ranges, whose halves every node then counts; larger ranges take
 
 ### Ten million keys
 
-Three nodes and the client had a machine of eight cores to themselves. 10,000 keys are overwritten 12 times each. The script now waits for a checkpoint
+Three nodes and the client had a machine of eight cores to themselves. 10,000 keys are overwritten 12 times each. The script then waited for a checkpoint
 before the kill, and 3 s before the restart. The first two rows are from it, and the others from rounds of the same steps on one loaded cluster.
 
 | Keys | Wait before the restart | Seconds | Received, MB | Read by all three, MB |
@@ -81,9 +81,23 @@ before the kill, and 3 s before the restart. The first two rows are from it, and
 | 1,000,000 | None, 28 rounds | 0.7 to 1.4 | 2.0 to 2.2, and once 21 | 39 to 81, and 154 just after the load |
 | 10,000,000 | None, three rounds | 1.2 to 1.4 | 2.0 | 130 to 169 |
 
-So catch-up itself meets the goal. What still grows is one block of the index for each changed key, of which fewer share a block in a larger index.
+So catch-up alone meets the goal. What still grows is one block of the index for each changed key, of which fewer share a block in a larger index.
 With the counting of fresh halves, reads grow about 2.7 times. In one round of all these, about 100,000 keys were listed in full. A merge
 at the time of the kill would do that, but we have not shown it.
+
+### With the replay
+
+Those waits left out work that a returning node really does, so the script no longer has them. It kills the node as the load ends. Each machine had eight cores, and
+the build was from the middle of the work on [first loads](first-load.md). A second run of ten million was cut short.
+
+| Machine | Keys | Seconds | Received, MB | Read by it, MB | Read by the other two, MB | CPU of all, s |
+|---|---|---|---|---|---|---|
+| A | 1,000,000 | 1.2 | 2.2 | 97 | 21 | 1.5 |
+| B | 1,000,000 | 1.5 | 2.2 | 90 | 47 | 2.5 |
+| A | 10,000,000 | 1.4 | 2.2 | 241 | 3 | 2.5 |
+
+Time and traffic meet the goal. **Reads are 2.1 times** on the same machine, and 2.5 times for the returning node alone. They were not broken down. Replay looks up each key
+that it writes, and in a larger index fewer of those should share a block.
 
 In 25 s of healthy loading, a profile of one node had 12,000 samples: 3 in trimming the log, and none in a function of the record.
 

@@ -24,8 +24,16 @@ are those of the median and the worst client, over the whole run. CPU is the med
 | | `4429df3`, with the 58 clients whose first load had passed | Whole | 236,000 | 1.2; 2.9 | 1,333; 2,482 |
 | | The same, with all 80 | Open loop | 240,000 | 1.3; 3.0 | 4,191; 138,673 |
 | | The same | Edits | 510,000 | 1.6; 3.0 | 628; 2,205 |
+| 24; 16 of four cores | The floor | 40 KB; 300 bytes | 106,600; 266,800 | 0.3; 2.0 | 28; 322, and 0; 1 |
+| | The floor, with nine nodes for each client | 40 KB | 120,100 | 0.3; 1.9 | 21; 534 |
+| | `da76891`, without link-time optimisation, as below | Whole | 63,200 | 1.4; 2.9 | 212; 605 |
+| | `602760e` | Whole | 66,000 | 1.4; 2.9 | 142; 298 |
+| | The same | Open loop | 59,800 | 1.3; 2.9 | 315; 48,078 |
+| | The same | Edits | 120,600 | 1.5; 3.0 | 333; 827 |
+| 12; 8 of four cores | The floor | 40 KB | 67,700 | 0.3; 2.0 | 23; 64 |
+| | `da76891` | Whole | 31,700 | 1.4; 2.9 | 216; 398 |
 
-On 24 machines each client had `--load 300MB --sessions 5000` (400 MB in the first group), and ran for 35 s (60 s).
+In the first two groups each client had `--load 300MB --sessions 5000` (400 MB in the first group), and ran for 35 s (60 s). So did the closed loops of the fourth. The others had `--load 100MB --sessions 2000`.
 
 ## What they show
 
@@ -34,18 +42,33 @@ On 24 machines each client had `--load 300MB --sessions 5000` (400 MB in the fir
 - **We are at 89% of the floor on 24, and 80% on 120.** The release gave 78% on the same 24, not 58%: the floor was a third slower here than where that
   was measured. So most of the way to 85% is the machines, and our own gain is 14%. An autosave still costs 580 µs of CPU over its three replicas,
   against the release's 650.
+- **That share does not carry over to other machines.** On the last two sets the floor was far quicker, and we had 62% and 47% of it. Our own
+  rate was 2,400 to 2,750 saves a node on all three, so it is our CPU that limits us.
 - **One thread for connections** had used a fifth less of their CPU over loopback. Here it gave no more saves and a worse p99, so the least stays two.
 - **Edits nearly double the saves**, not more. They move the cost from compression to the loop and the index.
 
-## What is open
+## Clients that fall behind
 
-- **A first load by 10,240 writers fails on 120 machines.** All of them meet the three founders, whose four cores then answer a probe so late that
-  clients take them for silent. Without an idempotency key, that is an unknown outcome. Splitting the empty key space among all nodes at the start
-  would not help keys that share a prefix. A client that halves its open requests to a node that refuses for overload might.
-- **Memory.** The founders reached 608 to 721 MiB in that load. With 320 writers for each client, the median node reached 540. The limits that add up to this are
-  each sized alone: bodies, connections, bases, the cache and the index's changes.
-- **A slow client in an open loop never catches up.** On 120 machines, 45 clients of 80 had a put p99 over 1 s for the whole run, and 6 one
-  under 100 ms. The eight slowest had 3 to 33 times the median's retransmissions. On 24, the slowest were not those with the most.
+On 120 machines, 45 clients of 80 had a put p99 over 1 s for a whole open loop. On 12 machines that showed three causes.
+
+| Cause | Whose | Evidence |
+|---|---|---|
+| The loop begins at full rate while the cluster is still spreading, and near the limit that backlog takes ten times as long to clear | The product's, and [mostly fixed](first-load.md) | At 29,100 saves a second, eight clients' p99 over the whole run was 0.9 to 5.9 s. After the fix, on other machines and at 31,200, it was 93 to 244 ms |
+| A client with 512 requests open loses packets, which keeps it at 512 | The tunnel's, and the client's for not noticing. **Open** | On 24 machines one client stayed 2 to 3 s behind, with 14,736 TCP timeouts. In a closed loop of 128 it had 99 retransmissions |
+| Each client has keys of its own, on about 11 ranges, so it gets the speed of a few nodes | The benchmark's, in part | The floor's slowest client falls from 88% of the median to 82% when it has only nine nodes. Ours gets 70% to 87% |
+
+The client's window is for each node, and a retransmission's 200 ms is under its threshold. One window over all nodes might end the second.
+
+**Tried, and not kept: a node that answers later than the median leads less.** Its leaderships weighed up to twice as much, by its median answer over 10 s.
+Two busy loops ran beside one node of 12, which answered in 55 ms against 20. One run each:
+
+| | Without | With |
+|---|---|---|
+| Ranges that it led, in the closed loop and the open | 9; 7 | 6; 5 |
+| Closed loop: saves a second, and the slowest client | 31,200, on machines that had just booted; 87% | 34,100; 71% |
+| Open loop: put p99 over the whole run, in ms | 93 to 244 | 97 to 478 |
+
+It did as meant, but no client was clearly better off.
 
 ## Release 0.2.0
 
