@@ -46,7 +46,7 @@ The first five were switched on by turns, a second each, within one run.
 | Write the index in tables of 2 MiB, with rests between them | Nothing: put p99 was 15 ms against 16, in an open loop at 434 MB/s | no |
 | Join fewer holes while spacing keeps operations in hand (`c72fb6e`) | `drafts` in an open loop wrote 1.20, not 1.30. But 8 KiB values gave 63 MB/s against 67, though on a disturbed host | no |
 | Copy small batches' blobs into the journal, and write them to segments later | Not built. One write and one flush a batch, but those blobs are written twice for good, and not only while the store grows. It needs a new format | no |
-| Put the header beside its blobs | Not built: [the log's layout](log-layout.md) has the reasons | no |
+| Put the header beside its blobs | [Built later](annexes.md) | since |
 
 ## When to prime
 
