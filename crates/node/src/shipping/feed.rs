@@ -55,7 +55,7 @@ impl Feed {
         };
         let (mut after, commit, mut rest) = (*after, *commit, std::mem::take(entries).into_iter().peekable());
         loop {
-            let (mut entries, mut puts, mut bytes) = (Vec::with_capacity(rest.len()), Vec::new(), 0);
+            let (mut entries, mut puts, mut bytes) = (Vec::new(), Vec::new(), 0);
             while let Some(mut entry) = rest.next_if(|_| bytes < message_bytes) {
                 let position = Position { term: entry.term, index: after.index + 1 + entries.len() as u64 };
                 if let Some(Proposal { command: Command::Write(WriteCommand { key, put: Some(put), .. }), id }) =
