@@ -73,7 +73,7 @@ allow about 80,000. The loop runs 16,000 instructions a save in 19 µs, which is
 | **Changed items stay decoded, in a hashed layer that snapshots share** | Kept: `storage/index/layer.rs`. The tree, and decoding and encoding its rows, were a third of the loop |
 | **A tail shares its earlier patches** | Kept: `types/patches.rs`. Applying had copied it three times |
 | **An entry is decoded once on a follower, and never on its leader** | Kept: `node/replicas/decoded.rs`. It was twice on a follower, and three times on the leader |
-| **Prefetching for a whole turn's writes** | Kept: `types/prefetch.rs` |
+| Prefetching for a whole turn's writes | Built in `859b896`, and taken out again. It needed `unsafe`, and its gain was within the noise |
 | `SCHED_BATCH` for all threads, so that a busy machine makes larger turns | No gain on seven shared cores |
 | One unit of code generation, with full link-time optimization | Not kept. The loop took 20.5 µs for 23.1, and a node 101 for 107, in one run each. A build takes seven minutes on 32 cores |
 | Huge pages, on top of that | Not kept. 18.9 µs, for 70 MiB |
@@ -89,8 +89,8 @@ Saves a second, and the loop's µs, with each pair taken in one sitting. The hos
 | Prefetching | 43,700 and 47,000 (21.1, 20.3) | 51,300 and 47,400 (18.5, 20.5) |
 
 The first row takes `loop_cost edits` from 27,100 instructions a save to 16,500, counted over the whole run. Prefetching is within
-the spread, and with 2,048 writers one run without it was faster: 52,100 against 45,900, which was being profiled. We kept it because
-the profile shows the lookups' share fall from 15% to 11%, the prefetches included.
+the spread, and with 2,048 writers one run without it was faster: 52,100 against 45,900, which was being profiled. We first kept it because
+the profile shows the lookups' share fall from 15% to 11%, the prefetches included. But a share is no gain, so it is gone. The figures below were taken with it.
 
 All of it, with the new allocator and that day's other changes, against `da768912`. They took turns under one client of 16 threads, with
 512 writers, for 5 to 10 s. Cells are thousands of saves a second.

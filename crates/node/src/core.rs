@@ -200,7 +200,6 @@ impl Core {
         })?;
         self.services.memory.serve();
         calls.into_iter().for_each(|(id, op)| self.requests.on_call(own_id, id, op));
-        self.requests.prefetch();
         Ok(())
     }
 

@@ -36,7 +36,6 @@ impl Lookahead {
     /// Returns how many jobs it has started.
     pub fn start(&mut self, index: &Index, index_bytes: u64, keys: &[&Key], jobs: &mut Jobs, task: Task) -> u8 {
         self.forget_stale(index);
-        index.prefetch(keys.to_vec());
         let is_at_hand = |key: &Key| index.has_in_memory(key) || self.records.contains_key(key);
         let keys = Vec::from_iter(keys.iter().copied().filter(|key| !is_at_hand(key)));
         let keys_a_job = match index_bytes > COLD_ABOVE_BYTES {

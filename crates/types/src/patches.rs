@@ -35,11 +35,6 @@ impl Patches {
         }
     }
 
-    /// What adding a patch will read.
-    pub fn prefetch(&self) {
-        crate::prefetch(&*self.0);
-    }
-
     pub fn size_bytes(&self) -> usize {
         self.0.total_bytes as usize
     }

@@ -3,7 +3,7 @@
 //! It only saves decoding them again, to ship and to apply them. Whatever it lacks is decoded from its entry.
 
 use oncekv_replication::Proposal;
-use oncekv_types::{LogIndex, Position};
+use oncekv_types::Position;
 use std::{borrow::Cow, collections::VecDeque};
 
 /// In the log's order.
@@ -15,10 +15,6 @@ impl Decoded {
     pub fn note(&mut self, position: Position, proposal: Option<Box<Proposal>>) {
         while self.0.pop_back_if(|(old, _)| old.index >= position.index).is_some() {}
         self.0.extend(proposal.map(|proposal| (position, proposal)));
-    }
-
-    pub fn up_to(&self, index: LogIndex) -> impl Iterator<Item = &Proposal> {
-        self.0.iter().take_while(move |(position, _)| position.index <= index).map(|(_, proposal)| &**proposal)
     }
 
     /// As [`Proposal::decode`].

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures_channel::oneshot::Sender;
 use oncekv_replication::{Command, Durable, Proposal, WriteCommand};
 use oncekv_storage::{Result, log::NewEntry};
-use oncekv_types::{Position, RangeId, Span, Value, Version, prefetch};
+use oncekv_types::{Position, RangeId, Span, Value, Version};
 use oncekv_wire::Message;
 use std::collections::VecDeque;
 
@@ -50,24 +50,11 @@ pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, wr
 }
 
 pub fn settle_dirty(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
-    prefetch_committed(replicas, env);
     while let Some(range) = replicas.next_dirty() {
         settle(replicas, env, range)?;
     }
     replicas.forget_applied_absent();
     Ok(())
-}
-
-/// A range has few entries to apply in one turn, so it takes those of all the ranges to make the waits overlap.
-fn prefetch_committed(replicas: &Replicas, env: &Env) {
-    let committed = replicas.dirty().flat_map(|replica| replica.decoded.up_to(replica.group.committed()));
-    let proposals = Vec::from_iter(committed.inspect(|proposal| prefetch(*proposal)));
-    let writes = proposals.iter().filter_map(|proposal| match &proposal.command {
-        Command::Write(write) => Some(write),
-        _ => None,
-    });
-    writes.clone().filter_map(WriteCommand::extension).for_each(|extension| prefetch(&*extension.patch));
-    env.store.prefetch(writes.map(|write| &write.key).collect());
 }
 
 /// Writes, applies and sends all that the replica can.

@@ -213,10 +213,6 @@ impl Replicas {
         self.dirty.insert(range);
     }
 
-    pub(super) fn dirty(&self) -> impl Iterator<Item = &Replica> {
-        self.dirty.iter().filter_map(|range| self.by_range.get(range))
-    }
-
     pub(super) fn next_dirty(&mut self) -> Option<RangeId> {
         self.dirty.pop_first()
     }

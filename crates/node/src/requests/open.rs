@@ -6,7 +6,7 @@ use crate::{
     task::{ANSWER_WITHIN, Fail, Served, Shared},
     writes::Repeats,
 };
-use oncekv_types::{Change, Error, Key, Moment, NodeId, Request, Unique, Write, prefetch};
+use oncekv_types::{Error, Moment, NodeId, Request, Unique};
 use oncekv_wire::{Op, Refusal, Reply};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -24,8 +24,6 @@ struct State {
     calls: usize,
     repeats: Repeats,
     replies: Vec<Effect>,
-    /// Those of the writes whose tasks have yet to run.
-    new_keys: Vec<Key>,
 }
 
 impl Requests {
@@ -46,9 +44,6 @@ impl Requests {
         let expiry = cx.env(|env| env.clock.expiry());
         let late = request.if_unanswered();
         self.state.with(|state| state.open.insert(id, (cx.now() + ANSWER_WITHIN, late)));
-        if let Request::Write(write) = &request {
-            self.note_write(write);
-        }
         let this = self.clone();
         cx.spawn(async move {
             let answer = match this.services.route(request, expiry).await {
@@ -70,28 +65,10 @@ impl Requests {
             Op::ReadState(range) => cx.with(|replicas, env| env.answer(from, id, reads::answer_state(replicas, range))),
             Op::Write { callee, .. } if !self.is_first_arrival(from, id, callee) => {}
             op => {
-                if let Op::Write { write, .. } = &op {
-                    self.note_write(write);
-                }
                 self.state.with(|state| state.calls += 1);
                 cx.spawn(self.clone().serve(from, id, op));
             }
         }
-    }
-
-    fn note_write(&self, write: &Write) {
-        if let Change::Patch(patch) = &write.change {
-            prefetch(&**patch.edits.bytes());
-        }
-        self.state.with(|state| state.new_keys.push(write.key.clone()));
-    }
-
-    /// Call it just before the tasks run.
-    pub fn prefetch(&self) {
-        self.state.with(|state| {
-            self.services.cx.env(|env| env.store.prefetch(state.new_keys.iter().collect()));
-            state.new_keys.clear();
-        });
     }
 
     /// An earlier run of this node may have served the write, and left no trace of that.

@@ -6,7 +6,7 @@ use crate::{
     replicas::{Replicas, receive},
 };
 use oncekv_storage::{Result, Room, Store};
-use oncekv_types::{Moment, NodeId, Value, Version, prefetch};
+use oncekv_types::{Moment, NodeId, Value, Version};
 use oncekv_wire::{Body, Entry, GroupMessage};
 use std::collections::VecDeque;
 
@@ -22,9 +22,6 @@ impl Inbox {
     }
 
     pub fn push(&mut self, from: NodeId, message: GroupMessage) {
-        if let Body::Append { entries, .. } = &message.body {
-            entries.iter().for_each(|entry| prefetch(&*entry.command));
-        }
         self.messages.push_back((from, message));
     }
 

@@ -6,15 +6,11 @@
 //! A layer only grows, and a clone sees the changes that had been made by then. So a snapshot copies nothing.
 
 use crate::model::Record;
-use indexmap::{
-    IndexMap,
-    map::{Entry, RawEntryApiV1},
-};
-use oncekv_types::{Key, Span, prefetch};
+use indexmap::{IndexMap, map::Entry};
+use oncekv_types::{Key, Span};
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::BTreeMap,
-    hash::BuildHasher,
     sync::{Arc, Weak},
 };
 
@@ -95,24 +91,6 @@ impl Layer {
     pub fn has(&self, key: &Key) -> bool {
         let written = self.shared.written.read();
         written.latest.get(key).is_some_and(|latest| written.seen(latest, self.changes).is_some())
-    }
-
-    /// Prefetches what changing these keys will read, and leaves those that it surely lacks. Each step follows one
-    /// pointer for all the keys, so that their waits overlap.
-    pub fn prefetch(&self, keys: &mut Vec<&Key>) {
-        let latest = &self.shared.written.read().latest;
-        let hashes = Vec::from_iter(keys.iter().map(|key| latest.hasher().hash_one(key)));
-        let places =
-            Vec::from_iter(hashes.into_iter().map(|hash| latest.raw_entry_v1().index_from_hash(hash, |_| true)));
-        let entries = || places.iter().filter_map(|&at| latest.get_index(at?));
-        entries().for_each(|(key, numbered)| _ = (prefetch(key), prefetch(numbered)));
-        let records = || entries().filter_map(|(_, numbered)| numbered.change.as_deref());
-        records().for_each(prefetch);
-        let tails = || records().filter_map(|record| record.item.tail.as_deref());
-        tails().for_each(prefetch);
-        tails().for_each(|tail| tail.patches.prefetch());
-        let mut places = places.iter();
-        keys.retain(|_| places.next() == Some(&None));
     }
 
     /// For a layer that is no snapshot, as a later one's keys count too.

@@ -265,17 +265,6 @@ impl Index {
         self.view.layers().chain(&self.cached_items).find_map(|layer| layer.get(key))
     }
 
-    /// Call it before these keys are looked up one by one.
-    pub fn prefetch(&self, mut keys: Vec<&Key>) {
-        /// With fewer, there is too little to overlap.
-        const LEAST_KEYS: usize = 4;
-        for layer in self.view.layers().chain(&self.cached_items) {
-            if keys.len() >= LEAST_KEYS {
-                layer.prefetch(&mut keys);
-            }
-        }
-    }
-
     pub fn has_in_memory(&self, key: &Key) -> bool {
         self.view.layers().chain(&self.cached_items).any(|layer| layer.has(key))
     }

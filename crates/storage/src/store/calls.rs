@@ -113,11 +113,6 @@ impl Store {
         self.index.view()
     }
 
-    /// Makes it quicker to look these keys up in this turn.
-    pub fn prefetch(&self, keys: Vec<&Key>) {
-        self.index.prefetch(keys);
-    }
-
     /// Whether the key's item can be looked up without waiting for the disk.
     pub fn is_cached(&self, key: &Key) -> bool {
         self.index.is_cached(key)
