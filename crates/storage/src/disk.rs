@@ -169,6 +169,7 @@ pub trait Tables: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 
     /// As `get`, if that needs no read from the device. Otherwise `None`, and `get` gives the answer or the error.
+    /// The read may then have been started.
     fn get_without_waiting(&self, key: &[u8]) -> Option<Option<Bytes>> {
         self.get(key).ok()
     }

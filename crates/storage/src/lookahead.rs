@@ -94,6 +94,48 @@ impl Lookahead {
     }
 }
 
+/// A lookup that won't wait still starts its read. So all are begun before the first is waited for.
 fn look_up(view: &View, keys: Vec<Key>) -> Result<Found> {
-    keys.into_iter().map(|key| view.item_in_tables(&key).map(|record| (key, record.map(Arc::new)))).collect()
+    let at_hand = Vec::from_iter(keys.iter().map(|key| view.item_in_cached_tables(key)));
+    let finish = |(key, found): (Key, Option<_>)| {
+        found.unwrap_or_else(|| view.item_in_tables(&key)).map(|record| (key, record.map(Arc::new)))
+    };
+    keys.into_iter().zip(at_hand).map(finish).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::{Pair, Tables};
+    use bytes::Bytes;
+    use oncekv_types::Space;
+    use std::sync::Mutex;
+
+    /// Has nothing in memory, and notes whether each lookup waited.
+    #[derive(Default)]
+    struct Cold(Mutex<Vec<bool>>);
+
+    impl Tables for Cold {
+        fn get(&self, _: &[u8]) -> Result<Option<Bytes>> {
+            self.0.lock().unwrap().push(true);
+            Ok(None)
+        }
+
+        fn get_without_waiting(&self, _: &[u8]) -> Option<Option<Bytes>> {
+            self.0.lock().unwrap().push(false);
+            None
+        }
+
+        fn range(&self, _: &[u8], _: &[u8]) -> Box<dyn Iterator<Item = Result<Pair>> + '_> {
+            Box::new(std::iter::empty())
+        }
+    }
+
+    #[test]
+    fn a_job_begins_all_of_its_reads_before_it_waits_for_any() {
+        let (tables, keys) = (Arc::new(Cold::default()), ["a", "b"].map(|key| Key::new(Space::User, key)));
+        let found = look_up(Index::new(tables.clone()).view(), keys.to_vec()).unwrap();
+        assert_eq!(found, keys.map(|key| (key, None)));
+        assert_eq!(*tables.0.lock().unwrap(), [false, false, true, true]);
+    }
 }
