@@ -93,16 +93,21 @@ class Api:
         port, self.s3 = nodes.options.port + S3_PORT_OFFSET * s3, s3
         self.origin, self.token = f"{nodes.scheme}://127.0.0.1:{port}", "oncekv.oncekv"
         self.connection = http.client.HTTPConnection("127.0.0.1", port)
+        self.etag = ""
         if nodes.options.tls:
             self.token = Path("data/secrets/admin.key").read_text().strip()
             trust = ssl.create_default_context(cafile="data/secrets/ca.crt")
             self.connection = http.client.HTTPSConnection("127.0.0.1", port, context=trust)
 
-    def prepare(self, method: str, path: str, body: bytes = b"") -> Callable[[], bytes]:
+    def path(self, key: str) -> str:
+        """That of a key in the bucket."""
+        return f"{'' if self.s3 else '/v1/kv'}/{BUCKET}/{key}"
+
+    def prepare(self, method: str, path: str, body: bytes = b"", **more: str) -> Callable[[], bytes]:
         """Signs a request now, so that this is not timed."""
-        headers = {"Authorization": f"Bearer {self.token}"}
+        headers = {"Authorization": f"Bearer {self.token}"} | more
         if self.s3:
-            request = AWSRequest(method, self.origin + path)
+            request = AWSRequest(method, self.origin + path, more)
             request.context["client_config"] = Config(s3={"payload_signing_enabled": False})
             if method == "POST":
                 request.headers["Content-MD5"] = base64.b64encode(hashlib.md5(body).digest()).decode()
@@ -114,6 +119,7 @@ class Api:
             answer = self.connection.getresponse()
             text = answer.read()
             assert answer.status < 300, text
+            self.etag = answer.getheader("ETag", "")
             return text
 
         return send
@@ -215,19 +221,27 @@ def many_keys(nodes: Nodes) -> int:
     return keys
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--binary", default="target/release/oncekv", type=os.path.abspath, help="the build to measure")
     parser.add_argument("--dir", default="/var/tmp", help="where the nodes' data goes")
     parser.add_argument("--port", type=int, default=7400, help="as for `oncekv dev`")
     parser.add_argument("--tls", action="store_true", help="with TLS and credentials")
-    parser.add_argument("--bytes", type=int, default=2 * 10**9, help="of documents")
-    parser.add_argument("--keys", type=int, default=10**6, help="in the folder of small values")
-    options = parser.parse_args()
+
+
+@contextmanager
+def in_scratch_folder(options: argparse.Namespace) -> Iterator[Nodes]:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="oncekv-", dir=options.dir) as folder:
         os.chdir(folder)
-        nodes = Nodes(options)
+        yield Nodes(options)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_options(parser)
+    parser.add_argument("--bytes", type=int, default=2 * 10**9, help="of documents")
+    parser.add_argument("--keys", type=int, default=10**6, help="in the folder of small values")
+    with in_scratch_folder(parser.parse_args()) as nodes:
         with nodes.running("first start"):
             Api(nodes, True).ask("PUT", f"/{BUCKET}")
             lone_values(nodes)
