@@ -103,7 +103,7 @@ due. Each cell is `documents` / `drafts`, in ms, and is the worse of two runs; `
 | Its worst single second, but for the two after the kill | | 73 / 98 | 54 / 55 | |
 
 A killed process's peers see its connections close at once. A machine that falls silent takes longer to
-notice: see [Faults](../docs/faults.md).
+notice: see [Testing](../docs/testing.md#failover-times).
 
 ## Cold scans
 

@@ -2,7 +2,7 @@
 
 Release 0.3.0 was checked with a client and a checker that share no code with it, and are not in this repository. The promises
 were drawn from the project's goals and its manual. About 3.6 million requests under 575 faults gave no wrong byte, stale
-read, lost write or torn scan. The project's own checks are in [docs/faults.md](../docs/faults.md).
+read, lost write or torn scan. The project's own checks are in [docs/testing.md](../docs/testing.md).
 
 ## Method
 

@@ -1,6 +1,6 @@
 //! Checks oncekv's promises from outside: real processes, real files, and only the public APIs.
 //!
-//! `docs/faults.md` says what each check covers. Nothing here repeats a request unrecorded, or excuses a wrong answer.
+//! `docs/testing.md` says what each check covers. Nothing here repeats a request unrecorded, or excuses a wrong answer.
 
 mod audit;
 mod client;

@@ -1,4 +1,4 @@
-//! The command behind `docs/faults.md`.
+//! The command behind `docs/testing.md`.
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
