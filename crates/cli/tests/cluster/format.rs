@@ -2,9 +2,10 @@
 //!
 //! `tests/formats/N.tar.gz` is a node's folder in format N, left by a crash. Those files never change. To add one for
 //! a format, run `a_sample_of_the_current_format_opens_whole` with `ONCEKV_SAVE_SAMPLE=FILE`, and with
-//! `ONCEKV_SAMPLE_WRITER=BINARY` if another release is to write it.
+//! `ONCEKV_SAMPLE_WRITER=BINARY` if another build of that format is to write it.
 
 mod objects;
+mod third;
 
 use crate::{
     harness::{Cluster, until},
@@ -18,13 +19,16 @@ const ONE_NODE: &str = "--nodes 1  --set storage.capacity=128MiB --set range.max
 const BUCKETS: [&str; 2] = ["early", "late"];
 const RECEIPT: [(&str, &str); 2] = [("Idempotency-Key", "first"), ("Content-Type", "text/markdown")];
 
+fn noise() -> impl Iterator<Item = u8> {
+    let words = (0..).map(|word| oncekv_types::checksum(format!("noise:{word}").as_bytes()));
+    words.flat_map(|word| word.wrapping_mul(word | 1).to_le_bytes())
+}
+
 /// From format 2 on, the small values are noise. Compressed, they would be too few bytes to split or sort. All have
 /// the same noise, which keeps the archive small.
 fn value(format: u16, key: &str, size: usize) -> Vec<u8> {
     if format >= 2 && key.starts_with("small/") {
-        let words = (0..).map(|word| oncekv_types::checksum(format!("noise:{word}").as_bytes()));
-        let noise = words.flat_map(|word| word.wrapping_mul(word | 1).to_le_bytes());
-        return key.bytes().chain(noise).take(size).collect();
+        return key.bytes().chain(noise()).take(size).collect();
     }
     format!("<{key}:{size}>").bytes().cycle().take(size).collect()
 }
@@ -54,18 +58,24 @@ fn draft(key: &str, last_line: &str) -> Vec<u8> {
 }
 
 fn save_twice(node: &Node, key: &str) {
+    save_as_delta(node, key, &draft(key, "first"), &draft(key, "second"));
+}
+
+fn save_as_delta(node: &Node, key: &str, first: &[u8], second: &[u8]) {
     let saved_bytes = || node.get("/v1/status").json()["nodes"][0]["metrics"]["disk"]["saved_bytes_total"].as_u64();
     // A leader that is slow to find the base stores the value whole.
     until("a save is a delta", || {
-        node.put(key, draft(key, "first"));
+        node.put(key, first);
         let before = saved_bytes().unwrap();
-        node.put(key, draft(key, "second"));
+        node.put(key, second);
         saved_bytes().unwrap() - before < 1000
     });
 }
 
 fn write_sample(cluster: &Cluster) {
     let node = cluster.node(1);
+    third::write_purged(cluster);
+    third::write(&node, third::TIMES[0]);
     save_twice(&node, DRAFTS[0]);
     objects::write(cluster, BUCKETS[0]);
     for (key, size) in early() {
@@ -87,6 +97,8 @@ fn write_sample(cluster: &Cluster) {
         }
     });
     save_twice(&node, DRAFTS[1]);
+    third::write(&node, third::TIMES[1]);
+    third::write_annexed(cluster);
     assert_eq!(node.send("DELETE", &kv("small/100"), &[], b"").status, 204);
     cluster.kill(1);
 }
@@ -115,11 +127,17 @@ fn check_sample(format: u16, archive: &[u8]) {
         expected.extend(packed().map(|(key, size)| (key.clone(), value(format, &key, size))));
         expected.extend(BUCKETS.into_iter().flat_map(objects::values));
     }
+    if format >= 3 {
+        expected.extend(third::values());
+        third::check(&node);
+    }
     expected.remove("small/100");
     expected.insert("once".into(), "second body".into());
     assert_eq!(node.send("PUT", &kv("once"), &RECEIPT, b"first body").status, 200, "a repeat gets its first answer");
     let listed = node.get("/v1/scan?prefix=").lines();
     assert!(listed.iter().filter_map(|line| line["key"].as_str()).eq(expected.keys()), "it lists {listed:?}");
+    let part = node.send("GET", &kv("large"), &[("Range", "bytes=600000-600099")], b"");
+    assert_eq!(part.body, expected["large"][600_000..600_100]);
     for (key, value) in expected {
         assert!(node.get(&kv(&key)).body == value, "{key:?} has changed");
     }
