@@ -58,6 +58,9 @@ told to exit. The successor was now fenced too, and waited for the dead node.
 | A fenced replica waits a few seconds | It trusts time, and delays every real return |
 | **A fenced replica keeps its old incarnation while a voter is down** | Chosen. Its inquiry needs that voter anyway, and it only drops messages |
 
+The first version also made a replica yield that was in doubt already. That is any empty disk, since the others know a later number than its
+first. It then answered no inquiry while a voter was down, and held up peers that needed only its word. Now only a replica that was taking part yields.
+
 A predecessor that *reboots* in that moment still ends its successor, as it takes its number before it asks.
 
 ## Disks that were given up

@@ -27,6 +27,8 @@ enum State {
     /// It takes part, and asks whether its floor is still needed.
     Reviewing(Inquiry),
     InDoubt(Inquiry),
+    /// In doubt because it has heard of a successor while it took part. It has yet to take a new incarnation.
+    Yielding(Inquiry),
     /// In doubt until the process ends. It asks only so that the trustee stores the incarnation that it parked with.
     Parking(Inquiry),
 }
@@ -70,7 +72,7 @@ impl Trust {
     /// While it is in doubt, the latest descriptor that it has seen.
     pub fn doubted_range(&self) -> Option<&Descriptor> {
         match &self.state {
-            State::InDoubt(inquiry) | State::Parking(inquiry) => Some(inquiry.range()),
+            State::InDoubt(it) | State::Yielding(it) | State::Parking(it) => Some(it.range()),
             State::Clear | State::Reviewing(_) => None,
         }
     }
@@ -106,26 +108,39 @@ impl Trust {
     pub fn inquiry(&self) -> Option<&Inquiry> {
         match &self.state {
             State::Clear => None,
-            State::Reviewing(inquiry) | State::InDoubt(inquiry) | State::Parking(inquiry) => Some(inquiry),
+            State::Reviewing(it) | State::InDoubt(it) | State::Yielding(it) | State::Parking(it) => Some(it),
         }
     }
 
     pub fn inquiry_mut(&mut self) -> Option<&mut Inquiry> {
         match &mut self.state {
             State::Clear => None,
-            State::Reviewing(inquiry) | State::InDoubt(inquiry) | State::Parking(inquiry) => Some(inquiry),
+            State::Reviewing(it) | State::InDoubt(it) | State::Yielding(it) | State::Parking(it) => Some(it),
         }
     }
 
     /// Begins a new inquiry, for a new incarnation.
     pub fn doubt(&mut self, raft: &Consensus, now: u64, parked: Option<Parked>) {
+        self.enter(if parked.is_some() { State::Parking } else { State::InDoubt }, raft, now);
+        self.parked = parked;
+    }
+
+    /// Goes into doubt with the incarnation that it has. Only [`Trust::doubt`] leads out of that.
+    pub fn begin_yielding(&mut self, raft: &Consensus, now: u64) {
+        self.enter(State::Yielding, raft, now);
+    }
+
+    pub fn is_yielding(&self) -> bool {
+        matches!(self.state, State::Yielding(_))
+    }
+
+    fn enter(&mut self, doubt: fn(Inquiry) -> State, raft: &Consensus, now: u64) {
         let mut inquiry = Inquiry::new(raft.replica(), raft.range().clone(), now, 0);
         if let Some(earlier) = self.inquiry() {
             inquiry.learn_members(earlier.range());
         }
-        self.state = if parked.is_some() { State::Parking(inquiry) } else { State::InDoubt(inquiry) };
+        self.state = doubt(inquiry);
         self.cleared = Epoch::default();
-        self.parked = parked;
     }
 
     pub fn awaits_trustee(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use super::{Group, Received, Ticked};
 use crate::{Parked, Proposal, Surroundings, inquiry::may_vouch};
-use oncekv_types::{LogIndex, NodeId, Position, ReplicaId, Term};
+use oncekv_types::{Descriptor, LogIndex, NodeId, Position, ReplicaId, Term};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState, RELAY_TERM};
 use rand::Rng;
 
@@ -137,17 +137,20 @@ impl Group {
 
     // Doubt and the fence.
 
-    /// A replica that hears of its successor goes into doubt. To take a new incarnation would fence that one, which may
-    /// be serving. So while its inquiry could not end anyway, it keeps the old one, and ignores the message.
+    /// A replica that takes part, and hears of its successor, goes into doubt. To take a new incarnation would fence that
+    /// one, which may be serving. So while its inquiry could not end anyway, it keeps the old one, and ignores the message.
+    ///
+    /// One that was in doubt already is the latest to have started, and the others may be waiting for its answers.
     fn yields_to_successor(&mut self, theirs: &Incarnations, around: &impl Surroundings) -> bool {
         if !self.fence.has_ended(theirs) {
             return false;
         }
         if !self.is_in_doubt() {
             self.resign();
-            self.trust.doubt(&self.raft, around.tick(), None);
+            self.trust.begin_yielding(&self.raft, around.tick());
         }
-        self.trust.doubted_range().is_some_and(|range| !range.voters().all(|node| around.is_up(node)))
+        let lacks_a_voter = |range: &Descriptor| !range.voters().all(|node| around.is_up(node));
+        self.trust.is_yielding() && self.trust.doubted_range().is_some_and(lacks_a_voter)
     }
 
     fn learn_incarnations(&mut self, theirs: &Incarnations, around: &impl Surroundings) {

@@ -118,7 +118,8 @@ impl Group {
 
     /// The nodes that it needs to know to be up or down.
     pub fn partners(&self) -> impl Iterator<Item = NodeId> {
-        self.range().nodes().chain(self.leader())
+        let doubted = self.trust.doubted_range().into_iter().flat_map(Descriptor::nodes);
+        self.range().nodes().chain(doubted).chain(self.leader())
     }
 
     pub fn route(&self) -> Route {
