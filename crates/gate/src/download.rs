@@ -138,9 +138,10 @@ impl Gate {
         caller.link.catch_up().await;
         // One reservation keeps its place in line, and all its waits together last no longer than one may.
         let (mut reservation, began) = (self.budget.reservation(Line::Reads), Instant::now());
+        let mut wanted_bytes = room_bytes;
         for _ in 0..ATTEMPTS {
             reservation = reservation
-                .filled(room_bytes, patience(room_bytes).max(least_patience).saturating_sub(began.elapsed()))
+                .filled(wanted_bytes, patience(wanted_bytes).max(least_patience).saturating_sub(began.elapsed()))
                 .await?;
             let found = read(room_bytes as u32).await?;
             let need = need(&found);
@@ -148,7 +149,11 @@ impl Gate {
                 reservation.begin_transfer(caller, None);
                 return Ok((found, Arc::new(reservation)));
             }
-            room_bytes = need.bytes;
+            wanted_bytes = need.bytes;
+            // A page goes a little over its room. With more room it would be longer, and go over that again.
+            if !need.whole {
+                room_bytes = need.bytes;
+            }
             drop(found);
             reservation.try_resize(0);
         }

@@ -88,7 +88,9 @@ impl Source {
         is_midway: bool,
     ) -> Result<(Fetched, Open), Error> {
         let (entries, request) = (wanted.clamp(1, PageSize::MAX_ENTRIES.into()) as u32, &request);
-        let read = |room_bytes| async move {
+        let read = |room_bytes: u32| async move {
+            // A page of keys ends with the entry that goes over its room, so some is kept back for that one.
+            let room_bytes = if self.values { room_bytes } else { room_bytes - room_bytes / 8 };
             let request = request(PageSize { entries, values: self.values, room_bytes });
             let opens = matches!(request, Request::Scan { .. });
             match self.service.call(request).await? {

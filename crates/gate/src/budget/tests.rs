@@ -176,3 +176,19 @@ async fn an_upload_is_refused_if_the_store_would_not_answer_in_its_time() {
     assert_eq!([is_taken(0, 3).await, is_taken(4, 0).await], [true, false]);
     assert_eq!([is_taken(0, 8).await, is_taken(1, 0).await, is_taken(6, 0).await], [true; 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_page_that_goes_over_its_room_is_read_although_it_can_never_grow_at_once() {
+    let (gate, rooms) = (crate::Gate::new(crate::Limits::default(), std::env::temp_dir()), Mutex::new(Vec::new()));
+    let read = async |room_bytes| {
+        // A later ticket, for more than is ever free.
+        let mut state = gate.budget.state();
+        let later = state.ledger.draw();
+        drop(state.ledger.join(Line::Reads, later, 128 * MIB));
+        rooms.lock().unwrap().push(room_bytes);
+        Ok(room_bytes as usize + 100)
+    };
+    let need = |&bytes: &usize| crate::download::Need { bytes, whole: true };
+    let (bytes, _reservation) = gate.fetch(&Caller::default(), 20 * MIB, Duration::ZERO, &read, need).await.unwrap();
+    assert_eq!((bytes, rooms.lock().unwrap().len(), gate.body_bytes()), (20 * MIB + 100, 2, bytes));
+}
