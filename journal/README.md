@@ -83,6 +83,8 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | [The simulator](simulator.md) | Its design, and the bugs that it found |
 | [Checking the promises](promise-check.md) | A check of release 0.3.0 from outside, with its own client and checker, and what earlier checks found |
 | [CPU](cpu.md) | What each byte and each put costs, and what lowered that |
+| [An autosave's CPU](autosave-cpu.md) | Its roofline, and why no one change comes near it |
+| [Memory](memory.md) | Where a node's memory went; jemalloc; the bases get what the rest leaves |
 | [Connections](connections.md) | What a request and a peer's message cost, and why the client keeps HTTP/1.1 |
 | [Many keys](many-keys.md) | One node with 100 million keys |
 | [Interface timings](interface-timings.md) | Each feature beside its physical limit, in release 0.1.0. Its figures are **superseded** |

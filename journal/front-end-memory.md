@@ -105,6 +105,13 @@ Now gathering ends with 429 while 2 s are left. And a body goes to the store onl
 in the last 5 s. A fixed margin of 4 or 5 s would have refused the phones above, which wait 4 s for a store that then answers at once.
 Two runs then had one 504 each among the crowd, and one for the small puts beside it. A write that has been proposed and doesn't commit in time can get nothing else.
 
+## Scans that starved midway
+
+2,000 clients listed keys with long attributes, and in about one run of five hundreds of scans were broken off after their 200. We suspected the leader's
+own lines. But a page of keys ends with the entry that goes over its room. If its share couldn't grow at once, the page was dropped and read again with
+more room, so it was longer, and went over again. Now it is read again with the room that it had, and an eighth of the share is kept back for the last entry.
+Four runs then gave 3,100 to 4,000 whole scans each, and none was broken off.
+
 ## Idle connections
 
 4,000 of them, each after one put, took 715 MiB: hyper keeps its read buffer at the size that the put grew it to. A smaller
@@ -148,7 +155,7 @@ which inflates the CPU figures, and the ranges overlap.
 | glibc | 3.8, 3.9, 4.1 | 154 to 163 | 18 |
 
 CPU was the goal being missed, and memory was within its 512 MiB, so mimalloc stays. It costs about 80 MiB, and
-`oncekv --version` takes 13 ms with its huge pages and 6 ms without.
+`oncekv --version` takes 13 ms with its huge pages and 6 ms without. [jemalloc has since replaced it](memory.md).
 
 ## CPU
 
