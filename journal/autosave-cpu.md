@@ -40,7 +40,7 @@ Getting near the floor needs one thread that owns a range's sockets, logic and c
 |---|---|
 | An idle loop does a lone computation itself | 912 and 932 µs against 1,069 and 1,011, at 6,400 saves a second. But those two runs also had twice the latency, and so larger batches. A run with equal latency, and up to three computations, gave 985. At full load the loop is the limit, and edits fell from 46,700 to 38,100 a second in one run |
 | Two to four threads for connections, not eight | `documents`: 2.3, 2.5, 3.1 and 2.9 s a GB with one, two, four and eight. Autosaves: no difference beyond the noise. Edits and 8 KiB need over two |
-| Fat LTO with one unit of code | The release build takes 411 s, not 123, on 32 cores. It saved about 8% of the loop's time in a profile. Three runs by turns showed no gain, but their host was so busy that one build gave 79 to 546 MB/s |
+| Fat LTO with one unit of code | The release build takes 411 s, not 123, on 32 cores. [One run](loop.md) had saved a tenth of the loop's time. Three runs by turns showed no gain, but their host was so busy that one build gave 79 to 546 MB/s |
 | Huge pages | No gain with jemalloc: 288 µs an edit against 282 |
 | Bases cached as LZ4, or plain | Not built. It would save at most 5%, and take 1.6 or 5 times the cache |
 | A delta from hashes of the base's blocks | Not built. No base need be expanded or read, but each edit costs a block, which about doubles a delta, and it can't be decoded and compared |
