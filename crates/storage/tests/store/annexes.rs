@@ -74,3 +74,21 @@ fn after_a_reboot_neither_a_damaged_name_nor_a_missing_annex_passes_for_a_torn_e
         assert!(replayed_batches(&mut rig) < 2 && rig.store.has_lost_batches(), "{damaged_header:?}");
     }
 }
+
+/// The simulator's segments are too short to be read in pieces.
+#[test]
+fn a_header_is_found_wherever_it_lies_in_a_long_annex() {
+    const BATCHES: usize = 600;
+    let (segment_bytes, large) = (16 * MIB, Settings::new(64 << 30));
+    // A batch takes four blocks, so one of these puts a header across each boundary.
+    for blocks_before in 1..=4 {
+        let settings = Settings { min_segment_bytes: segment_bytes, max_segment_bytes: segment_bytes, ..large.clone() };
+        let mut rig = Rig::new(settings);
+        rig.store.set_format(Format::THIRD);
+        assert!(rig.put([BATCHES * PUTS], blocks_before * 4096));
+        (0..BATCHES).for_each(|batch| save(&mut rig, batch));
+        assert!(journal(&rig)[5 * 4096..].iter().all(|&byte| byte == 0), "later headers should lie in the annex");
+        assert_eq!(replayed_batches(&mut rig), BATCHES);
+        assert!(!rig.store.has_lost_batches());
+    }
+}
