@@ -146,6 +146,7 @@ impl Cluster {
         self.check_history();
         self.make_room_for_repairs();
         self.wait_until_healthy();
+        self.machines.iter_mut().for_each(Machine::forget_past_faults);
 
         self.eventually("not verified", Self::verify);
         self.eventually("wrong count", Self::compare_counts);

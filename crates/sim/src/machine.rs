@@ -27,7 +27,7 @@ pub struct Machine {
     pub stalled_until: Duration,
     /// The next write or commit fails, and part of it is lost for good.
     pub fail_next_sync: bool,
-    /// Its disk has been tampered with, so its node may end with an error.
+    /// A sync is to fail, or its file system has been filled, so this process may end with an error.
     pub may_fail: bool,
     /// The next start is killed after this many changes to the disk.
     pub fuse: Option<u32>,
@@ -84,6 +84,12 @@ impl Machine {
 
     pub fn restore_room(&self) {
         self.media().room_bytes = self.settings.storage.capacity_bytes;
+    }
+
+    /// A fault that is over excuses no later exit.
+    pub(crate) fn forget_past_faults(&mut self) {
+        let is_filled = self.media().room_bytes < self.settings.storage.capacity_bytes;
+        self.may_fail &= self.fail_next_sync || is_filled;
     }
 
     pub fn media(&self) -> std::sync::MutexGuard<'_, Media> {
@@ -156,6 +162,7 @@ impl Cluster {
         let known = found.map(|machine| machine.settings.info.clone()).collect();
         let Some(formats) = self.formats_at_start(node) else { return };
         let machine = &mut self.machines[node];
+        machine.forget_past_faults();
         let fuse = machine.fuse.take();
         (machine.powered, machine.forgotten) = (true, false);
         machine.disk.set_fuse(fuse);
@@ -181,10 +188,12 @@ impl Cluster {
     /// Does what the host and its supervisor would.
     pub(crate) fn on_fatal(&mut self, node: usize, error: &DiskError) {
         tracing::info!("n{node} fails: {error}");
-        assert!(self.machines[node].may_fail, "unprovoked exit: n{node} ended with \"{error}\" on a sound disk");
         self.coverage.hit("node: exit on a disk error");
         self.end_process(node);
-        if let DiskError::IndexDamaged(_) = error {
+        let salvages = matches!(error, DiskError::IndexDamaged(_)) && self.machines[node].media().has_damaged_index();
+        let is_provoked = salvages || self.machines[node].may_fail;
+        assert!(is_provoked, "unprovoked exit: n{node} ended with \"{error}\" on a sound disk");
+        if salvages {
             self.coverage.hit("node: index salvaged");
             self.machines[node].media().salvage_index(&mut self.dice);
         }

@@ -112,7 +112,6 @@ impl Nemesis {
         if cluster.dice.chance(30) {
             let copy = cluster.image(node);
             cluster.swap_disk(other, Some(copy));
-            cluster.machines[other].may_fail |= cluster.machines[node].may_fail;
         }
         cluster.start(other);
         later(cluster, Cluster::end_displaced);
@@ -277,10 +276,8 @@ impl Cluster {
         node
     }
 
-    /// Only damage to its index is a reason for a node to start again.
     fn damage(&mut self, node: usize, damage: Damage) {
         tracing::info!("{damage:?} on n{node}");
-        self.machines[node].may_fail |= damage == Damage::Index;
         for _ in 0..self.dice.pick(&[1, 1, 12]) {
             self.machines[node].media().damage(&mut self.dice, damage);
         }

@@ -28,7 +28,6 @@ impl Cluster {
         let share = (rows.len() - 1) / self.machines.len();
         for node in self.nodes() {
             self.kill(node);
-            self.machines[node].may_fail = true;
             let span = LostSpan { start: rows[node * share].clone(), end: rows[(node + 1) * share].clone() };
             self.machines[node].media().ruin_index(span);
         }

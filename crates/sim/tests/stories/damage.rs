@@ -55,7 +55,6 @@ fn a_damaged_node_that_has_to_lead_loses_nothing() {
             cluster.isolate(c, Cut::Drop);
             fill(cluster, a, 0..20, 9000);
             cluster.kill(b);
-            cluster.machines[b].may_fail = true;
             cluster.machines[b].media().damage(&mut cluster.dice, damage);
             cluster.heal_network();
             cluster.isolate(a, Cut::Drop);
@@ -86,7 +85,6 @@ fn no_damage_outlasts_a_verify_that_passes() {
         tell(Shape::default(), |cluster| {
             fill_both_kinds(cluster);
             for node in cluster.nodes() {
-                cluster.machines[node].may_fail = damage == Damage::Index;
                 cluster.machines[node].media().damage(&mut cluster.dice, damage);
                 cluster.eventually("not whole", |cluster| cluster.is_whole().then_some(()).ok_or_else(String::new));
             }

@@ -68,7 +68,6 @@ fn nobody_waits_for_an_uncommitted_entry_that_is_damaged() {
 fn nobody_waits_for_a_damaged_entry_on_a_replica_that_cannot_lead() {
     tell(Shape::default(), |cluster| {
         let nodes @ [leader, ..] = strand_a_damaged_put(cluster, 1);
-        cluster.machines[leader].may_fail = true;
         cluster.machines[leader].media().ruin_index(LostSpan { start: "k".into(), end: "l".into() });
         cluster.end_faults();
         write_past_the_damage(cluster, nodes);

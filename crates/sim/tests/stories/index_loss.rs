@@ -32,7 +32,6 @@ fn load(cluster: &mut Cluster) {
 
 fn ruin(cluster: &mut Cluster, node: usize, span: LostSpan) {
     cluster.kill(node);
-    cluster.machines[node].may_fail = true;
     cluster.machines[node].media().ruin_index(span);
     cluster.start(node);
 }
