@@ -1,5 +1,5 @@
 //! Looks up the records that a batch's entries will replace, off the loop and while the batch is being written.
-//! It also keeps those that a leader looked up to prepare a write.
+//! It also keeps those that a leader looked up to prepare a write, and those that a replay will replace.
 //!
 //! It has only what the index's tables say of keys that had no change in memory. A later change is in memory at least
 //! until the next checkpoint begins, and so an answer is kept no longer.
@@ -9,6 +9,7 @@ use crate::{
     disk::{JobId, Output},
     index::{Change, Index, View},
     jobs::{Jobs, Task},
+    model::Record,
 };
 use oncekv_types::Key;
 use std::{collections::BTreeMap, sync::Arc};
@@ -62,6 +63,17 @@ impl Lookahead {
         Ok(())
     }
 
+    /// Looks the keys up on this thread. Returns about how much memory their records take.
+    pub fn keep_now(&mut self, index: &Index, keys: &[Key]) -> Result<u64> {
+        self.forget_stale(index);
+        let found = look_up(index.view(), keys.iter().filter(|key| !index.has_in_memory(key)).cloned().collect())?;
+        let patch_bytes = |record: &Record| record.item.tail.as_ref().map_or(0, |tail| tail.patches.size_bytes());
+        let records = found.iter().filter_map(|(_, record)| record.as_deref());
+        let bytes: usize = records.map(|record| record.memory_bytes() + patch_bytes(record)).sum();
+        self.records.extend(found);
+        Ok(bytes as u64)
+    }
+
     /// As [`View::item`] gives it now.
     pub fn take(&mut self, index: &Index, key: &Key) -> Result<Change> {
         self.forget_stale(index);
@@ -90,6 +102,7 @@ impl Lookahead {
     fn forget_stale(&mut self, index: &Index) {
         if std::mem::replace(&mut self.generation, index.footprint().generation) != self.generation {
             self.records.clear();
+            self.records.shrink_to(MOST_RECORDS);
         }
     }
 }
@@ -137,5 +150,18 @@ mod tests {
         let found = look_up(Index::new(tables.clone()).view(), keys.to_vec()).unwrap();
         assert_eq!(found, keys.map(|key| (key, None)));
         assert_eq!(*tables.0.lock().unwrap(), [false, false, true, true]);
+    }
+
+    #[test]
+    fn a_record_that_is_kept_for_a_replay_needs_no_second_read_until_a_checkpoint_begins() {
+        let (tables, keys) = (Arc::new(Cold::default()), ["a", "b"].map(|key| Key::new(Space::User, key)));
+        let (mut index, mut lookahead) = (Index::new(tables.clone()), Lookahead::default());
+        lookahead.keep_now(&index, &keys).unwrap();
+        tables.0.lock().unwrap().clear();
+        lookahead.take(&index, &keys[0]).unwrap();
+        assert!(tables.0.lock().unwrap().is_empty());
+        index.freeze();
+        lookahead.take(&index, &keys[1]).unwrap();
+        assert_eq!(*tables.0.lock().unwrap(), [true]);
     }
 }

@@ -20,10 +20,11 @@ pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     let mut replicas = Replicas::new(custody);
     records::check_logs(&env.store)?;
     let entries = env.store.groups().values().flat_map(|log| &log.entries);
-    env.store.warm_now(entries.filter_map(|entry| match Proposal::decode(&entry.command)?.command {
+    let written = Vec::from_iter(entries.filter_map(|entry| match Proposal::decode(&entry.command)?.command {
         Command::Write(write) => Some(write.key),
         _ => None,
-    }))?;
+    }));
+    env.store.writable(replicas.custody).warm_now(written)?;
     let mut saved = records::load_replicas(env.store.view())?;
     let touched = salvage::sift(env.store.writable(replicas.custody), &mut saved);
     for SavedReplica { id, state, complete, keys, bytes, stored_bytes, internal_keys, estimated } in saved {

@@ -25,6 +25,9 @@ use crate::{
 use oncekv_types::{Epoch, Key, Moment};
 use std::sync::Arc;
 
+/// The blocks of this many stay in memory until their records have been taken out.
+const WARM_KEYS_AT_ONCE: usize = 2048;
+
 impl Store {
     /// Blocks. `fresh_epoch` and `salt` are random, and the epoch is used only if the disk can't be proved current.
     pub fn open(
@@ -172,13 +175,22 @@ impl Store {
         self.finish_checkpoint(Ok(()))
     }
 
-    /// Looks these keys up side by side, so that a replay doesn't wait for the disk once for each. Blocks.
-    pub fn warm_now(&self, keys: impl Iterator<Item = Key>) -> Result<()> {
+    /// Looks these keys up side by side, so that a replay doesn't wait for the disk once for each. Their records are
+    /// kept, as the blocks that have them may not all fit in the page cache. Blocks.
+    pub fn warm_now(&mut self, mut keys: Vec<Key>) -> Result<()> {
         if self.space.usage().index_bytes <= crate::lookahead::COLD_ABOVE_BYTES {
             return Ok(());
         }
-        let mut keys = Vec::from_iter(keys.map(|key| crate::format::Table::Items.key(key.raw())));
         keys.sort_unstable();
-        self.disk.run(Job::Warm(keys)).into_result()
+        keys.dedup();
+        let mut room_bytes = 2 * self.settings.memtable_bytes;
+        for keys in keys.chunks(WARM_KEYS_AT_ONCE) {
+            let rows = keys.iter().map(|key| crate::format::Table::Items.key(key.raw()));
+            self.disk.run(Job::Warm(rows.collect())).into_result()?;
+            if room_bytes > 0 {
+                room_bytes = room_bytes.saturating_sub(self.lookahead.keep_now(&self.index, keys)?);
+            }
+        }
+        Ok(())
     }
 }
