@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times each request on real files, through HTTP, S3 and the commands, and prints the median's milliseconds.
+"""Times each feature on real files, through HTTP, S3, the commands and the client, and prints milliseconds.
 
 Each value is a passage of one of the files, under a new key. It checks every answer, and needs botocore.
 """
@@ -8,6 +8,7 @@ import argparse
 import os
 import random
 import re
+import shutil
 import statistics
 import time
 from collections.abc import Callable, Iterable
@@ -15,10 +16,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from interfaces import BUCKET, Api, Nodes, add_options, in_scratch_folder
+from interfaces import BUCKET, Api, Nodes, add_options, in_scratch_folder, s3_delete, s3_pages, timed
 
 SIZES = {"40 KB": (40_000, 41), "400 KB": (400_000, 21), "15 MiB": (15 << 20, 5)}
 LARGE_SIZES = {"40 MB": 40 * 10**6, "400 MB": 400 * 10**6}
+FOLDER_FILES = (1_000, 10_000)
+MEAN_FILE_BYTES = 40_000
 RANGE_BYTES = 4096
 PART_BYTES = 8 << 20
 EDITS = {"Content-Type": "application/vnd.oncekv.edits"}
@@ -96,12 +99,13 @@ def edited_values(nodes: Nodes, name: str, source: bytes, size: int, runs: int) 
     values = {key: value[: size // 2] + passage(source, 100) + value[size // 2 :] for key, value in values.items()}
     put(api, f"{name}, HTTP save", values)
     get(api, f"{name}, saved, HTTP", values)
-    if nodes.options.edits:
+    if not nodes.options.old:
         added = [(key, passage(source, 400)) for key in values for _ in range(5)]
         appends = (api.prepare("PATCH", api.path(key), b"end 0 400\n" + more, **EDITS) for key, more in added)
         each(f"{name}, HTTP append", appends)
         Path("more").write_bytes(passage(source, 400))
-        each(f"{name}, command append", (partial(nodes.run, "put", "--append", f"{BUCKET}/{key}", "more") for key in values))
+        append = partial(nodes.run, "put", "--append")
+        each(f"{name}, command append", (partial(append, f"{BUCKET}/{key}", "more") for key in values))
         for key, more in added + [(key, Path("more").read_bytes()) for key in values]:
             values[key] += more
         get(api, f"{name}, appended, HTTP", values)
@@ -116,22 +120,75 @@ def large_value(nodes: Nodes, name: str, source: bytes, size: int) -> None:
     api.ask("DELETE", api.path("parts"))
 
 
+def client(nodes: Nodes, name: str, file: Path, size: int) -> None:
+    shape = ["--workload=text-drafts", f"--text={file}", f"--size={size}", f"--load={size * 5}", "--workers=1"]
+    for kind in ("put", "get"):
+        figures = nodes.json("bench", *shape, f"--mix={kind}=1", "--duration=1s")
+        print(f"{name}, client {kind}: {figures['latency'][kind]['p50_ms']:.2f}", flush=True)
+
+
+def folder(nodes: Nodes, sources: list[bytes], count: int) -> None:
+    """Before the cold scan the nodes are restarted. They read values past the page cache."""
+    name, prefix = f"{count} files", f"{BUCKET}/folder"
+    sizes = (1 + int(random.expovariate(1 / MEAN_FILE_BYTES)) for _ in range(count))
+    files = {f"{number:05}": passage(random.choice(sources), size) for number, size in enumerate(sizes)}
+    os.mkdir("files")
+    for file, value in files.items():
+        Path("files", file).write_bytes(value)
+
+    def step(label: str, *words: str, figure: str = "keys") -> None:
+        assert timed(f"{name}, {label}", lambda: nodes.json(*words))[figure] == count
+
+    with nodes.running("start"):
+        step("cp -r up", "cp", "-r", "files", f"kv:{prefix}")
+    shutil.rmtree("files")
+    with nodes.running("start"):
+        http, s3 = Api(nodes, False), Api(nodes, True)
+        keys = http.prepare("GET", f"/v1/scan?prefix={prefix}/")
+        assert keys().count(b"\n") == count + 1
+        scan = timed(f"{name}, cold scan with values", http.prepare("GET", f"/v1/scan?prefix={prefix}/&values=true"))
+        at = 0
+        for value in files.values():
+            at = scan.index(b"\n", at) + len(value) + 2
+            assert scan[at - len(value) - 1 : at - 1] == value
+        timed(f"{name}, HTTP scan", keys, 5)
+        assert timed(f"{name}, S3 list", lambda: sum(map(len, s3_pages(s3, "folder/"))), 5) == count
+        assert timed(f"{name}, ls", lambda: nodes.run("ls", f"{prefix}/"), 5).count(b"\n") == count
+        step("backup", "backup", f"{prefix}/", "folder.tar")
+        step("verify", "verify", f"--prefix={prefix}/")
+        assert timed(f"{name}, S3 delete", lambda: s3_delete(s3, "folder/")) == count
+        step("restore", "restore", "folder.tar")
+        step("cp -r down", "cp", "-r", f"kv:{prefix}", "files")
+        assert {file.name: file.read_bytes() for file in Path("files").iterdir()} == files
+        step("rm -r", "rm", "-r", prefix, figure="deleted")
+        timed(f"{name}, purge", lambda: nodes.run("purge"))
+    shutil.rmtree("files")
+    os.remove("folder.tar")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_options(parser)
-    parser.add_argument("files", nargs="+", type=Path, help="to cut values from; the first gives the large ones")
-    parser.add_argument("--edits", action=argparse.BooleanOptionalAction, default=True, help="the build has PATCH")
+    parser.add_argument("files", nargs="+", type=lambda text: Path(text).resolve(), help="to cut values from; the first gives the large ones")
+    parser.add_argument("--old", action="store_true", help="leave out edits, which release 0.2.0 lacks")
     options = parser.parse_args()
-    sources = {file.name: file.read_bytes() for file in options.files}
+    sources = {file: file.read_bytes() for file in options.files}
+    first = options.files[0]
     random.seed(1)
-    with in_scratch_folder(options) as nodes, nodes.running("first start"):
-        Api(nodes, True).ask("PUT", f"/{BUCKET}")
-        for kind, source in sources.items():
-            for name, (size, runs) in SIZES.items():
-                new_values(nodes, f"{kind}, {name}", source, size, runs)
-                edited_values(nodes, f"{kind}, {name}", source, size, runs)
-        for name, size in LARGE_SIZES.items():
-            large_value(nodes, f"{options.files[0].name}, {name}", sources[options.files[0].name], size)
+    with in_scratch_folder(options) as nodes:
+        with nodes.running("start"):
+            Api(nodes, True).ask("PUT", f"/{BUCKET}")
+        for count in FOLDER_FILES:
+            folder(nodes, list(sources.values()), count)
+        with nodes.running("start"):
+            for file, source in sources.items():
+                for name, (size, runs) in SIZES.items():
+                    new_values(nodes, f"{file.name}, {name}", source, size, runs)
+                    edited_values(nodes, f"{file.name}, {name}", source, size, runs)
+            for name, (size, _) in SIZES.items():
+                client(nodes, f"{first.name}, {name}", first, size)
+            for name, size in LARGE_SIZES.items():
+                large_value(nodes, f"{first.name}, {name}", sources[first], size)
 
 
 if __name__ == "__main__":
