@@ -94,11 +94,11 @@ impl Descriptor {
         self.members.iter().all(|member| matches!(member.role, Role::Voter | Role::Suspended))
     }
 
-    /// Whether it takes a majority of the old voters and one of the new.
     pub fn is_learner(&self, node: NodeId) -> bool {
         self.member(node).is_some_and(|member| matches!(member.role, Role::Learner { .. }))
     }
 
+    /// Whether it takes a majority of the old voters and one of the new.
     pub fn is_joint(&self) -> bool {
         self.members.iter().any(|member| matches!(member.role, Role::Incoming | Role::Outgoing))
     }
