@@ -4,7 +4,7 @@ use super::{ValueRepair, catch_up::await_synced, repair::Stored};
 use crate::{
     cx::Cx,
     records::page,
-    replicas::{self, Replicas, remains::Remains},
+    replicas::{self, Replicas, force::has_complete_copy, remains::Remains},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared, survive},
 };
 use futures_channel::oneshot::{self, Sender};
@@ -96,7 +96,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     let roll_call = others.iter().map(|&node| cx.call(node, Op::LaterRoutes(Vec::new()), cx.now() + FIND_WITHIN));
     survive(try_join_all(roll_call).await)?.ok_or(Error::Unavailable)?;
     let mut remains = Remains::default();
-    if !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
+    while !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
         for member in lost.nodes().filter(|node| others.contains(node)) {
             // Going on without a member that the operator counts on would give up what only it has.
             match survive(gather(cx, repair, member, &lost.span, &mut remains).await)? {
@@ -105,13 +105,11 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
                 None => return Err(Error::Unavailable.into()),
             }
         }
-    }
-    let range = cx.with(|replicas, env| {
-        if !has_complete_copy(replicas, &lost.span) {
-            remains.adopt_unreadable(replicas, env)?;
+        if !remains.end_pass() {
+            break;
         }
-        replicas::force::refound(replicas, env, &lost, &mut remains)
-    })?;
+    }
+    let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost, &mut remains))?;
     if let Some(survivors) = &survivors {
         cx.env(|env| env.give_up_all_but(survivors));
     }
@@ -138,10 +136,6 @@ async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
         }
     }
     Err(Error::OutcomeUnknown.into())
-}
-
-fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {
-    replicas.owners_within(span).any(|range| replicas.get(range.id).is_some_and(|owner| owner.is_complete()))
 }
 
 /// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.

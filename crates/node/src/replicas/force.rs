@@ -24,12 +24,19 @@ pub fn is_in_the_way(replicas: &Replicas, lost: &Descriptor) -> bool {
     replicas.owners_within(&lost.span).any(|other| other.id != lost.id && other.span.start < lost.span.start)
 }
 
+pub fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {
+    replicas.owners_within(span).any(|range| replicas.get(range.id).is_some_and(|owner| owner.is_complete()))
+}
+
 /// Makes a new range with the lost one's span, and whatever keys this node has there. Nothing that the lost members
 /// say, should they return, concerns it. It is durable once it is live.
 pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor, remains: &mut Remains) -> Served<RangeId> {
     let outdated = |other: &Descriptor| other.generation > lost.generation;
     if replicas.owners_within(&lost.span).any(outdated) || is_in_the_way(replicas, lost) {
         return Err(Error::Unavailable.into());
+    }
+    if !has_complete_copy(replicas, &lost.span) {
+        remains.adopt_unreadable(replicas, env)?;
     }
     let (mut generation, mut term, mut last_index) = (lost.generation, Term(1), LogIndex(0));
     if let Some(replica) = replicas.get_mut(lost.id) {

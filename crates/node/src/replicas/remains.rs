@@ -15,9 +15,19 @@ pub type Row = (Key, Item, Option<AsOf>);
 
 #[derive(Default)]
 pub struct Remains {
+    pass: Pass,
     /// Other copies' rows for which those lack a blob.
     unreadable: Vec<Row>,
     setbacks: BTreeMap<Key, Setback>,
+}
+
+/// Through all the other copies. A damaged row gives way to an older one only once each has been asked for its blobs.
+#[derive(Default, PartialEq)]
+enum Pass {
+    #[default]
+    First,
+    FirstOfTwo,
+    Second,
 }
 
 impl Remains {
@@ -42,6 +52,10 @@ impl Remains {
                 None => false,
                 Some(own) if self.is_older(&key, own, &item, as_of) => false,
                 Some(own) if !own.needs_repair() || has_blobs_of(&item, &own.item) => true,
+                Some(_) if self.pass != Pass::Second => {
+                    self.pass = Pass::FirstOfTwo;
+                    true
+                }
                 Some(own) => {
                     if own.item.version != item.version {
                         self.note(key.clone(), Setback::Older);
@@ -57,12 +71,17 @@ impl Remains {
         Ok(needed)
     }
 
+    /// Returns whether the copies have to be gone through again.
+    pub fn end_pass(&mut self) -> bool {
+        std::mem::replace(&mut self.pass, Pass::Second) == Pass::FirstOfTwo
+    }
+
     pub fn set_aside(&mut self, unreadable: Vec<Row>) {
         self.unreadable.extend(unreadable);
     }
 
     /// Call it once every copy's intact rows have been adopted.
-    pub fn adopt_unreadable(&mut self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
+    pub(super) fn adopt_unreadable(&mut self, replicas: &mut Replicas, env: &mut Env) -> Result<()> {
         let store = env.store.writable(replicas.custody);
         for (key, item, as_of) in std::mem::take(&mut self.unreadable) {
             match store.view().item(&key)? {

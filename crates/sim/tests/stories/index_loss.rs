@@ -5,7 +5,7 @@ use bytes::Bytes;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::{Job, LostSpan};
 use oncekv_types::{Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Space, Version};
-use oncekv_wire::{Body, GroupMessage, Message, Reply};
+use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::ops::Range;
 
 const KEYS: usize = 48;
@@ -383,4 +383,48 @@ fn a_merge_names_the_keys_that_it_had_to_order_by_the_time_of_day() {
         let keys = vec![(Key::user("k").unwrap(), Setback::Guessed)];
         assert_eq!(lose_other_rows_and_merge(cluster), [Response::Setbacks(Setbacks { keys, more: 0 })]);
     });
+}
+
+/// Whichever copy is merged first, an older value that is intact must not cost the key its edit. That may
+/// be in a tail or in a delta.
+#[test]
+fn a_merge_keeps_its_own_edits_until_it_has_seen_every_copy() {
+    let image = |cluster: &mut Cluster, node| {
+        cluster.sleep(secs(40));
+        cluster.image(node)
+    };
+    for (oldest, unedited, until_folded) in [(1, 2, false), (2, 1, false), (1, 2, true), (2, 1, true)] {
+        tell(uncached(), |cluster| {
+            load(cluster);
+            version(cluster.put(0, "k", 9000));
+            let with_another_blob = image(cluster, oldest);
+            let write = cluster.write("k", Some(50_000));
+            let text = write.change.body().unwrap().bytes().clone();
+            let second = version(cluster.call(0, Request::Write(write)));
+            let without_the_edit = image(cluster, unedited);
+            let (mut edited, mut edited_text) = (second, text.clone());
+            loop {
+                let write;
+                (write, edited_text) = cluster.edit("k", edited, &edited_text, 100);
+                edited = version(cluster.call(0, Request::Write(write)));
+                let Ok(Response::Found { item, .. }) = cluster.get(0, "k") else { panic!("it can't be read") };
+                if !until_folded || item.tail.is_none() {
+                    assert!(item.blobs().any(|blob| blob.version == second), "it has been stored whole");
+                    break;
+                }
+            }
+            cluster.sleep(secs(3));
+            assert!(cluster.machines[0].media().damage_value(&mut cluster.dice, &text) > 0);
+            cluster.script.censor =
+                Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::Fetch(_), .. })));
+            cluster.get(0, "k").ok();
+            cluster.stop(0);
+            cluster.sleep(secs(5));
+            cluster.swap_disk(oldest, Some(with_another_blob));
+            cluster.swap_disk(unedited, Some(without_the_edit));
+            cluster.script.censor = None;
+            assert_eq!(lose_other_rows_and_merge(cluster), [Response::Done]);
+            assert_eq!(version(cluster.get(0, "k")), edited);
+        });
+    }
 }
