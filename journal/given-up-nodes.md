@@ -119,6 +119,13 @@ histories. Each of these has a story in `former_nodes.rs`, which failed before i
 
 It costs one lookup for each node every 3 s. A node that was drained and stopped now holds up a cold start of up to four nodes, until it is forgotten.
 
+Hearsay brought forgotten founders back. Every empty node took all founders from the cluster's charter, and at a cold start its fellows
+took them from it, and waited for them. So the empty node that was meant to end a wait began another. The simulator gave the charter only to
+founders, and could not show that. It now gives it to every empty node, and only a founder takes its peers from it.
+
+Folders of 0.1.0 and 0.2.0 have such names already, with no mark, and the full stop of an upgrade is a cold start. So in format 2, a
+peer counts only if it has answered once or has a quarter. One with neither, and with no record, is dropped.
+
 ## What no rule can check
 
 Let X be cut off from A and B. In the first history, A and B are then destroyed. In the second, they rebuild X's replicas on C, the operator
@@ -162,5 +169,6 @@ A merge also went on without a member that had stopped since the preview. The re
 unless all answer.
 
 A merge passed over rows whose blobs were damaged. Edits keep a key's blobs, so the later item and an intact blob can be on different
-nodes, and it now joins them. Where it can't keep a later write that it knows of, or has only times of day to go by, it names the key.
+nodes, and it now joins them. A damaged row gives way to an older one only in a second pass, since the order of the copies
+would otherwise decide, and an intact delta went though another copy had its base. Where it can't keep a later write that it knows of, or has only times of day to go by, it names the key.
 Rows that 0.2.0 wrote can't be ordered afterwards: an outdated one looks like a current one.

@@ -47,6 +47,7 @@ pub struct Cluster {
     pub meddling_until: Duration,
     /// The random faults have been ended.
     pub(crate) calm: bool,
+    pub(crate) genesis: Genesis,
     pub(crate) network: Network,
     pub(crate) calls: Calls,
     pub(crate) clients: Clients,
@@ -69,6 +70,7 @@ impl Cluster {
             delicate: Default::default(),
             meddling_until: Duration::ZERO,
             calm: false,
+            genesis: Genesis { founders: Vec::new() },
             network: Network::default(),
             calls: Calls::default(),
             clients: Clients::default(),
@@ -81,9 +83,9 @@ impl Cluster {
         let founders: Vec<_> =
             (0..cluster.shape.founders).map(|_| (cluster.add_machine(), cluster.draw_boot())).collect();
         let described = founders.iter().map(|&(node, boot)| (cluster.machines[node].settings.info.clone(), boot));
-        let genesis = Genesis { founders: described.collect() };
+        cluster.genesis = Genesis { founders: described.collect() };
         for (node, boot) in founders {
-            cluster.launch(node, boot, Some(genesis.clone()));
+            cluster.launch(node, boot);
         }
         while cluster.machines.len() < cluster.shape.nodes {
             cluster.join();

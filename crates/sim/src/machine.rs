@@ -8,7 +8,7 @@ use crate::{
     process::Process,
     secs,
 };
-use oncekv_node::{Event, Genesis, Node, Now, Settings, Start};
+use oncekv_node::{Event, Node, Now, Settings, Start};
 use oncekv_storage::disk::{DiskError, Job};
 use oncekv_types::{BootId, Formats, Moment, NodeId};
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -148,11 +148,11 @@ impl Cluster {
         self.machines[node].held_down = false;
         if !self.machines[node].is_up() {
             let boot = self.draw_boot();
-            self.launch(node, boot, None);
+            self.launch(node, boot);
         }
     }
 
-    pub(crate) fn launch(&mut self, node: usize, boot: BootId, genesis: Option<Genesis>) {
+    pub(crate) fn launch(&mut self, node: usize, boot: BootId) {
         tracing::info!("start n{node} ({}) as {boot}", self.id(node));
         let _span = tracing::error_span!("n", node).entered();
         let others = self.nodes().filter(|&other| self.id(other) != self.id(node) && !self.machines[other].displaced);
@@ -160,6 +160,7 @@ impl Cluster {
         let is_empty = self.machines[node].media().formats == Formats::default();
         let found = others.map(|other| &self.machines[other]).filter(|it| it.is_up() || (is_empty && !it.forgotten));
         let known = found.map(|machine| machine.settings.info.clone()).collect();
+        let genesis = is_empty.then(|| self.genesis.clone());
         let Some(formats) = self.formats_at_start(node) else { return };
         let machine = &mut self.machines[node];
         machine.forget_past_faults();

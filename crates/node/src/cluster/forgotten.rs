@@ -35,9 +35,12 @@ pub async fn look_for_forgotten_forever(cx: Cx, router: Arc<Router>) -> Served<(
         cx.sleep(EVERY).await;
         survive(follow_quarters(&cx, &router, &mut version).await)?;
         for info in cx.env(|env| gone(env)) {
-            if survive(look_up(&cx, &router, &info.name).await)? == Some(Record::Forgotten) {
-                cx.env(|env| env.peers.forget(info.id()));
-            }
+            let record = survive(look_up(&cx, &router, &info.name).await)?;
+            cx.env(|env| match record {
+                Some(Record::Forgotten) => env.peers.forget(info.id()),
+                Some(Record::Missing) if env.roll.is_hearsay(info.id(), &env.peers) => env.peers.forget(info.id()),
+                _ => {}
+            });
         }
     }
 }

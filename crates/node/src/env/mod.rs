@@ -56,7 +56,7 @@ impl Env {
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
-        let (lasting_routes, roll) = (LastingRoutes::load(store.view())?, Roll::load(store.view())?);
+        let (lasting_routes, roll) = (LastingRoutes::load(store.view())?, Roll::load(store.view(), formats.active())?);
         let (store, custody) = StoreHandle::new(store);
         let env = Self {
             id,
@@ -116,7 +116,7 @@ impl Env {
 
     /// It may walk all routes.
     pub fn update_roll(&mut self) {
-        self.roll.update(&mut self.store.0, &self.routes, &mut self.peers);
+        self.roll.update(&mut self.store.0, &self.routes, &mut self.peers, self.formats.active());
     }
 
     pub fn set_quarters(&mut self, quarters: Quarters) {

@@ -5,7 +5,7 @@ use crate::records;
 use oncekv_placement::keepers::{Keepers, Quarters, are_too_few};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::NodeId;
+use oncekv_types::{Epoch, Format, NodeId};
 use std::collections::BTreeSet;
 
 pub struct Roll {
@@ -15,12 +15,14 @@ pub struct Roll {
     /// By the routes, as of `route_changes_seen`.
     keepers: Keepers,
     route_changes_seen: u64,
+    /// The cluster's active one.
+    format: Format,
 }
 
 impl Roll {
-    pub(super) fn load(view: &View) -> Result<Self> {
+    pub(super) fn load(view: &View, format: Format) -> Result<Self> {
         let (quarters, given_up) = (records::load_quarters(view)?, records::load_given_up(view)?);
-        Ok(Self { quarters, given_up, keepers: Keepers::default(), route_changes_seen: 0 })
+        Ok(Self { quarters, given_up, keepers: Keepers::default(), route_changes_seen: 0, format })
     }
 
     /// As of the last [`super::Env::update_roll`].
@@ -33,9 +35,18 @@ impl Roll {
         self.keepers.complete && !self.keepers.nodes.contains(&node) && peers.silent_ticks(node) > 0
     }
 
+    /// Whether it may be no more than a name. Releases 0.1.0 and 0.2.0 told every empty node of all founders, even of
+    /// forgotten ones, and left no mark of a `forget`.
+    pub fn is_hearsay(&self, node: NodeId, peers: &Peers) -> bool {
+        self.format < Format::THIRD && peers.last_epoch(node) == Epoch::default() && !self.quarters.contains_key(&node)
+    }
+
     /// The peers that count.
     pub fn nodes(&self, peers: &Peers) -> impl Iterator<Item = NodeId> {
-        peers.iter().map(|(node, _)| node).filter(|node| !self.given_up.contains(node))
+        peers
+            .iter()
+            .map(|(node, _)| node)
+            .filter(|&node| !self.given_up.contains(&node) && !self.is_hearsay(node, peers))
     }
 
     /// Whether one that has `answered` would know of any recovery.
@@ -56,7 +67,8 @@ impl Roll {
         records::save_given_up(store, &self.given_up);
     }
 
-    pub(super) fn update(&mut self, store: &mut Store, routes: &Routes, peers: &mut Peers) {
+    pub(super) fn update(&mut self, store: &mut Store, routes: &Routes, peers: &mut Peers, format: Format) {
+        self.format = format;
         if self.given_up.iter().any(|&node| peers.is_up(node)) {
             self.given_up.retain(|&node| !peers.is_up(node));
             records::save_given_up(store, &self.given_up);

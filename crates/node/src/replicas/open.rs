@@ -79,9 +79,10 @@ fn drop_stray_logs(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
 
 /// Makes a new cluster's two ranges, if this run is one of those that founded it. Blocks.
 pub fn found(replicas: &mut Replicas, env: &mut Env, genesis: &Genesis) -> Result<()> {
-    genesis.founders.iter().for_each(|(info, _)| env.peers.meet(info.clone(), false));
     let named = genesis.founders.iter().any(|(info, boot)| info.id() == env.id && Epoch(boot.0) == env.store.epoch());
     if named && replicas.iter().len() == 0 && env.store.groups().is_empty() {
+        // Any later node learns its peers from a member, since a founder may have been forgotten by then.
+        genesis.founders.iter().for_each(|(info, _)| env.peers.meet(info.clone(), false));
         make_first_ranges(replicas, env, genesis);
     }
     // Once this returns the node counts as having run, and founders that all forgot would have no ranges.

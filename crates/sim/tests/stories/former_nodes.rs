@@ -1,9 +1,9 @@
 //! Forced recoveries in clusters whose nodes have changed, so that the lost ones and the survivors know of different nodes.
 
-use crate::{fill, members, members_of, tell, version};
+use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_placement::rescue;
 use oncekv_sim::{Cluster, Cut, Load, Shape, secs};
-use oncekv_types::{Error, Key, Request, Write, node_key};
+use oncekv_types::{Error, Format, Key, Request, Response, Span, Version, Write, forgotten_key, node_key};
 
 fn load(cluster: &mut Cluster) {
     fill(cluster, 0, 0..48, 9000);
@@ -161,4 +161,59 @@ fn a_founder_that_died_before_it_was_registered_can_be_forgotten() {
         [0, 1, 3].into_iter().for_each(|node| cluster.start(node));
         assert_eq!(version(cluster.get(0, "k")), written);
     }
+}
+
+/// Node 3 takes the place of node 0, which is then forgotten. Returns the version of `k`.
+fn replace_a_founder(cluster: &mut Cluster) -> Version {
+    let written = version(cluster.put(0, "k", 9000));
+    cluster.destroy(0);
+    cluster.join();
+    cluster.sleep(secs(90));
+    cluster.eventually("not forgotten", |cluster| {
+        cluster.forget_the_dead()?;
+        cluster.machines[0].forgotten.then_some(()).ok_or("the status doesn't offer it".into())
+    });
+    cluster.sleep(secs(10));
+    written
+}
+
+#[test]
+fn an_empty_node_does_not_make_the_others_wait_for_a_founder_that_was_forgotten() {
+    tell(Shape::tiny(), |cluster| {
+        let written = replace_a_founder(cluster);
+        (1..4).for_each(|node| cluster.kill(node));
+        cluster.sleep(rescue::WAIT);
+        [1, 2].into_iter().for_each(|node| cluster.start(node));
+        cluster.take_over(3);
+        assert!(time_to_write(cluster, 1, "other") < secs(10));
+        assert_eq!(version(cluster.get(2, "k")), written);
+    });
+}
+
+/// Releases 0.1.0 and 0.2.0 left no mark of a `forget`, and gave every empty node the names of all founders.
+#[test]
+fn nor_does_a_name_that_an_earlier_release_has_left_in_a_folder() {
+    let mut shape = Shape::tiny();
+    shape.settings.release.newest_format = Format::OLDEST;
+    tell(shape, |cluster| {
+        let written = replace_a_founder(cluster);
+        let unmark = Write { key: forgotten_key("n0"), ..cluster.write("", None) };
+        cluster.call(1, Request::Write(unmark)).unwrap();
+        (1..4).for_each(|node| cluster.kill(node));
+        cluster.sleep(rescue::WAIT);
+        [1, 2].into_iter().for_each(|node| cluster.start(node));
+        cluster.machines[0].forgotten = false;
+        cluster.take_over(3);
+        cluster.machines[0].forgotten = true;
+        assert!(time_to_write(cluster, 1, "other") < secs(10));
+        assert_eq!(version(cluster.get(2, "k")), written);
+
+        // Or it would count, and be registered again, once the upgrade is finished.
+        cluster.sleep(secs(20));
+        for node in 1..4 {
+            let routes = cluster.call(node, Request::Routes(Span::system()));
+            let Ok(Response::Routes { nodes, .. }) = routes else { panic!("{routes:?}") };
+            assert!(nodes.iter().all(|info| info.name != "n0"), "n{node} still knows it");
+        }
+    });
 }

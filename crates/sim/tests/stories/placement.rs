@@ -130,6 +130,9 @@ fn values_that_take_no_space_split_no_range() {
 #[test]
 fn the_first_status_after_a_restart_counts_a_node_that_placement_did_not_ping() {
     tell(Shape { nodes: 8, ..Shape::default() }, |cluster| {
+        cluster.eventually("not all have joined", |cluster| {
+            (cluster.wait_until_healthy().nodes.len() == 8).then_some(()).ok_or("the status lacks some".into())
+        });
         for _ in 0..3 {
             let nodes = cluster.wait_until_healthy().nodes;
             let idle: Vec<_> = cluster.nodes().filter(|&node| nodes[node].replicas == 0).collect();
