@@ -140,9 +140,8 @@ impl Gate {
         let (mut reservation, began) = (self.budget.reservation(Line::Reads), Instant::now());
         let mut wanted_bytes = room_bytes;
         for _ in 0..ATTEMPTS {
-            reservation = reservation
-                .filled(wanted_bytes, patience(wanted_bytes).max(least_patience).saturating_sub(began.elapsed()))
-                .await?;
+            let patience = patience(wanted_bytes).max(least_patience).saturating_sub(began.elapsed());
+            reservation = caller.clock.in_line(reservation.filled(wanted_bytes, patience)).await?;
             let found = read(room_bytes as u32).await?;
             let need = need(&found);
             if need.whole && reservation.try_resize(need.bytes) {

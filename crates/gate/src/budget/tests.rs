@@ -192,3 +192,24 @@ async fn a_page_that_goes_over_its_room_is_read_although_it_can_never_grow_at_on
     let (bytes, _reservation) = gate.fetch(&Caller::default(), 20 * MIB, Duration::ZERO, &read, need).await.unwrap();
     assert_eq!((bytes, rooms.lock().unwrap().len(), gate.body_bytes()), (20 * MIB + 100, 2, bytes));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_is_late_because_it_stood_in_line_is_refused_as_overload() {
+    let gate = crate::Gate::new(crate::Limits::default(), std::env::temp_dir());
+    let outcome = async |line_s, store_s| {
+        let (caller, others) = (Caller::default(), gate.reserve(112 * MIB).await.unwrap());
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(line_s)).await;
+            drop(others);
+        });
+        let read = |_| async move {
+            sleep(Duration::from_secs(store_s)).await;
+            Ok(())
+        };
+        let need = |_: &()| crate::download::Need { bytes: 0, whole: true };
+        caller.in_time(true, || gate.fetch(&caller, 16 * MIB, Duration::ZERO, read, need)).await.flatten().err()
+    };
+    assert_eq!(outcome(2, 7).await, None);
+    assert_eq!(outcome(2, 8).await, Some(Error::Overloaded(Limit::Memory)));
+    assert_eq!(outcome(0, 10).await, Some(Error::Unavailable));
+}
