@@ -232,6 +232,37 @@ async fn a_node_joins_through_any_member_and_may_move_but_not_take_a_live_name()
     stop_all(&hosts).await;
 }
 
+/// It would wait for that one after a long absence, and so would every node that asked it for its peers.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_is_not_told_of_a_founder_that_was_forgotten() {
+    let plan = Plan::new(4);
+    let hosts = plan.start().await;
+    let write = |key, change| {
+        Request::Write(Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None })
+    };
+    let value = Value::new(Default::default());
+    let mark = Change::Put { value, attributes: Attributes::new(), modified_unix_ms: None, guard: None };
+    let knows_it = |answer| match answer {
+        Response::Routes { nodes, .. } => nodes.iter().any(|info| info.name == "n4"),
+        other => panic!("{other:?}"),
+    };
+    until(&hosts[1], write(drain_key("n4"), mark.clone()), Some).await;
+    let is_drained = |status: &ClusterStatus| status.nodes.iter().any(|node| node.name == "n4" && node.replicas == 0);
+    until(&hosts[1], Request::Status, |it| matches!(it, Response::Status(it) if is_drained(&it)).then_some(())).await;
+    hosts[3].stop().await;
+    until(&hosts[1], write(forgotten_key("n4"), mark), Some).await;
+    until(&hosts[1], write(node_key("n4"), Change::Delete), Some).await;
+    until(&hosts[1], Request::Routes(Span::system()), |answer| (!knows_it(answer)).then_some(())).await;
+
+    // No placement is left to put the new node right.
+    hosts[0].stop().await;
+    hosts[2].stop().await;
+    let joiner = start(&plan.joiner("n5")).await.unwrap();
+    assert!(!knows_it(until(&joiner, Request::Routes(Span::system()), Some).await));
+    joiner.stop().await;
+    hosts[1].stop().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn folders_and_ports_that_are_not_the_nodes_own_are_refused() {
     let (plan, other) = (Plan::new(3), Plan::new(1));

@@ -103,6 +103,8 @@ pub enum Effect {
     },
     /// A node's address, before the first message to it and when it changes.
     Meet(NodeInfo),
+    /// The node has been forgotten, so no empty one may be told of it.
+    Forget(NodeId),
     /// To be made durable, for the next [`Start`]. If the release lacks the required format, the node must end.
     StoreFormats(Formats),
     /// The clean stop is finished.

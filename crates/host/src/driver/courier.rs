@@ -61,6 +61,7 @@ impl Courier {
                 Effect::Reply { answer, .. } => _ = callers.next().expect("each reply has one").send(answer),
                 Effect::Send { to, message } => self.links.get(&to).expect("a peer is met first").1.send(message),
                 Effect::Meet(peer) => self.meet(peer),
+                Effect::Forget(node) => self.peers.forget(node),
                 Effect::StoreFormats(formats) => self.peers.learn_formats(formats),
                 Effect::Disk { id, job } => jobs.push((id, job)),
                 Effect::Compute { id, work: next } => {

@@ -134,6 +134,10 @@ impl Peers {
         self.state.lock().members.insert(member.id(), member);
     }
 
+    pub fn forget(&self, member: NodeId) {
+        self.state.lock().members.remove(&member);
+    }
+
     /// Whether this node has another address for the member, and no open link to it.
     pub fn may_have_moved(&self, member: &NodeInfo) -> bool {
         let state = self.state.lock();

@@ -230,6 +230,7 @@ impl Peers {
     pub fn forget(&mut self, node: NodeId) {
         if self.all.get(&node).is_some_and(|peer| !peer.up) {
             self.all.remove(&node);
+            self.effects.push(Effect::Forget(node));
             self.unsaved.insert(node);
         }
     }
