@@ -227,6 +227,21 @@ mod tests {
     }
 
     #[test]
+    fn a_tables_last_reader_has_let_go_of_its_file_when_it_asks_for_the_removal() {
+        let (scratch, (chores, asked)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+        let folder = TableFolder::open(real(), &scratch.path().join("index"), 0, true, chores).unwrap();
+        let write = |_| folder.write(1, &mut [Ok(("key".into(), None))].into_iter().peekable(), 1).unwrap().unwrap().0;
+        let tables = Vec::from_iter((0..50).map(write));
+        for table in tables {
+            std::thread::spawn(move || drop(table));
+            let Some(Chore::Remove(file)) = std::iter::repeat_with(|| asked.try_recv()).find_map(Result::ok) else {
+                panic!("it asked for something else")
+            };
+            assert_eq!(Arc::strong_count(&file), 1);
+        }
+    }
+
+    #[test]
     fn a_table_that_is_deleted_between_its_pieces_ends_whole() {
         let scratch = tempfile::tempdir().unwrap();
         let (files, chores) = (Arc::new(Meddled(real())), std::sync::mpsc::channel().0);

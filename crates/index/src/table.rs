@@ -63,15 +63,21 @@ pub struct Table {
     pub file: Arc<TableFile>,
     root: Arc<Block>,
     cache: Arc<Cache>,
+    /// It is dropped after `file`, and so hands over the last handle. Closing that frees the blocks, which takes a while.
+    removal: Removal,
+}
+
+struct Removal {
+    file: Option<Arc<TableFile>>,
     listed: AtomicBool,
     chores: Sender<Chore>,
 }
 
-impl Drop for Table {
+impl Drop for Removal {
     fn drop(&mut self) {
-        if !*self.listed.get_mut() {
+        if let Some(file) = self.file.take().filter(|_| !*self.listed.get_mut()) {
             // If the index is closed, the file is removed when it is next opened.
-            let _ = self.chores.send(Chore::Remove(self.file.clone()));
+            let _ = self.chores.send(Chore::Remove(file));
         }
     }
 }
@@ -96,21 +102,23 @@ impl Table {
     pub fn open(file: TableFile, label: Label, cache: Arc<Cache>, chores: Sender<Chore>) -> Result<Self, DiskError> {
         match decode_root(&file.read(label.root)?).filter(|(_, summary)| summary.checksum == label.checksum) {
             Some((root, summary)) => {
-                Ok(Self { label, summary, file: file.into(), root: root.into(), cache, listed: true.into(), chores })
+                let file = Arc::new(file);
+                let removal = Removal { file: Some(file.clone()), listed: true.into(), chores };
+                Ok(Self { label, summary, file, root: root.into(), cache, removal })
             }
             None => Err(DiskError::IndexDamaged(format!("{} is not the table that was written", file.path.display()))),
         }
     }
 
     pub fn set_listed(&self, listed: bool) {
-        self.listed.store(listed, Relaxed);
+        self.removal.listed.store(listed, Relaxed);
     }
 
     /// Checks and mends these pages of its file.
     pub fn scrub(&self, pages: Range<usize>) -> Result<(), DiskError> {
         let scrubbed = self.file.scrub(pages);
         // If it has been replaced meanwhile, a purge may have removed the file that this has just put back.
-        if !self.listed.load(Relaxed) {
+        if !self.removal.listed.load(Relaxed) {
             self.file.unlink();
         }
         scrubbed
