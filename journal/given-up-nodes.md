@@ -124,7 +124,8 @@ took them from it, and waited for them. So the empty node that was meant to end 
 founders, and could not show that. It now gives it to every empty node, and only a founder takes its peers from it.
 
 Folders of 0.1.0 and 0.2.0 have such names already, with no mark, and the full stop of an upgrade is a cold start. So in format 2, a
-peer counts only if it has answered once or has a quarter. One with neither, and with no record, is dropped.
+peer counts only if it has answered once or has a quarter. One with neither, and with no record, is dropped. That rule at first also left out the nodes that a
+fellow had just introduced, so given-up nodes could serve again in format 2. Reading found it. A fellow now names only peers that it counts, and those count.
 
 ## What no rule can check
 

@@ -12,6 +12,8 @@ pub struct Roll {
     quarters: Quarters,
     /// Nodes that a recovery here went on without. Were they counted, a restart would have the survivors wait for them.
     given_up: BTreeSet<NodeId>,
+    /// Nodes that a fellow member has said it counts, since this node started.
+    introduced: BTreeSet<NodeId>,
     /// By the routes, as of `route_changes_seen`.
     keepers: Keepers,
     route_changes_seen: u64,
@@ -22,7 +24,8 @@ pub struct Roll {
 impl Roll {
     pub(super) fn load(view: &View, format: Format) -> Result<Self> {
         let (quarters, given_up) = (records::load_quarters(view)?, records::load_given_up(view)?);
-        Ok(Self { quarters, given_up, keepers: Keepers::default(), route_changes_seen: 0, format })
+        let (introduced, keepers) = Default::default();
+        Ok(Self { quarters, given_up, introduced, keepers, route_changes_seen: 0, format })
     }
 
     /// As of the last [`super::Env::update_roll`].
@@ -38,7 +41,12 @@ impl Roll {
     /// Whether it may be no more than a name. Releases 0.1.0 and 0.2.0 told every empty node of all founders, even of
     /// forgotten ones, and left no mark of a `forget`.
     pub fn is_hearsay(&self, node: NodeId, peers: &Peers) -> bool {
-        self.format < Format::THIRD && peers.last_epoch(node) == Epoch::default() && !self.quarters.contains_key(&node)
+        let is_real = self.quarters.contains_key(&node) || self.introduced.contains(&node);
+        self.format < Format::THIRD && peers.last_epoch(node) == Epoch::default() && !is_real
+    }
+
+    pub fn introduce(&mut self, node: NodeId) {
+        self.introduced.insert(node);
     }
 
     /// The peers that count.

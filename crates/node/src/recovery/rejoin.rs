@@ -157,6 +157,7 @@ async fn meet_peers_of(cx: &Cx, fellow: NodeId, patience: Duration) -> Served<bo
     let Some(Reply::Client(Response::Routes { nodes, .. })) = reply else { return Ok(false) };
     cx.env(|env| {
         for info in nodes {
+            env.roll.introduce(info.id());
             if !env.peers.knows(info.id()) {
                 env.peers.meet(info, false);
             }

@@ -193,7 +193,7 @@ impl Services {
                 Ok(Response::Done)
             }
             Request::Status => self.coordination.survey().await,
-            Request::Routes(span) => Ok(self.routes(&span)),
+            Request::Routes(span) => Ok(self.routes(caller, &span)),
             Request::Metrics => Ok(Response::Metrics(Box::new(self.metrics.gather()))),
             Request::StartCheck(span) => self.checks.propose(span).await,
             Request::PollCheck { check, series, .. } => {
@@ -221,9 +221,12 @@ impl Services {
         }
     }
 
-    fn routes(&self, span: &Span) -> Response {
+    /// A peer will wait for every node that is named here, so it gets no hearsay.
+    fn routes(&self, caller: NodeId, span: &Span) -> Response {
         self.cx.env(|env| {
-            let nodes = env.peers.iter().map(|(_, info)| info).chain([&env.settings.info]).cloned().collect();
+            let named =
+                env.peers.iter().filter(|&(node, _)| caller == env.id || !env.roll.is_hearsay(node, &env.peers));
+            let nodes = named.map(|(_, info)| info).chain([&env.settings.info]).cloned().collect();
             Response::Routes { routes: env.routes.overlapping(span).cloned().collect(), nodes }
         })
     }

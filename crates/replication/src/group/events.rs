@@ -12,6 +12,10 @@ impl Group {
     /// Call ten times a second.
     pub fn tick(&mut self, around: &impl Surroundings, may_stand: bool, rng: &mut impl Rng) -> Ticked {
         self.trust.close_gap(&self.raft);
+        // Every voter has answered it, so none knows of the successor any more, and none will tell it again.
+        if self.trust.is_yielding() && self.trust.inquiry().is_some_and(|inquiry| inquiry.awaited().is_empty()) {
+            self.doubt(None, around);
+        }
         if self.is_in_doubt() {
             self.inquire(around);
             return Ticked::Quietly;

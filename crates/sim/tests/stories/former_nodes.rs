@@ -129,7 +129,17 @@ fn nodes_that_join_after_a_range_has_lost_every_member_do_not_count_as_its_survi
 
 #[test]
 fn a_member_that_was_lost_first_asks_the_nodes_that_its_fellows_met_since() {
+    lose_a_member_before_two_nodes_join(seven_nodes());
+}
+
+#[test]
+fn it_does_so_before_an_upgrade_is_finished_too() {
     let mut shape = seven_nodes();
+    shape.settings.release.newest_format = Format::OLDEST;
+    lose_a_member_before_two_nodes_join(shape);
+}
+
+fn lose_a_member_before_two_nodes_join(mut shape: Shape) {
     (shape.settings.repair_after, shape.settings.suspend_after) = (secs(6000), secs(6000));
     tell(shape, |cluster| {
         load(cluster);
