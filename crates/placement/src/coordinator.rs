@@ -183,10 +183,14 @@ impl Coordinator {
         self.history.tick(now, up.map(|node| &node.metrics.front_ends.requests));
         let waiting = self.awaited(now, &[]).next().is_some();
         self.repair_clock.tick(now, &self.atlas.nodes, waiting);
+    }
+
+    /// Call it after each tick. `hearsay` is as for the status.
+    pub fn log_events(&mut self, now: Moment, hearsay: Hearsay) {
         if self.informed {
             let Atlas { nodes, routes, .. } = &mut self.atlas;
             for node in &mut nodes.all {
-                events::note(node, routes, now, &self.settings);
+                events::note(node, routes, now, &self.settings, hearsay);
             }
         }
     }

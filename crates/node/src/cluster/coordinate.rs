@@ -111,6 +111,7 @@ impl Coordination {
                 self.cx.spawn(self.clone().store_quarters(quarters));
             }
             running.coordinator.tick(env.now.moment);
+            running.coordinator.log_events(env.now.moment, &|node| env.peers.info(node).cloned());
             Ok(())
         })
     }
