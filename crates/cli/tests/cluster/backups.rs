@@ -89,9 +89,18 @@ fn an_archive_of_the_first_release_restores() {
 
 #[test]
 fn a_chain_of_the_second_release_restores() {
+    check_sample_chain(include_bytes!("../formats/backup-2.tar.gz"));
+}
+
+#[test]
+fn a_chain_of_the_third_release_restores() {
+    check_sample_chain(include_bytes!("../formats/backup-3.tar.gz"));
+}
+
+/// The sample has a backup in parts, and an archive of the changes since.
+fn check_sample_chain(sample: &[u8]) {
     let cluster = Cluster::start("--nodes 1");
-    let sample = flate2::read::GzDecoder::new(&include_bytes!("../formats/backup-2.tar.gz")[..]);
-    tar::Archive::new(sample).unpack(cluster.path("")).unwrap();
+    tar::Archive::new(flate2::read::GzDecoder::new(sample)).unpack(cluster.path("")).unwrap();
     assert_eq!(cluster.run("restore full --json").json()["keys"], 5);
     assert_eq!(cluster.run("restore full later.tar --overwrite --json").json()["deleted"], 1);
     assert_eq!(cluster.run("ls").text(), "a\na/b\ndir/\nphotos/cat\né\n");
