@@ -143,6 +143,13 @@ impl Cluster {
         node
     }
 
+    /// The same, through a member that has not heard of `stranger`.
+    pub fn join_unaware_of(&mut self, stranger: usize) -> usize {
+        let (node, boot) = (self.add_machine(), self.draw_boot());
+        self.launch_unaware_of(node, boot, Some(stranger));
+        node
+    }
+
     /// Does nothing if it is up.
     pub fn start(&mut self, node: usize) {
         self.machines[node].held_down = false;
@@ -153,9 +160,14 @@ impl Cluster {
     }
 
     pub(crate) fn launch(&mut self, node: usize, boot: BootId) {
+        self.launch_unaware_of(node, boot, None);
+    }
+
+    fn launch_unaware_of(&mut self, node: usize, boot: BootId, stranger: Option<usize>) {
         tracing::info!("start n{node} ({}) as {boot}", self.id(node));
         let _span = tracing::error_span!("n", node).entered();
         let others = self.nodes().filter(|&other| self.id(other) != self.id(node) && !self.machines[other].displaced);
+        let others = others.filter(|&other| Some(other) != stranger);
         // A member tells an empty node of all the others. Later it finds only those that run.
         let is_empty = self.machines[node].media().formats == Formats::default();
         let found = others.map(|other| &self.machines[other]).filter(|it| it.is_up() || (is_empty && !it.forgotten));

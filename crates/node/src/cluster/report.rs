@@ -9,8 +9,10 @@ use crate::{
     task::{ANSWER_WITHIN, Fail, Served, Shared, survive},
 };
 use oncekv_placement::Reporter;
-use oncekv_types::{Key, Moment, NodeId, NodeMetrics, RangeId, RangeReport, Report};
+use oncekv_replication::Surroundings;
+use oncekv_types::{Key, Moment, NodeId, NodeMetrics, RangeId, RangeReport, Report, Request, Response, Span};
 use oncekv_wire::{Merge, Op, Reply};
+use rand::seq::IteratorRandom;
 use std::{sync::Arc, time::Duration};
 
 const EVERY: Duration = Duration::from_secs(1);
@@ -65,13 +67,34 @@ impl Reports {
             let urgent = self.state.with(|state| std::mem::take(&mut state.due_now) || state.reporter.is_behind());
             if urgent || self.cx.now() >= due {
                 due = self.cx.now() + EVERY;
-                let Some(lead) = survive(self.router.find_leader(&system, due).await)? else { continue };
+                let Some(lead) = survive(self.router.find_leader(&system, due).await)? else {
+                    survive(self.meet_coordinator().await)?;
+                    continue;
+                };
                 if survive(self.report_to(lead.node).await)?.is_none() {
                     survive(self.router.await_other_route(&system, lead, due).await)?;
                     self.report_soon();
                 }
             }
         }
+    }
+
+    /// Addresses come from placement, but placement may have moved to a node that joined after this one last heard from
+    /// it. Unless this one is registered, that node will never call.
+    async fn meet_coordinator(&self) -> Served<()> {
+        let question = self.cx.env(|env| {
+            let stranger = env.routes.find(&Key::default())?.leader.filter(|&leader| !env.peers.knows(leader))?;
+            let informants = env.peers.iter().map(|(node, _)| node).filter(|&node| env.peers.is_up(node));
+            Some((stranger, informants.choose(&mut env.rng)?))
+        });
+        let Some((stranger, informant)) = question else { return Ok(()) };
+        let reply = self.cx.call(informant, Op::Client(Request::Routes(Span::system())), self.cx.now() + EVERY).await?;
+        if let Reply::Client(Response::Routes { nodes, .. }) = reply
+            && let Some(info) = nodes.into_iter().find(|info| info.id() == stranger)
+        {
+            self.cx.env(|env| env.peers.meet(info, false));
+        }
+        Ok(())
     }
 
     pub async fn report_to(&self, coordinator: NodeId) -> Served<()> {

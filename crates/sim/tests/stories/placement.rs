@@ -29,6 +29,20 @@ fn a_new_node_takes_its_share_and_a_drained_one_gives_up_all() {
 }
 
 #[test]
+fn a_new_node_finds_placement_though_that_has_moved_to_nodes_that_joined_after_it() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..64, 12_000);
+        (0..3).for_each(|founder| cluster.set_draining(founder, true));
+        let early = cluster.join();
+        (0..3).for_each(|_| _ = cluster.join_unaware_of(early));
+        cluster.isolate(early, Cut::Drop);
+        assert!(cluster.run_until(secs(90), |cluster| (0..3).all(|founder| cluster.metrics(founder).replicas == 0)));
+        cluster.heal_network();
+        wait_for(cluster, early, |status| status.replicas > 0);
+    });
+}
+
+#[test]
 fn a_dead_node_s_replicas_are_rebuilt_and_it_serves_nothing_old_when_it_returns() {
     tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
         fill(cluster, 0, 0..64, 12_000);
