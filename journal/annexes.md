@@ -78,8 +78,7 @@ runs. In runs of 20 s by turns, with eight as the least for any merge, the index
 ## What the checks show
 
 Two runs in three of the simulator put headers into annexes.
-It catches three planted bugs: `header-in-an-unnamed-annex` at seed 3 (`no progress`), `checkpoint-forgets-annex` at seed 42
-(`StaleRead`), and `trust-a-torn-batch` at seed 46 (`own damage`).
+It catches [three planted bugs](simulator.md#planted-bugs) in them. Its segments are too short to be read in pieces, so a test of the store covers that.
 
 ## Figures
 

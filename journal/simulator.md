@@ -186,41 +186,50 @@ A run covers 25 simulated seconds on average, and 14 threads of a busy 32-core m
 
 ## Planted bugs
 
-Each bug's first failing seed is of commit `41e06d0`, on which `plant` caught all 31.
+Each bug's first failing seed is of commit `fd8cc3f`, on which `plant` caught all 34.
 
 | Bug | First failing seed | Caught by |
 |---|---|---|
-| `acknowledge-before-sync` | 66 | `not healthy` |
-| `read-without-quorum` | 8 | `StaleRead` |
-| `move-pointer-blindly` | 0 | `not healthy` |
-| `free-a-shared-block` | 0 | An assertion |
-| `free-before-checkpoint` | 2 | An assertion |
-| `vote-from-old-disk` | 6 | `StaleRead` |
-| `no-fence` | 6 | `not verified` |
-| `revive-given-up-range` | 125 | `StaleRead` |
-| `take-silence-for-permission` | 62 | `LostWrite` |
-| `read-past-the-fence` | 506 | `StaleRead` |
-| `scan-at-different-moments` | 72 | `StaleRead` |
-| `scan-under-deposed-leader` | 506 | `LostWrite` |
-| `free-the-base` | 0 | `not verified` |
-| `apply-delta-without-base` | 11 | `not healthy` |
-| `apply-edit-to-any-version` | 0 | `NotLinearizable` |
-| `round-forgets-an-edit` | 16 | `NotLinearizable` |
-| `ship-no-base` | 0 | `not healthy` |
-| `delta-before-its-base-has-spread` | 35 | `no service` |
-| `merge-by-the-clock` | 139 | `StaleRead` |
-| `recover-drops-a-key` | 36 | `unannounced loss` |
-| `verify-only-values` | 12 | `not healthy` |
-| `verify-without-checkpoint` | 12 | `not healthy` |
-| `trust-open-handles` | 521 | `not healthy` |
-| `verify-cached-index` | 229 | `not healthy` |
-| `trust-salvaged-keys` | 44 | `not recovered` |
-| `overlook-a-changed-key` | 6 | `replicas differ` |
-| `take-a-change-from-before-a-pause` | 217 | `AppliedTwice` |
-| `propose-an-expired-change` | 217 | `AppliedTwice` |
-| `overlook-small-leaps` | 217 | `AppliedTwice` |
-| `call-a-late-deletion-unapplied` | 758 | `LostWrite` |
-| `flush-past-a-guard` | 347 | `late write` |
+| `acknowledge-before-sync` | 111 | `LostWrite` |
+| `read-without-quorum` | 2 | `StaleRead` |
+| `move-pointer-blindly` | 1 | `not healthy` |
+| `free-a-shared-block` | 1 | An assertion |
+| `free-before-checkpoint` | 0 | `audit` |
+| `checkpoint-forgets-annex` | 42 | `StaleRead` |
+| `header-in-an-unnamed-annex` | 2 | `StaleRead` |
+| `trust-a-torn-batch` | 23 | `own damage` |
+| `vote-from-old-disk` | 49 | `StaleRead` |
+| `no-fence` | 2 | `not verified` |
+| `revive-given-up-range` | 52 | `AppliedTwice` |
+| `take-silence-for-permission` | 52 | `StaleRead` |
+| `read-past-the-fence` | 61 | `StaleRead` |
+| `scan-at-different-moments` | 163 | `LostWrite` |
+| `scan-under-deposed-leader` | 202 | `LostWrite` |
+| `free-the-base` | 5 | `not verified` |
+| `apply-delta-without-base` | 5 | `not healthy` |
+| `apply-edit-to-any-version` | 24 | `NotLinearizable` |
+| `round-forgets-an-edit` | 3 | `NotLinearizable` |
+| `ship-no-base` | 4 | `not healthy` |
+| `delta-before-its-base-has-spread` | 15 | `no service` |
+| `merge-by-the-clock` | 121 | `StaleRead` |
+| `recover-drops-a-key` | 121 | `LostWrite` |
+| `verify-only-values` | 36 | `not healthy` |
+| `verify-without-checkpoint` | 1 | `not healthy` |
+| `trust-open-handles` | 376 | `not healthy` |
+| `verify-cached-index` | 883 | `not healthy` |
+| `trust-salvaged-keys` | 9 | `StaleRead` |
+| `overlook-a-changed-key` | 3 | `not healthy` |
+| `take-a-change-from-before-a-pause` | 255 | `AppliedTwice` |
+| `propose-an-expired-change` | 538 | `AppliedTwice` |
+| `overlook-small-leaps` | 538 | `AppliedTwice` |
+| `call-a-late-deletion-unapplied` | 526 | `LostWrite` |
+| `flush-past-a-guard` | 144 | `late write` |
+
+## An excuse that never ended
+
+One flag let a node exit after damage to its index, a failed sync or a full file system, and nothing cleared it. So `unprovoked exit` checked
+nothing more on that node. Now a salvage is allowed only while the index is damaged. The other two excuses end with the first start after
+the fault, or before the run's last checks. When it was made, the stricter rule found nothing in seeds 0 to 6,999, or in the stories.
 
 ## A founder that the status did not miss
 
