@@ -149,6 +149,14 @@ pub enum Op {
     /// `Items`: the first that the callee has in the span, with their values intact. They may be out of date.
     #[n(19)]
     ListRemains(#[n(0)] Span),
+    /// `Receipts`: the callee's in the span, whether or not its replica is whole. From format 3 on.
+    #[n(20)]
+    ListRemainingReceipts {
+        #[n(0)]
+        span: Span,
+        #[cbor(n(1), with = "format::bytes")]
+        from: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]

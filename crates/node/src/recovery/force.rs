@@ -4,15 +4,16 @@ use super::{ValueRepair, catch_up::await_synced, repair::Stored};
 use crate::{
     cx::Cx,
     records::page,
-    replicas::{self, Replicas, force::has_complete_copy, remains::Remains},
+    replicas::{self, Replicas, force::has_complete_copy, receipts, remains::Remains},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared, survive},
 };
+use bytes::Bytes;
 use futures_channel::oneshot::{self, Sender};
 use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_storage::View;
-use oncekv_types::{Descriptor, Error, Generation, NodeId, RangeId, ReplicaState, Response, Route, Span};
+use oncekv_types::{Descriptor, Error, Format, Generation, NodeId, RangeId, ReplicaState, Response, Route, Span};
 use oncekv_wire::{Message, Op, Refusal, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -160,7 +161,22 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
         }
         from = next;
     }
+    let mut from = (cx.env(|env| env.formats.active()) >= Format::THIRD).then(Bytes::new);
+    while let Some(start) = from {
+        let op = Op::ListRemainingReceipts { span: span.clone(), from: start };
+        let Reply::Receipts { receipts, next } = cx.ask(member, op).await? else { return Err(Fail::Lost) };
+        remains.set_receipts_aside(receipts);
+        from = next;
+    }
     Ok(Stored::All)
+}
+
+/// Serves [`Op::ListRemainingReceipts`].
+pub async fn list_remaining_receipts(cx: &Cx, span: Span, from: Bytes) -> Served<Reply> {
+    let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
+    let list = move |view: &View| page(receipts::within(view, &span, &from), limit);
+    let (receipts, next) = cx.read_index(&view, list).await?;
+    Ok(Reply::Receipts { receipts, next })
 }
 
 /// Serves [`Op::ListRemains`].

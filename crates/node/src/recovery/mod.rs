@@ -7,7 +7,7 @@ mod repair;
 mod snapshots;
 
 pub use catch_up::CatchUp;
-pub use force::{Forcing, list_remains, replica_states};
+pub use force::{Forcing, list_remaining_receipts, list_remains, replica_states};
 pub use rejoin::{ask_about_leaderless_forever, awaited, awaited_keepers, later_routes, notice_pause, rejoin_forever};
 pub use repair::ValueRepair;
 pub use snapshots::Snapshots;

@@ -49,6 +49,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor, remain
             apply_last_writes(replicas, env, lost.id, remains)?;
         }
     }
+    remains.adopt_receipts(env.store.writable(replicas.custody));
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
         generation = generation.max(other.generation);
@@ -87,15 +88,17 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
     for (position, proposal) in Vec::from_iter(entries) {
         let position = position.expect("the log holds it");
         let place = env.store.writable(replicas.custody).take_entry(range, position.index);
-        let is_wanted = match proposal.as_ref().map(|proposal| &proposal.command) {
-            Some(Command::Write(write)) => {
+        let is_wanted = match proposal.as_ref().map(|proposal| (proposal.id, &proposal.command)) {
+            Some((version, Command::Write(write))) => {
                 let as_of = env.store.view().item(&write.key)?.and_then(|record| record.as_of);
                 // These entries may raise the generation. From this one on, the indexes are all of this log.
-                as_of.is_none_or(|as_of| as_of.generation < generation || as_of.index < position.index)
+                let is_later = as_of.is_none_or(|as_of| as_of.generation < generation || as_of.index < position.index);
+                remains.adopt_receipt(env.store.writable(replicas.custody), write, is_later.then_some(version));
+                is_later
             }
-            Some(Command::DeleteSpan(_)) => true,
+            Some((_, Command::DeleteSpan(_))) => true,
             // The writes after it did nothing.
-            Some(Command::Freeze { .. }) => break,
+            Some((_, Command::Freeze { .. })) => break,
             _ => false,
         };
         match proposal.filter(|_| is_wanted) {

@@ -3,10 +3,13 @@
 //! Each key gets its latest item whose blobs some copy has. Edits leave a key's blobs as they are, so the item may come
 //! from one copy, and the blobs from another.
 
-use super::table::Replicas;
-use crate::env::Env;
-use oncekv_storage::{Located, Place, Record, Result};
-use oncekv_types::{AsOf, Item, Key, Response, Setback, Setbacks, Span};
+use super::{receipts, table::Replicas};
+use crate::{env::Env, records};
+use bytes::Bytes;
+use oncekv_replication::WriteCommand;
+use oncekv_storage::{Located, Place, Record, Result, Store};
+use oncekv_types::{AsOf, Item, Key, Outcome, Response, Setback, Setbacks, Span, Version};
+use oncekv_wire::Receipt;
 use std::collections::BTreeMap;
 
 const MOST_NAMED: usize = 1000;
@@ -18,6 +21,8 @@ pub struct Remains {
     pass: Pass,
     /// Other copies' rows for which those lack a blob.
     unreadable: Vec<Row>,
+    /// Other copies' receipts. They wait, since one would keep its own write from applying, if the log here still has that.
+    receipts: BTreeMap<Bytes, Receipt>,
     setbacks: BTreeMap<Key, Setback>,
 }
 
@@ -78,6 +83,28 @@ impl Remains {
 
     pub fn set_aside(&mut self, unreadable: Vec<Row>) {
         self.unreadable.extend(unreadable);
+    }
+
+    /// A refusal is left out, as it may rest on a row that its copy had lost.
+    pub fn set_receipts_aside(&mut self, receipts: Vec<(Bytes, Receipt)>) {
+        let took_effect = |receipt: &Receipt| matches!(receipt.outcome, Outcome::Stored { .. } | Outcome::Deleted);
+        self.receipts.extend(receipts.into_iter().filter(|(_, receipt)| took_effect(receipt)));
+    }
+
+    /// Takes the receipt under this write's idempotency key, unless that may be for the entry which is about to be `applied`.
+    pub(super) fn adopt_receipt(&self, store: &mut Store, write: &WriteCommand, applied: Option<Version>) {
+        let key = write.idempotency_key.as_ref().map(|text| receipts::key(&write.key, text));
+        if let Some((key, receipt)) = key.and_then(|key| self.receipts.get_key_value(&key[..])) {
+            let is_anothers = |own| matches!(receipt.outcome, Outcome::Stored { version, .. } if version != own);
+            if applied.is_none_or(is_anothers) {
+                records::save_receipt(store, key, receipt);
+            }
+        }
+    }
+
+    /// Call it once the log's last writes have been applied.
+    pub(super) fn adopt_receipts(&self, store: &mut Store) {
+        self.receipts.iter().for_each(|(key, receipt)| records::save_receipt(store, key, receipt));
     }
 
     /// Call it once every copy's intact rows have been adopted.

@@ -160,6 +160,7 @@ impl Services {
             }
             Op::ListItems { source, from, end } => self.snapshots.list_items(source, from, end).await,
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
+            Op::ListRemainingReceipts { span, from } => recovery::list_remaining_receipts(&self.cx, span, from).await,
             Op::ListReceipts { source, from } => self.snapshots.list_receipts(source, from).await,
             Op::Freeze { range, generation } => {
                 self.cx.with(|replicas, env| steer::freeze(replicas, env, range, generation));

@@ -4,7 +4,7 @@ use crate::{fill, members, tell, time_to_write, version};
 use bytes::Bytes;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::{Job, LostSpan};
-use oncekv_types::{Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Space, Version};
+use oncekv_types::{Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Space, Version, Write};
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::ops::Range;
 
@@ -427,4 +427,28 @@ fn a_merge_keeps_its_own_edits_until_it_has_seen_every_copy() {
             assert_eq!(version(cluster.get(0, "k")), edited);
         });
     }
+}
+
+#[test]
+fn a_merge_keeps_the_receipts_that_only_other_copies_have() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        cluster.sleep(secs(40));
+        let before = cluster.image(2);
+        let write = Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(9000)) };
+        let first = version(cluster.call(0, Request::Write(write.clone())));
+        let second = version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(3));
+        (0..2).for_each(|node| cluster.stop(node));
+        cluster.sleep(secs(5));
+        cluster.swap_disk(2, Some(before));
+        lose_a_third_each(cluster, KEYS);
+        for mut rescue in cluster.preview_recovery().unwrap() {
+            rescue.node = "n2".into();
+            cluster.call(0, rescue.request()).unwrap();
+        }
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.call(0, Request::Write(write))), first);
+        assert_eq!(version(cluster.get(0, "k")), second);
+    });
 }

@@ -111,6 +111,7 @@ fn calls() {
         Op::LaterRoutes(vec![(key(), generation)]),
         Op::Describe,
         Op::ListRemains(span()),
+        Op::ListRemainingReceipts { span: span(), from: "from".into() },
     ]);
     insta::assert_snapshot!(golden);
 }
