@@ -125,7 +125,8 @@ founders, and could not show that. It now gives it to every empty node, and only
 
 Folders of 0.1.0 and 0.2.0 have such names already, with no mark, and the full stop of an upgrade is a cold start. So in format 2, a
 peer counts only if it has answered once or has a quarter. One with neither, and with no record, is dropped. That rule at first also left out the nodes that a
-fellow had just introduced, so given-up nodes could serve again in format 2. Reading found it. A fellow now names only peers that it counts, and those count.
+fellow had just introduced, so given-up nodes could serve again in format 2. Reading found it. A fellow now names only peers that it has heard or that have a quarter, and those count
+for that round. We first kept them for good, and passed them on. But a fellow that still runs 0.2.0 names forgotten founders too.
 
 ## What no rule can check
 

@@ -12,7 +12,7 @@ pub struct Roll {
     quarters: Quarters,
     /// Nodes that a recovery here went on without. Were they counted, a restart would have the survivors wait for them.
     given_up: BTreeSet<NodeId>,
-    /// Nodes that a fellow member has said it counts, since this node started.
+    /// Nodes that fellow members named in the latest round of questions. They count, even if they are hearsay here.
     introduced: BTreeSet<NodeId>,
     /// By the routes, as of `route_changes_seen`.
     keepers: Keepers,
@@ -41,20 +41,17 @@ impl Roll {
     /// Whether it may be no more than a name. Releases 0.1.0 and 0.2.0 told every empty node of all founders, even of
     /// forgotten ones, and left no mark of a `forget`.
     pub fn is_hearsay(&self, node: NodeId, peers: &Peers) -> bool {
-        let is_real = self.quarters.contains_key(&node) || self.introduced.contains(&node);
-        self.format < Format::THIRD && peers.last_epoch(node) == Epoch::default() && !is_real
+        self.format < Format::THIRD && peers.last_epoch(node) == Epoch::default() && !self.quarters.contains_key(&node)
     }
 
-    pub fn introduce(&mut self, node: NodeId) {
-        self.introduced.insert(node);
+    pub fn set_introduced(&mut self, nodes: BTreeSet<NodeId>) {
+        self.introduced = nodes;
     }
 
     /// The peers that count.
     pub fn nodes(&self, peers: &Peers) -> impl Iterator<Item = NodeId> {
-        peers
-            .iter()
-            .map(|(node, _)| node)
-            .filter(|&node| !self.given_up.contains(&node) && !self.is_hearsay(node, peers))
+        let is_known = move |node| !self.is_hearsay(node, peers) || self.introduced.contains(&node);
+        peers.iter().map(|(node, _)| node).filter(move |&node| !self.given_up.contains(&node) && is_known(node))
     }
 
     /// Whether one that has `answered` would know of any recovery.

@@ -21,7 +21,7 @@ use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LONG_ABSENCE, WAIT, era};
 use oncekv_replication::Surroundings;
 use oncekv_types::{
-    ClusterTime, Generation, Key, Member, NodeId, RangeId, Request, Response, Route, RouteTable, Span, Term,
+    ClusterTime, Generation, Key, Member, NodeId, NodeInfo, RangeId, Request, Response, Route, RouteTable, Span, Term,
 };
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
@@ -82,6 +82,7 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     let began = cx.now();
     let ranges: Vec<_> = cx.with(|replicas, _| replicas.unconfirmed().map(|it| it.range().id).collect());
     if ranges.is_empty() {
+        cx.env(|env| env.roll.set_introduced(BTreeSet::new()));
         return Ok(true);
     }
     let informants = cx.with(|replicas, env| informants(replicas, env));
@@ -94,17 +95,16 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     let ask = |(node, ranges)| async move { Served::Ok(ask(cx, node, ranges, patience).await?.then_some(node)) };
     let answered: BTreeSet<_> = try_join_all(questions.into_iter().map(ask)).await?.into_iter().flatten().collect();
     cx.with(membership::remove_obsolete);
-    let mut introduced = BTreeSet::new();
+    let (mut introduced, mut named) = (BTreeSet::new(), BTreeSet::new());
     if cx.with(|replicas, env| needs_strangers(replicas, env)) {
         let fellows = cx.with(|replicas, env| fellow_members(replicas, env));
-        let meet = |&node| async move { Served::Ok((node, meet_peers_of(cx, node, patience).await?)) };
-        introduced = try_join_all(fellows.intersection(&answered).map(meet))
-            .await?
-            .into_iter()
-            .filter(|it| it.1)
-            .map(|it| it.0)
-            .collect();
+        let meet = |&node| async move { Served::Ok(meet_peers_of(cx, node, patience).await?.map(|it| (node, it))) };
+        for (fellow, peers) in try_join_all(fellows.intersection(&answered).map(meet)).await?.into_iter().flatten() {
+            introduced.insert(fellow);
+            named.extend(peers);
+        }
     }
+    cx.env(|env| env.roll.set_introduced(named));
     let answers = &Answers { answered, informants, introduced };
     let settle = |range| async move {
         let was_away_briefly =
@@ -150,20 +150,20 @@ async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool
     Ok(false)
 }
 
-/// Nodes may have joined after this one was lost, and before its fellow was. Returns whether that answered.
-async fn meet_peers_of(cx: &Cx, fellow: NodeId, patience: Duration) -> Served<bool> {
+/// Nodes may have joined after this one was lost, and before its fellow was. Returns those that it names, if it answers.
+async fn meet_peers_of(cx: &Cx, fellow: NodeId, patience: Duration) -> Served<Option<Vec<NodeId>>> {
     let question = Op::Client(Request::Routes(Span::system()));
     let reply = survive(cx.call(fellow, question, cx.now() + patience).await)?;
-    let Some(Reply::Client(Response::Routes { nodes, .. })) = reply else { return Ok(false) };
+    let Some(Reply::Client(Response::Routes { nodes, .. })) = reply else { return Ok(None) };
+    let named = nodes.iter().map(NodeInfo::id).collect();
     cx.env(|env| {
         for info in nodes {
-            env.roll.introduce(info.id());
             if !env.peers.knows(info.id()) {
                 env.peers.meet(info, false);
             }
         }
     });
-    Ok(true)
+    Ok(Some(named))
 }
 
 fn fellow_members(replicas: &Replicas, env: &Env) -> BTreeSet<NodeId> {

@@ -62,6 +62,7 @@ transcripts![
     old_disk,
     fence,
     yielding,
+    yielding_ends,
     suspension,
     parking,
     relay,
