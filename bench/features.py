@@ -113,7 +113,7 @@ def edited_values(nodes: Nodes, name: str, source: bytes, size: int, runs: int) 
 
 
 def large_value(nodes: Nodes, name: str, source: bytes, size: int) -> None:
-    new_values(nodes, name, source, size, 1)
+    new_values(nodes, name, source, size, 3)
     api, value = Api(nodes, True), passage(source, size)
     each(f"{name}, S3 put in parts", [partial(put_in_parts, api, "parts", value)])
     get(api, f"{name}, in parts, S3", {"parts": value})
