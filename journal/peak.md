@@ -57,6 +57,8 @@ On 120 machines, 45 clients of 80 had a put p99 over 1 s for a whole open loop. 
 | A client with 512 requests open loses packets, which keeps it at 512 | The tunnel's, and the client's for not noticing. **Open** | On 24 machines one client stayed 2 to 3 s behind, with 14,736 TCP timeouts. In a closed loop of 128 it had 99 retransmissions |
 | Each client has keys of its own, on about 11 ranges, so it gets the speed of a few nodes | The benchmark's, in part | The floor's slowest client falls from 88% of the median to 82% when it has only nine nodes. Ours gets 70% to 87% |
 
+That open loop on 24 machines began on a cluster that was seconds old. Five more clients of 16 fell over a second behind as it spread, and caught up within 25 s.
+
 The client's window is for each node, and a retransmission's 200 ms is under its threshold. One window over all nodes might end the second.
 
 **Tried, and not kept: a node that answers later than the median leads less.** Its leaderships weighed up to twice as much, by its median answer over 10 s.
