@@ -160,6 +160,18 @@ Writing the story of seed 30576 showed a gap, which [has since been closed](give
 that replaces the third. That node has never heard of the former keeper, so it doesn't wait for it, and its answer then ends the wait of the other two.
 This matters only if `recover` was run on that keeper meanwhile.
 
+## Seed 10578
+
+On fd8cc3f, one seed of 100,000 left a range with no whole replica, within the fault model. A leader committed a split with one follower, which never heard of the commit.
+The other was behind, and copied the lower half. The leader's disk was then lost. The copier led the lower half with a log that began after the split, so the first follower
+copied too, and dropped the last log that could make the upper half. Its acknowledged writes were out of reach without `recover`.
+
+A follower now commits a split in its log before a copy shrinks its range, if it has proof: the snapshot is a later entry of the same term, or the new range's route exists.
+Each copier asks its leader for that route. Each proof has a story that fails without it.
+
+One order of events is left: the copy is made in a later term than the split, and every node that has heard of the new range has restarted or lost its disk, before
+any second replica of it is whole. Applying the split without proof could revive an entry that never committed. To close it, a copier would have to store the routes that it passes over.
+
 ## What the runs covered
 
 Of seeds 0 to 99,999, all but one pass on commit 06c6900, and none gives a wrong answer. The cause of that one is [fixed](#seed-80347).

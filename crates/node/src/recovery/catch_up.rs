@@ -13,13 +13,13 @@ use crate::{
     replicas::{
         Count, Replicas,
         copies::{Difference, Target},
-        spares,
+        spares, split,
     },
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
 use oncekv_storage::{Result, View};
-use oncekv_types::{AsOf, Item, Key, NodeId, RangeId, Span, Unique};
+use oncekv_types::{AsOf, Generation, Item, Key, NodeId, RangeId, Span, Unique};
 use oncekv_wire::{Op, Outline, Reply};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -81,7 +81,11 @@ impl CatchUp {
             return Err(Fail::Lost);
         };
         let since = since.filter(|_| changes_only.is_some());
-        let shape = self.cx.with(|replicas, env| replicas.begin_copy(env, shape, &state, since))?;
+        self.learn_routes(leader, self.cx.with(|replicas, _| split::passed_over(replicas, shape, &state))?).await?;
+        let shape = self.cx.with(|replicas, env| {
+            split::commit_before_copy(replicas, env, &state);
+            replicas.begin_copy(env, shape, &state, since)
+        })?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let copy = Copy { target: Target { range, shape, as_of }, leader, source, span: state.range.span.clone() };
         let count = match changes_only {
@@ -95,6 +99,17 @@ impl CatchUp {
             replicas.finish_copy(env, shape, *state, count)?;
             Ok(spares::reuse(replicas, env)?)
         })
+    }
+
+    /// A new range's route proves its split to a member that has the entry: this one, or one that later copies from here.
+    async fn learn_routes(&self, leader: NodeId, starts: Vec<(Key, Generation)>) -> Served<()> {
+        if !starts.is_empty() {
+            let Reply::Routes(routes) = self.cx.ask(leader, Op::LaterRoutes(starts)).await? else {
+                return Err(Fail::Lost);
+            };
+            self.cx.env(|env| routes.iter().for_each(|route| env.learn(route)));
+        }
+        Ok(())
     }
 
     /// Compares every key in that part of the range.

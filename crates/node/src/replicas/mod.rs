@@ -28,7 +28,7 @@ mod replica;
 mod salvage;
 pub mod settle;
 pub mod spares;
-mod split;
+pub mod split;
 mod standing;
 pub mod steer;
 mod table;

@@ -2,14 +2,53 @@
 
 use super::{
     receipts,
-    replica::Phase,
+    replica::{Phase, Replica},
     standing::Title,
     table::{Notice, Replicas},
 };
-use crate::{env::Env, records};
+use crate::{env::Env, records, task::Served};
+use oncekv_replication::{Command, Proposal};
 use oncekv_storage::Result;
-use oncekv_types::{Descriptor, Epoch, Key, Member, NodeId, Position, RangeId, Route, Span, Term};
+use oncekv_types::{Descriptor, Epoch, Generation, Key, Member, NodeId, Position, RangeId, Route, Span, Term, Unique};
 use oncekv_wire::{Merge, RangeState};
+
+/// The splits in the log that are not known to be committed, each with its new range's first key and id.
+fn undecided(replica: &Replica) -> impl Iterator<Item = (Position, Key, RangeId)> {
+    replica.group.uncommitted().filter_map(|(position, command)| match Proposal::decode(command)?.command {
+        Command::Split { at, right, .. } => Some((position, at, right)),
+        _ => None,
+    })
+}
+
+/// The last of those that must have committed: its new range exists, or its leader also made the later entry `committed`.
+pub(super) fn last_proven(replica: &Replica, env: &Env, committed: Option<Position>) -> Option<Position> {
+    let precedes = |position: Position| committed.is_some_and(|later| position.term == later.term && position <= later);
+    let exists = |at, right| env.routes.find(&at).is_some_and(|route| route.range.id == right);
+    undecided(replica)
+        .filter_map(|(position, at, right)| (precedes(position) || exists(at, right)).then_some(position))
+        .last()
+}
+
+/// Where the ranges begin that a copy of the snapshot would pass over, as far as the replica can tell.
+pub fn passed_over(replicas: &Replicas, shape: Unique, snapshot: &RangeState) -> Served<Vec<(Key, Generation)>> {
+    let (replica, end) = (replicas.in_shape(snapshot.range.id, shape)?, &snapshot.range.span.end);
+    if *end >= replica.range().span.end {
+        return Ok(Vec::new());
+    }
+    let starts = undecided(replica).map(|(_, at, _)| at).chain([end.clone()]);
+    Ok(starts.map(|start| (start, replica.range().generation)).collect())
+}
+
+/// A copy drops the log, and brings only the lower part of a split. This replica may have made the majority for that split,
+/// and be all that is left of the upper part. So it commits the split, and can copy only once it has applied that.
+pub fn commit_before_copy(replicas: &mut Replicas, env: &Env, snapshot: &RangeState) {
+    let range = snapshot.range.id;
+    let shrinking = replicas.get(range).filter(|replica| snapshot.range.span.end < replica.range().span.end);
+    if let Some(split) = shrinking.and_then(|replica| last_proven(replica, env, Some(snapshot.applied))) {
+        replicas.at(range).group.learn_commit(split);
+        replicas.touch(range);
+    }
+}
 
 pub(super) fn split(
     replicas: &mut Replicas,

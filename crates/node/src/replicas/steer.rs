@@ -3,6 +3,7 @@
 use super::{
     merge, receipts,
     replica::Replica,
+    split,
     table::{Notice, Replicas},
 };
 use crate::env::Env;
@@ -63,11 +64,7 @@ fn unstick(replica: &mut Replica, env: &Env) -> bool {
     if replica.is_stuck(now) {
         // If a split's new range exists, the split is committed. Followers that hold that range can't copy this
         // one as it was before, and so can't help to commit it again.
-        let has_happened = |command: &[u8]| match Proposal::decode(command).map(|proposal| proposal.command) {
-            Some(Command::Split { at, right, .. }) => env.routes.find(&at).is_some_and(|route| route.range.id == right),
-            _ => false,
-        };
-        let split = replica.group.uncommitted().find(|(_, command)| has_happened(command)).map(|(at, _)| at);
+        let split = split::last_proven(replica, env, None);
         split.into_iter().for_each(|position| replica.group.adopt_commit(position));
     }
     let is_full = |node| node != env.id && peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes == 0);

@@ -227,6 +227,72 @@ fn a_split_that_only_a_lost_disk_knew_to_be_committed_is_finished() {
     });
 }
 
+/// One follower has a split in its log, and never hears that it has committed. The other copies the lower half, and then
+/// leads it. The only replica of the upper half has reached nobody when its disk is lost.
+fn lose_the_only_disk_that_has_split(copies_in_a_later_term: bool) {
+    let mut shape = Shape::default();
+    shape.settings.retained_log_bytes = 0;
+    tell(shape, |cluster| {
+        let whole = prepare(cluster);
+        let (parent, [leader, unaware, copier]) = (whole.id, members(cluster, LOW));
+        let stored = version(cluster.put(leader, HIGH, 3000));
+        cluster.sleep(secs(1));
+        let may_copy = Rc::new(Cell::new(false));
+        let (shared, mut has_split) = (may_copy.clone(), false);
+        cluster.script.censor = Some(Box::new(move |from, to, message| {
+            let splits = carries(message, |command| matches!(command, Command::Split { .. }));
+            // It hears no votes, so it could only put off the others' election.
+            let stands = matches!(message, Message::Group(GroupMessage { body: Body::Vote { .. }, .. }));
+            let lost = (to == unaware || (from == unaware && stands)) && has_split && concerns(message, parent);
+            let tells_of_upper = match message {
+                Message::Group(GroupMessage { range, .. }) => ![RangeId::SYSTEM, parent].contains(range),
+                Message::Call { op: Op::Report(_), .. } | Message::Route(_) => true,
+                Message::Return { result, .. } => matches!(result, Err(_) | Ok(Reply::Update(_))),
+                _ => false,
+            };
+            has_split |= to == unaware && splits;
+            let is_early = !shared.get() && asks_to_copy(message, parent);
+            lost || is_early || (to == copier && splits) || (from == leader && has_split && tells_of_upper)
+        }));
+        order(cluster, halve(&whole), |cluster| cluster.metrics(leader).replicas == 3);
+        let restart = |cluster: &mut Cluster, node| {
+            cluster.kill(node);
+            cluster.start(node);
+            cluster.sleep(secs(5));
+        };
+        if copies_in_a_later_term {
+            // Only a checkpoint keeps the commit through the restart.
+            cluster.sleep(secs(35));
+            restart(cluster, leader);
+        }
+        may_copy.set(true);
+        time_to_write(cluster, leader, LOW);
+        cluster.sleep(secs(5));
+        cluster.swap_disk(leader, None);
+        if !copies_in_a_later_term {
+            // It forgets all routes but those of its replicas.
+            restart(cluster, copier);
+        }
+        assert_eq!(cluster.metrics(unaware).replicas, 2);
+
+        cluster.script = Default::default();
+        let found = cluster.eventually("the upper half serves", |cluster| {
+            cluster.get(unaware, HIGH).map_err(|error| error.to_string())
+        });
+        assert!(matches!(found, Response::Found { ref item, .. } if item.version == stored), "{found:?}");
+    });
+}
+
+#[test]
+fn a_follower_applies_a_split_of_its_snapshot_s_term_before_it_copies_the_lower_half() {
+    lose_the_only_disk_that_has_split(false);
+}
+
+#[test]
+fn a_follower_applies_a_split_whose_range_its_leader_knows_before_it_copies_the_lower_half() {
+    lose_the_only_disk_that_has_split(true);
+}
+
 fn movement(cluster: &mut Cluster, add: Option<(usize, Epoch)>, remove: Option<usize>) -> Order {
     let Descriptor { id, generation, .. } = range_of(cluster, LOW);
     let (add, remove) = (add.map(|(node, born)| (cluster.id(node), born)), remove.map(|node| cluster.id(node)));
