@@ -174,3 +174,9 @@ A merge passed over rows whose blobs were damaged. Edits keep a key's blobs, so 
 nodes, and it now joins them. A damaged row gives way to an older one only in a second pass, since the order of the copies
 would otherwise decide, and an intact delta went though another copy had its base. Where it can't keep a later write that it knows of, or has only times of day to go by, it names the key.
 Rows that 0.2.0 wrote can't be ordered afterwards: an outdated one looks like a current one.
+
+A merge kept only the chosen node's receipts, and seed 91562 then applied a repeat twice: that node had found the first try void, as it had lost the
+delta's base row. It now gathers the others' too, if their writes took effect. Our first guess was that the first try had been passed over, and that fix changed nothing.
+The second saved those receipts before the log's last writes, where one could hold back its own write, or a later one under a reused idempotency key. Reading found that.
+Two cases stay open. A delete's receipt has no version, so a repeat in the log's tail applies again if this copy has lost the first receipt. And a receipt that a
+copy wrote for a condition on a row that it had lost may be wrong.

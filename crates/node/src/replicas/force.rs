@@ -49,7 +49,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor, remain
             apply_last_writes(replicas, env, lost.id, remains)?;
         }
     }
-    remains.adopt_receipts(env.store.writable(replicas.custody));
+    remains.adopt_receipts(env.store.writable(replicas.custody))?;
     // Those entries may have split or merged it. It still gets the span that the operator was shown.
     for other in replicas.owners_within(&lost.span).cloned().collect::<Vec<_>>() {
         generation = generation.max(other.generation);
@@ -90,11 +90,15 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
         let place = env.store.writable(replicas.custody).take_entry(range, position.index);
         let is_wanted = match proposal.as_ref().map(|proposal| (proposal.id, &proposal.command)) {
             Some((version, Command::Write(write))) => {
-                let as_of = env.store.view().item(&write.key)?.and_then(|record| record.as_of);
+                let row = env.store.view().item(&write.key)?;
+                let as_of = row.as_ref().and_then(|row| row.as_of);
                 // These entries may raise the generation. From this one on, the indexes are all of this log.
-                let is_later = as_of.is_none_or(|as_of| as_of.generation < generation || as_of.index < position.index);
-                remains.adopt_receipt(env.store.writable(replicas.custody), write, is_later.then_some(version));
-                is_later
+                if as_of.is_none_or(|as_of| as_of.generation < generation || as_of.index < position.index) {
+                    !remains.is_repeat(write, version, row.map(|row| row.item.version))
+                } else {
+                    remains.pass_over(env.store.writable(replicas.custody), write);
+                    false
+                }
             }
             Some((_, Command::DeleteSpan(_))) => true,
             // The writes after it did nothing.

@@ -91,20 +91,39 @@ impl Remains {
         self.receipts.extend(receipts.into_iter().filter(|(_, receipt)| took_effect(receipt)));
     }
 
-    /// Takes the receipt under this write's idempotency key, unless that may be for the entry which is about to be `applied`.
-    pub(super) fn adopt_receipt(&self, store: &mut Store, write: &WriteCommand, applied: Option<Version>) {
-        let key = write.idempotency_key.as_ref().map(|text| receipts::key(&write.key, text));
-        if let Some((key, receipt)) = key.and_then(|key| self.receipts.get_key_value(&key[..])) {
-            let is_anothers = |own| matches!(receipt.outcome, Outcome::Stored { version, .. } if version != own);
-            if applied.is_none_or(is_anothers) {
-                records::save_receipt(store, key, receipt);
-            }
+    fn receipt_for(&self, write: &WriteCommand) -> Option<(&Bytes, &Receipt)> {
+        let key = receipts::key(&write.key, write.idempotency_key.as_ref()?);
+        self.receipts.get_key_value(&key[..]).filter(|(_, receipt)| receipt.body == write.body())
+    }
+
+    /// Whether another copy's receipt shows that the log's entry of this `version` repeats another. The receipt may have
+    /// expired long ago, so the key is named unless it still has that other write's value.
+    pub(super) fn is_repeat(&mut self, write: &WriteCommand, version: Version, current: Option<Version>) -> bool {
+        let first = match self.receipt_for(write).map(|(_, receipt)| &receipt.outcome) {
+            Some(&Outcome::Stored { version: first, .. }) if first != version => first,
+            _ => return false,
+        };
+        if current != Some(first) {
+            self.note(write.key.clone(), Setback::Older);
+        }
+        true
+    }
+
+    /// For an entry that the merged row is later than. A delete's receipt has no version to know its repeats by.
+    pub(super) fn pass_over(&self, store: &mut Store, write: &WriteCommand) {
+        if let Some((key, receipt)) = self.receipt_for(write).filter(|(_, it)| it.outcome == Outcome::Deleted) {
+            records::save_receipt(store, key, receipt);
         }
     }
 
-    /// Call it once the log's last writes have been applied.
-    pub(super) fn adopt_receipts(&self, store: &mut Store) {
-        self.receipts.iter().for_each(|(key, receipt)| records::save_receipt(store, key, receipt));
+    /// Takes those that this copy lacks. Call it once the log's last writes have been applied.
+    pub(super) fn adopt_receipts(&self, store: &mut Store) -> Result<()> {
+        for (key, receipt) in &self.receipts {
+            if records::receipt(store.view(), key)?.is_none() {
+                records::save_receipt(store, key, receipt);
+            }
+        }
+        Ok(())
     }
 
     /// Call it once every copy's intact rows have been adopted.
@@ -151,4 +170,31 @@ impl Remains {
 
 fn has_blobs_of(item: &Item, other: &Item) -> bool {
     other.blobs().all(|needed| item.blobs().any(|blob| blob == needed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_replication::Put;
+    use oncekv_types::{BootId, Space, Unique, Value};
+
+    #[test]
+    fn a_receipt_holds_back_neither_its_own_entry_nor_another_body() {
+        let put = |body: &'static str| {
+            let fingerprint = Value::new(body.into()).fingerprint();
+            let put = Some(Put { fingerprint, unix_ms: 0, attributes: Default::default(), form: Default::default() });
+            let (key, idempotency_key) = (Key::new(Space::User, "k"), Some("once".into()));
+            WriteCommand { key, put, condition: Default::default(), idempotency_key, edit: None }
+        };
+        let [first, second] = [1, 2].map(|serial| Unique { boot: BootId(1), serial });
+        let (write, outcome) = (put("body"), Outcome::Stored { version: first, modified_unix_ms: 0 });
+        let receipt = Receipt { body: write.body(), outcome, aged: false, step: None };
+        let mut remains = Remains::default();
+        remains.set_receipts_aside(vec![(receipts::key(&write.key, "once").into(), receipt)]);
+
+        assert!(!remains.is_repeat(&write, first, None));
+        assert!(!remains.is_repeat(&put("other"), second, None));
+        assert!(remains.is_repeat(&write, second, Some(first)) && remains.setbacks.is_empty());
+        assert!(remains.is_repeat(&write, second, None) && remains.setbacks.contains_key(&write.key));
+    }
 }
