@@ -169,8 +169,8 @@ copied too, and dropped the last log that could make the upper half. Its acknowl
 A follower now commits a split in its log before a copy shrinks its range, if it has proof: the snapshot is a later entry of the same term, or the new range's route exists.
 Each copier asks its leader for that route. Each proof has a story that fails without it.
 
-One order of events is left: the copy is made in a later term than the split, and every node that has heard of the new range has restarted or lost its disk, before
-any second replica of it is whole. Applying the split without proof could revive an entry that never committed. To close it, a copier would have to store the routes that it passes over.
+The first fix left one order of events: the copy is made in a later term than the split, and the copier then restarts and forgets the route. Applying the split
+without proof could revive an entry that never committed. So a copier now stores the routes that it passes over, until it hears of later ones.
 
 ## What the runs covered
 

@@ -29,6 +29,8 @@ enum Tag {
     Tombstone = b't' as isize,
     /// By the sum of its id and generation: the descriptor of a range whose keys have been through a forced recovery.
     Recovered = b'f' as isize,
+    /// By range: the descriptor of one that split off while a replica here was behind, and that a copy then passed over.
+    PassedOver = b's' as isize,
     /// Under the id 0: the [`Quarters`].
     Quarters = b'k' as isize,
     /// Under the id 0: those that a forced recovery here went on without, and that have not answered since.
@@ -110,6 +112,18 @@ pub fn load_recovered(view: &View) -> Result<Vec<Descriptor>> {
 
 pub fn save_recovered(store: &mut Store, range: &Descriptor) {
     store.shelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation.0)), range);
+}
+
+pub fn load_passed_over(view: &View) -> Result<Vec<Descriptor>> {
+    Tag::PassedOver.load(view)
+}
+
+pub fn save_passed_over(store: &mut Store, range: &Descriptor) {
+    store.shelve(Shelf::Node, &Tag::PassedOver.key(range.id.0), range);
+}
+
+pub fn remove_passed_over(store: &mut Store, range: RangeId) {
+    store.unshelve(Shelf::Node, &Tag::PassedOver.key(range.0));
 }
 
 pub fn load_quarters(view: &View) -> Result<Quarters> {

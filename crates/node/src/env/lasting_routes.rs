@@ -1,4 +1,5 @@
-//! What a node keeps of its routes across a restart, so that ranges which `recover` has given up stay so.
+//! What a node keeps of its routes across a restart, so that ranges which `recover` has given up stay so, and a split that
+//! it has copied past can still be proven.
 //!
 //! See `recovery/rejoin.rs` for their use.
 
@@ -12,11 +13,14 @@ pub struct LastingRoutes {
     recovered: Vec<Descriptor>,
     /// The checkpoint that has them all.
     checkpoint: u64,
+    /// New ranges that a copy has passed over. One goes once a later route shows that it has had a majority of its own.
+    passed_over: Vec<Descriptor>,
 }
 
 impl LastingRoutes {
     pub(super) fn load(view: &View) -> Result<Self> {
-        Ok(Self { recovered: records::load_recovered(view)?, checkpoint: 0 })
+        let (recovered, passed_over) = (records::load_recovered(view)?, records::load_passed_over(view)?);
+        Ok(Self { recovered, checkpoint: 0, passed_over })
     }
 
     /// Call it with each route that is news.
@@ -26,6 +30,19 @@ impl LastingRoutes {
             self.recovered.push(range.clone());
             self.checkpoint = store.request_checkpoint();
         }
+        let is_outdated = |old: &mut Descriptor| old.generation < range.generation && old.span.overlaps(&range.span);
+        self.passed_over.extract_if(.., is_outdated).for_each(|old| records::remove_passed_over(store, old.id));
+    }
+
+    /// It is durable with the checkpoint that ends the copy.
+    pub(super) fn pass_over(&mut self, store: &mut Store, range: &Descriptor) {
+        records::save_passed_over(store, range);
+        self.passed_over.retain(|old| old.id != range.id);
+        self.passed_over.push(range.clone());
+    }
+
+    pub fn passed_over(&self, key: &Key) -> impl Iterator<Item = &Descriptor> {
+        self.passed_over.iter().filter(move |range| range.span.contains(key))
     }
 
     fn covers(&self, range: &Descriptor) -> bool {

@@ -114,6 +114,13 @@ impl Env {
         }
     }
 
+    /// Keeps the route for this key across restarts.
+    pub fn pass_over(&mut self, start: &Key) {
+        if let Some(route) = self.routes.find(start) {
+            self.lasting_routes.pass_over(&mut self.store.0, &route.range);
+        }
+    }
+
     /// It may walk all routes.
     pub fn update_roll(&mut self) {
         self.roll.update(&mut self.store.0, &self.routes, &mut self.peers, self.formats.active());

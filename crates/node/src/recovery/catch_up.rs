@@ -107,7 +107,12 @@ impl CatchUp {
             let Reply::Routes(routes) = self.cx.ask(leader, Op::LaterRoutes(starts)).await? else {
                 return Err(Fail::Lost);
             };
-            self.cx.env(|env| routes.iter().for_each(|route| env.learn(route)));
+            self.cx.env(|env| {
+                for route in &routes {
+                    env.learn(route);
+                    env.pass_over(&route.range.span.start);
+                }
+            });
         }
         Ok(())
     }

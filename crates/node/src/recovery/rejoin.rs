@@ -289,6 +289,11 @@ pub async fn later_routes(cx: &Cx, ranges: &[(Key, Generation)]) -> Reply {
 fn later_route(env: &Env, start: &Key, generation: Generation) -> Option<Route> {
     let current = env.routes.find(start).filter(|route| route.range.generation > generation);
     let recovered = env.lasting_routes.recovered_since(start, era(generation));
-    let recovered = recovered.map(|range| Route { range: range.clone(), term: Term(0), leader: None });
-    recovered.into_iter().chain(current.cloned()).max_by_key(|route| route.range.generation)
+    let passed_over = env.lasting_routes.passed_over(start).filter(|range| range.generation > generation);
+    let lasting = recovered.into_iter().chain(passed_over).map(|range| Route {
+        range: range.clone(),
+        term: Term(0),
+        leader: None,
+    });
+    lasting.chain(current.cloned()).max_by_key(|route| route.range.generation)
 }

@@ -269,10 +269,8 @@ fn lose_the_only_disk_that_has_split(copies_in_a_later_term: bool) {
         time_to_write(cluster, leader, LOW);
         cluster.sleep(secs(5));
         cluster.swap_disk(leader, None);
-        if !copies_in_a_later_term {
-            // It forgets all routes but those of its replicas.
-            restart(cluster, copier);
-        }
+        // It forgets all routes but those that it has stored.
+        restart(cluster, copier);
         assert_eq!(cluster.metrics(unaware).replicas, 2);
 
         cluster.script = Default::default();
