@@ -67,3 +67,40 @@ in the first round. This was found by reading.
 - A tar entry with its extended header takes at least 2 KiB, so archives of tiny values are large until compressed.
 - Starting a command costs more with the allocator's huge pages than without: see
   [the front ends' memory](front-end-memory.md).
+
+## Release 0.3.0 beside 0.2.0
+
+`bench/features.py` ran three times on each of `8ca5414` and `fd8cc3f`, in turn, on five cores of a machine at a load of 60 to 115.
+[What each interface costs](../docs/interfaces.md) has the method and the medians of the newer one. These are the three runs, in milliseconds.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| 4 KiB of a 15 MiB text | 25, 16, 16 | 2.3, 1.0, 1.9 |
+| 4 KiB of 15 MiB of pictures | 7.7, 8.1, 8.7 | 2.5, 2.1, 1.9 |
+| Put of a 15 MiB text | 89, 98, 76 | 120, 110, 120 |
+| Put of a 400 MB text | 810, 660, 710 | 570, 770, 670 |
+| 10,000 files: `cp -r` to the store | 2400, 2000, 1700 | 2000, 1500, 2300 |
+| 10,000 files: `cp -r` from the store | 2800, 1400, 1500 | 2300, 1500, 3000 |
+| 10,000 files: HTTP scan with values, after a restart | 2100, 2000, 1700 | 2300, 1800, 2200 |
+| 10,000 files: S3 listing | 55, 64, 52 | 110, 120, 97 |
+| 10,000 files: `backup` | 2500, 2500, 1800 | 2700, 1800, 2100 |
+| 10,000 files: `restore` | 1900, 1500, 1500 | 2400, 1800, 2700 |
+| 10,000 files: `verify` | 1500, 970, 960 | 1200, 900, 1000 |
+| 10,000 files: `rm -r`, which is `POST /v1/delete-prefix` | 46, 74, 61 | 190, 170, 110 |
+| 10,000 files: S3 listing and `DeleteObjects` | 320, 290, 270 | 530, 350, 490 |
+| 10,000 files: `purge`, once the folder is deleted | 970, 830, 580 | 4000, 2000, 2500 |
+
+Ranged gets of long values gained most. Other single requests were mostly within 1.5 times of 0.2.0, and more often slower than quicker.
+
+**`rm -r`, the S3 listing and `purge` were two to three times slower, by their medians**, and S3's deletes and `restore` 1.6 to 1.7 times. This was found after the code had closed,
+and nothing was changed. The likely cause of the first two is that a surge now splits a range early: the same folder lay in 8 to 16 ranges, against 3 to 5, and a page or a
+step over several ranges costs more. In two more runs, `rm -r` took 65 to 222 ms against 46 to 87, and `restore` was no slower. A purge now also erases the names in receipts,
+of which the restore had left one for each key. Neither cause was confirmed with a profile.
+
+Also left:
+
+- A put of up to 16 MiB is compressed and checked on one core, so 15 MiB takes as long as 40 MB in pieces.
+- An S3 put of 400 MB takes twice as long as one through HTTP. Each piece's MD5 ends before the next piece is taken from the connection.
+- Stopping all nodes at once often takes the full 5 s that a node allows itself, in both releases.
+
+One early run had puts of 40 MB at up to eight times those of 0.2.0. Sixteen puts on each showed no difference, so the script now times each large value three times.
