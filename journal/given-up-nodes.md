@@ -178,5 +178,5 @@ Rows that 0.2.0 wrote can't be ordered afterwards: an outdated one looks like a 
 A merge kept only the chosen node's receipts, and seed 91562 then applied a repeat twice: that node had found the first try void, as it had lost the
 delta's base row. It now gathers the others' too, if their writes took effect. Our first guess was that the first try had been passed over, and that fix changed nothing.
 The second saved those receipts before the log's last writes, where one could hold back its own write, or a later one under a reused idempotency key. Reading found that.
-Two cases stay open. A delete's receipt has no version, so a repeat in the log's tail applies again if this copy has lost the first receipt. And a receipt that a
-copy wrote for a condition on a row that it had lost may be wrong.
+A verdict on a row that its copy had lost now gets no receipt, and a key is named whenever another copy's receipt holds back an entry.
+One case stays open: a delete's receipt has no version, so a repeat in the log's tail applies again if this copy has lost the first receipt.

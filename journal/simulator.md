@@ -167,10 +167,14 @@ The other was behind, and copied the lower half. The leader's disk was then lost
 copied too, and dropped the last log that could make the upper half. Its acknowledged writes were out of reach without `recover`.
 
 A follower now commits a split in its log before a copy shrinks its range, if it has proof: the snapshot is a later entry of the same term, or the new range's route exists.
-Each copier asks its leader for that route. Each proof has a story that fails without it.
+Each copier asks its leader for that route.
 
 The first fix left one order of events: the copy is made in a later term than the split, and the copier then restarts and forgets the route. Applying the split
 without proof could revive an entry that never committed. So a copier now stores the routes that it passes over, until it hears of later ones.
+Both stories may now pass by the route alone, so the proof by the term has no test of its own.
+
+The stories also showed that a candidate which hears no answers in one range can put off the others' election for as long as that lasts. A node that hears nobody
+doesn't stand, so it takes loss that hits one range only. Putting an election off only once for each candidate and term would end that. It is not built.
 
 ## What the runs covered
 

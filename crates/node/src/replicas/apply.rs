@@ -114,7 +114,8 @@ fn apply_write(
     replica.meter.note_write(&key, stored_bytes.unwrap_or(0));
     let old = store.replaced_by_entry(&key)?;
     let old_item = old.as_ref().map(|old| &old.item);
-    let is_conditional = condition != Condition::default() || edit.is_some();
+    // A verdict on a row that may be lost or outdated must not outrank another replica's, and gets no receipt.
+    let is_guess = (condition != Condition::default() || edit.is_some()) && store.loss().touches_item(&key);
     let outcome = match decide(old_item, version, &condition, put, edit) {
         Decision::Void => {
             store.discard(place);
@@ -127,8 +128,6 @@ fn apply_write(
         Decision::Store(item) => {
             let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
             replica.count_mut().replace(&key, old_item, Some(&item));
-            // A condition that held of a row that may be lost or outdated must not outrank another replica's verdict.
-            let is_guess = is_conditional && store.loss().touches_item(&key);
             let as_of = match &old {
                 _ if !is_guess => Some(replica.as_of()),
                 Some(old) => old.as_of,
@@ -147,7 +146,7 @@ fn apply_write(
             Outcome::Deleted
         }
     };
-    if let Some(text) = idempotency_key {
+    if let Some(text) = idempotency_key.filter(|_| !is_guess) {
         records::save_receipt(store, &receipts::key(&key, &text), &Receipt { body, outcome, aged: false, step: None });
     }
     Ok(Fate::Written(outcome))

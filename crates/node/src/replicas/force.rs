@@ -90,11 +90,10 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
         let place = env.store.writable(replicas.custody).take_entry(range, position.index);
         let is_wanted = match proposal.as_ref().map(|proposal| (proposal.id, &proposal.command)) {
             Some((version, Command::Write(write))) => {
-                let row = env.store.view().item(&write.key)?;
-                let as_of = row.as_ref().and_then(|row| row.as_of);
+                let as_of = env.store.view().item(&write.key)?.and_then(|record| record.as_of);
                 // These entries may raise the generation. From this one on, the indexes are all of this log.
                 if as_of.is_none_or(|as_of| as_of.generation < generation || as_of.index < position.index) {
-                    !remains.is_repeat(write, version, row.map(|row| row.item.version))
+                    !remains.is_repeat(write, version)
                 } else {
                     remains.pass_over(env.store.writable(replicas.custody), write);
                     false

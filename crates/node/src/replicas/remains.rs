@@ -85,10 +85,18 @@ impl Remains {
         self.unreadable.extend(unreadable);
     }
 
-    /// A refusal is left out, as it may rest on a row that its copy had lost.
+    /// Only those of writes that took effect. Of two under one name, one has expired, so it keeps the later.
     pub fn set_receipts_aside(&mut self, receipts: Vec<(Bytes, Receipt)>) {
-        let took_effect = |receipt: &Receipt| matches!(receipt.outcome, Outcome::Stored { .. } | Outcome::Deleted);
-        self.receipts.extend(receipts.into_iter().filter(|(_, receipt)| took_effect(receipt)));
+        let time = |receipt: &Receipt| match receipt.outcome {
+            Outcome::Stored { modified_unix_ms, .. } => Some(modified_unix_ms),
+            Outcome::Deleted => Some(0),
+            _ => None,
+        };
+        for (key, receipt) in receipts {
+            if time(&receipt) > self.receipts.get(&key).and_then(time) {
+                self.receipts.insert(key, receipt);
+            }
+        }
     }
 
     fn receipt_for(&self, write: &WriteCommand) -> Option<(&Bytes, &Receipt)> {
@@ -97,16 +105,14 @@ impl Remains {
     }
 
     /// Whether another copy's receipt shows that the log's entry of this `version` repeats another. The receipt may have
-    /// expired long ago, so the key is named unless it still has that other write's value.
-    pub(super) fn is_repeat(&mut self, write: &WriteCommand, version: Version, current: Option<Version>) -> bool {
-        let first = match self.receipt_for(write).map(|(_, receipt)| &receipt.outcome) {
-            Some(&Outcome::Stored { version: first, .. }) if first != version => first,
-            _ => return false,
-        };
-        if current != Some(first) {
+    /// expired long ago, so the key is then named.
+    pub(super) fn is_repeat(&mut self, write: &WriteCommand, version: Version) -> bool {
+        let outcome = self.receipt_for(write).map(|(_, receipt)| &receipt.outcome);
+        let is_repeat = matches!(outcome, Some(&Outcome::Stored { version: first, .. }) if first != version);
+        if is_repeat {
             self.note(write.key.clone(), Setback::Older);
         }
-        true
+        is_repeat
     }
 
     /// For an entry that the merged row is later than. A delete's receipt has no version to know its repeats by.
@@ -192,9 +198,8 @@ mod tests {
         let mut remains = Remains::default();
         remains.set_receipts_aside(vec![(receipts::key(&write.key, "once").into(), receipt)]);
 
-        assert!(!remains.is_repeat(&write, first, None));
-        assert!(!remains.is_repeat(&put("other"), second, None));
-        assert!(remains.is_repeat(&write, second, Some(first)) && remains.setbacks.is_empty());
-        assert!(remains.is_repeat(&write, second, None) && remains.setbacks.contains_key(&write.key));
+        assert!(!remains.is_repeat(&write, first) && !remains.is_repeat(&put("other"), second));
+        assert!(remains.setbacks.is_empty());
+        assert!(remains.is_repeat(&write, second) && remains.setbacks.contains_key(&write.key));
     }
 }
