@@ -169,7 +169,12 @@ def folder(nodes: Nodes, sources: list[bytes], count: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_options(parser)
-    parser.add_argument("files", nargs="+", type=lambda text: Path(text).resolve(), help="to cut values from; the first gives the large ones")
+    parser.add_argument(
+        "files",
+        nargs="+",
+        type=lambda text: Path(text).resolve(),
+        help="to cut values from; the first gives the large ones",
+    )
     parser.add_argument("--old", action="store_true", help="leave out edits, which release 0.2.0 lacks")
     options = parser.parse_args()
     sources = {file: file.read_bytes() for file in options.files}
