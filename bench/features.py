@@ -83,7 +83,9 @@ def new_values(nodes: Nodes, name: str, source: bytes, size: int, runs: int) -> 
         put(api, f"{name}, {label} put", values)
         get(api, f"{name}, {label}", values)
         if api.s3:
-            copies = (api.prepare("PUT", api.path("copy"), **{"x-amz-copy-source": api.path(key)}) for key in values)
+            copies = (
+                api.prepare("PUT", api.path("copy"), b"", **{"x-amz-copy-source": api.path(key)}) for key in values
+            )
             each(f"{name}, S3 copy", copies)
             assert api.ask("GET", api.path("copy")) == values[f"new{runs - 1}"]
             api.ask("DELETE", api.path("copy"))
