@@ -97,6 +97,14 @@ and nothing was changed. The likely cause of the first two is that a surge now s
 step over several ranges costs more. In two more runs, `rm -r` took 65 to 222 ms against 46 to 87, and `restore` was no slower. A purge now also erases the names in receipts,
 of which the restore had left one for each key. Neither cause was confirmed with a profile.
 
+`bench/interfaces.py --keys 100000 --bytes 200000000` ran in the same way, with random bytes. These medians were over 1.6 times those of 0.2.0, and none was looked into.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| `verify` of 100,000 values of 100 bytes. It now checks the whole index too | 130 | 370 |
+| `rm -r` of 200 MB of documents | 17 | 42 |
+| Draining one node of four, with those documents | 2,500 | 6,600 |
+
 Also left:
 
 - A put of up to 16 MiB is compressed and checked on one core, so 15 MiB takes as long as 40 MB in pieces.
