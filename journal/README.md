@@ -81,7 +81,7 @@ These record runs. [Performance](../docs/performance.md) and [Sizing](../docs/si
 | Entry | What it records |
 |---|---|
 | [The simulator](simulator.md) | Its design, and the bugs that it found |
-| [Checking the promises](promise-check.md) | A check of release 0.3.0 from outside, with its own client and checker, and what earlier checks found |
+| [Checking the promises](promise-check.md) | Two checks of release 0.3.0 from outside, with their own clients and checkers, and what earlier checks found |
 | [CPU](cpu.md) | What each byte and each put costs, and what lowered that |
 | [An autosave's CPU](autosave-cpu.md) | Its roofline, and why no one change comes near it |
 | [Memory](memory.md) | Where a node's memory went; jemalloc; the bases get what the rest leaves |

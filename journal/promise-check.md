@@ -1,20 +1,21 @@
 # Checking the promises from outside
 
-Release 0.3.0 was checked with a client and a checker that share no code with it, and are not in this repository. The promises
-were drawn from the project's goals and its manual. About 3.6 million requests under 575 faults gave no wrong byte, stale
-read, lost write or torn scan. The project's own checks are in [docs/testing.md](../docs/testing.md).
+Release 0.3.0 was checked twice, each time with a new client and checker that share no code with it, and are not in this repository.
+The promises were drawn from the project's goals and its manual. In the last check, 20 million attempts at requests under 611 faults gave no
+wrong byte, stale read, lost write or torn scan. The project's own checks are in [docs/testing.md](../docs/testing.md).
 
 ## Method
 
-Three to five real nodes each had a network namespace, credentials and ranges of 1 MiB. They were dev builds, and several
-clusters shared five cores of a virtual machine at a load average of 35 to 70. Their folders were in memory, except for power cuts.
+Three to five nodes, built for release, each had a network namespace, an ext4 disk, and ranges of 1 to 32 MiB. Two or three such clusters
+and their clients shared eight cores of a virtual machine. A run took from one to eight minutes.
 
 | Part | What it was |
 |---|---|
-| Load | 29 clients of HTTP and S3: puts of 20 bytes to 19 MiB, drafts of text and of random bytes, edits, appends, ranged gets, conditions, repeats, copies, uploads in parts, batch and prefix deletes, paged scans, listings and revocations. Backups and purges ran beside them |
-| Faults on any node | Kills, reboots, stops, pauses and absences of up to 70 s or more, partitions in one or both directions, slow links, a node that runs an eighth of the time, and bursts of short faults on leaders |
-| Faults on one node at a time | An empty disk; an old one, or one that had been replaced, beside a stale peer; flipped bits; files deleted or cut short. Health and `verify` were awaited after each |
-| Power cuts | ext4 on a loop device, shut down without flushing its journal, on one node or all |
+| Load | 80 to 240 clients of HTTP and S3: small saves, edits and appends above all; text and random bytes of 10 bytes to 20 MiB; ranged gets, deletes, conditions, repeats, uploads in parts, paged scans and listings. Backups and purges ran beside most runs |
+| Faults on any node | Kills, stops, pauses, stalled flushes, absences of 25 to 64 s with repair, drains, and partitions in one or both directions |
+| Faults on one node at a time | An empty disk, or an old or replaced one, half the time beside a stale peer; overwritten bytes; a file deleted or cut short. Health was awaited after each, and `verify` after damage |
+| Power cuts | On one node, two or all; also during recovery, a purge and `finish-upgrade`. A drive in memory lost all writes since its last flush, or random writes, pages or sectors. In two runs, ext4 on a disk that the kernel capped was shut down instead |
+| Separate machines | Five virtual machines of two cores, and one for the clients. They had 21 power cuts (15 of all five), 9 partitions, 2 pauses, and one machine replaced. The last 14 cuts were on disks capped at 1,000 operations a second |
 
 ## Promises
 
@@ -22,57 +23,66 @@ All of these held.
 
 | Promise | Check |
 |---|---|
-| Acknowledged writes survive, and cleanup loses and revives nothing | Cold and deleted keys are read throughout, and every key after a last crash of all nodes |
-| Each key is linearizable, with conditions, edits and appends | A search for an order that explains the key's record. A scan's rows count as reads |
-| A version is never reused; a repeated write takes effect once | Values and versions map one to one. A repeat within 280 s gets the first answer, or 422 |
-| 429 and 503 mean not applied | Such a write may explain no read |
-| A scan, a listing's page and a backup are each one point in time | Writers go round keys in several ranges in a known order, so a state must be a prefix of it |
-| Clients see no compression, delta or piece | Each value's hash, and each ranged get against the whole value of that version |
-| A node that is cut off refuses; a revoked key does nothing | Every request to such a node, or with such a key |
-| After `purge`, no file holds what was deleted, overwritten or edited away | The folders are searched for marks in those values |
-| An answer begins within 10 s; a node stays within 512 MiB | Every request to a node that was not itself paused, slowed or killed. The peak was 431 MiB |
-| A rolling upgrade from the real 0.2.0, with a rollback, fails no request | In three without faults, only connections were refused, one was closed, and one cursor got 410, as documented |
+| Acknowledged writes survive, and cleanup loses and revives nothing | Most keys have one writer, so a value may be seen only from the start of its write to the end of the next. Every key is read after a last power cut of all nodes |
+| Each key is linearizable, with conditions, edits and appends | For keys with many writers, a search for an order that explains the record. Appends that race must each appear once, whole and in time order |
+| A version is never reused; a repeated write takes effect once | Values and versions map one to one. A repeat within 250 s gets the first answer |
+| 429, 503 and 507 mean not applied | Such a write may explain no read |
+| A scan, a listing's page and a backup are each one point in time | There must be one instant, within the first request, at which every key could have had the state shown |
+| A backup and its changes restore what the cluster holds | Bytes and times are compared at a run's end, if it had backups and room |
+| Clients see no compression, delta or piece | Each value's hash, S3's ETags, and each ranged get |
+| A node that is cut off refuses | Every request to such a node. See the first finding |
+| After `purge`, no file holds what was deleted or overwritten | The power is cut, and the folders are searched for marks in those values and names |
+| An answer begins within 10 s | Every request to a node that was not itself stopped, paused or stalled. A third of the small requests waited that long |
+| A node stays within 512 MiB | The peak was 415 MiB. It was not measured on the separate machines |
+| An upgrade from the real 0.2.0, with a rollback, keeps all of these | Four upgrades, with faults while the releases were mixed |
 
 ## Results
 
+The counts include connections that a stopped node refused.
+
 | Commit | Runs | Requests | Faults |
 |---|---|---|---|
-| 0b9339e | Three nodes; the same from 0.2.0 | 382,544 | 56 |
-| 9be85aa | Five nodes | 520,936 | 99 |
-| f46759e | Bursts; faults while the releases are mixed | 807,224 | 95 |
-| c90c30f | Power cuts under small saves; constant purges | 588,034 | 105 |
-| ad60fa2 | Four nodes of 160 MiB, with bursts and purges | 219,510 | 24 |
-| f6a8aca | Three nodes from 0.2.0; five with purges; power cuts | 808,842 | 175 |
-| 41e06d0 | Three nodes from 0.2.0, with bursts | 229,086 | 21 |
-
-The faults of 0.2.0 that the [changelog](../CHANGELOG.md#030) lists under damage, time, wrong answers and memory were also staged one by one,
-last on f6a8aca. They include pauses and cut links of 11.5 minutes, with every kind of write waiting. The scenario
-`large-values` passed four times in four, and `oncekv-faults soak --disks ext4 --faults power-cut` passed for six minutes on c90c30f.
+| 0eac4ee | Nine: three to five nodes; from 0.2.0; capped disks; full ones | 6,799,284 | 208 |
+| 87aceaa | Long absences; power cuts under small saves | 3,089,476 | 50 |
+| fd8cc3f | Seven, of all those kinds | 5,782,216 | 199 |
+| fbb03ed | From 0.2.0; five nodes | 1,276,604 | 50 |
+| fbb03ed | Separate machines | 1,542,046 | 33 |
+| 5f4bbe9, whose product code is the release's | From 0.2.0; five nodes; power cuts at 600 operations a second | 1,498,138 | 71 |
 
 ## The check can fail
 
-- Fourteen kinds of wrong answer were planted in two real records, five times each, and all 140 were caught. Among them were
-  stale reads, lost and doubled appends, two winners of one condition, and torn scans.
-- Of the staged cases, 17 were also run on 0.2.0 in the form that it was known to fail, and it failed them all. Three had to be
-  sharpened first: the late manifest, the lost index row and the idle connections.
-- With the log's syncs turned off, the cluster never became healthy after its first power cuts.
+- Fifteen kinds of wrong answer were planted in a real record, three times each, and all 45 were caught. Among them were stale reads,
+  revived keys, lost and doubled appends, two winners of one condition, and torn scans, listings and backups.
+- A build whose replay dropped its last two batches gave 113 violations in six power cuts.
+- That build also counted where replay found its headers. About half were in [annexes](annexes.md), so the load does reach them.
 
 ## Findings
 
-No fix came of these.
+No change to the code came of these.
 
 | Seen | Verdict |
 |---|---|
-| Deleted keys' names were still in the index 12 minutes after a purge, in one of two runs that restarted a node meanwhile | A change of leader puts their expiry off, as [documented](../docs/purge.md), and `purge` says what is left. On the same folders, started again, they were gone after 337 s |
-| `large-values` gets 507 for 122 to 237 of about 3,000 requests, with five keys on disks of 1 GiB | Unused pieces pile up under its faults faster than they go. They were gone about 70 s after the last |
-| Of 240 slow clients that fetch one text of 16 MiB, a third or more of the downloads were broken off | Slow transfers [lose their memory](../docs/http.md#waiting-for-memory). Other clients' puts all succeeded |
-| The runs up to c90c30f held a real bug, and missed it: an edit that races a purge and a change of leader | 44bb173 fixed it. Windows that narrow are for the simulator |
+| A node that was cut off answered two requests | They were later pages of scans that had begun before the cut, at those scans' point in time. Staged again, all 288 new scans got 503, and later pages got 200 or 410. The manual had said that such a node refuses all scans |
+| S3's ETag for a value from the HTTP API has a dash where the version has a dot | Neither API takes the other's spelling. The manual had said that they are the same |
+| Disks of 96 MiB with 40 MB stored refused nearly all puts with 507, for up to a minute, with or without a purge | The index had grown to 36 MB, probably with the records of idempotency keys. Puts resumed unaided |
+| Just after a restart, `WRITTEN/SAVED` in `status` can be in the thousands | Few bytes have been saved by then |
+| The runs up to fd8cc3f held real bugs, and missed them. One strands a split's upper half | The [simulator](simulator.md) found that one. Windows that narrow are for it |
 
 ## Not checked
 
-Torn sectors and a drive's cache, except by the project's own soak; XFS; separate machines; TLS; wrong clocks; stalled, slow or full disks;
-drains; two processes under one name; incremental backups, and backups to a bucket; values over 70 MB; the times of failovers; runs of over 20 minutes.
-The status beside a split's half was tried only by crashes during splits, which may not reach that state.
+TLS and credentials; `recover`; XFS; wrong clocks; slow links; nodes that join under a new name; two processes under one name; damage to the
+index; copies, and batch and prefix deletes, under faults; backups in parts; values over 20 MiB; the times of failovers; runs of over ten minutes.
+Sorted files appeared under the load, but no fault was aimed at sorting. The separate machines' power cuts keep direct writes, and tear none.
+
+## The first check of this release
+
+It ran from 0b9339e to 41e06d0, before the annexes, on dev builds: 3.6 million requests under 575 faults, with no wrong answer. All 140 planted
+answers were caught. It covered some things that the last check did not: credentials and revocations, copies, batch and prefix deletes, slow links,
+and upgrades with no faults, which failed no request but as documented.
+
+It also staged the faults of 0.2.0 that the [changelog](../CHANGELOG.md#030) lists under damage, time, wrong answers and memory, last on f6a8aca.
+They include pauses and cut links of 11.5 minutes. Of those cases, 17 were also run on 0.2.0, which failed them all.
+It too missed a real bug: an edit that races a purge and a change of leader, which 44bb173 fixed.
 
 ## Earlier releases
 
