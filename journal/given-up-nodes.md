@@ -178,5 +178,11 @@ Rows that 0.2.0 wrote can't be ordered afterwards: an outdated one looks like a 
 A merge kept only the chosen node's receipts, and seed 91562 then applied a repeat twice: that node had found the first try void, as it had lost the
 delta's base row. It now gathers the others' too, if their writes took effect. Our first guess was that the first try had been passed over, and that fix changed nothing.
 The second saved those receipts before the log's last writes, where one could hold back its own write, or a later one under a reused idempotency key. Reading found that.
-A verdict on a row that its copy had lost now gets no receipt, and a key is named whenever another copy's receipt holds back an entry.
-One case stays open: a delete's receipt has no version, so a repeat in the log's tail applies again if this copy has lost the first receipt.
+A conditional write or an edit that a start replays within a lost span now gets no receipt, and a key is named whenever another copy's receipt holds back an entry.
+
+These cases stay open. Each needs `recover` to keep a damaged copy, and none names its key.
+
+- A delete's receipt has no version, so a repeat in the log's tail applies again if this copy has lost the first receipt.
+- A replayed verdict that was right gets no receipt either. If no other copy has one, as on a single node, a repeat of that append or conditional write applies again.
+  Withholding it only where the row really is missing or outdated would be better.
+- Under a reused idempotency key an expired receipt can win: the chosen node's own always does, and a put's beats a delete's.
