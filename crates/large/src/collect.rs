@@ -347,8 +347,12 @@ impl Store {
     /// Deletes those of a settled bundle's runs that its manifest left out: parts that were sent twice, not named, or
     /// cut short.
     pub(crate) async fn prune(&self, bundle: BundleId, record: &Record, mut runs: Vec<u64>) -> Result<(), Error> {
-        let get =
-            Request::GetWithin { key: record.object.clone(), room_bytes: layout::PIECE_BYTES as u32, range: None };
+        let get = Request::GetWithin {
+            key: record.object.clone(),
+            room_bytes: layout::PIECE_BYTES as u32,
+            range: None,
+            receipt: None,
+        };
         if runs.iter().any(|run| *run != ONLY_RUN)
             && let Response::Found { item, value: Some(value) } = self.service().call(get).await?
             && names(&item, bundle)

@@ -4,7 +4,7 @@
 //! callers interleave, and pages are short, so that callers must follow cursors.
 
 use oncekv_types::{
-    Answer, BootId, Change, Cursor, Error, Fingerprint, Item, Key, Misfit, NameHash, NodeId, NodeInfo, Outcome, Page,
+    Answer, BootId, Change, Cursor, Error, FirstWrite, Item, Key, Misfit, NameHash, NodeId, NodeInfo, Outcome, Page,
     PageSize, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport, Unique, Value, Write,
     node_key,
 };
@@ -26,7 +26,7 @@ pub struct MemStore {
 #[derive(Default)]
 struct State {
     items: BTreeMap<Key, (Item, Value)>,
-    first_outcomes: BTreeMap<(Key, String), (Option<Fingerprint>, Outcome)>,
+    receipts: BTreeMap<(Key, String), FirstWrite>,
     scans: BTreeMap<Unique, Vec<(Key, ScanEntry)>>,
     calls: u64,
     failure: Option<(Span, Error)>,
@@ -99,6 +99,11 @@ impl MemStore {
     /// From now on, calls that name a key in `span` get this error.
     pub fn fail_span(&self, span: Span, error: Error) {
         self.state().failure = Some((span, error));
+    }
+
+    /// As if their lifetime had passed.
+    pub fn forget_receipts(&self) {
+        self.state().receipts.clear();
     }
 
     pub fn calls(&self) -> u64 {
@@ -183,6 +188,9 @@ impl State {
         match request {
             Request::Write(write) => Ok(Response::Written(self.write_once(write))),
             Request::Get { key, value } => Ok(self.get(&key, value.then_some(u32::MAX))),
+            Request::GetWithin { key, receipt: Some(text), .. } => {
+                Ok(self.receipts.get(&(key, text)).copied().map_or(Response::Absent, Response::Receipt))
+            }
             Request::GetWithin { key, room_bytes, .. } => Ok(self.get(&key, Some(room_bytes))),
             Request::Scan { scan, page } => {
                 let cursor = Cursor { node: NodeId(1), scan: self.unique(), next: Key::default() };
@@ -226,13 +234,12 @@ impl State {
 
     fn write_once(&mut self, write: Write) -> Outcome {
         let Some(text) = write.idempotency_key.clone() else { return self.write(write) };
-        let body = write.change.body().map(Value::fingerprint);
-        let name = (write.key.clone(), text);
-        if let Some((first_body, outcome)) = self.first_outcomes.get(&name) {
-            return if *first_body == body { *outcome } else { Outcome::IdempotencyMismatch };
+        let (name, body) = ((write.key.clone(), text), write.change.fingerprint());
+        if let Some(first) = self.receipts.get(&name) {
+            return first.answer_to(&write.change);
         }
         let outcome = self.write(write);
-        self.first_outcomes.insert(name, (body, outcome));
+        self.receipts.insert(name, FirstWrite { body, outcome });
         outcome
     }
 

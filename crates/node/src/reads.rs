@@ -9,13 +9,13 @@ use crate::{
     excerpts,
     memory::{Line, Memory, Need, Reservation},
     recovery::ValueRepair,
-    replicas::{Replicas, settle},
+    replicas::{Replicas, receipts, settle},
     task::{FIND_WITHIN, Served, survive},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use oncekv_replication::{Surroundings, confirmed_commit};
 use oncekv_storage::Located;
-use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Response, Span, Value};
+use oncekv_types::{ByteRange, Error, FirstWrite, Item, Key, NodeId, RangeId, Response, Span, Value};
 use oncekv_wire::{Op, ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
@@ -99,6 +99,16 @@ pub async fn get(
         let unchanged = env.store.view().item(&key)?.is_some_and(|now| now.item == record.item);
         let leads = replicas.owner(&key).is_some_and(|replica| replica.group().is_leader());
         Err(if unchanged && leads { Error::Unreadable.into() } else { env.elsewhere(&key) })
+    })
+}
+
+/// The first write to the key under this idempotency key, of those that were committed before the call.
+pub async fn receipt(cx: &Cx, key: Key, idempotency_key: String) -> Served<Response> {
+    confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
+    cx.with(|replicas, env| {
+        let start = &replicas.serving(&key).ok_or_else(|| env.elsewhere(&key))?.range().span.start;
+        let found = receipts::find(env.store.view(), start, &key, &idempotency_key)?;
+        Ok(found.map_or(Response::Absent, |it| Response::Receipt(FirstWrite { body: it.body, outcome: it.outcome })))
     })
 }
 

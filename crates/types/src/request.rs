@@ -39,6 +39,12 @@ impl Change {
             Self::Delete => None,
         }
     }
+
+    /// What a receipt keeps of its body. A patch's differs from that of a put of the same bytes.
+    pub fn fingerprint(&self) -> Option<crate::Fingerprint> {
+        let sent = self.body()?.fingerprint();
+        Some(if let Self::Patch(_) = self { crate::Fingerprint { checksum: !sent.checksum, ..sent } } else { sent })
+    }
 }
 
 /// Has a put refused unless another key holds this value. Once that has changed, and the put's own key has then had a
@@ -141,6 +147,23 @@ pub enum Outcome {
     /// Only for a patch. Nothing changed.
     #[n(4)]
     Misfit(#[n(0)] crate::Misfit),
+}
+
+/// What a receipt says of the first write under its idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+pub struct FirstWrite {
+    /// As [`Change::fingerprint`] gives it.
+    #[n(0)]
+    pub body: Option<crate::Fingerprint>,
+    #[n(1)]
+    pub outcome: Outcome,
+}
+
+impl FirstWrite {
+    /// What a later write under that key gets.
+    pub fn answer_to(&self, change: &Change) -> Outcome {
+        if self.body == change.fingerprint() { self.outcome } else { Outcome::IdempotencyMismatch }
+    }
 }
 
 /// Some bytes of a value whose size is not known yet.
@@ -266,6 +289,9 @@ pub enum Request {
         /// A node may then give just these bytes. It has, if the value that it gives is shorter than the item's.
         #[n(2)]
         range: Option<ByteRange>,
+        /// Asks for the `Receipt` of this idempotency key instead. A node of release 0.3.0 ignores it.
+        #[n(3)]
+        receipt: Option<String>,
     },
     /// `Done`. **Can't be undone.** Has the cluster move to this format, which every node's release must have.
     #[n(20)]
@@ -304,6 +330,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// Reads a receipt, as of now. Any answer but [`Response::Receipt`] means that none is known.
+    pub fn receipt(key: Key, idempotency_key: String) -> Self {
+        Self::GetWithin { key, room_bytes: 0, range: None, receipt: Some(idempotency_key) }
+    }
+
     /// Whether a client could see a difference afterwards.
     pub fn may_change(&self) -> bool {
         match self {
@@ -383,6 +414,9 @@ pub enum Response {
     Step(#[n(0)] Step),
     #[n(51)]
     Purge(#[n(0)] PurgeProgress),
+    /// Only for a request that asks for one, which release 0.3.0 never does.
+    #[n(60)]
+    Receipt(#[n(0)] FirstWrite),
 }
 
 /// What a forced recovery knows that it has done to a key.

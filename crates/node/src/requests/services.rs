@@ -181,7 +181,8 @@ impl Services {
             Request::Get { key, value } => {
                 reads::get(&self.cx, &self.repair, &self.memory, caller, key, value.then_some(u32::MAX), None).await
             }
-            Request::GetWithin { key, room_bytes, range } => {
+            Request::GetWithin { key, receipt: Some(text), .. } => Box::pin(reads::receipt(&self.cx, key, text)).await,
+            Request::GetWithin { key, room_bytes, range, receipt: None } => {
                 reads::get(&self.cx, &self.repair, &self.memory, caller, key, Some(room_bytes), range).await
             }
             Request::Scan { scan, page } => self.scans.start(caller, scan, page).await.map(Response::Page),

@@ -9,12 +9,13 @@ use super::{
 use crate::{
     cx::Cx,
     replicas::Fate,
-    routing::{Lead, Router, response},
+    routing::{Lead, Router, Who, response},
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
 use oncekv_types::{
-    Change, ClusterTime, Condition, Error, Format, Key, Limit, Misfit, Moment, NodeId, Outcome, Response, Write,
+    Change, ClusterTime, Condition, Error, Format, Key, Limit, Misfit, Moment, NodeId, Outcome, Request, Response,
+    Write,
 };
 use oncekv_wire::{Op, Refusal};
 use std::{collections::BTreeMap, sync::Arc};
@@ -106,8 +107,18 @@ impl Forwarder {
                 // The leader had no room to keep it waiting, so it waits here.
                 Err(Fail::Refused(Refusal::Failed(Error::Overloaded(Limit::Memory))))
                     if self.cx.now() < began + WAIT_AT_MOST => {}
+                Err(Fail::Refused(Refusal::Failed(Error::NoSpace))) => return Box::pin(self.without_room(write)).await,
                 settled => return settled,
             }
+        }
+    }
+
+    /// A repeat needs no room, so a full disk doesn't keep it from its first answer.
+    async fn without_room(&self, Write { key, change, idempotency_key, .. }: Write) -> Served<Outcome> {
+        let read = Op::Client(Request::receipt(key.clone(), idempotency_key.ok_or(Error::NoSpace)?));
+        match response(self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN / 2, read).await?.1)? {
+            Response::Receipt(first) => Ok(first.answer_to(&change)),
+            _ => Err(Error::NoSpace.into()),
         }
     }
 

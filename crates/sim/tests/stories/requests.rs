@@ -29,6 +29,27 @@ fn a_retry_under_a_new_leader_gets_the_first_answer_and_overwrites_nothing() {
 }
 
 #[test]
+fn a_repeat_gets_its_first_answer_from_a_full_cluster() {
+    tell(Shape::tiny(), |cluster| {
+        let named = |name: &str, write| Request::Write(Write { idempotency_key: Some(name.into()), ..write });
+        let request = named("once", cluster.write("k", Some(40_000)));
+        let first = version(cluster.call(0, request.clone()));
+        let overwritten = version(cluster.put(1, "k", 100));
+        let refusal = (0..).find_map(|number| cluster.put(0, &Load::key(number), 20_000).err());
+        assert_eq!(refusal, Some(Error::NoSpace));
+
+        for node in cluster.nodes() {
+            assert_eq!(version(cluster.call(node, request.clone())), first);
+        }
+        let different = named("once", cluster.write("k", Some(40_000)));
+        assert_eq!(cluster.call(0, different), Ok(Response::Written(Outcome::IdempotencyMismatch)));
+        let new = named("new", cluster.write("k", Some(40_000)));
+        assert_eq!(cluster.call(0, new), Err(Error::NoSpace));
+        assert_eq!(version(cluster.get(2, "k")), overwritten);
+    });
+}
+
+#[test]
 fn a_forwarded_write_that_the_network_repeats_is_applied_once() {
     tell(Shape::default(), |cluster| {
         let [leader, follower, _] = members(cluster, "k");
