@@ -12,9 +12,10 @@ use crate::{
     routing::{Router, Who},
     task::{FIND_WITHIN, Fail, Served, Shared},
 };
+use futures_util::future::try_join_all;
 use lru::LruCache;
 use oncekv_types::{
-    Cursor, Error, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Scan, ScanEntry, Span, Unique,
+    Cursor, Error, Key, MAX_VALUE_BYTES, Moment, NodeId, Page, PageSize, Request, Scan, ScanEntry, Span, Unique,
 };
 use oncekv_wire::{Op, Refusal, Reply};
 use std::{sync::Arc, time::Duration};
@@ -83,6 +84,19 @@ fn page_need(caller: NodeId, size: PageSize) -> Need {
 
 fn memory_bytes(entries: &[ScanEntry]) -> u64 {
     entries.iter().map(ScanEntry::memory_bytes).sum()
+}
+
+/// The first of the entries in each range after the one that has `start`.
+fn first_of_later_ranges(env: &Env, start: &Key, entries: &[ScanEntry]) -> Vec<Key> {
+    let end_of_range = |key: &Key| env.routes.find(key).map_or_else(|| key.successor(), |it| it.range.span.end.clone());
+    let (mut keys, mut end) = (Vec::new(), end_of_range(start));
+    for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in entries {
+        if *key >= end {
+            end = end_of_range(key);
+            keys.push(key.clone());
+        }
+    }
+    keys
 }
 
 pub struct Scans {
@@ -191,8 +205,21 @@ impl Scans {
     }
 
     pub async fn next_page(&self, caller: NodeId, cursor: Cursor, size: PageSize) -> Served<Page> {
+        let span = self.use_scan(cursor.scan, |open| open.scan.span.from(&cursor.next))?;
+        if !span.is_empty() {
+            self.reach_majority(span.start.clone()).await?;
+        }
         let _reservation = self.memory.take(page_need(caller, size), true).await?;
-        self.page(cursor, size, false).await
+        let page = self.page(cursor, size, false).await?;
+        let others = self.cx.env(|env| first_of_later_ranges(env, &span.start, &page.entries));
+        try_join_all(others.into_iter().map(|key| self.reach_majority(key))).await?;
+        Ok(page)
+    }
+
+    /// A later page needs only its snapshot. But a side that is cut off serves nothing, so it also makes a read.
+    async fn reach_majority(&self, key: Key) -> Served<()> {
+        let get = Op::Client(Request::Get { key: key.clone(), value: false });
+        self.router.call(&key, Who::Reader, self.cx.now() + FIND_WITHIN, get).await.map(drop)
     }
 
     async fn page(&self, cursor: Cursor, size: PageSize, is_first: bool) -> Served<Page> {

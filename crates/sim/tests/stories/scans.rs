@@ -3,7 +3,7 @@
 use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Answer, Cursor, Key, Page, PageSize, Request, Response, Scan, Space, Span};
+use oncekv_types::{Answer, Cursor, Error, Key, Page, PageSize, Request, Response, Scan, Space, Span};
 use oncekv_wire::{Message, Op};
 use std::{cell::Cell, rc::Rc, time::Duration};
 
@@ -96,6 +96,24 @@ fn a_scan_outlasts_a_leader_that_has_just_gone_silent() {
         overwrite_all_the_time(cluster);
         cluster.isolate(silent, Cut::Drop);
         assert!(!page(cluster.call((silent + 1) % 5, first_page())).entries.is_empty());
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_gives_no_later_page_until_it_is_back() {
+    tell(Shape::default(), |cluster| {
+        fill(cluster, 0, 0..12, 8000);
+        cluster.sleep(secs(1));
+        let [alone, other, _] = members(cluster, &Load::key(0));
+        let cursor = page(cluster.call(alone, first_page())).cursor.unwrap();
+        let second = page(cluster.call(alone, next_page(cursor.clone())));
+        cluster.isolate(alone, Cut::Drop);
+        assert_eq!(cluster.call(alone, next_page(cursor.clone())), Err(Error::Unavailable));
+        fill(cluster, other, 0..12, 8000);
+        assert_eq!(cluster.call(alone, next_page(cursor.clone())), Err(Error::Unavailable));
+        cluster.heal_network();
+        cluster.sleep(secs(2));
+        assert_eq!(page(cluster.call(alone, next_page(cursor))), second);
     });
 }
 
