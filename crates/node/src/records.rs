@@ -6,7 +6,7 @@ use oncekv_placement::keepers::Quarters;
 use oncekv_replication::{Ballot, Proposal};
 use oncekv_storage::{
     Result, Shelf, Store, View,
-    disk::DiskError,
+    disk::{DiskError, MAX_INDEX_KEY_BYTES},
     import::Import,
     log::{GroupLog, Lsn},
 };
@@ -196,8 +196,12 @@ pub fn receipts<'a>(
     view.shelf(Shelf::Receipts, start, end)
 }
 
+/// Drops one that the index can't hold beside its table's tag. Release 0.3.0 may have left such an entry in a log, or
+/// a range's bound that is so long.
 pub fn save_receipt(store: &mut Store, key: &[u8], receipt: &Receipt) {
-    store.shelve(Shelf::Receipts, key, receipt);
+    if key.len() < MAX_INDEX_KEY_BYTES {
+        store.shelve(Shelf::Receipts, key, receipt);
+    }
 }
 
 pub fn remove_receipt(store: &mut Store, key: &[u8]) {

@@ -98,7 +98,7 @@ pub struct SpanDeletion {
     /// The keys that it stands for. Its receipt is filed under the first.
     #[n(0)]
     pub step: Span,
-    /// The part of those in which the leader found any. All the keys there are deleted.
+    /// A part of those that has all their keys as of this entry. All the keys there are deleted.
     #[n(1)]
     pub found: Span,
     #[n(2)]

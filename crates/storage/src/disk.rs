@@ -56,6 +56,9 @@ pub struct Run {
     pub parts: Vec<(usize, Bytes)>,
 }
 
+/// The longest key that the index's files can hold.
+pub const MAX_INDEX_KEY_BYTES: usize = u16::MAX as usize;
+
 /// Index keys in order, each with its new value, or `None` to remove it.
 pub type Changes = imbl::OrdMap<ShortBytes, Option<Bytes>>;
 

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 pub const MAX_KEY_BYTES: usize = 1024;
+/// No stored key of any space is longer. A front end's own keys may hold a client's, and an id or two.
+const MAX_RAW_BYTES: usize = 2 * MAX_KEY_BYTES;
 
 /// The key space has three parts. Clients can name only the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +64,17 @@ impl Key {
 
     pub fn name(&self) -> std::borrow::Cow<'_, str> {
         String::from_utf8_lossy(self.0.get(1..).unwrap_or_default())
+    }
+
+    /// False for a bound that no value could be stored under.
+    pub fn could_be_stored(&self) -> bool {
+        let most_bytes = if self.is_in(Space::User) { 1 + MAX_KEY_BYTES } else { MAX_RAW_BYTES };
+        self.0.len() <= most_bytes && str::from_utf8(&self.0).is_ok()
+    }
+
+    /// A bound that is hardly longer than a stored key, and has the same ones on each side as this one.
+    pub fn shortened(&self) -> Self {
+        Self::from_raw(&self.0[..self.0.len().min(MAX_RAW_BYTES + 1)])
     }
 
     /// The least key above this one.

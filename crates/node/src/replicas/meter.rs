@@ -82,9 +82,12 @@ impl Meter {
         self.note_key(key);
     }
 
-    pub fn note_read(&mut self, key: &Key) {
+    /// A scan may begin at any bytes. Those that are no key must not become a range's bound.
+    pub fn note_read(&mut self, start: &Key) {
         self.fresh.reads += 1.0;
-        self.note_key(key);
+        if start.could_be_stored() {
+            self.note_key(start);
+        }
     }
 
     fn note_key(&mut self, key: &Key) {

@@ -9,9 +9,9 @@ use super::{
     standing::{Standing, Title},
     watchers::Watchers,
 };
-use oncekv_replication::Group;
+use oncekv_replication::{Command, Group};
 use oncekv_types::{
-    AsOf, Descriptor, Generation, Key, LogIndex, Moment, NodeId, Order, Role, Route, Term, Unique, Version,
+    AsOf, Descriptor, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Term, Unique, Version,
 };
 use oncekv_wire::{Basis, Merge, RangeState};
 use std::{fmt, time::Duration};
@@ -264,6 +264,15 @@ impl Replica {
     /// Whether a split that it has proposed is about to take the key away.
     pub fn is_losing(&self, key: &Key, now: Moment) -> bool {
         self.splits_at.as_ref().is_some_and(|at| at <= key) && self.is_steering(now)
+    }
+
+    /// The keys of the writes that follow this entry in the log, applied or not. `None` unless it can list them all.
+    pub fn written_after(&self, position: Position) -> Option<impl Iterator<Item = Key>> {
+        let keys = self.group.entries_after(position.index).filter_map(|(position, command)| {
+            let proposal = self.decoded.get(position, command)?;
+            if let Command::Write(write) = &proposal.command { Some(write.key.clone()) } else { None }
+        });
+        (self.group.position(position.index) == Some(position) && !self.group.has_news()).then_some(keys)
     }
 
     pub fn is_to_be_halved(&self) -> bool {

@@ -1,6 +1,8 @@
 //! Deletes a span of keys, thousands with each entry.
 //!
 //! The leader only finds where a step ends. Each replica then deletes whatever keys the step has when its entry applies.
+//! So that replicas needn't pass over what earlier deletes have left, the entry also names a part of the step that has
+//! all those keys: the ones in the leader's index, and the ones that its log has written since.
 //! The step's receipt says where the next begins, so a repeat takes the same steps however the ranges have changed.
 
 use super::{Leader, preconditions::has_expired};
@@ -13,7 +15,7 @@ use crate::{
 };
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, DeleteSpan, Error, Request, Response, Span, Step, checksum};
+use oncekv_types::{ClusterTime, DeleteSpan, Error, Key, Request, Response, Span, Step, checksum};
 use oncekv_wire::Op;
 
 /// Times the usual keys of a step. Each holds up every replica's loop for two microseconds, and each step waits for a commit.
@@ -48,8 +50,12 @@ async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: De
     let idempotency_key = format!("\0{:x}\0{idempotency_key}", checksum(span.end.raw()));
     let part = reads::confirm(cx, &span).await?;
     let (view, most_keys) = cx.env(|env| (env.store.view().clone(), STEP_KEYS_FACTOR * env.settings.step_keys));
-    let start = cx.with(|replicas, _| replicas.owner(&span.start).map(|own| own.range().span.start.clone()));
-    let (start, text) = (start.ok_or_else(|| cx.elsewhere(&span.start))?, idempotency_key.clone());
+    let viewed =
+        cx.with(|replicas, _| replicas.owner(&span.start).map(|own| (own.range().clone(), own.group().applied())));
+    let (range, applied) = viewed.ok_or_else(|| cx.elsewhere(&span.start))?;
+    let (start, text) = (range.span.start.clone(), idempotency_key.clone());
+    // A client's cursor may have any length, and the receipt is filed under it.
+    let part = Span { start: part.start.shortened().max(start.clone()), end: part.end };
     let look = move |view: &View| match receipts::find(view, &start, &part.start, &text)?.and_then(|it| it.step) {
         Some(first) => Ok(Err(first)),
         None => measure(view, part, most_keys).map(Ok),
@@ -61,8 +67,12 @@ async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: De
     if cx.env(|env| has_expired(env, expiry)) {
         return Err(Error::Unavailable.into());
     }
-    let command = Command::DeleteSpan(SpanDeletion { step, found, idempotency_key });
-    let proposed = cx.with(|replicas, env| replicas.propose(env, replicas.owner(&span.start)?.range().id, command));
+    let proposed = cx.with(|replicas, env| {
+        let own = replicas.owner(&span.start)?;
+        let written = own.written_after(applied).filter(|_| *own.range() == range);
+        let found = written.map_or_else(|| step.clone(), |keys| widen(found, &step, keys));
+        replicas.propose(env, own.range().id, Command::DeleteSpan(SpanDeletion { step, found, idempotency_key }))
+    });
     if let Some((_, fate)) = proposed
         && let Ok(Fate::Stepped(step)) = fate.await
     {
@@ -71,7 +81,7 @@ async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: De
     Err(cx.elsewhere(&span.start))
 }
 
-/// The first step, and the part of it that has keys. Replicas then needn't pass over what earlier deletes have left.
+/// The first step, and the part of it that has keys.
 fn measure(view: &View, mut step: Span, most_keys: usize) -> Result<(Span, Span)> {
     let (mut first, mut last) = (None, None);
     for (number, row) in view.keys(&step.clone()).enumerate() {
@@ -85,4 +95,12 @@ fn measure(view: &View, mut step: Span, most_keys: usize) -> Result<(Span, Span)
     }
     let found = Span { start: first.unwrap_or_default(), end: last.map(|key| key.successor()).unwrap_or_default() };
     Ok((step, found))
+}
+
+/// So that it also has those of the keys that are in the step.
+fn widen(found: Span, step: &Span, keys: impl Iterator<Item = Key>) -> Span {
+    keys.filter(|key| step.contains(key)).fold(found, |found, key| match found.is_empty() {
+        true => Span { end: key.successor(), start: key },
+        false => Span { end: found.end.max(key.successor()), start: found.start.min(key) },
+    })
 }

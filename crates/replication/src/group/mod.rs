@@ -250,7 +250,12 @@ impl Group {
 
     /// The entries that are not known to be committed.
     pub fn uncommitted(&self) -> impl Iterator<Item = (Position, &Bytes)> {
-        self.committed().following().map_while(|index| self.raft.entry(index))
+        self.entries_after(self.committed())
+    }
+
+    /// Up to the last one. There are none if the first has been trimmed.
+    pub fn entries_after(&self, index: LogIndex) -> impl Iterator<Item = (Position, &Bytes)> {
+        index.following().map_while(|index| self.raft.entry(index))
     }
 
     /// The commands after the last applied one, up to `index`.

@@ -2,7 +2,7 @@
 
 use crate::Dice;
 use bytes::Bytes;
-use oncekv_storage::disk::{Changes, DiskError, LostSpan, Pair, Tables};
+use oncekv_storage::disk::{Changes, DiskError, LostSpan, MAX_INDEX_KEY_BYTES, Pair, Tables};
 use std::{collections::BTreeSet, ops::Bound};
 
 type Rows = imbl::OrdMap<Bytes, Bytes>;
@@ -31,6 +31,7 @@ impl Index {
         }
         let size = |key: &[u8], value: Option<&Bytes>| value.map_or(0, |value| (key.len() + value.len()) as u64);
         for (key, value) in changes {
+            assert!(key.len() <= MAX_INDEX_KEY_BYTES, "contract: the index was given a key of {} bytes", key.len());
             let old = match value {
                 Some(value) => next.rows.insert(key.into(), value.clone()),
                 None => next.rows.remove(&key[..]),

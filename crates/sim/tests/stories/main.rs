@@ -23,6 +23,7 @@ mod requests;
 mod reshaping;
 mod scans;
 mod slow_nodes;
+mod spans;
 #[cfg(feature = "next-format")]
 mod upgrades;
 
