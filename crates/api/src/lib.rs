@@ -17,6 +17,9 @@ pub const MODIFIED: &str = "oncekv-modified";
 /// The attribute that travels as the header of the same name.
 pub const CONTENT_TYPE: &str = "content-type";
 
+/// A cluster's id. An answer names the node's own. A request may name the one that it is meant for, and others refuse it.
+pub const CLUSTER: &str = "oncekv-cluster";
+
 /// On an answer that refuses for overload: what the request waited for.
 pub const OVERLOAD: &str = "oncekv-overload";
 

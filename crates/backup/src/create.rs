@@ -19,7 +19,7 @@ use oncekv_api::Registries;
 use oncekv_client::{Client, Method};
 use oncekv_command::{
     connect::Cluster,
-    output::{counted, warn},
+    output::{counted, say_aside, warn},
     transfer::Meter,
 };
 use std::{
@@ -74,7 +74,7 @@ impl Options {
             let out = File::from(std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned()?);
             let is_empty_file = out.metadata().is_ok_and(|it| it.is_file() && it.len() == 0);
             let summary = if is_empty_file { self.fill_file(&cluster, out) } else { self.fill_stream(&cluster, out) }?;
-            warn(if cluster.json { serde_json::to_string(&summary)? } else { format!("Saved {summary}") });
+            say_aside(if cluster.json { serde_json::to_string(&summary)? } else { format!("Saved {summary}") });
             Ok(())
         })
         .await

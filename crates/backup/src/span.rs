@@ -20,6 +20,7 @@ impl Span {
     }
 
     pub fn scan(&self, client: &Client, prefix: &str) -> Scan {
-        client.scan(prefix).start(&self.start).end(&self.end)
+        let scan = client.scan(prefix).start(&self.start);
+        if self.end.is_empty() { scan } else { scan.end(&self.end) }
     }
 }

@@ -1,8 +1,8 @@
 //! Archives are read and written by blocking code on threads of their own, which [`wait`] for the cluster.
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use oncekv_client::Error;
-use oncekv_command::output::warn;
+use oncekv_command::{output::warn, unless_interrupted};
 use std::{
     sync::atomic::{AtomicBool, Ordering},
     thread,
@@ -19,10 +19,7 @@ pub fn wait<T>(future: impl IntoFuture<Output = T>) -> T {
 
 /// Runs `work` on a thread that may block. If we are told to stop, it is abandoned.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::select! {
-        ended = tokio::task::spawn_blocking(work) => ended?,
-        () = oncekv_command::told_to_stop()? => Err(anyhow!("interrupted")),
-    }
+    unless_interrupted(async { tokio::task::spawn_blocking(work).await? }).await
 }
 
 /// Has `jobs` threads work on what `next` gives them. After a failure, none takes any more.

@@ -126,6 +126,9 @@ fn runtime(command: &Command) -> io::Result<Runtime> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let json = arguments.client.json;
+    if json {
+        output::warn_in_json();
+    }
     let outcome = runtime(&arguments.command).map_err(Into::into).and_then(|runtime| {
         run::allow_many_files()?;
         let outcome = runtime.block_on(run(arguments));
@@ -136,7 +139,7 @@ fn main() -> ExitCode {
     // As when our output goes to `head`.
     let unheard = error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
     if json && !unheard {
-        output::warn(serde_json::json!({ "error": "failed", "message": format!("{error:#}") }));
+        output::say_aside(serde_json::json!({ "error": "failed", "message": format!("{error:#}") }));
     } else if !unheard {
         output::warn(format_args!("oncekv: {error:#}"));
     }

@@ -51,7 +51,8 @@ impl Builder {
         Self { ca_pem: Some(pem.into()), ..self }
     }
 
-    /// No new attempt at a request begins after this long. The default is 30 s; zero means one attempt.
+    /// No new attempt at a request begins after this long. The default is 30 s; zero means one attempt. An
+    /// attempt itself ends only for silence, however long its value takes.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -74,7 +75,8 @@ impl Builder {
             .build(tls.wrap_connector(tcp));
         let authorization = self.token.as_deref().map(bearer).transpose()?;
         let routes = Mutex::new(Routes::new(endpoints, secure));
-        Ok(Client(Arc::new(Transport { http, authorization, timeout: self.timeout, routes })))
+        let (cluster, slow_uploads) = Default::default();
+        Ok(Client(Arc::new(Transport { http, authorization, timeout: self.timeout, routes, cluster, slow_uploads })))
     }
 
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]

@@ -1,12 +1,13 @@
 //! Deletes a prefix. The cluster finds the keys, so none of them travels.
 
-use crate::{Client, Error, transport::Call};
+use crate::{Client, Error, setback::Doubt, transport::Call};
 use http::{HeaderValue, Method};
 use oncekv_api::{IDEMPOTENCY_KEY, PrefixDeleted, encode};
 
 /// Deletes many keys in order, some thousands at a time. `await` it for their number, or [`Deletion::step`] through it.
 ///
 /// A key that is written meanwhile stays only if the deletion has passed it. No retry goes over the same keys again.
+/// If it is awaited, and fails after some keys have gone, the error is [`Error::OutcomeUnknown`].
 #[must_use = "nothing is deleted until it is awaited"]
 pub struct Deletion {
     client: Client,
@@ -16,6 +17,8 @@ pub struct Deletion {
     idempotency_key: HeaderValue,
     cursor: Option<String>,
     is_done: bool,
+    /// Of the step at `cursor`.
+    doubt: Option<Doubt>,
 }
 
 impl Client {
@@ -39,6 +42,7 @@ impl Client {
             idempotency_key,
             cursor: None,
             is_done: false,
+            doubt: None,
         }
     }
 }
@@ -50,7 +54,7 @@ impl Deletion {
     }
 
     /// Works for about a second, and gives the number of keys that went, or `None` once none is left. After an error,
-    /// it may be called again.
+    /// it may be called again; after [`Error::OutcomeUnknown`], for four minutes.
     pub async fn step(&mut self) -> Result<Option<u64>, Error> {
         if self.is_done {
             return Ok(None);
@@ -65,9 +69,9 @@ impl Deletion {
         let path = format!("/v1/delete-prefix?{}{end}{cursor}", self.query);
         let mut call = Call { key: Some(self.prefix.clone()), repeatable: true, ..Call::new(Method::POST, path) };
         call.headers.insert(IDEMPOTENCY_KEY, self.idempotency_key.clone());
-        let answer = self.client.0.fetch(&call).await?;
+        let answer = self.client.0.fetch_again(&call, &mut self.doubt).await?;
         let PrefixDeleted { deleted, done, cursor } = serde_json::from_slice(answer.body()).map_err(Error::protocol)?;
-        (self.is_done, self.cursor) = (done, cursor);
+        (self.is_done, self.cursor, self.doubt) = (done, cursor, None);
         Ok(Some(deleted))
     }
 }
@@ -79,10 +83,17 @@ impl IntoFuture for Deletion {
     fn into_future(mut self) -> Self::IntoFuture {
         Box::pin(async move {
             let mut total = 0;
-            while let Some(deleted) = self.step().await? {
-                total += deleted;
+            loop {
+                match self.step().await {
+                    Ok(Some(deleted)) => total += deleted,
+                    Ok(None) => return Ok(total),
+                    // Any other error would say that nothing is gone.
+                    Err(error) if total > 0 => {
+                        return Err(Error::OutcomeUnknown(format!("{total} keys were deleted, and then: {error}")));
+                    }
+                    Err(error) => return Err(error),
+                }
             }
-            Ok(total)
         })
     }
 }

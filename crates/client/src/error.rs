@@ -1,6 +1,7 @@
 //! Errors, by what the caller should do next.
 
-use std::fmt::Display;
+use std::{fmt::Display, io};
+use tokio_rustls::rustls;
 
 /// After any but [`Error::OutcomeUnknown`] and [`Error::Protocol`], a write has certainly not been applied.
 #[derive(Debug, thiserror::Error)]
@@ -12,7 +13,7 @@ pub enum Error {
         /// The key's version, if it has a value.
         current: Option<String>,
     },
-    /// The store said no, and would again.
+    /// The store said no, and will until the cause has gone. That of `no_space` may go by itself.
     #[error("{message}")]
     Refused {
         /// The HTTP status.
@@ -31,7 +32,7 @@ pub enum Error {
     /// A scan ended early. What it gave is right, but not all.
     #[error("the scan broke off: {0}")]
     ScanBroken(String),
-    /// Nothing was sent.
+    /// The request is wrong, or its value could not be read.
     #[error("{0}")]
     Invalid(String),
     /// The answer is not one that oncekv gives.
@@ -47,6 +48,15 @@ impl Error {
     pub(crate) fn protocol(problem: impl Display) -> Self {
         Self::Protocol(problem.to_string())
     }
+}
+
+pub(crate) fn is_tls_failure(error: &(dyn std::error::Error + 'static)) -> bool {
+    // An I/O error's `source` skips what it wraps.
+    let causes = std::iter::successors(Some(error), |error| match error.downcast_ref::<io::Error>() {
+        Some(wrapper) => wrapper.get_ref().map(|inner| inner as _),
+        None => error.source(),
+    });
+    causes.into_iter().any(|cause| cause.is::<rustls::Error>())
 }
 
 /// The innermost cause, which is the one that says what happened.

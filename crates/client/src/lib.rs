@@ -16,6 +16,9 @@
 //! straight to the leader. Reads of a busy range spread over its replicas. A missing or stale route costs one more
 //! hop, never a wrong answer.
 //!
+//! A client talks to one cluster for all its life: the first that answers at one of its endpoints. An address at which
+//! another cluster answers counts as unreachable.
+//!
 //! While a node answers writes a quarter of a second later than it can, the client sends it fewer at a time. The rest
 //! wait in the client, and go elsewhere if their range does.
 //!
@@ -23,8 +26,9 @@
 //!
 //! A request that certainly had no effect is tried again, on other nodes too, until [`Builder::timeout`]. A write
 //! whose outcome is unknown is tried again only if it has an idempotency key; otherwise it fails with
-//! [`Error::OutcomeUnknown`]. Such a key costs the store a record for five minutes, so only conditional writes get one
-//! unasked. [`Write::exactly_once`] asks for one.
+//! [`Error::OutcomeUnknown`]. Such a key costs the store a record for five minutes, so only conditional writes and
+//! edits get one unasked. [`Write::exactly_once`] asks for one. Attempts that follow one with an unknown outcome end
+//! four minutes after that began, since a later one could take effect a second time.
 //!
 //! A node that goes silent, as when its machine is destroyed, is given up on after about a second. What was waiting for
 //! it is then tried again or fails, by those same rules.
@@ -36,10 +40,12 @@ mod deletion;
 mod diff;
 mod edit;
 mod error;
+mod identity;
 mod payload;
 mod read;
 mod routes;
 mod scan;
+mod setback;
 mod transport;
 mod watch;
 mod window;
@@ -88,8 +94,7 @@ impl Client {
     pub async fn load_routes(&self, prefix: &str) -> Result<(), Error> {
         let path = format!("/v1/routes?prefix={}", oncekv_api::encode(prefix));
         let hints = self.call_json(Method::GET, &path, None::<&()>).await?;
-        self.0.routes().learn(hints);
-        Ok(())
+        self.0.learn(hints).then_some(()).ok_or(Error::Unavailable("the routes are another cluster's".into()))
     }
 
     /// Any other call of the HTTP API that takes and gives JSON. An empty answer reads as `null`.

@@ -37,6 +37,8 @@ pub struct Download {
 
 impl Download {
     /// The value's next piece, or `None` once all of it has come. A value of up to 16 MiB is one piece.
+    ///
+    /// After an error it gives only errors, so begin a new download.
     pub async fn next_bytes(&mut self) -> Result<Option<Bytes>, Error> {
         self.body.next_chunk().await.map_err(|why| Error::Unavailable(format!("the value broke off: {why}")))
     }

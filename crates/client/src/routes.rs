@@ -1,6 +1,6 @@
 //! Which node to ask. Everything here is a hint, since any node answers any request.
 
-use crate::{builder::origin, window::Window};
+use crate::{builder::origin, identity::Membership, window::Window};
 use oncekv_api::{RouteHints, encode, unescape};
 use rand::seq::IteratorRandom;
 use std::{
@@ -44,6 +44,7 @@ struct Node {
     probed: bool,
     /// It fails probes that others answer.
     silent: bool,
+    membership: Membership,
     window: Arc<Window>,
 }
 
@@ -136,8 +137,21 @@ impl Routes {
         self.nodes.entry(url.clone()).or_default()
     }
 
+    pub fn is_endpoint(&self, url: &Url) -> bool {
+        self.endpoints.contains(url)
+    }
+
+    pub fn membership(&mut self, url: &Url) -> &mut Membership {
+        &mut self.node(url).membership
+    }
+
     pub fn shun(&mut self, url: &Url) {
-        self.node(url).failed = Some(Instant::now());
+        let node = self.node(url);
+        node.failed = Some(Instant::now());
+        // Another may have its address by the time that it answers again.
+        if node.membership != Membership::Foreign {
+            node.membership = Membership::Unknown;
+        }
     }
 
     pub fn heard_from(&mut self, url: &Url) -> &Window {
@@ -174,15 +188,17 @@ impl Routes {
         self.nodes.get(url).is_some_and(|node| node.silent) && self.other_than(url).is_some()
     }
 
-    /// Any that is not silent.
+    /// Any that is neither silent nor another cluster's.
     pub fn other_than(&self, url: &Url) -> Option<Url> {
-        let others = self.nodes.iter().filter(|(other, node)| *other != url && !node.silent);
+        let may_serve = |node: &Node| !node.silent && node.membership != Membership::Foreign;
+        let others = self.nodes.iter().filter(|(other, node)| *other != url && may_serve(node));
         others.choose(&mut rand::rng()).map(|(other, _)| other.clone())
     }
 
+    /// For a node that nobody probes any more. An endpoint begins afresh, or it would count as silent for ever.
     pub fn forget(&mut self, url: &Url) {
-        self.node(url).probed = false;
-        if !self.endpoints.contains(url) {
+        *self.node(url) = Node::default();
+        if !self.is_endpoint(url) {
             self.nodes.remove(url);
             self.by_start.values_mut().for_each(|route| route.replicas.retain(|replica| replica != url));
         }
@@ -256,6 +272,18 @@ mod tests {
         assert_eq!(writes_go(routes, ["a", "z"]), ["https://c", "https://c"]);
         routes.shun(&"https://c".into());
         assert_eq!(writes_go(routes, ["a", "z"]), ["https://a", "https://a"]);
+    }
+
+    #[test]
+    fn an_endpoint_that_was_long_silent_is_tried_again() {
+        let (routes, seed) = (&mut Routes::new(vec!["https://seed".into()], true), "https://seed".into());
+        learn(routes, "", None, "https://b");
+        routes.mark_silent(&seed);
+        routes.forget(&seed);
+        for moved in ["https://a", "https://b", "https://c"] {
+            routes.shun(&moved.into());
+        }
+        assert_eq!(writes_go(routes, ["a", "z"]), ["https://seed", "https://seed"]);
     }
 
     #[test]

@@ -43,7 +43,7 @@ impl Scan {
         self.with("start", key)
     }
 
-    /// Leaves out this key and those after it.
+    /// Leaves out this key, which may not be empty, and those after it.
     pub fn end(self, key: &str) -> Self {
         self.with("end", key)
     }
@@ -85,6 +85,10 @@ impl IntoFuture for Scan {
 
     fn into_future(self) -> Self::IntoFuture {
         Box::pin(async move {
+            // A node would take it for no bound.
+            if self.query.get("end").is_some_and(String::is_empty) {
+                return Err(Error::invalid("the end of a scan may not be empty"));
+            }
             let first_key = self.query.get("prefix").max(self.query.get("start")).cloned();
             let path = format!("/v1/scan?{}", oncekv_api::encode_pairs(&self.query));
             let body = self

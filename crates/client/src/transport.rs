@@ -1,15 +1,16 @@
 //! Sends a request until it has an answer, but never again once a second one could take effect twice.
 
 use crate::{
-    Error, MAX_OBJECT_BYTES,
-    error::root_cause,
-    payload::{Body, Payload},
+    Error,
+    error::{is_tls_failure, root_cause},
+    payload::{Body, Payload, Progress, Stage},
     routes::{Choice, Routes, Url},
+    setback::{Doubt, Setback, is_verdict},
     watch::LOOK_EVERY,
     window::Pass,
 };
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper_rustls::HttpsConnector;
@@ -17,34 +18,36 @@ use hyper_util::client::legacy::{
     self,
     connect::{HttpConnector, capture_connection},
 };
-use oncekv_api::ErrorBody;
+use oncekv_api::CLUSTER;
 use oncekv_types::{Key, MAX_VALUE_BYTES};
 use std::{
     pin::pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::{Duration, Instant},
 };
 use tokio::time::{sleep, timeout};
 
 /// A node begins every answer within ten seconds.
-const ANSWER_TIME: Duration = Duration::from_secs(12);
-/// An upload is given time for a link as slow as this, or for its wait for the node's memory.
-const SLOWEST_BYTES_PER_S: f64 = 100e3;
+pub const ANSWER_TIME: Duration = Duration::from_secs(12);
 const LOOKUP_TIME: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
-/// The store remembers an idempotency key for five minutes.
-const LONGEST_REPEAT: Duration = Duration::from_secs(240);
 
 /// A larger write passes no window: its time says little of the node, and small ones would wait behind it.
 const SMALL_BYTES: u64 = 1 << 20;
 
 const SILENT: &str = "the node fell silent";
+const LATE: &str = "no answer came in time";
+const TOO_OLD: &str = "another attempt would come too late to be known for a repeat";
 
 pub(crate) struct Transport {
     pub http: legacy::Client<HttpsConnector<HttpConnector>, Body>,
     pub authorization: Option<HeaderValue>,
     pub timeout: Duration,
     pub routes: Mutex<Routes>,
+    /// The id of the one cluster that we talk to, once an endpoint has told it.
+    pub cluster: OnceLock<HeaderValue>,
+    /// Each upload that is taking long holds a clone.
+    pub slow_uploads: Arc<()>,
 }
 
 pub(crate) struct Call {
@@ -87,31 +90,24 @@ impl Call {
 pub(crate) enum Arriving {
     Whole(Option<Bytes>),
     Streamed { body: Incoming, transport: Arc<Transport>, url: Url },
+    Broken(String),
 }
 
 impl Arriving {
-    /// The next bytes, unless their sender fails or falls silent.
+    /// The next bytes, unless their sender has failed or fallen silent.
     pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, String> {
-        match self {
+        let chunk = match self {
             Self::Whole(bytes) => Ok(bytes.take()),
             Self::Streamed { body, transport, url } => tokio::select! {
                 biased;
                 chunk = next_chunk(body) => chunk,
                 () = transport.until_silent(url) => Err(SILENT.into()),
             },
-        }
+            Self::Broken(why) => Err(why.clone()),
+        };
+        // After its error, a body would seem to end well.
+        chunk.inspect_err(|why| *self = Self::Broken(why.clone()))
     }
-}
-
-/// How an attempt failed.
-#[derive(Debug)]
-pub(crate) enum Setback {
-    Unreachable(String),
-    /// 429: the node is the right one, but busy.
-    Busy(String),
-    NotApplied(String),
-    InDoubt(String),
-    Final(Error),
 }
 
 impl Transport {
@@ -121,7 +117,16 @@ impl Transport {
 
     /// The whole of a successful answer.
     pub async fn fetch(self: &Arc<Self>, call: &Call) -> Result<Response<Bytes>, Error> {
-        self.persist(call, async |response, _| read_whole(response).await).await
+        self.fetch_again(call, &mut None).await
+    }
+
+    /// The same, for a call that may have been made before. `doubt` is kept from one time to the next.
+    pub async fn fetch_again(
+        self: &Arc<Self>,
+        call: &Call,
+        doubt: &mut Option<Doubt>,
+    ) -> Result<Response<Bytes>, Error> {
+        self.persist(call, doubt, async |response, _| read_whole(response).await).await
     }
 
     /// The beginning of a successful answer. One of a stated, modest size has arrived whole, after any retries.
@@ -133,20 +138,28 @@ impl Transport {
             }
             Ok(response.map(|body| Arriving::Streamed { body, transport: self.clone(), url }))
         };
-        self.persist(call, begin).await
+        self.persist(call, &mut None, begin).await
     }
 
     async fn persist<T, F: Future<Output = Result<T, Setback>>>(
         self: &Arc<Self>,
         call: &Call,
+        doubt: &mut Option<Doubt>,
         finish: impl Fn(Response<Incoming>, Url) -> F,
     ) -> Result<T, Error> {
-        let (began, mut pause, mut in_doubt) = (Instant::now(), Duration::from_millis(4), false);
+        let (began, mut pause) = (Instant::now(), Duration::from_millis(4));
         let mut last_problem = None;
         loop {
             self.refresh_route(call, None);
             let (choice, pass) = self.take_turn(call, began).await;
-            let answer = self.attempt(&choice.url, call, &finish).await;
+            let earlier = *doubt;
+            // In case this future is dropped.
+            *doubt = earlier.or_else(|| (!call.reads()).then(Doubt::from_now));
+            let answer = tokio::select! {
+                biased;
+                () = until_too_old(earlier) => return Err(Error::OutcomeUnknown(TOO_OLD.into())),
+                answer = self.attempt(&choice.url, call, began, &finish) => answer,
+            };
             if let Some(pass) = pass {
                 match &answer {
                     Ok(_) => pass.answered(),
@@ -158,31 +171,32 @@ impl Transport {
                 Ok(answer) => return Ok(answer),
                 Err(setback) => setback,
             };
+            if !matches!(setback, Setback::InDoubt(_)) {
+                *doubt = earlier;
+            }
             if !matches!(setback, Setback::Busy(_) | Setback::Final(_)) {
                 self.routes().shun(&choice.url);
                 self.refresh_route(call, Some(&choice.url));
             }
-            in_doubt |= matches!(setback, Setback::InDoubt(_)) && !call.reads();
-            // A wrong address or certificate should not take the whole timeout to show.
-            let hopeless = matches!(setback, Setback::Unreachable(_)) && self.routes().never_reached();
+            // A wrong certificate should not take the whole timeout to show.
+            let hopeless = matches!(setback, Setback::Untrusted(_)) && self.routes().never_reached();
+            let fail = if doubt.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
             let problem = match setback {
-                Setback::Final(error @ Error::Refused { status: 401 | 403 | 507, .. }) if in_doubt => {
-                    return Err(Error::OutcomeUnknown(error.to_string()));
-                }
                 // The body can't be sent again.
                 Setback::Final(Error::Invalid(why)) if let Some(problem) = &last_problem => {
-                    let problem = format!("{problem}; and {why}");
-                    return Err(if in_doubt { Error::OutcomeUnknown(problem) } else { Error::Unavailable(problem) });
+                    return Err(fail(format!("{problem}; and {why}")));
+                }
+                Setback::Final(error) if doubt.is_some() && !is_verdict(&error, call) => {
+                    return Err(fail(format!("an attempt may have taken effect, and a later one got: {error}")));
                 }
                 Setback::Final(error) => return Err(error),
-                Setback::Unreachable(why) => format!("can't reach {}: {why}", choice.url),
+                Setback::Unreachable(why) | Setback::Untrusted(why) => format!("can't reach {}: {why}", choice.url),
                 Setback::Busy(why) | Setback::NotApplied(why) | Setback::InDoubt(why) => {
                     format!("{}: {why}", choice.url)
                 }
             };
-            let may_repeat = !in_doubt || (call.repeatable && began.elapsed() < LONGEST_REPEAT);
-            if hopeless || !may_repeat || began.elapsed() >= self.timeout {
-                return Err(if in_doubt { Error::OutcomeUnknown(problem) } else { Error::Unavailable(problem) });
+            if hopeless || (doubt.is_some() && !call.repeatable) || began.elapsed() >= self.timeout {
+                return Err(fail(problem));
             }
             last_problem = Some(problem);
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -214,38 +228,62 @@ impl Transport {
         (choice, None)
     }
 
+    /// For a call that was made at `began`.
     async fn attempt<T, F: Future<Output = Result<T, Setback>>>(
         self: &Arc<Self>,
         url: &Url,
         call: &Call,
+        began: Instant,
         finish: impl Fn(Response<Incoming>, Url) -> F,
     ) -> Result<T, Setback> {
-        let mut request = self.request(url, call)?;
+        let vet = async || {
+            tokio::select! {
+                biased;
+                checks = timeout(ANSWER_TIME, self.vet(url)) => checks.map_err(|_| Setback::Unreachable(LATE.into()))?,
+                () = self.until_silent(url) => Err(Setback::Unreachable(SILENT.into())),
+            }
+        };
+        let checks = vet().await?;
+        let (mut request, progress) = self.request(url, call)?;
         let connection = capture_connection(&mut request);
-        let size = call.body.size().unwrap_or(MAX_OBJECT_BYTES);
-        let patience = ANSWER_TIME + Duration::from_secs_f64(size as f64 / SLOWEST_BYTES_PER_S);
+        let size = call.body.size().unwrap_or(u64::MAX);
+        let deposed = async {
+            self.until_deposed(url, call).await;
+            // An upload may only be slow, so it is given up only for another attempt.
+            size == 0 || began.elapsed() < self.timeout
+        };
         // Leaders change in the ordinary course of a long upload.
         let follows_leader = call.repeatable && size <= MAX_VALUE_BYTES as u64;
         let exchange = async {
             let response = tokio::select! {
                 biased;
-                response = timeout(patience, self.send(url, request)) => {
-                    response.map_err(|_| Setback::InDoubt("no answer came in time".into()))??
-                }
-                () = self.until_deposed(url, call), if follows_leader => {
+                response = self.exchange(url, request) => response?,
+                () = self.until_stalled(&progress) => return Err(Setback::InDoubt(LATE.into())),
+                true = deposed, if follows_leader => {
                     let why = "it is slow to answer; it may be cut off from the leader, or from a majority";
                     return Err(Setback::InDoubt(why.into()));
                 }
             };
-            finish(response, url.clone()).await
+            // A node that doesn't check may just have taken the address over.
+            if checks && !response.headers().contains_key(CLUSTER) && vet().await.is_err() {
+                return Err(Setback::InDoubt(format!("{} came from no node of this cluster", response.status())));
+            }
+            finish(successful(response).await?, url.clone()).await
         };
-        tokio::select! {
+        let answer = tokio::select! {
             biased;
             answer = exchange => answer,
             () = self.until_silent(url) => Err(match *connection.connection_metadata() {
                 Some(_) => Setback::InDoubt(SILENT.into()),
                 None => Setback::Unreachable(SILENT.into()),
             }),
+        };
+        match (answer, progress.give_up()) {
+            (Err(_), Stage::SourceFailed(why)) => {
+                Err(Setback::Final(Error::Invalid(format!("the value could not be read: {why}"))))
+            }
+            (Err(Setback::InDoubt(why)), Stage::Unfinished) => Err(Setback::NotApplied(why)),
+            (answer, _) => answer,
         }
     }
 
@@ -256,51 +294,62 @@ impl Transport {
         let (transport, began) = (self.clone(), Instant::now());
         let url = self.routes().informant(key, suspect);
         tokio::spawn(async move {
-            let call = Call::new(Method::GET, lookup.path.clone());
-            let ask = async { read_whole(transport.send(&url, transport.request(&url, &call)?).await?).await };
-            match timeout(LOOKUP_TIME, ask).await.map(|answer| serde_json::from_slice(answer.ok()?.body()).ok()) {
-                Ok(Some(hints)) => transport.routes().learn(hints),
+            let answer = timeout(LOOKUP_TIME, transport.ask(&url, &lookup.path)).await;
+            let hints = answer.map(|answer| serde_json::from_slice(answer.ok()?.body()).ok());
+            match hints.map(|hints| hints.is_some_and(|hints| transport.learn(hints))) {
+                Ok(true) => {}
                 // It is only busy, and writes that went round it would still end up there.
                 Err(_) if transport.routes().has_answered_since(&url, began) => {}
-                Ok(None) | Err(_) => transport.routes().shun(&url),
+                Ok(false) | Err(_) => transport.routes().shun(&url),
             }
             drop(lookup);
         });
     }
 
-    pub fn request(&self, url: &Url, call: &Call) -> Result<Request<Body>, Setback> {
-        let mut request = Request::new(call.body.open().map_err(|why| Setback::Final(Error::invalid(why)))?);
+    pub fn request(&self, url: &Url, call: &Call) -> Result<(Request<Body>, Progress), Setback> {
+        let (body, progress) = call.body.open().map_err(|why| Setback::Final(Error::invalid(why)))?;
+        let mut request = Request::new(body);
         *request.uri_mut() =
             format!("{url}{}", call.path).parse().map_err(|why| Setback::Final(Error::invalid(why)))?;
         *request.method_mut() = call.method.clone();
-        *request.headers_mut() = call.headers.clone();
-        request.headers_mut().extend(self.authorization.clone().map(|token| (header::AUTHORIZATION, token)));
-        Ok(request)
+        let headers = request.headers_mut();
+        *headers = call.headers.clone();
+        headers.extend(call.body.stated_size().map(|size| (header::CONTENT_LENGTH, size.into())));
+        headers.extend(self.authorization.clone().map(|token| (header::AUTHORIZATION, token)));
+        headers.extend(self.cluster.get().map(|id| (const { HeaderName::from_static(CLUSTER) }, id.clone())));
+        Ok((request, progress))
     }
 
-    async fn send(&self, url: &Url, request: Request<Body>) -> Result<Response<Incoming>, Setback> {
+    /// The whole of a successful answer, from one attempt.
+    pub async fn ask(&self, url: &Url, path: &str) -> Result<Response<Bytes>, Setback> {
+        let (request, _) = self.request(url, &Call::new(Method::GET, path.into()))?;
+        read_whole(successful(self.exchange(url, request).await?).await?).await
+    }
+
+    async fn exchange(&self, url: &Url, request: Request<Body>) -> Result<Response<Incoming>, Setback> {
         let began = Instant::now();
         let response = self.http.request(request).await.map_err(|error| match error.is_connect() {
+            true if is_tls_failure(&error) => Setback::Untrusted(root_cause(&error)),
             true => Setback::Unreachable(root_cause(&error)),
             false => Setback::InDoubt(root_cause(&error)),
         })?;
+        // It takes a request only if that left before we knew our cluster.
+        let was_refused = response.status() == StatusCode::MISDIRECTED_REQUEST;
+        let foreign = if was_refused { Setback::Unreachable } else { Setback::InDoubt };
+        self.note_answer(url, response.headers()).map_err(foreign)?;
         self.routes().heard_from(url).note_round_trip(began.elapsed());
-        if response.status().is_success() { Ok(response) } else { Err(setback(read_whole(response).await?)) }
+        Ok(response)
     }
 }
 
-fn setback(response: Response<Bytes>) -> Setback {
-    let status = response.status();
-    let body = serde_json::from_slice::<ErrorBody>(response.body()).ok();
-    // A proxy's 503 promises nothing. Only ours does.
-    let ours = body.is_some();
-    let ErrorBody { error, message } = body.unwrap_or(ErrorBody { error: String::new(), message: status.to_string() });
-    match status {
-        StatusCode::TOO_MANY_REQUESTS => Setback::Busy(message),
-        StatusCode::SERVICE_UNAVAILABLE if ours => Setback::NotApplied(message),
-        StatusCode::PRECONDITION_FAILED => Setback::Final(Error::ConditionFailed { current: version(&response) }),
-        _ if status.is_server_error() && status != StatusCode::INSUFFICIENT_STORAGE => Setback::InDoubt(message),
-        _ => Setback::Final(Error::Refused { status: status.as_u16(), code: error, message }),
+async fn successful(response: Response<Incoming>) -> Result<Response<Incoming>, Setback> {
+    if response.status().is_success() { Ok(response) } else { Err(Setback::of(read_whole(response).await?)) }
+}
+
+async fn until_too_old(doubt: Option<Doubt>) {
+    let Some(doubt) = doubt else { return std::future::pending().await };
+    while !doubt.is_too_old() {
+        sleep(LOOK_EVERY).await;
     }
 }
 

@@ -5,8 +5,9 @@
 //! busy client, delays both.
 
 use crate::{
+    payload::Progress,
     routes::Url,
-    transport::{Call, Transport},
+    transport::{ANSWER_TIME, Call, Transport},
 };
 use http::Method;
 use std::{
@@ -27,8 +28,33 @@ const PROBE_TIME: Duration = Duration::from_secs(5);
 const PROBES: u32 = 120;
 /// After waiting this long, we check whether the node still leads.
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+/// What a connection has taken may still wait in buffers and tunnels: up to this much.
+const BUFFERED_BYTES: u64 = 8 << 20;
+/// That is given time to pass a link as slow as this, which all of the client's slow uploads share.
+const SLOWEST_BYTES_PER_S: u64 = 25_000;
+const SECOND: Duration = Duration::from_secs(1);
 
 impl Transport {
+    /// Ends once a request has been silent for so long that its answer is overdue. A node that hears nothing says so
+    /// itself, and one that is gone fails its probes, so this is for a connection that has died unseen.
+    pub async fn until_stalled(&self, progress: &Progress) {
+        sleep(SECOND).await;
+        let _counted = (progress.bytes() > 0).then(|| self.slow_uploads.clone());
+        let (mut taken, mut buffered, mut awaited) = (0, 0, SECOND);
+        while awaited < ANSWER_TIME {
+            let before = std::mem::replace(&mut taken, progress.bytes());
+            if taken > before {
+                (buffered, awaited) = (taken.min(BUFFERED_BYTES), SECOND);
+            }
+            sleep(SECOND).await;
+            let sharing = (Arc::strong_count(&self.slow_uploads) as u64 - 1).max(1);
+            buffered = buffered.saturating_sub(SLOWEST_BYTES_PER_S.div_ceil(sharing));
+            if buffered == 0 {
+                awaited += SECOND;
+            }
+        }
+    }
+
     /// For one who waits for `url`. It ends once that has gone silent.
     pub async fn until_silent(self: &Arc<Self>, url: &Url) {
         sleep(QUIET_FOR).await;
@@ -53,10 +79,10 @@ impl Transport {
         }
     }
 
-    /// Ends only with an answer, of any kind.
+    /// Ends only with an answer, of any kind but another cluster's.
     async fn ping(&self, url: &Url) {
         let request = || self.request(url, &Call::new(Method::GET, "/healthz".into())).expect("a node's URL is valid");
-        while self.http.request(request()).await.is_err() {
+        while !self.http.request(request().0).await.is_ok_and(|it| self.note_answer(url, it.headers()).is_ok()) {
             sleep(GRACE / 2).await;
         }
     }

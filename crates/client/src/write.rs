@@ -26,7 +26,8 @@ impl Client {
     }
 
     /// Stores a value without holding it in memory: up to 5 GiB, or 1 TiB with [`Write::restoring`]. Each attempt calls
-    /// `open`, for the same bytes from their beginning. Nothing is stored if they end with an error, or before `size`.
+    /// `open`, for the same bytes from their beginning. Nothing is stored if they end with an error, or are more or fewer
+    /// than `size`.
     pub fn put_stream<S>(
         &self,
         key: &str,
@@ -36,9 +37,7 @@ impl Client {
     where
         S: Stream<Item = io::Result<Bytes>> + Send + 'static,
     {
-        let put = self.put_payload(key, Payload::streamed(size, open));
-        let Some(size) = size else { return put };
-        put.header(header::CONTENT_LENGTH, &size.to_string())
+        self.put_payload(key, Payload::streamed(size, open))
     }
 
     fn put_payload(&self, key: &str, body: Payload) -> Write<String> {

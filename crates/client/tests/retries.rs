@@ -39,8 +39,14 @@ fn respond(script: &mut Script, request: Request<Upload>) -> Response<Full<Bytes
         return Response::default();
     }
     script.seen.push(request.headers().get("idempotency-key").map(|text| text.to_str().unwrap().into()));
-    let response = Response::builder().status(script.statuses.pop_front().unwrap_or(200)).header("etag", "\"v1\"");
-    response.body(r#"{"error":"scripted","message":"as scripted"}"#.into()).unwrap()
+    let status = script.statuses.pop_front().unwrap_or(200);
+    let code = match status {
+        503 => "unavailable",
+        507 => "no_space",
+        _ => "scripted",
+    };
+    let body = serde_json::json!({ "error": code, "message": "as scripted" }).to_string();
+    Response::builder().status(status).header("etag", "\"v1\"").body(body.into()).unwrap()
 }
 
 impl Node {

@@ -5,7 +5,7 @@ pub mod output;
 pub mod stream;
 pub mod transfer;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Ends at Ctrl-C or SIGTERM. Neither kills the process from this call on.
@@ -17,6 +17,14 @@ pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// If we are told to stop, `work` is dropped, so that it can clean up.
+pub async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        ended = work => ended,
+        () = told_to_stop()? => Err(anyhow!("interrupted")),
+    }
 }
 
 /// Whether a name, taken as a path, stays below the folder that it starts from and is the only name for its file.

@@ -8,15 +8,31 @@ use std::{
     borrow::Cow,
     fmt::Display,
     io::{self, Write},
+    sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
+
+static WARNS_IN_JSON: AtomicBool = AtomicBool::new(false);
 
 /// Unlike `println!`, this does not panic when nobody reads our output any more.
 pub fn say(line: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{line}")?)
 }
 
+/// From now on, each warning is a line of JSON.
+pub fn warn_in_json() {
+    WARNS_IN_JSON.store(true, Ordering::Relaxed);
+}
+
 pub fn warn(line: impl Display) {
+    match WARNS_IN_JSON.load(Ordering::Relaxed) {
+        true => say_aside(serde_json::json!({ "warning": line.to_string() })),
+        false => say_aside(line),
+    }
+}
+
+/// On standard error, as it is.
+pub fn say_aside(line: impl Display) {
     let _nobody_listens = writeln!(io::stderr(), "{line}");
 }
 

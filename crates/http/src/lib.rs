@@ -87,7 +87,8 @@ impl Api {
         let operation = traffic::operation(request.method(), request.uri().path());
         let began = Instant::now();
         let routed = oncekv_gate::in_time(request, |request| self.route(request)).await;
-        let reply = routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply);
+        let mut reply = routed.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Failure::into_reply);
+        self.name_cluster(&mut reply);
         self.count(operation, began, &reply);
         reply
     }
@@ -113,6 +114,7 @@ impl Api {
 
     async fn route(&self, request: http::Request<Upload>) -> Result<Reply, Failure> {
         oncekv_gate::check_head(&request).map_err(|error| Failure::bad("bad_header", error))?;
+        self.check_cluster(request.headers())?;
         let (head, upload) = request.into_parts();
         let (method, uri) = (head.method.clone(), head.uri.clone());
         let (path, reads) = (uri.path(), method == Method::GET || method == Method::HEAD);

@@ -1,22 +1,44 @@
 //! Tells clients which node to ask. A range's bounds are cut to what the caller may see, since they come from keys.
+//!
+//! A route may lead to another cluster. So every answer names ours, and a request that names another is refused.
 
 use crate::{
     Api, Call,
     body::{self, Reply},
     failure::Failure,
 };
-use oncekv_api::{RouteHint, RouteHints};
-use oncekv_types::{Key, NodeId, Request, Response, Route, Space};
+use http::{HeaderMap, HeaderName, StatusCode};
+use oncekv_api::{CLUSTER, RouteHint, RouteHints};
+use oncekv_types::{Error, Key, NodeId, Request, Response, Route, Space};
 use std::collections::HashMap;
 
 impl Api {
+    /// `None` until the node has started.
+    fn cluster(&self) -> Option<String> {
+        self.service.cluster_id().map(|id| format!("{id:032x}"))
+    }
+
+    pub(crate) fn name_cluster(&self, reply: &mut Reply) {
+        let id = self.cluster().map(|id| id.try_into().expect("it is only digits"));
+        reply.headers_mut().extend(id.map(|id| (const { HeaderName::from_static(CLUSTER) }, id)));
+    }
+
+    pub(crate) fn check_cluster(&self, headers: &HeaderMap) -> Result<(), Failure> {
+        let Some(meant) = headers.get(CLUSTER) else { return Ok(()) };
+        // A node that is starting would keep the request, for whichever cluster it then joins.
+        if self.cluster().ok_or(Error::Unavailable)? == *meant {
+            return Ok(());
+        }
+        let message = "this node belongs to another cluster than the request names; nothing changed";
+        Err(Failure::new(StatusCode::MISDIRECTED_REQUEST, "other_cluster", message))
+    }
+
     pub(crate) async fn routes(&self, mut call: Call) -> Result<Reply, Failure> {
         let allowed = call.grant.span();
         let span = call.query.span()?.0.intersection(&allowed);
         call.query.finish()?;
-        let cluster = || self.service.cluster_id().map(|id| format!("{id:032x}"));
         if span.is_empty() {
-            return Ok(body::json(&RouteHints { routes: Vec::new(), cluster: cluster() }));
+            return Ok(body::json(&RouteHints { routes: Vec::new(), cluster: self.cluster() }));
         }
         let (routes, nodes) = match call.service.call(Request::Routes(span)).await? {
             Response::Routes { routes, nodes } => (routes, nodes),
@@ -34,6 +56,6 @@ impl Api {
                 replicas: route.range.voters().filter_map(url).collect(),
             })
         };
-        Ok(body::json(&RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: cluster() }))
+        Ok(body::json(&RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: self.cluster() }))
     }
 }

@@ -1,13 +1,18 @@
 //! `cp`. A download writes only below its folder: it follows no link there, and skips a key such as `../x`.
 
 use super::{
-    file::{Contents, content_type, copy_download, put_large},
+    file::{Contents, content_type},
     folder_prefix, is_plain_path,
+    target::{NewFile, save_download},
     transfer::{Meter, Totals, Uploads},
 };
-use crate::connect::Cluster;
+use crate::{
+    connect::Cluster,
+    output::{printable, warn},
+};
 use anyhow::{Context, Result, bail, ensure};
-use oncekv_client::{Client, Entry};
+use oncekv_client::{Client, Entry, Error};
+use oncekv_command::unless_interrupted;
 use oncekv_types::Key;
 use rustix::{
     fs::{Mode, OFlags, mkdirat, openat},
@@ -42,7 +47,9 @@ impl Options {
         let (client, from, to) = (&cluster.client, Path::new(&self.from), Path::new(&self.to));
         let totals = match (self.from.strip_prefix(REMOTE), self.to.strip_prefix(REMOTE)) {
             (None, Some(folder)) if self.recursive => upload_folder(client, from, &folder_prefix(folder)).await?,
-            (Some(folder), None) if self.recursive => download_folder(client, &folder_prefix(folder), to).await?,
+            (Some(folder), None) if self.recursive => {
+                unless_interrupted(download_folder(client, &folder_prefix(folder), to)).await?
+            }
             (None, Some(key)) => upload_file(client, from, key).await?,
             (Some(key), None) => download_file(client, key, to).await?,
             _ => bail!("one of the two must be in the store, as in `oncekv cp -r photos {REMOTE}ada/photos`"),
@@ -56,13 +63,21 @@ impl Options {
 async fn start(uploads: &mut Uploads, client: &Client, key: String, path: &Path, value: Contents) -> Result<()> {
     let (size, mut put) = match value {
         Contents::Whole(value) => (value.len() as u64, client.put(&key, value)),
-        Contents::Large { path, size } => (size, put_large(client, &key, path, size)),
+        Contents::Large(file) => (file.size(), file.put(client, &key)),
         Contents::Piped(_) => bail!("{} is no regular file, and holds more than 16 MiB; use `put`", path.display()),
     };
     if let Some(text) = content_type(path) {
         put = put.content_type(text);
     }
-    uploads.start(key, size, async { put.exactly_once().await.map(|_| true) }).await
+    let name = format!("{path:?}");
+    let put = async move {
+        match put.exactly_once().await {
+            Err(Error::Invalid(why)) => warn(format_args!("skipped {name}: {why}")),
+            answer => return answer.map(|_| true),
+        }
+        Ok(false)
+    };
+    uploads.start(key, size, put).await
 }
 
 async fn upload_file(client: &Client, path: &Path, key: &str) -> Result<Totals> {
@@ -76,9 +91,11 @@ async fn upload_file(client: &Client, path: &Path, key: &str) -> Result<Totals> 
 
 async fn upload_folder(client: &Client, folder: &Path, prefix: &str) -> Result<Totals> {
     ensure!(folder.is_dir(), "{} is not a folder", folder.display());
+    // Or the first puts would go to another node than their leader, and be begun again on a slow link.
+    client.load_routes(prefix).await?;
     let mut uploads = Uploads::new(Meter::new());
     for entry in WalkDir::new(folder).min_depth(1) {
-        let entry = entry?;
+        let Ok(entry) = entry.map_err(|error| uploads.meter.skip(printable(&error.to_string()))) else { continue };
         let path = entry.path();
         let read = || {
             ensure!(entry.file_type().is_file(), "it is not a regular file");
@@ -98,11 +115,13 @@ async fn upload_folder(client: &Client, folder: &Path, prefix: &str) -> Result<T
 async fn download_file(client: &Client, key: &str, path: &Path) -> Result<Totals> {
     let found = client.download(key).await?;
     let download = &mut found.with_context(|| format!("{key:?} was not found; for a folder, use -r"))?;
-    let file = match path.is_dir() {
-        true => create_below(&File::open(path)?, key.rsplit('/').next().unwrap_or(key)),
-        false => File::create(path),
+    let saved = async {
+        match path.is_dir() {
+            true => create_below(&File::open(path)?, key.rsplit('/').next().unwrap_or(key))?.fill_with(download).await,
+            false => save_download(download, path).await,
+        }
     };
-    async { copy_download(download, file?).await }.await.context(path.display().to_string())?;
+    saved.await.context(path.display().to_string())?;
     Ok(Totals { keys: 1, bytes: download.size, ..Totals::default() })
 }
 
@@ -116,12 +135,13 @@ async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result
         let is_marker = record.size == 0 && name == folder_prefix(name);
         match (!is_marker).then(|| create_below(&root, name)) {
             None => {}
-            Some(Ok(mut file)) => {
+            Some(Ok(mut new)) => {
                 let unwritten = || format!("stopped at {:?}", record.key);
-                file.write_all(&value.unwrap_or_default()).with_context(unwritten)?;
+                new.file.write_all(&value.unwrap_or_default()).with_context(unwritten)?;
                 while let Some(bytes) = scanner.next_bytes().await.with_context(unwritten)? {
-                    file.write_all(&bytes).with_context(unwritten)?;
+                    new.file.write_all(&bytes).with_context(unwritten)?;
                 }
+                new.finish().with_context(unwritten)?;
                 meter.count(record.size);
             }
             Some(Err(error)) if error.kind() == io::ErrorKind::StorageFull => return Err(error.into()),
@@ -132,18 +152,16 @@ async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result
     Ok(meter.finish())
 }
 
-fn create_below(root: &File, name: &str) -> io::Result<File> {
+fn create_below(root: &File, name: &str) -> io::Result<NewFile> {
     if !is_plain_path(name) {
         return Err(io::Error::other("no file below the folder can have this name"));
     }
     let (folders, file) = name.rsplit_once('/').unwrap_or(("", name));
-    let mut parent = None;
+    let mut parent = root.try_clone()?.into();
     for folder in folders.split_terminator('/') {
-        let at = parent.as_ref().unwrap_or(root);
-        mkdirat(at, folder, Mode::from(0o777))
+        mkdirat(&parent, folder, Mode::from(0o777))
             .or_else(|error| if error == Errno::EXIST { Ok(()) } else { Err(error) })?;
-        parent = Some(openat(at, folder, OFlags::DIRECTORY | OFlags::NOFOLLOW, Mode::empty())?.into());
+        parent = openat(&parent, folder, OFlags::DIRECTORY | OFlags::NOFOLLOW, Mode::empty())?;
     }
-    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW;
-    Ok(openat(parent.as_ref().unwrap_or(root), file, flags, Mode::from(0o666))?.into())
+    NewFile::begin(parent, file.as_ref())
 }

@@ -1,34 +1,75 @@
-//! Between a local file and a value of any size.
+//! A local file as a value of any size. What is stored is one state of the file, or nothing.
 
 use super::stream::CHUNK_BYTES;
-use anyhow::Result;
-use oncekv_client::{Client, Download, MAX_VALUE_BYTES, Write};
+use futures_util::stream;
+use oncekv_client::{Client, MAX_VALUE_BYTES, Write};
 use std::{
-    fs::File,
+    fs::{File, Metadata},
     io::{self, Cursor, Read},
+    os::unix::fs::FileExt,
     path::Path,
+    sync::Arc,
 };
-use tokio_util::io::ReaderStream;
 
 /// What is to be put.
 pub enum Contents {
     Whole(Vec<u8>),
     /// A regular file, which each attempt reads afresh.
-    Large {
-        path: Box<Path>,
-        size: u64,
-    },
+    Large(Opened),
     /// A pipe's, which can be read only once.
     Piped(Box<dyn Read + Send>),
+}
+
+/// It stays the same file, whatever takes its name.
+pub struct Opened {
+    file: File,
+    at_first: Metadata,
+}
+
+impl Opened {
+    pub fn size(&self) -> u64 {
+        self.at_first.len()
+    }
+
+    fn check_unchanged(&self) -> io::Result<()> {
+        let (then, now) = (&self.at_first, self.file.metadata()?);
+        let has_changed = now.is_file() && (now.len(), now.modified()?) != (then.len(), then.modified()?);
+        if has_changed { Err(io::Error::other("the file changed while it was being read")) } else { Ok(()) }
+    }
+
+    /// Also gives the next offset. `None` at the end.
+    fn read_chunk(&self, offset: u64) -> io::Result<Option<(Vec<u8>, u64)>> {
+        let mut chunk = vec![0; (self.size() - offset).min(CHUNK_BYTES as u64) as usize];
+        let read = self.file.read_exact_at(&mut chunk, offset);
+        self.check_unchanged().and(read)?;
+        let next = offset + chunk.len() as u64;
+        Ok((next > offset).then_some((chunk, next)))
+    }
+
+    pub fn put(self, client: &Client, key: &str) -> Write<String> {
+        let (size, opened) = (self.size(), Arc::new(self));
+        let next = move |offset| {
+            let opened = opened.clone();
+            async move {
+                let read = tokio::task::spawn_blocking(move || opened.read_chunk(offset)).await??;
+                Ok(read.map(|(chunk, next)| (chunk.into(), next)))
+            }
+        };
+        let put = client.put_stream(key, Some(size), move || Ok(stream::try_unfold(0, next.clone())));
+        // This lifts a put's limit from 5 GiB to 1 TiB. We send no attributes that it would keep.
+        put.restoring()
+    }
 }
 
 impl Contents {
     pub fn of_file(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
-        match file.metadata()?.len() {
-            size if size > MAX_VALUE_BYTES as u64 => Ok(Self::Large { path: path.into(), size }),
-            size => Self::read(file, size as usize),
+        let opened = Opened { at_first: file.metadata()?, file };
+        if opened.size() > MAX_VALUE_BYTES as u64 {
+            return Ok(Self::Large(opened));
         }
+        let contents = Self::read(opened.file.try_clone()?, opened.size() as usize)?;
+        opened.check_unchanged().map(|()| contents)
     }
 
     /// Reads no more than it takes to see that the value is too large to hold.
@@ -42,20 +83,6 @@ impl Contents {
     }
 }
 
-pub fn put_large(client: &Client, key: &str, path: Box<Path>, size: u64) -> Write<String> {
-    let open = move || Ok(ReaderStream::with_capacity(tokio::fs::File::from_std(File::open(&path)?), CHUNK_BYTES));
-    let put = client.put_stream(key, Some(size), open);
-    // This lifts a put's limit from 5 GiB to 1 TiB. We send no attributes that it would keep.
-    put.restoring()
-}
-
 pub fn content_type(path: &Path) -> Option<&'static str> {
     mime_guess::from_path(path).first_raw()
-}
-
-pub async fn copy_download(download: &mut Download, mut out: impl io::Write) -> Result<()> {
-    while let Some(bytes) = download.next_bytes().await? {
-        out.write_all(&bytes)?;
-    }
-    Ok(out.flush()?)
 }

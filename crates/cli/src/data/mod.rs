@@ -5,6 +5,7 @@ mod file;
 pub mod list;
 pub mod remove;
 pub mod single;
+mod target;
 
 use oncekv_command::{is_plain_path, stream, transfer};
 

@@ -1,8 +1,9 @@
 //! `put` and `get`.
 
 use super::{
-    file::{Contents, content_type, copy_download, put_large},
+    file::{Contents, content_type},
     stream::put_reader,
+    target::{copy_download, save_download},
 };
 use crate::{connect::Cluster, output::say};
 use anyhow::{Context, Result, ensure};
@@ -10,7 +11,6 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use oncekv_client::{MAX_VALUE_BYTES, Write};
 use serde_json::json;
 use std::{
-    fs::File,
     io::{self, Read},
     path::PathBuf,
 };
@@ -68,7 +68,10 @@ impl Put {
                 let write = if self.append { client.append(&key, &value) } else { client.put(&key, value) };
                 (self.options(write).await?, size)
             }
-            Contents::Large { path, size } => (self.options(put_large(&client, &key, path, size)).await?, size),
+            Contents::Large(file) => {
+                let size = file.size();
+                (self.options(file.put(&client, &key)).await?, size)
+            }
             Contents::Piped(source) => {
                 let put = move || {
                     let mut source = source.take(u64::MAX);
@@ -105,10 +108,7 @@ impl Get {
             "attributes": download.attributes,
         });
         match named(self.file) {
-            Some(path) => {
-                let written = async { copy_download(download, File::create(&path)?).await };
-                written.await.context(path.display().to_string())?
-            }
+            Some(path) => save_download(download, &path).await.context(path.display().to_string())?,
             None if cluster.json => {
                 ensure!(download.size <= MAX_VALUE_BYTES as u64, "a value over 16 MiB won't go in JSON; name a file");
                 about["value_base64"] = STANDARD.encode(download.next_bytes().await?.unwrap_or_default()).into();

@@ -20,6 +20,8 @@ mod on_call;
 mod pauses;
 mod purge;
 mod registries;
+mod relay;
 mod revocation;
 mod scans;
 mod tar_archives;
+mod transfers;

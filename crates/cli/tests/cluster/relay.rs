@@ -1,0 +1,68 @@
+//! A proxy before a node, at which a test can hold a request back, or break it.
+
+use crate::harness::Cluster;
+use std::{
+    io::{self, BufRead, BufReader, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::{Arc, Mutex},
+    thread,
+};
+
+pub enum Verdict {
+    Pass,
+    /// The answer breaks off after this many bytes.
+    CutAfter(u64),
+}
+
+type Rule = Arc<dyn Fn(&str) -> Verdict + Send + Sync>;
+
+pub struct Relay {
+    pub url: String,
+    rule: Arc<Mutex<Rule>>,
+}
+
+impl Relay {
+    /// A cluster of one node, whose routes lead to the relay.
+    pub fn with_cluster() -> (Self, Cluster) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, mut cluster) = (listener.local_addr().unwrap(), Cluster::start("--nodes 1"));
+        let relay = Self::serve(listener, cluster.port);
+        cluster.stop();
+        cluster.try_start(&format!("--nodes 1 --set http.advertise={address}")).unwrap();
+        (relay, cluster)
+    }
+
+    fn serve(listener: TcpListener, port: u16) -> Self {
+        let rule: Rule = Arc::new(|_| Verdict::Pass);
+        let relay = Self { url: format!("http://{}", listener.local_addr().unwrap()), rule: Arc::new(rule.into()) };
+        let rule = relay.rule.clone();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let rule = rule.lock().unwrap().clone();
+                thread::spawn(move || pass_on(client, port, rule));
+            }
+        });
+        relay
+    }
+
+    /// `rule` gets the first line of each request, which waits meanwhile.
+    pub fn set(&self, rule: impl Fn(&str) -> Verdict + Send + Sync + 'static) {
+        *self.rule.lock().unwrap() = Arc::new(rule);
+    }
+}
+
+/// One request a connection.
+fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
+    let (mut request, mut line) = (BufReader::new(client.try_clone()?), String::new());
+    request.read_line(&mut line)?;
+    let most_bytes = match rule(&line) {
+        Verdict::Pass => u64::MAX,
+        Verdict::CutAfter(bytes) => bytes,
+    };
+    let mut node = TcpStream::connect(("127.0.0.1", port))?;
+    node.write_all(format!("{line}Connection: close\r\n").as_bytes())?;
+    let mut answer = node.try_clone()?.take(most_bytes);
+    thread::spawn(move || (io::copy(&mut request, &mut node), node.shutdown(Shutdown::Both)));
+    io::copy(&mut answer, &mut client)?;
+    client.shutdown(Shutdown::Both)
+}

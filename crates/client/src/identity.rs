@@ -1,0 +1,84 @@
+//! Keeps a client with one cluster: the first that answers it, at one of its endpoints.
+//!
+//! An address may lead elsewhere, as through a tunnel, or once it has been reused. So each request names the cluster,
+//! and a node of another refuses it. Nodes of release 0.3 ignore that name, so a node that is not known to check it is
+//! asked for its own first. Those of release 0.2 tell none, and are taken on trust.
+
+use crate::{routes::Url, setback::Setback, transport::Transport};
+use http::{HeaderMap, HeaderValue};
+use oncekv_api::{CLUSTER, RouteHints};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The routes of no keys, since only the cluster's id is wanted.
+const ASK: &str = "/v1/routes?start=0&end=0";
+/// Too short for an address to change hands.
+const TOLD_FOR: Duration = Duration::from_secs(1);
+const FOREIGN: &str = "the node there belongs to another cluster";
+
+/// What we know of the node at an address.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Membership {
+    #[default]
+    Unknown,
+    /// It is ours, and refuses what is meant for another cluster.
+    Checks,
+    /// It was ours then.
+    Told(Instant),
+    Foreign,
+}
+
+impl Transport {
+    /// The first id to be heard is ours.
+    pub fn is_ours(&self, id: &[u8]) -> bool {
+        HeaderValue::from_bytes(id).is_ok_and(|id| *self.cluster.get_or_init(|| id.clone()) == id)
+    }
+
+    /// Takes in routes, unless they are another cluster's.
+    pub fn learn(&self, hints: RouteHints) -> bool {
+        let are_ours = hints.cluster.as_ref().is_none_or(|id| self.is_ours(id.as_bytes()));
+        if are_ours {
+            self.routes().learn(hints);
+        }
+        are_ours
+    }
+
+    /// Takes note of the cluster that an answer names, and fails if that is another.
+    pub fn note_answer(&self, url: &Url, headers: &HeaderMap) -> Result<(), String> {
+        let is_ours = headers.get(CLUSTER).map(|id| self.is_ours(id.as_bytes()));
+        let mut routes = self.routes();
+        let membership = routes.membership(url);
+        *membership = match is_ours {
+            Some(true) => Membership::Checks,
+            Some(false) => Membership::Foreign,
+            None if *membership == Membership::Checks => Membership::Unknown,
+            None => *membership,
+        };
+        if is_ours == Some(false) { Err(FOREIGN.into()) } else { Ok(()) }
+    }
+
+    /// Succeeds if the node is ours, which it may have to ask. Says whether the node checks for itself.
+    pub async fn vet(&self, url: &Url) -> Result<bool, Setback> {
+        let membership = *self.routes().membership(url);
+        match membership {
+            Membership::Checks => return Ok(true),
+            Membership::Told(at) if at.elapsed() < TOLD_FOR => return Ok(false),
+            _ if self.cluster.get().is_none() => return Ok(false),
+            _ => {}
+        }
+        let answer = self.ask(url, ASK).await;
+        if *self.routes().membership(url) == Membership::Checks {
+            return Ok(true);
+        }
+        let is_endpoint = self.routes().is_endpoint(url);
+        let answer = answer.map_err(|setback| match setback {
+            Setback::InDoubt(why) => Setback::Unreachable(why),
+            // Another cluster would refuse our token too.
+            Setback::Final(error) if !is_endpoint => Setback::Unreachable(error.to_string()),
+            setback => setback,
+        })?;
+        let is_ours = serde_json::from_slice(answer.body()).is_ok_and(|hints| self.learn(hints));
+        *self.routes().membership(url) = if is_ours { Membership::Told(Instant::now()) } else { Membership::Foreign };
+        if is_ours { Ok(false) } else { Err(Setback::Unreachable(FOREIGN.into())) }
+    }
+}

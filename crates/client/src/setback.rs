@@ -1,0 +1,76 @@
+//! What a failed attempt proves, and when a write may be sent again.
+//!
+//! Invariant: once an attempt may have taken effect, only an answer from its receipt says anything else of the write.
+
+use crate::{
+    Error,
+    transport::{Call, version},
+};
+use bytes::Bytes;
+use http::{Response, StatusCode};
+use oncekv_api::{ErrorBody, IDEMPOTENCY_KEY};
+use std::time::{Duration, SystemTime};
+use tokio::time::Instant;
+
+/// The store remembers an idempotency key for five minutes.
+const LONGEST_REPEAT: Duration = Duration::from_secs(240);
+/// The refusals that a range decides in its log, and keeps under the idempotency key.
+const VERDICTS: [&str; 5] = ["not_found", "bad_edits", "bad_digest", "too_large", "idempotency_mismatch"];
+
+/// How an attempt failed.
+#[derive(Debug)]
+pub(crate) enum Setback {
+    Unreachable(String),
+    /// Its certificate was refused, or it speaks no TLS.
+    Untrusted(String),
+    /// 429: the node is the right one, but busy.
+    Busy(String),
+    NotApplied(String),
+    InDoubt(String),
+    Final(Error),
+}
+
+impl Setback {
+    /// A proxy may answer with any status, and with JSON too, after it has passed a write on. So the code counts.
+    pub fn of(response: Response<Bytes>) -> Self {
+        let status = response.status();
+        let body = serde_json::from_slice(response.body());
+        let ErrorBody { error, message } = body.unwrap_or(ErrorBody { error: "".into(), message: status.to_string() });
+        match (status, &error[..]) {
+            (StatusCode::TOO_MANY_REQUESTS, _) => Self::Busy(message),
+            (StatusCode::SERVICE_UNAVAILABLE, "unavailable" | "unreadable")
+            | (StatusCode::REQUEST_TIMEOUT, "bad_body") => Self::NotApplied(message),
+            (StatusCode::PRECONDITION_FAILED, "condition_failed") => {
+                Self::Final(Error::ConditionFailed { current: version(&response) })
+            }
+            (_, code) if status.is_server_error() && code != "no_space" => Self::InDoubt(message),
+            _ => Self::Final(Error::Refused { status: status.as_u16(), code: error, message }),
+        }
+    }
+}
+
+/// Whether a refusal holds for the earlier attempts at `call` too.
+pub(crate) fn is_verdict(error: &Error, call: &Call) -> bool {
+    let is_kept = match error {
+        Error::ConditionFailed { .. } => true,
+        Error::Refused { code, .. } => VERDICTS.contains(&&code[..]),
+        _ => false,
+    };
+    is_kept && call.headers.contains_key(IDEMPOTENCY_KEY)
+}
+
+/// When an attempt began that may have taken effect. It goes by two clocks: the steady one stands still while the
+/// machine is suspended, and the other can be set back.
+#[derive(Clone, Copy)]
+pub(crate) struct Doubt(Instant, SystemTime);
+
+impl Doubt {
+    pub fn from_now() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    /// Whether the store may soon forget that attempt, so that another could take effect a second time.
+    pub fn is_too_old(&self) -> bool {
+        self.0.elapsed().max(self.1.elapsed().unwrap_or_default()) >= LONGEST_REPEAT
+    }
+}

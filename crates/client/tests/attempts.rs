@@ -1,0 +1,233 @@
+//! What the client concludes from an attempt, against nodes that a test writes.
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use http::{Request, Response};
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
+use oncekv_client::{Client, Error, MAX_VALUE_BYTES, Method};
+use oncekv_gate::{Gate, Limits, Upload};
+use serde_json::json;
+use std::{
+    io,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    net::TcpListener,
+    time::{advance, pause, resume, sleep},
+};
+
+type Reply = Response<Full<Bytes>>;
+
+fn gate() -> Arc<Gate> {
+    Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into())
+}
+
+async fn socket() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+/// A node of release 0.3, which tells its cluster only with its routes. `answer` gets all requests but those and probes.
+fn serve<F>(
+    listener: TcpListener,
+    routes: serde_json::Value,
+    answer: impl Fn(Request<Upload>) -> F + Clone + Send + Sync + 'static,
+) where
+    F: Future<Output = Reply> + Send + 'static,
+{
+    gate().listen(listener, None, move |request| {
+        let (routes, answer) = (routes.clone(), answer.clone());
+        async move {
+            match request.uri().path() {
+                "/v1/routes" | "/healthz" => Response::new(routes.to_string().into()),
+                _ => answer(request).await,
+            }
+        }
+    });
+}
+
+async fn client_of<F>(answer: impl Fn(Request<Upload>) -> F + Clone + Send + Sync + 'static) -> Client
+where
+    F: Future<Output = Reply> + Send + 'static,
+{
+    let (listener, url) = socket().await;
+    serve(listener, json!({ "routes": [] }), answer);
+    Client::builder(&url).build().unwrap()
+}
+
+fn stored() -> Reply {
+    Response::builder().header("etag", "\"v1\"").body(Full::default()).unwrap()
+}
+
+fn failure(status: u16, code: &str) -> Reply {
+    Response::builder().status(status).body(json!({ "error": code, "message": code }).to_string().into()).unwrap()
+}
+
+/// It gives these answers in turn, and then stores all.
+async fn scripted(replies: Vec<Reply>) -> Client {
+    let replies = Arc::new(Mutex::new(replies.into_iter()));
+    client_of(move |_| std::future::ready(replies.lock().unwrap().next().unwrap_or_else(stored))).await
+}
+
+/// Lets that much time pass for the timers, a second at a time.
+async fn skip(seconds: u64) {
+    pause();
+    for _ in 0..seconds {
+        advance(Duration::from_secs(1)).await;
+    }
+    resume();
+}
+
+#[tokio::test]
+async fn a_node_that_checks_no_cluster_is_asked_for_its_own() {
+    let ((ours, our_url), (theirs, their_url)) = (socket().await, socket().await);
+    let routes = |id| json!({ "cluster": id, "routes": [{ "start": "", "leader": their_url, "replicas": [] }] });
+    serve(ours, routes("ours"), async |_| stored());
+    serve(theirs, routes("theirs"), async |_| failure(403, "it reached the other cluster"));
+    let client = Client::builder(&our_url).build().unwrap();
+    client.load_routes("").await.unwrap();
+    assert_eq!(client.put("k", "").await.unwrap(), "v1");
+}
+
+#[tokio::test]
+async fn a_stream_is_stored_only_if_it_ends_well_at_its_size() {
+    let whole = Arc::new(AtomicUsize::new(0));
+    let counter = whole.clone();
+    let client = client_of(move |request| {
+        let whole = counter.clone();
+        async move {
+            let is_whole = request.into_body().collect().await.is_ok();
+            whole.fetch_add(is_whole.into(), Relaxed);
+            if is_whole { stored() } else { failure(400, "bad_body") }
+        }
+    })
+    .await;
+    let put = |size: usize, given: usize, fails: bool| {
+        let open = move || {
+            let ending = fails.then(|| Err(io::Error::other("its checksum is wrong")));
+            Ok(stream::iter([Ok(vec![0; given].into()), Ok(Bytes::new())].into_iter().chain(ending)))
+        };
+        client.put_stream("k", Some(size as u64), open).exactly_once()
+    };
+    for size in [0, 1000, 2 << 20] {
+        for (given, fails) in [(size, true), (size + 1, false), (size / 2, size == 0)] {
+            let answer = put(size, given, fails).await;
+            assert!(matches!(answer, Err(Error::Invalid(_))), "{given} of {size}: {answer:?}");
+        }
+        put(size, size, false).await.unwrap();
+    }
+    assert_eq!(whole.load(Relaxed), 3);
+}
+
+#[tokio::test]
+async fn a_broken_download_never_ends_well() {
+    let (listener, url) = socket().await;
+    gate().listen(listener, None, async |_| {
+        let broken = stream::once(async {
+            sleep(Duration::from_millis(50)).await;
+            Err(io::Error::other("cut"))
+        });
+        let body = stream::iter([Ok(Frame::data(Bytes::from("start")))]).chain(broken).boxed();
+        let head = Response::builder().header("content-length", MAX_VALUE_BYTES + 1).header("etag", "v1");
+        let head = head.header("content-type", "a/b").header("last-modified", "Thu, 01 Jan 1970 00:00:00 GMT");
+        head.body(StreamBody::new(body)).unwrap()
+    });
+    let mut download = Client::builder(&url).build().unwrap().download("k").await.unwrap().unwrap();
+    for _ in 0..5 {
+        assert!(!matches!(download.next_bytes().await, Ok(None)));
+    }
+}
+
+#[tokio::test]
+async fn a_gateways_failure_promises_nothing() {
+    for status in [503, 507] {
+        let answer = scripted(vec![failure(status, "Service Unavailable")]).await.put("k", "").await;
+        assert!(matches!(answer, Err(Error::OutcomeUnknown(_))), "{answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn after_a_doubt_only_a_verdict_from_the_log_is_a_refusal() {
+    let after_doubt = async |status, code| scripted(vec![failure(504, "outcome_unknown"), failure(status, code)]).await;
+    for (status, code) in [(404, "no route"), (409, "old_format"), (412, "a gateway's"), (302, "")] {
+        let answer = after_doubt(status, code).await.append("k", b"more").await;
+        assert!(matches!(answer, Err(Error::OutcomeUnknown(_))), "{answer:?}");
+    }
+    let answer = after_doubt(404, "not_found").await.append("k", b"more").await;
+    assert!(matches!(answer, Err(Error::Refused { status: 404, .. })), "{answer:?}");
+    assert_eq!(after_doubt(408, "bad_body").await.append("k", b"more").await.unwrap(), "v1");
+    let revoked = after_doubt(404, "not_found").await.call_json::<()>(Method::DELETE, "/v1/keys/a", None::<&()>).await;
+    assert!(matches!(revoked, Err(Error::OutcomeUnknown(_))), "{revoked:?}");
+}
+
+#[tokio::test]
+async fn a_deletion_does_not_deny_its_earlier_steps() {
+    let step = Response::new(json!({ "deleted": 7, "done": false, "cursor": "c" }).to_string().into());
+    let answer = scripted(vec![step, failure(401, "unauthorized")]).await.delete_prefix("a").await;
+    assert!(matches!(&answer, Err(Error::OutcomeUnknown(why)) if why.contains("7 keys")), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_step_in_doubt_is_not_repeated_once_the_store_may_have_forgotten_it() {
+    let done = Response::new(json!({ "deleted": 7, "done": true }).to_string().into());
+    let client = scripted(vec![failure(504, "outcome_unknown"), failure(401, "unauthorized"), done]).await;
+    let mut deletion = client.delete_prefix("a");
+    assert!(matches!(deletion.step().await, Err(Error::OutcomeUnknown(_))));
+    skip(300).await;
+    assert!(matches!(deletion.step().await, Err(Error::OutcomeUnknown(_))));
+}
+
+#[tokio::test]
+async fn a_scan_with_an_empty_end_is_refused() {
+    assert!(matches!(scripted(vec![]).await.scan("a").end("").await, Err(Error::Invalid(_))));
+}
+
+#[tokio::test]
+async fn a_first_request_waits_for_a_node_that_is_restarting() {
+    // It is bound, and refuses connections until it listens.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let client = Client::builder(&format!("http://{}", socket.local_addr().unwrap())).build().unwrap();
+    let put = tokio::spawn(client.put("k", "").into_future());
+    sleep(Duration::from_millis(300)).await;
+    serve(socket.listen(16).unwrap(), json!({ "routes": [] }), async |_| stored());
+    assert_eq!(put.await.unwrap().unwrap(), "v1");
+}
+
+/// Sends puts of this size, and has the node answer them after that many seconds.
+async fn answered_after(seconds: u64, puts: usize, size: usize) -> Vec<Result<String, Error>> {
+    let (arrived, may_answer) = (Arc::new(AtomicUsize::new(0)), Arc::new(tokio::sync::RwLock::new(())));
+    let (shared, held) = ((arrived.clone(), may_answer.clone()), may_answer.write().await);
+    let client = client_of(move |request| {
+        let (arrived, may_answer) = shared.clone();
+        async move {
+            request.into_body().collect().await.unwrap();
+            arrived.fetch_add(1, Relaxed);
+            drop(may_answer.read().await);
+            stored()
+        }
+    })
+    .await;
+    let puts = Vec::from_iter((0..puts).map(|_| tokio::spawn(client.put("k", vec![0; size]).into_future())));
+    while arrived.load(Relaxed) < puts.len() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    skip(seconds).await;
+    drop(held);
+    futures_util::future::try_join_all(puts).await.unwrap()
+}
+
+#[tokio::test]
+async fn uploads_that_share_a_slow_link_are_waited_for_and_a_dead_connection_is_not() {
+    // To the client, a tunnel that takes all at once and passes it on slowly looks like this.
+    let shared = answered_after(150, 10, 2_000_000).await;
+    assert!(shared.iter().all(Result::is_ok), "{shared:?}");
+    let dead = answered_after(60, 1, 1000).await;
+    assert!(matches!(dead[..], [Err(Error::OutcomeUnknown(_))]), "{dead:?}");
+}
