@@ -138,6 +138,11 @@ fn signed_headers<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> S3Result<Cow<'a, 
 
 /// Or the holder of a presigned PUT could add `x-amz-copy-source`, and so read any object.
 fn check_coverage(headers: &HeaderMap, signed: &str) -> S3Result {
+    // The library copies a header for each time that it is named, before it knows who has sent it.
+    let mut names = BTreeSet::new();
+    if !signed.split(';').all(|name| names.insert(name.to_ascii_lowercase())) {
+        return Err(s3_error!(AuthorizationHeaderMalformed, "SignedHeaders names a header twice"));
+    }
     for name in headers.keys() {
         let matters = name == header::HOST || (is_amazon(name.as_str()) && name != "x-amz-content-sha256");
         if matters && !signed.split(';').any(|signed| name.as_str() == signed) {
@@ -189,4 +194,24 @@ fn lift_headers(uri: &Uri, headers: &mut HeaderMap) -> S3Result {
         headers.try_entry(name).map_err(|_| s3_error!(InvalidArgument, "too many parameters"))?.or_insert(value);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signature_names_no_header_twice() {
+        let code = |names: &str, is_presigned| {
+            let request = match is_presigned {
+                true => Request::get(format!("/?X-Amz-Signature=0&X-Amz-Expires=9&X-Amz-SignedHeaders={names}")),
+                false => Request::get("/").header("authorization", format!("AWS4-HMAC-SHA256 SignedHeaders={names}")),
+            };
+            screen(request.header("a", "long").body(Body::empty()).unwrap()).err().map(|error| error.code().clone())
+        };
+        for is_presigned in [false, true] {
+            assert_eq!(code("a;host", is_presigned), None);
+            assert_eq!(code("a;host;A", is_presigned), Some(s3s::S3ErrorCode::AuthorizationHeaderMalformed));
+        }
+    }
 }
