@@ -12,6 +12,6 @@ it gets 503, and the cursor stays good. A stream waits 20 s for that, as it does
 
 **Rejected.** Asking only whether peers seem to be up. That rests on a timeout, and in a large cluster says nothing of the page's ranges.
 
-**Cost.** One more round trip for each page of up to 4 MiB, or two if it crosses ranges. A scan waits while a range has no leader.
+**Cost.** One more round trip for each page of about 2 MiB, or two if it crosses ranges. A scan waits while a range has no leader.
 
 **Test.** The story `a_node_that_is_cut_off_gives_no_later_page_until_it_is_back`.

@@ -89,7 +89,7 @@ fn records_keep_their_bytes() {
         Note::Ballot { range: RangeId(3), ballot: Bytes::from_static(b"vote") },
         Note::Entry { range: RangeId(4), commit: LogIndex(5), entry: entries().remove(1) },
     ];
-    let batch = Batch { number: 7, synced: 6, notes, annex: None };
+    let batch = Batch { number: 7, synced: 6, notes, annex: None, blobs_hash: None };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
 
@@ -116,12 +116,21 @@ fn a_record_keeps_when_its_item_was_current() {
 
 #[test]
 fn headers_and_checkpoints_name_annexes() {
-    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(SORTED) };
+    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(SORTED), blobs_hash: None };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     let checkpoint = Checkpoint { annexes: vec![SORTED], ..checkpoint() };
     let checkpoint = row("checkpoint", &checkpoint, encode(&CheckpointRow::from(&checkpoint)), rows::checkpoint);
     insta::assert_snapshot!([line("header", &header), checkpoint].join("\n"));
+}
+
+#[test]
+fn a_header_keeps_the_hash_of_its_blobs() {
+    let blobs_hash = Some(super::header::hash_blobs(0x5a17, &[vec![1; 3000].into(), "blob".into()]));
+    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: None, blobs_hash };
+    let header = batch.encode(0x5a17);
+    assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
+    insta::assert_snapshot!(line("header", &header));
 }
 
 #[test]
@@ -143,7 +152,8 @@ fn a_note_takes_no_more_than_is_allowed_for_it() {
         value,
     };
     let note = Note::Entry { range: RangeId(u64::MAX), commit: LogIndex::MAX, entry };
-    let len_bytes = |notes| Batch { number: u64::MAX, synced: u64::MAX, notes, annex: None }.encode(0).len() as u64;
+    let batch = |notes| Batch { number: u64::MAX, synced: u64::MAX, notes, annex: None, blobs_hash: Some(u64::MAX) };
+    let len_bytes = |notes| batch(notes).encode(0).len() as u64;
     assert!(len_bytes(vec![note.clone(); 30]) <= super::header::len_bytes([&note; 30].into_iter(), 0));
     let allowed_bytes = super::header::most_bytes(&note) + 100 * super::header::EXTENT_BYTES;
     assert!(len_bytes(vec![note]) - len_bytes(Vec::new()) <= allowed_bytes);

@@ -18,6 +18,7 @@ use crate::{
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
 use oncekv_types::{LogIndex, RangeId, checksum, format::encode_onto};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const PREFIX_BYTES: usize = 20;
 /// The most that an extent takes in a note, and that all else in it takes but its command and inline blob.
@@ -35,6 +36,8 @@ struct Body<'a> {
     /// Since format 3.
     #[n(3)]
     annex: Option<u64>,
+    #[n(4)]
+    blobs_hash: Option<u64>,
 }
 
 #[derive(Encode, Decode, CborLen)]
@@ -68,6 +71,12 @@ impl From<NoteRow<'_>> for Note {
     }
 }
 
+/// Tells whether a batch's blobs reached their blocks. Their checksums can't: what lay there before may have the same
+/// ones, as all values do that end with their own CRC. This hash is not linear, and no client knows the salt.
+pub fn hash_blobs<'a>(salt: u64, blobs: impl IntoIterator<Item = &'a Bytes>) -> u64 {
+    blobs.into_iter().fold(salt, |hash, blob| xxh3_64_with_seed(blob, hash))
+}
+
 /// The most that the note takes in a header, but for its extents.
 pub fn most_bytes(note: &Note) -> u64 {
     let own_bytes = match note {
@@ -84,7 +93,7 @@ pub fn most_bytes(note: &Note) -> u64 {
 /// The most that a header takes that names no annex, once these notes have got so many more extents.
 pub fn len_bytes<'a>(notes: impl Iterator<Item = &'a Note>, extents: u64) -> u64 {
     /// With the body's numbers, and the lengths of its arrays.
-    const FRAME_BYTES: u64 = PREFIX_BYTES as u64 + 28;
+    const FRAME_BYTES: u64 = PREFIX_BYTES as u64 + 38;
     FRAME_BYTES + extents * EXTENT_BYTES + notes.map(|note| minicbor::len(NoteRow::from(note)) as u64).sum::<u64>()
 }
 
@@ -93,7 +102,8 @@ impl Batch {
         let mut bytes = Vec::with_capacity(64 + self.notes.iter().map(most_bytes).sum::<u64>() as usize);
         bytes.resize(PREFIX_BYTES, 0);
         let (notes, annex) = (self.notes.iter().map(NoteRow::from).collect(), self.annex.map(place::segment_code));
-        encode_onto(&Body { number: self.number, synced: self.synced, notes, annex }, &mut bytes);
+        let Self { number, synced, blobs_hash, .. } = *self;
+        encode_onto(&Body { number, synced, notes, annex, blobs_hash }, &mut bytes);
         let body_bytes = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..8].copy_from_slice(&salt.to_le_bytes());
         bytes[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
@@ -106,9 +116,9 @@ impl Batch {
     /// and can't be decoded is an error.
     pub fn decode(bytes: &[u8], salt: u64) -> Result<Option<(Self, u64)>> {
         let Some(body) = intact_body(bytes, salt) else { return Ok(None) };
-        let Body { number, synced, notes, annex } = decode(body)?;
+        let Body { number, synced, notes, annex, blobs_hash } = decode(body)?;
         let notes = notes.into_iter().map(Note::from).collect();
-        let batch = Self { number, synced, notes, annex: annex.map(rows::segment).transpose()? };
+        let batch = Self { number, synced, notes, annex: annex.map(rows::segment).transpose()?, blobs_hash };
         Ok(Some((batch, (PREFIX_BYTES + body.len()) as u64)))
     }
 }

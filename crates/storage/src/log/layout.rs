@@ -36,7 +36,8 @@ impl Log {
         // The blobs keep the file from being removed while a replay would look for it.
         let to_name = wanted.filter(|_| granted.is_none()).map(|_| of_blobs[0][0].segment);
         let annex = to_name.filter(|&id| self.annexes.name(id, space.segments()[id].size));
-        let batch = Batch { number, synced: self.journal.synced().batch, notes, annex };
+        let blobs_hash = (!blobs.is_empty()).then(|| header::hash_blobs(self.journal.salt(), &blobs));
+        let batch = Batch { number, synced: self.journal.synced().batch, notes, annex, blobs_hash };
 
         let encoded = batch.encode(self.journal.salt());
         let header_bytes = encoded.len() as u64;

@@ -7,11 +7,13 @@ use super::{annexes::LONGEST_HEADER_BYTES, groups::Groups};
 use crate::{
     Result,
     disk::{BLOCK_BYTES, Disk, DiskError, FileId, FileInfo, Job, Region, Run},
+    format::header::hash_blobs,
     model::{Batch, Checkpoint, Extent, Note},
     read,
 };
 use bytes::Bytes;
 use itertools::Itertools;
+use oncekv_types::Value;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How much of an annex is in memory at a time.
@@ -40,7 +42,7 @@ pub fn replay(
     let synced = found.values().map(|batch| batch.synced).fold(witnessed, u64::max);
     let mut replayed = last.replay_from.batch;
     for batch in found.into_values() {
-        if batch.number != replayed + 1 || (batch.number > synced && !sync_values(disk, &batch)?) {
+        if batch.number != replayed + 1 || (batch.number > synced && !sync_values(disk, &batch, last.salt)?) {
             break;
         }
         replayed = batch.number;
@@ -143,17 +145,19 @@ fn read_regions(disk: &dyn Disk, regions: Vec<Region>) -> Result<Vec<Option<Byte
 }
 
 /// For a batch whose sync may not have ended: whether its values are all there. If so, they are synced now.
-fn sync_values(disk: &dyn Disk, batch: &Batch) -> Result<bool> {
-    let mut files = Vec::new();
+fn sync_values(disk: &dyn Disk, batch: &Batch, salt: u64) -> Result<bool> {
+    let (mut files, mut blobs) = (Vec::new(), Vec::new());
     for value in batch.notes.iter().filter_map(Note::value).filter(|value| !value.place.extents().is_empty()) {
         let regions = value.place.extents().iter().map(Extent::region).collect_vec();
         files.extend(regions.iter().map(|region| region.file));
         let pieces: Option<Vec<_>> = read_regions(disk, regions)?.into_iter().collect();
         let cut = |(blocks, extent): (&Bytes, &Extent)| read::cut(blocks, extent.blocks(), *extent);
         let pieces = pieces.map(|pieces| pieces.iter().zip(value.place.extents()).map(cut).collect());
-        if pieces.and_then(|pieces| read::assemble(pieces, value.fingerprint)).is_none() {
-            return Ok(false);
-        }
+        let Some(blob) = pieces.and_then(|pieces| read::assemble(pieces, value.fingerprint)) else { return Ok(false) };
+        blobs.push(blob);
+    }
+    if batch.blobs_hash.is_some_and(|hash| hash != hash_blobs(salt, blobs.iter().map(Value::bytes))) {
+        return Ok(false);
     }
     let only_sync = |file| Run { region: Region { file, offset_bytes: 0, len_bytes: 0 }, parts: Vec::new() };
     if !files.is_empty() {

@@ -93,6 +93,8 @@ pub struct Batch {
     pub notes: Vec<Note>,
     /// Later headers may lie in it, so replay has to search it.
     pub annex: Option<SegmentId>,
+    /// See [`hash_blobs`](crate::format::header::hash_blobs). Releases up to 0.3.0 wrote none.
+    pub blobs_hash: Option<u64>,
 }
 
 /// A point between two batches. Offsets count on past the journal's end, and wrap only when they are used.

@@ -7,7 +7,7 @@ use oncekv_storage::{
     disk::{Disk, DiskError, FileId, Job, SegmentId, SegmentKind},
     import::Import,
 };
-use oncekv_types::{Epoch, Form, Item, Version, checksum};
+use oncekv_types::{Epoch, Form, Item, Value, Version, checksum};
 
 fn assert_refused_untouched(rig: &mut Rig) {
     let before = rig.disk.image().clone();
@@ -82,5 +82,28 @@ fn a_journal_grows_only_at_a_start_that_has_room_for_it() {
         rig.disk.image().is_full = is_full;
         rig.reopen().unwrap();
         assert_eq!(rig.disk.image().files[&FileId::Journal].len() as u64, len_bytes);
+    }
+}
+
+#[test]
+fn a_torn_batch_is_dropped_though_its_blocks_hold_other_bytes_with_the_same_checksum() {
+    for is_torn in [true, false] {
+        let mut rig = Rig::new(Settings::new(64 * MIB));
+        // All values of one size that end with their own checksum have the same one.
+        let [new, dead] = [(); 2].map(|()| {
+            let body = rig.value(8184);
+            Value::new([body.bytes(), &checksum(body.bytes()).to_le_bytes()[..]].concat().into())
+        });
+        assert_eq!(new.fingerprint(), dead.fingerprint());
+        assert!(rig.put_all(vec![(key(0), new.clone(), Form::Plain)]));
+        if is_torn {
+            let mut image = rig.disk.image();
+            let mut places = image.files.values_mut().flat_map(|file| file.chunks_mut(8192));
+            places.find(|blocks| **blocks == new.bytes()[..]).unwrap().copy_from_slice(dead.bytes());
+        }
+        rig.disk.image().witness = None;
+        rig.reopen().unwrap();
+        let entries = rig.store.groups().get(&RANGE).map_or(0, |log| log.entries.len());
+        assert_eq!(entries, usize::from(!is_torn));
     }
 }
