@@ -114,18 +114,34 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         through: &dyn Service,
         edit: impl Fn(&mut Records<T>) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.change_once(through, None, edit).await
+    }
+
+    /// The same, but it does nothing if a change with this idempotency key has been applied.
+    pub async fn change_once<E: From<Error>>(
+        &self,
+        through: &dyn Service,
+        idempotency_key: Option<&str>,
+        edit: impl Fn(&mut Records<T>) -> Result<(), E>,
+    ) -> Result<(), E> {
         let deadline = Instant::now() + PATIENCE;
         let _turn =
             timeout_at(deadline, self.changing.lock()).await.map_err(|_| Error::Overloaded(Limit::Contention))?;
+        let mut number = 0;
         loop {
             let table = self.fresh().await?;
+            // Another attempt that is applied after this look changes the table, so the write below can't follow it.
+            if self.find_applied(idempotency_key, &mut number).await? {
+                return Ok(());
+            }
             let mut records = table.records.clone();
             edit(&mut records)?;
             let vouchers = match table.raw.vouchers.clone() {
                 None => vouchers::first(&*self.service).await?,
                 kept => kept,
             };
-            if self.replace(through, &table.raw, &records, vouchers).await? {
+            let numbered = idempotency_key.map(|text| numbered(text, number));
+            if self.replace(through, &table.raw, &records, vouchers, numbered).await? {
                 // The change stands even if this read fails. The background refresh then picks it up.
                 let _ = self.refresh().await;
                 return Ok(());
@@ -134,6 +150,24 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 return Err(Error::Overloaded(Limit::Contention).into());
             }
         }
+    }
+
+    pub async fn has_applied(&self, idempotency_key: Option<&str>) -> Result<bool, Error> {
+        self.find_applied(idempotency_key, &mut 0).await
+    }
+
+    /// Each write that lost a race has left a receipt too. This moves `number` past those.
+    async fn find_applied(&self, idempotency_key: Option<&str>, number: &mut u32) -> Result<bool, Error> {
+        while let Some(text) = idempotency_key
+            && let Response::Receipt(first) =
+                self.service.call(Request::receipt(self.key.clone(), numbered(text, *number))).await?
+        {
+            if matches!(first.outcome, Outcome::Stored { .. }) {
+                return Ok(true);
+            }
+            *number += 1;
+        }
+        Ok(false)
     }
 
     /// Returns once the changes so far hold on every node, even one that is paused or cut off. That takes up to a
@@ -212,7 +246,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             let nodes = table.as_ref().and_then(|table| table.raw.vouchers.as_ref()).map_or(0, |it| it.current.len());
             if let Some(table) = table
                 && let Ok(Some(next)) = vouchers::next(&*registry.service, &table.raw).await
-                && registry.replace(&*registry.service, &table.raw, &table.records, Some(next)).await == Ok(true)
+                && registry.replace(&*registry.service, &table.raw, &table.records, Some(next), None).await == Ok(true)
             {
                 tracing::debug!(table = %registry.key.name(), "its vouchers have changed");
             }
@@ -269,6 +303,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         old: &TableCopy,
         records: &Records<T>,
         vouchers: Option<Vouchers>,
+        idempotency_key: Option<String>,
     ) -> Result<bool, Error> {
         let value = Value::new(serde_json::to_vec(records).expect("records have text keys").into());
         let vouchers = vouchers.map(|it| (VOUCHERS.into(), serde_json::to_string(&it).expect("they are only lists")));
@@ -281,9 +316,13 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 guard: None,
             },
             condition: old.version.map_or_else(Condition::absent, Condition::version),
-            idempotency_key: None,
+            idempotency_key,
             permit: None,
         };
         Ok(matches!(through.call(Request::Write(write)).await?, Response::Written(Outcome::Stored { .. })))
     }
+}
+
+fn numbered(idempotency_key: &str, number: u32) -> String {
+    format!("{number} {idempotency_key}")
 }

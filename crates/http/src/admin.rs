@@ -103,8 +103,8 @@ impl Api {
     }
 
     async fn change(&self, call: &Call, key: Key, change: Change) -> Result<Reply, Failure> {
-        self.write(call, Write { key, change, condition: Default::default(), idempotency_key: None, permit: None })
-            .await?;
+        let write = Write { key, change, condition: Default::default(), idempotency_key: None, permit: None };
+        crate::kv::commit(&self.large(call), write).await?;
         Ok(body::empty(StatusCode::NO_CONTENT))
     }
 }

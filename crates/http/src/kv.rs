@@ -5,13 +5,13 @@ use crate::{
     body::{self, Reply},
     conditions::{self, ReadCondition},
     failure::Failure,
-    receive::{Restoring, idempotency_key, text},
+    receive::{self, Restoring, idempotency_key, text},
 };
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use oncekv_access::Role;
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, MODIFIED};
 use oncekv_gate::Upload;
-use oncekv_large::{is_reserved, size_bytes};
+use oncekv_large::{Large, is_reserved, size_bytes};
 use oncekv_types::{Attributes, Change, Item, Key, MAX_ATTRIBUTE_BYTES, Outcome, Request, Response, Write};
 use std::time::{Duration, SystemTime};
 
@@ -19,30 +19,16 @@ impl Api {
     pub(crate) async fn put(&self, call: &Call, path: &str, upload: Upload) -> Result<Reply, Failure> {
         let (write, attributes) = (deletion(call, path)?, attributes(&call.head.headers)?);
         let modified_unix_ms = given_time(&call.head.headers)?;
-        let staged = self.receive_value(call, &write.key, upload).await?;
+        let large = self.large_for(call, &write);
+        let staged = receive::value(&large, &call.head.headers, &write.key, upload).await?;
         let put = |value, attributes, guard| {
-            self.write(call, Write { change: Change::Put { value, attributes, modified_unix_ms, guard }, ..write })
+            commit(&large, Write { change: Change::Put { value, attributes, modified_unix_ms, guard }, ..write })
         };
         staged.commit(attributes, put, Failure::is_unknown).await?
     }
 
     pub(crate) async fn delete(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
-        self.write(call, deletion(call, path)?).await
-    }
-
-    pub(crate) async fn write(&self, call: &Call, write: Write) -> Result<Reply, Failure> {
-        match call.service.call(Request::Write(write)).await? {
-            Response::Written(Outcome::Stored { version, .. }) => {
-                let mut reply = body::empty(StatusCode::OK);
-                reply.headers_mut().insert(header::ETAG, conditions::etag(version));
-                Ok(reply)
-            }
-            Response::Written(Outcome::Deleted) => Ok(body::empty(StatusCode::NO_CONTENT)),
-            Response::Written(Outcome::ConditionFailed { current }) => Err(conditions::failed(current)),
-            Response::Written(Outcome::IdempotencyMismatch) => Err(Failure::idempotency_mismatch()),
-            Response::Written(Outcome::Misfit(misfit)) => Err(misfit.into()),
-            other => panic!("a write was answered with {other:?}"),
-        }
+        commit(&self.large(call), deletion(call, path)?).await
     }
 
     pub(crate) async fn get(&self, call: &Call, path: &str) -> Result<Reply, Failure> {
@@ -77,6 +63,20 @@ impl Api {
         }
         let content = large.read(&key, found, wanted).await?;
         Ok(body::with_content(reply, content))
+    }
+}
+
+pub async fn commit(large: &Large, write: Write) -> Result<Reply, Failure> {
+    match large.write(write).await? {
+        Outcome::Stored { version, .. } => {
+            let mut reply = body::empty(StatusCode::OK);
+            reply.headers_mut().insert(header::ETAG, conditions::etag(version));
+            Ok(reply)
+        }
+        Outcome::Deleted => Ok(body::empty(StatusCode::NO_CONTENT)),
+        Outcome::ConditionFailed { current } => Err(conditions::failed(current)),
+        Outcome::IdempotencyMismatch => Err(Failure::idempotency_mismatch()),
+        Outcome::Misfit(misfit) => Err(misfit.into()),
     }
 }
 

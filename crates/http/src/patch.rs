@@ -1,6 +1,12 @@
 //! `PATCH`: edits to one key's value. Only the key's leader can tell whether they fit it.
 
-use crate::{Api, Call, body::Reply, failure::Failure, kv, receive::text};
+use crate::{
+    Api, Call,
+    body::Reply,
+    failure::Failure,
+    kv,
+    receive::{claimed_body, text},
+};
 use http::{HeaderName, HeaderValue, StatusCode};
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, EDITS, MODIFIED, RESTORE};
 use oncekv_gate::Upload;
@@ -24,7 +30,8 @@ impl Api {
         }
         let claims = claimed(headers, ["repr-digest", "digest"])?;
         let of_body = Claims::of(headers, ["content-digest", "content-md5"])?;
-        let (body, _reservation) = self.receive_claimed(call, upload, of_body).await?;
+        let large = self.large_for(call, &write);
+        let (body, _reservation) = claimed_body(&large, upload, of_body).await?;
         let patch = match body.len() <= INLINE_BYTES {
             true => Patch::new(body, claims),
             false => tokio::task::spawn_blocking(|| Patch::new(body, claims)).await.expect("it can't panic"),
@@ -34,7 +41,7 @@ impl Api {
             let message = "offsets mean nothing without a version, so give If-Match; only an append needs none";
             return Err(Failure::new(StatusCode::PRECONDITION_REQUIRED, "condition_required", message));
         }
-        self.write(call, Write { change: Change::Patch(patch), ..write }).await
+        kv::commit(&large, Write { change: Change::Patch(patch), ..write }).await
     }
 }
 

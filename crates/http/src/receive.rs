@@ -9,7 +9,7 @@ use hyper::body::{Body as _, Frame};
 use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, RESTORE, RESTORE_PARTS};
 use oncekv_gate::{Reservation, Upload};
 use oncekv_large::{Body, ClaimError, Claims, DIGEST_HEADERS, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged};
-use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES};
+use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES, Write};
 use std::io;
 
 /// Refuses the headers that the request's handler would not honour.
@@ -92,38 +92,38 @@ impl Restoring {
 impl Api {
     /// Reads and verifies a request's body. Keep the reservation until the store has answered.
     pub(crate) async fn receive(&self, call: &Call, upload: Upload) -> Result<(Bytes, Reservation), Failure> {
-        self.receive_claimed(call, upload, claims(&call.head.headers)?).await
-    }
-
-    pub(crate) async fn receive_claimed(
-        &self,
-        call: &Call,
-        upload: Upload,
-        claims: Claims,
-    ) -> Result<(Bytes, Reservation), Failure> {
-        let body = body(upload, MAX_VALUE_BYTES as u64)?;
-        let (bytes, reservation, claims) = self.large(call).gather(body, claims).await?;
-        claims.verify()?;
-        Ok((bytes, reservation))
-    }
-
-    /// The same for a value, which may be too large for memory.
-    pub(crate) async fn receive_value(&self, call: &Call, key: &Key, upload: Upload) -> Result<Staged, Failure> {
-        // A value that was put in parts must come back from a backup.
-        let restoring = Restoring::of(&call.head.headers)?;
-        let limit_bytes = if restoring == Restoring::No { MAX_PUT_BYTES } else { MAX_LARGE_BYTES };
-        let (claims, body) = (claims(&call.head.headers)?, body(upload, limit_bytes)?);
-        let (staged, claims) = match restoring {
-            Restoring::Parts(count) => Box::pin(self.large(call).receive_runs(key, count, body, claims)).await?,
-            _ => self.large(call).receive(key, body, claims).await?,
-        };
-        claims.verify()?;
-        Ok(staged)
+        claimed_body(&self.large(call), upload, claims(&call.head.headers)?).await
     }
 
     pub(crate) fn large(&self, call: &Call) -> Large {
         Large::new(call.service.clone(), self.gate.clone(), call.caller().clone())
     }
+
+    /// For a write whose body is yet to come.
+    pub(crate) fn large_for(&self, call: &Call, write: &Write) -> Large {
+        self.large(call).keyed(&write.key, Vec::from_iter(write.idempotency_key.clone()))
+    }
+}
+
+pub async fn claimed_body(large: &Large, upload: Upload, claims: Claims) -> Result<(Bytes, Reservation), Failure> {
+    let body = body(upload, MAX_VALUE_BYTES as u64)?;
+    let (bytes, reservation, claims) = large.watching(large.gather(body, claims)).await?;
+    claims.verify()?;
+    Ok((bytes, reservation))
+}
+
+/// Reads and verifies a value, which may be too large for memory.
+pub async fn value(large: &Large, headers: &HeaderMap, key: &Key, upload: Upload) -> Result<Staged, Failure> {
+    // A value that was put in parts must come back from a backup.
+    let restoring = Restoring::of(headers)?;
+    let limit_bytes = if restoring == Restoring::No { MAX_PUT_BYTES } else { MAX_LARGE_BYTES };
+    let (claims, body) = (claims(headers)?, body(upload, limit_bytes)?);
+    let (staged, claims) = match restoring {
+        Restoring::Parts(count) => Box::pin(large.watching(large.receive_runs(key, count, body, claims))).await?,
+        _ => large.watching(large.receive(key, body, claims)).await?,
+    };
+    claims.verify()?;
+    Ok(staged)
 }
 
 fn body(upload: Upload, limit_bytes: u64) -> Result<Body<impl Stream<Item = io::Result<Bytes>> + Unpin>, Failure> {

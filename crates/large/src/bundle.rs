@@ -162,9 +162,31 @@ impl Large {
         Staged(Stage::Pieces(Box::new(Pieces { store: self.store.clone(), bundle, manifest, draft: None })))
     }
 
+    /// The seal that the bundle has now, unless its manifest has been written.
+    pub async fn seal_of(&self, bundle: BundleId) -> Result<Option<Seal>, Error> {
+        let is_sealed = |found: &Found| found.record.phase == Phase::Sealed && !found.record.is_broken;
+        let Some(found) = self.store.record(bundle).await?.filter(is_sealed) else { return Ok(None) };
+        let is_written = self.store.is_current(bundle, &found.record).await?;
+        Ok((!is_written).then(|| Seal { store: self.store.clone(), bundle, found }))
+    }
+
     /// Gives a bundle up, unless its manifest is written or may be on its way.
     pub async fn discard(&self, bundle: BundleId) -> Result<(), Error> {
         self.store.discard(bundle).await
+    }
+}
+
+/// Commits that overlap leave their bundle sealed even if all are refused, as none can speak for the others.
+pub struct Seal {
+    store: Store,
+    bundle: BundleId,
+    found: Found,
+}
+
+impl Seal {
+    /// Only for a caller who knows that every commit so far was refused. A seal that is newer than this one stays.
+    pub async fn lift(self) -> Result<(), Error> {
+        self.store.set_phase(self.bundle, &self.found.record, self.found.item.version, Phase::Open).await.map(drop)
     }
 }
 

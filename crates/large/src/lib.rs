@@ -10,7 +10,9 @@
 //! | A bundle's record is written before its pieces, and deleted before them | `bundle.rs`, `collect.rs` |
 //! | A record is deleted only once no manifest names it, and none still can | `bundle.rs`, `collect.rs` |
 //! | A replaced value stays while those who began to read it go on | `keep_alive.rs` |
+//! | A repeat meets its receipt, however long its body takes | `attempts.rs` |
 
+mod attempts;
 mod body;
 mod bundle;
 mod calls;
@@ -24,7 +26,7 @@ mod rounds;
 mod write;
 
 pub use body::{Body, Digest, ReceiveError};
-pub use bundle::{CommitError, Staged};
+pub use bundle::{CommitError, Seal, Staged};
 pub use claims::{ClaimError, Claims, DIGEST_HEADERS, claimed};
 pub use collect::start_collecting;
 pub use keep_alive::{KeepAlive, PageKeepAlive, ScanKeepAlives};
@@ -34,6 +36,7 @@ pub use read::Content;
 pub use rounds::{Rounds, Wait};
 pub use write::WrittenRun;
 
+use attempts::Attempts;
 use calls::Store;
 use oncekv_gate::{Caller, Gate};
 use oncekv_types::Service;
@@ -49,10 +52,11 @@ pub struct Large {
     store: Store,
     gate: Arc<Gate>,
     caller: Caller,
+    attempts: Option<Arc<Attempts>>,
 }
 
 impl Large {
     pub fn new(service: Arc<dyn Service>, gate: Arc<Gate>, caller: Caller) -> Self {
-        Self { store: Store::new(service), gate, caller }
+        Self { store: Store::new(service), gate, caller, attempts: None }
     }
 }

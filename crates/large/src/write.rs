@@ -2,12 +2,13 @@
 
 use crate::{
     Body, BundleId, Digest, Large, Manifest, PIECE_BYTES, ReceiveError, Run, Staged,
+    bundle::Draft,
     calls::{Store, patiently},
 };
 use bytes::Bytes;
 use futures_util::Stream;
 use oncekv_gate::{Reservation, UploadError};
-use oncekv_types::{Condition, Error, Key, MAX_VALUE_BYTES, Value};
+use oncekv_types::{Condition, Error, Key, MAX_VALUE_BYTES, Value, format};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
 
@@ -20,7 +21,8 @@ pub(crate) const ONLY_RUN: u64 = 0;
 
 struct RunWriter<'a> {
     large: &'a Large,
-    bundle: BundleId,
+    /// `None` for a repeat, whose body is only summed up.
+    bundle: Option<BundleId>,
     id: u64,
     size_bytes: u64,
     checksum: crc_fast::Digest,
@@ -28,7 +30,7 @@ struct RunWriter<'a> {
 }
 
 impl<'a> RunWriter<'a> {
-    fn new(large: &'a Large, bundle: BundleId, id: u64) -> Self {
+    fn new(large: &'a Large, bundle: Option<BundleId>, id: u64) -> Self {
         let checksum = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
         Self { large, bundle, id, size_bytes: 0, checksum, under_way: JoinSet::new() }
     }
@@ -38,14 +40,17 @@ impl<'a> RunWriter<'a> {
         let reservation = Arc::new(reservation);
         while !bytes.is_empty() {
             let piece = Value::new(bytes.split_to(bytes.len().min(PIECE_BYTES)));
-            let key = self.bundle.piece(self.id, self.size_bytes / PIECE_BYTES as u64);
+            let number = self.size_bytes / PIECE_BYTES as u64;
             self.checksum.update(piece.bytes());
             self.size_bytes += piece.size_bytes();
-            let (store, reservation) = (self.large.store.clone(), reservation.clone());
-            self.under_way.spawn(async move {
-                let _reservation = reservation;
-                patiently(PATIENCE, || store.put(&key, piece.clone(), Condition::default())).await.map(drop)
-            });
+            if let Some(bundle) = self.bundle.filter(|_| self.large.decided().is_none()) {
+                let key = bundle.piece(self.id, number);
+                let (store, reservation) = (self.large.store.clone(), reservation.clone());
+                self.under_way.spawn(async move {
+                    let _reservation = reservation;
+                    patiently(PATIENCE, || store.put(&key, piece.clone(), Condition::default())).await.map(drop)
+                });
+            }
             self.wait_for_all_but(PIECES_AT_ONCE - 1).await?;
             self.large.caller.renew_time();
         }
@@ -178,11 +183,11 @@ impl Large {
         S: Stream<Item = Result<Bytes, E>> + Unpin,
         D: Digest,
     {
-        let draft = self.draft(object).await?;
-        let mut writer = RunWriter::new(self, draft.bundle(), ONLY_RUN);
+        let draft = self.draft_unless_repeat(object).await?;
+        let mut writer = RunWriter::new(self, draft.as_ref().map(Draft::bundle), ONLY_RUN);
         writer.push(first, reservation).await?;
         let digest = writer.push_rest(&mut body, digest).await?;
-        Ok((draft.staged(Manifest { runs: vec![writer.finish().await?] }), digest))
+        Ok((self.staged(draft, Manifest { runs: vec![writer.finish().await?] }), digest))
     }
 
     /// Takes in the value for `object` as `count` runs. The body begins with their sizes, in 8 big-endian bytes each.
@@ -201,17 +206,33 @@ impl Large {
         let sizes: Vec<u64> = list.as_chunks().0.iter().copied().map(u64::from_be_bytes).collect();
         let mut digest = digest.fed(list).await;
         drop(reservation);
-        let draft = self.draft(object).await?;
+        let draft = self.draft_unless_repeat(object).await?;
         let mut runs = Vec::new();
         for (id, size_bytes) in (0..).zip(sizes) {
-            let mut writer = RunWriter::new(self, draft.bundle(), id);
+            let mut writer = RunWriter::new(self, draft.as_ref().map(Draft::bundle), id);
             digest = writer.push_next(&mut body, size_bytes, digest).await?;
             runs.push(writer.finish().await?);
         }
         if body.has_more().await? {
             return Err(UploadError::WrongLength.into());
         }
-        Ok((draft.staged(Manifest { runs }), digest))
+        Ok((self.staged(draft, Manifest { runs }), digest))
+    }
+
+    async fn is_repeat(&self) -> Result<bool, Error> {
+        Ok(patiently(PATIENCE, || self.first_write()).await?.is_some())
+    }
+
+    async fn draft_unless_repeat(&self, object: &Key) -> Result<Option<Draft>, Error> {
+        Ok(if self.is_repeat().await? { None } else { Some(self.draft(object).await?) })
+    }
+
+    /// A repeat's manifest is only compared with its receipt.
+    fn staged(&self, draft: Option<Draft>, manifest: Manifest) -> Staged {
+        match draft.filter(|_| self.decided().is_none()) {
+            Some(draft) => draft.staged(manifest),
+            None => Staged::whole(Value::new(format::encode(&manifest))),
+        }
     }
 
     /// Writes a body as a new run of an open bundle.
@@ -227,7 +248,7 @@ impl Large {
     {
         let run = Run { id: rand::random(), size_bytes: 0, checksum: 0 };
         let mut written = WrittenRun { store: self.store.clone(), bundle, run, is_kept: false };
-        let mut writer = RunWriter::new(self, bundle, run.id);
+        let mut writer = RunWriter::new(self, (!self.is_repeat().await?).then_some(bundle), run.id);
         let digest = writer.push_rest(&mut body, digest).await?;
         written.run = writer.finish().await?;
         Ok((written, digest))
@@ -235,7 +256,7 @@ impl Large {
 
     /// Writes bytes that are in memory as a run. The same `id` must always come with the same bytes.
     pub async fn write_bytes(&self, bundle: BundleId, id: u64, bytes: Bytes) -> Result<Run, Error> {
-        let mut writer = RunWriter::new(self, bundle, id);
+        let mut writer = RunWriter::new(self, Some(bundle), id);
         writer.push(bytes, ()).await?;
         writer.finish().await
     }

@@ -4,9 +4,9 @@
 //! callers interleave, and pages are short, so that callers must follow cursors.
 
 use oncekv_types::{
-    Answer, BootId, Change, Cursor, Error, FirstWrite, Item, Key, Misfit, NameHash, NodeId, NodeInfo, Outcome, Page,
-    PageSize, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport, Unique, Value, Write,
-    node_key,
+    Answer, BootId, Change, Condition, Cursor, Error, FirstWrite, Item, Key, Misfit, NameHash, NodeId, NodeInfo,
+    Outcome, Page, PageSize, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport, Unique, Value,
+    Write, node_key,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -166,6 +166,12 @@ impl State {
             }
             Request::Write(Write { change: Change::Put { guard: Some(guard), .. }, .. })
                 if self.items.get(&guard.key).is_none_or(|(item, _)| item.fingerprint != guard.fingerprint) =>
+            {
+                Err(Error::Unavailable)
+            }
+            // A leader takes this condition for a flush, which voids the put's own guard.
+            Request::Write(Write { change: Change::Put { guard: Some(_), .. }, condition, .. })
+                if condition == Condition::never() =>
             {
                 Err(Error::Unavailable)
             }

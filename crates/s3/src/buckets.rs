@@ -4,11 +4,13 @@ use crate::{
     attributes::timestamp,
     call::{Call, Reply, span},
     catalog::MAX_BUCKETS,
+    cors::Rule,
     error::{self, denied},
     list::{self, owner},
+    once::is_passing,
 };
 use oncekv_access::Role;
-use s3s::{S3Response, dto::*, s3_error};
+use s3s::{S3Response, S3Result, dto::*, s3_error};
 
 const REGION: &str = "us-east-1";
 
@@ -31,18 +33,39 @@ impl Call<'_> {
         }
         if !self.may_see(name) || !self.store.buckets.keep(name).await? {
             self.grant.require_span(Role::ReadWrite, &span(name, "")).map_err(denied)?;
-            self.store.buckets.create(name).await?;
+            self.store.buckets.create(name, self.idempotency_key_for(|| format!("create {name}"))?.as_deref()).await?;
         }
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }))
     }
 
     pub async fn delete_bucket(&self, input: DeleteBucketInput) -> Reply<DeleteBucketOutput> {
         let name = &input.bucket;
-        let objects = self.objects(Role::ReadWrite, name, "").await?;
-        let is_empty = || async { Ok(self.store.list(objects.clone(), None, 1).await?.entries.is_empty()) };
-        self.store.buckets.delete(name, is_empty).await?;
-        self.store.drop_uploads_in(name).await;
+        self.grant.require_span(Role::ReadWrite, &span(name, "")).map_err(denied)?;
+        let (once, buckets) = (self.idempotency_key_for(|| format!("delete {name}"))?, &self.store.buckets);
+        // A retry must not even begin on a bucket that has been made again.
+        if !buckets.has_applied(once.as_deref()).await?
+            && let Err(refusal) = self.delete_if_empty(name, once.as_deref()).await
+            && (is_passing(&refusal) || !buckets.has_applied(once.as_deref()).await?)
+        {
+            return Err(refusal);
+        }
         Ok(S3Response::new(DeleteBucketOutput {}))
+    }
+
+    async fn delete_if_empty(&self, name: &str, once: Option<&str>) -> S3Result {
+        let (objects, bucket) = (self.objects(Role::ReadWrite, name, "").await?, self.require_bucket(name).await?);
+        let is_empty = || async { Ok(self.store.list(objects.clone(), None, 1).await?.entries.is_empty()) };
+        self.store.buckets.delete(name, once, is_empty).await?;
+        // It is still there if another attempt had deleted the one before it.
+        if self.store.buckets.cached(name).is_none_or(|now| now.created_unix_ms != bucket.created_unix_ms) {
+            self.store.drop_uploads_in(name, bucket).await;
+        }
+        Ok(())
+    }
+
+    pub async fn set_cors(&self, name: &str, rules: Vec<Rule>) -> S3Result {
+        let asked = || format!("cors {name} {}", serde_json::to_string(&rules).expect("they are only text"));
+        self.store.buckets.set_cors(name, self.idempotency_key_for(asked)?.as_deref(), rules).await
     }
 
     pub async fn head_bucket(&self, input: HeadBucketInput) -> Reply<HeadBucketOutput> {

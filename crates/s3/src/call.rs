@@ -13,7 +13,7 @@ use http::{Extensions, HeaderMap, Uri};
 use oncekv_access::{Grant, Role};
 use oncekv_gate::Caller;
 use oncekv_large::{Digest, Large};
-use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, Space, Span};
+use oncekv_types::{Key, Space, Span};
 use s3s::{S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
 
 pub type Reply<T> = S3Result<S3Response<T>>;
@@ -88,19 +88,6 @@ impl<'a> Call<'a> {
             return Err(denied(oncekv_access::AccessError::OutsidePrefix));
         }
         self.store.buckets.find(bucket).await?.ok_or_else(no_such_bucket)
-    }
-
-    /// Amazon's SDKs send one invocation id with all attempts at a call, so their retries take effect once.
-    pub fn idempotency_key(&self) -> S3Result<Option<String>> {
-        let Some(key) = self.headers.get("idempotency-key").or(self.headers.get("amz-sdk-invocation-id")) else {
-            return Ok(None);
-        };
-        match str::from_utf8(key.as_bytes()) {
-            Ok(key) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
-            _ => {
-                Err(s3_error!(InvalidArgument, "an idempotency key is 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes of UTF-8"))
-            }
-        }
     }
 }
 

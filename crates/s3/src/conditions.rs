@@ -7,11 +7,11 @@ use crate::{
     attributes,
     call::{Call, bucket_of},
     catalog::no_such_bucket,
-    digests::md5_hex,
     error,
+    once::Target,
 };
 use http::{HeaderMap, StatusCode};
-use oncekv_types::{Change, Condition, Item, Key, Outcome, Write};
+use oncekv_types::{Change, Condition, Item, Key, Outcome, Version};
 use s3s::{S3Error, S3Result, s3_error};
 use std::time::SystemTime;
 
@@ -132,73 +132,90 @@ impl Conditions {
 }
 
 impl Call<'_> {
-    /// Returns the time of a put.
-    ///
-    /// Each attempt has an idempotency key of its own. A client's retry goes through the same ones, and so meets the
-    /// one that took effect, although the condition no longer holds.
-    pub async fn write_if(&self, key: Key, change: Change, conditions: &Conditions) -> S3Result<u64> {
-        let idempotency_key = self.idempotency_key()?;
-        if let Some(condition) = conditions.exact() {
-            let outcome = self.write_object(Write { key, change, condition, idempotency_key, permit: None }).await?;
-            return applied(outcome)?.ok_or_else(precondition_failed);
+    /// What [`Self::write_if`] needs for these conditions.
+    pub fn target_for(&self, key: Key, idempotency_key: Option<String>, conditions: &Conditions) -> Target {
+        match conditions.exact() {
+            Some(_) => self.target(key, idempotency_key),
+            None => self.target_in_rounds(key, idempotency_key),
         }
-        for attempt in 0..ATTEMPTS {
-            let current = self.store.head(&key).await?;
+    }
+
+    /// Returns the time of a put. A retry gets the first answer, although the condition no longer holds.
+    pub async fn write_if(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<u64> {
+        if let Some(condition) = conditions.exact() {
+            return applied(self.write_object(target, 0, change, condition).await?)?.ok_or_else(precondition_failed);
+        }
+        for round in 0..ATTEMPTS {
+            let current = self.store.head(&target.key).await?;
             let (condition, refusal) = match conditions.pin(current.as_ref()) {
                 Ok(condition) => (condition, None),
-                Err(refusal) if idempotency_key.is_none() || self.is_first_try() => return Err(refusal),
-                // It changes nothing, but still gets the outcome of an earlier write with its idempotency key.
-                Err(refusal) => (Condition::never(), Some(refusal)),
+                Err(refusal) if target.large.idempotency_key(round).is_none() => return Err(refusal),
+                // No write has this version. So it changes nothing, but is compared with any earlier attempt.
+                Err(refusal) => (Condition::version(Version::default()), Some(refusal)),
             };
-            let of_attempt = |text: &String| md5_hex(format!("{attempt} {text}").as_bytes());
-            let idempotency_key = idempotency_key.as_ref().map(of_attempt);
-            let write = Write { key: key.clone(), change: change.clone(), condition, idempotency_key, permit: None };
-            let outcome = self.write_object(write).await?;
+            let outcome = match self.write_object(target, round, change.clone(), condition).await {
+                // The store refuses for room only what it has no receipt for.
+                Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => {
+                    return Err(refusal.unwrap_or(full));
+                }
+                outcome => outcome?,
+            };
             if let Some(modified_unix_ms) = applied(outcome)? {
                 return Ok(modified_unix_ms);
             }
-            // With another version, this may be the outcome of an earlier try, which then went on to the next attempt.
+            // With another version, this may be the outcome of an earlier attempt, which then went on to the next round.
             let is_settled = outcome == Outcome::ConditionFailed { current: current.map(|item| item.version) };
-            if let Some(refusal) = refusal.filter(|_| is_settled || attempt + 1 == ATTEMPTS) {
+            if let Some(refusal) = refusal.filter(|_| is_settled || round + 1 == ATTEMPTS) {
                 return Err(refusal);
             }
         }
         Err(conflict())
     }
 
-    /// One attempt. `None` if the key no longer holds `current`.
+    /// As `write_if`, but a refusal leaves no receipt, and looks for none.
+    pub async fn write_unless_refused(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result {
+        for round in 0..ATTEMPTS {
+            let condition = match *conditions == Conditions::default() {
+                true => Condition::default(),
+                false => conditions.pin(self.store.head(&target.key).await?.as_ref())?,
+            };
+            if applied(self.write_object(target, round, change.clone(), condition).await?)?.is_some() {
+                return Ok(());
+            }
+        }
+        Err(conflict())
+    }
+
+    /// One round. `None` if the key no longer holds `current`.
     pub async fn write_over(
         &self,
-        key: &Key,
+        target: &Target,
+        round: usize,
         current: &Item,
         change: Change,
         conditions: &Conditions,
     ) -> S3Result<Option<u64>> {
-        let condition = conditions.pin(Some(current))?;
-        applied(
-            self.write_object(Write { key: key.clone(), change, condition, idempotency_key: None, permit: None })
-                .await?,
-        )
+        applied(self.write_object(target, round, change, conditions.pin(Some(current))?).await?)
     }
 
     /// A put and the deletion of its bucket never both succeed.
-    async fn write_object(&self, write: Write) -> S3Result<Outcome> {
-        let bucket = bucket_of(&write.key);
-        if write.change != Change::Delete && !self.store.buckets.keep(&bucket).await? {
+    async fn write_object(
+        &self,
+        target: &Target,
+        round: usize,
+        change: Change,
+        condition: Condition,
+    ) -> S3Result<Outcome> {
+        let bucket = bucket_of(&target.key);
+        if change != Change::Delete && !self.store.buckets.keep(&bucket).await? {
             return Err(no_such_bucket());
         }
-        let outcome = self.store.write(write).await?;
+        let outcome = target.write(round, change, condition).await?;
         if matches!(outcome, Outcome::Stored { .. }) && !matches!(self.store.buckets.keep(&bucket).await, Ok(true)) {
             let message = "the object was written, but its bucket may have been deleted meanwhile";
             return Err(error::custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
         }
         Ok(outcome)
-    }
-
-    /// Amazon's SDKs count their tries at a call.
-    fn is_first_try(&self) -> bool {
-        let counted = self.header("amz-sdk-request").filter(|_| self.header("idempotency-key").is_none());
-        counted.is_some_and(|fields| fields.split(';').any(|field| field.trim() == "attempt=1"))
     }
 }
 

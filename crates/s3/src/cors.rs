@@ -127,13 +127,13 @@ impl Call<'_> {
         }
         let rules = Vec::from_iter(rules.into_iter().map(Rule::from));
         check(&rules).map_err(|problem| s3_error!(InvalidRequest, "{problem}"))?;
-        self.store.buckets.set_cors(&input.bucket, rules).await?;
+        self.set_cors(&input.bucket, rules).await?;
         Ok(S3Response::new(PutBucketCorsOutput {}))
     }
 
     pub async fn delete_bucket_cors(&self, input: DeleteBucketCorsInput) -> Reply<DeleteBucketCorsOutput> {
         self.objects(Role::ReadWrite, &input.bucket, "").await?;
-        self.store.buckets.set_cors(&input.bucket, Vec::new()).await?;
+        self.set_cors(&input.bucket, Vec::new()).await?;
         Ok(S3Response::new(DeleteBucketCorsOutput {}))
     }
 

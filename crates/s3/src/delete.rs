@@ -56,6 +56,7 @@ impl Call<'_> {
 
     async fn delete(&self, bucket: &str, name: &str, conditions: &Conditions) -> S3Result {
         let key = self.object(Role::ReadWrite, bucket, name).await?;
-        self.write_if(key, Change::Delete, conditions).await.map(drop)
+        let target = self.target_for(key, self.idempotency_key()?, conditions);
+        self.write_if(&target, Change::Delete, conditions).await.map(drop)
     }
 }

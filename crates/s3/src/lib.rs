@@ -20,6 +20,7 @@ mod error;
 mod lengthy;
 mod list;
 mod multipart;
+mod once;
 mod read;
 mod screen;
 mod signature;

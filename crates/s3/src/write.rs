@@ -6,18 +6,19 @@ use crate::{
     conditions::{ATTEMPTS, Conditions, Verdict, conflict, precondition_failed},
     digests::{Algorithm, Claims, Digests, with_checksum},
     error::{self, bad_upload, failed, no_such_key},
+    once::{Target, derived},
     store::Store,
 };
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
 use oncekv_large::{Body, Content, Digest, Large, MAX_PUT_BYTES, Staged, is_large, size_bytes};
-use oncekv_types::{Attributes, Change, Item, Key, Value};
+use oncekv_types::{Attributes, Change, Key, Value};
 use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
 use std::ops::Range;
 
 /// An object that is being copied.
 pub struct Source {
-    pub key: Key,
+    key: Key,
     pub found: Download,
     large: Large,
 }
@@ -48,20 +49,39 @@ impl Call<'_> {
         let (mut attributes, conditions) =
             (attributes::from_headers(&self.headers)?, Conditions::for_write(&self.headers)?);
         let (claims, body) = (Claims::of(&self.headers)?, body_of(input.body)?);
-        let (staged, digests) = self.large().receive(&key, body, claims.digests()).await.map_err(bad_upload)?;
+        let target = self.target_for(key, self.idempotency_key()?, &conditions);
+        let Target { key, large } = &target;
+        let (staged, digests) = large.watching(large.receive(key, body, claims.digests())).await.map_err(bad_upload)?;
         let digests = claims.verify(self, digests)?;
         attributes.extend(digests.clone());
-        self.commit(staged, attributes, |change| self.write_if(key, change, &conditions)).await?;
+        self.commit(staged, attributes, |change| self.write_if(&target, change, &conditions)).await?;
         Ok(S3Response::new(with_checksum!(PutObjectOutput { e_tag: etag(&digests), ..Default::default() }, digests)))
     }
 
     pub async fn copy_object(&self, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
         let key = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
-        let (asked, conditions) = (Claims::of(&self.headers)?.algorithm, Conditions::for_write(&self.headers)?);
+        let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source).await?);
+        let idempotency_key = self.idempotency_key_for(|| from.name().into())?;
+        let target = match from == key {
+            true => self.target_in_rounds(key, idempotency_key),
+            false => self.target_for(key, idempotency_key, &conditions),
+        };
+        let (digests, modified_unix_ms) = match self.copy(&from, &target, &conditions).await {
+            Ok(copied) => copied,
+            Err(refusal) => self.first_copy(&target, refusal).await?,
+        };
+        let (e_tag, last_modified) = (etag(&digests), timestamp(modified_unix_ms));
+        let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
+        Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
+    }
+
+    /// Returns the copy's digests and time.
+    async fn copy(&self, from: &Key, target: &Target, conditions: &Conditions) -> S3Result<(Attributes, u64)> {
+        let asked = Claims::of(&self.headers)?.algorithm;
         let replace = self.header("x-amz-metadata-directive").is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
-        for _ in 0..ATTEMPTS {
-            let source = self.source(&input.copy_source).await?;
-            let (item, onto_itself) = (source.found.item.clone(), source.key == key);
+        for round in 0..ATTEMPTS {
+            let source = self.source(from).await?;
+            let (item, onto_itself) = (source.found.item.clone(), *from == target.key);
             if onto_itself && !replace && asked.is_none() {
                 return Err(s3_error!(InvalidRequest, "copying an object to itself must replace its metadata"));
             }
@@ -71,31 +91,31 @@ impl Call<'_> {
             let keeps_digests = item.attributes.contains_key(ETAG) && asked.is_none_or(|asked| Some(asked) == stored);
             let (staged, digests) = match onto_itself && is_large(&item) && keeps_digests {
                 true => (Staged::same_as(source.found), derived(&item)),
-                false => self.duplicate(source, &key, Digests::new(asked.or(stored))).await?,
+                false => self.duplicate(source, target, Digests::new(asked.or(stored))).await?,
             };
             attributes.extend(digests.clone());
             let write = |change| async {
                 match onto_itself {
                     // It only changes metadata, so it must not undo a put that came in between.
-                    true => self.write_over(&key, &item, change, &conditions).await,
-                    false => self.write_if(key.clone(), change, &conditions).await.map(Some),
+                    true => self.write_over(target, round, &item, change, conditions).await,
+                    false => self.write_if(target, change, conditions).await.map(Some),
                 }
             };
-            let Some(modified_unix_ms) = self.commit(staged, attributes, write).await? else { continue };
-            let (e_tag, last_modified) = (etag(&digests), timestamp(modified_unix_ms));
-            let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
-            return Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }));
+            if let Some(modified_unix_ms) = self.commit(staged, attributes, write).await? {
+                return Ok((digests, modified_unix_ms));
+            }
         }
         Err(conflict())
     }
 
-    async fn duplicate(&self, source: Source, key: &Key, digests: Digests) -> S3Result<(Staged, Attributes)> {
+    async fn duplicate(&self, source: Source, target: &Target, digests: Digests) -> S3Result<(Staged, Attributes)> {
+        let Target { key, large } = target;
         let size_bytes = size_bytes(&source.found.item);
         let (staged, digests) = match source.read(0..size_bytes).await? {
             Content::Whole(bytes) => (Staged::whole(Value::new(bytes.clone())), digests.fed(bytes).await),
             Content::Pieces(pieces) => {
                 let body = Body::new(pieces, Some(size_bytes), MAX_PUT_BYTES).map_err(error::bad_copy)?;
-                self.large().receive(key, body, digests).await.map_err(error::bad_copy)?
+                large.watching(large.receive(key, body, digests)).await.map_err(error::bad_copy)?
             }
         };
         Ok((staged, digests.finish()))
@@ -111,23 +131,24 @@ impl Call<'_> {
         staged.commit(attributes, write, error::is_unknown).await.map_err(error::bad_commit)?
     }
 
-    pub async fn source(&self, source: &CopySource) -> S3Result<Source> {
-        let key = match source {
+    pub async fn source_key(&self, source: &CopySource) -> S3Result<Key> {
+        match source {
             CopySource::Bucket { bucket, key, version_id } if version_id.as_deref().is_none_or(|id| id == "null") => {
-                self.object(Role::ReadOnly, bucket, key).await?
+                self.object(Role::ReadOnly, bucket, key).await
             }
-            _ => return Err(s3_error!(NotImplemented, "a copy's source must be BUCKET/KEY, with no version")),
-        };
+            _ => Err(s3_error!(NotImplemented, "a copy's source must be BUCKET/KEY, with no version")),
+        }
+    }
+
+    pub async fn source(&self, key: &Key) -> S3Result<Source> {
         // These bytes don't go to the client, so it must not be blamed for how long they are held.
         let (Store { service, gate, .. }, nobody) = (self.store, Caller::default());
-        let found = gate.get(&**service, &key, &nobody).await.map_err(failed)?.ok_or_else(no_such_key)?;
+        let found = gate.get(&**service, key, &nobody).await.map_err(failed)?.ok_or_else(no_such_key)?;
         match Conditions::for_source(&self.headers)?.judge(&found.item) {
-            Verdict::Holds => Ok(Source { key, found, large: Large::new(service.clone(), gate.clone(), nobody) }),
+            Verdict::Holds => {
+                Ok(Source { key: key.clone(), found, large: Large::new(service.clone(), gate.clone(), nobody) })
+            }
             Verdict::Failed | Verdict::NotModified => Err(precondition_failed()),
         }
     }
-}
-
-fn derived(item: &Item) -> Attributes {
-    item.attributes.clone().into_iter().filter(|(name, _)| oncekv_api::is_derived(name)).collect()
 }

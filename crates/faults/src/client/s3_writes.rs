@@ -44,6 +44,7 @@ impl Client {
             None => signed("DELETE", bucket.delete_object(Some(&credentials), name)),
         };
         let headers = change.headers().chain(change.idempotency_key.clone().map(|id| ("amz-sdk-invocation-id", id)));
+        let request = request.header("user-agent", "Botocore/1");
         let sent = self.s3_send(headers.fold(request, |it, (name, text)| it.header(name, text)), change.bytes());
         if change.condition != Condition::Always && sent.reply.as_ref().is_ok_and(|reply| reply.status == 204) {
             // Either it took that version away, or the key was absent already.

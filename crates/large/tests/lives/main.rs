@@ -1,5 +1,6 @@
 //! However a large value's life goes, it is read whole or not at all, and nothing of it stays. The clock is paused.
 
+mod repeats;
 mod world;
 
 use oncekv_large::{Body, CommitError, Manifest, ReceiveError, ScanKeepAlives, checksum, collect_now, is_large};

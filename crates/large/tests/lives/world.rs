@@ -160,9 +160,16 @@ impl Process {
         self.link.store.keys(&Span::prefix(Key::new(Space::Internal, ""))).len()
     }
 
+    pub fn store(&self) -> &MemStore {
+        &self.link.store
+    }
+
+    pub fn request(&self, caller: Caller) -> Large {
+        Large::new(self.link.clone(), self.gate.clone(), caller)
+    }
+
     pub async fn stage(&self, bytes: &Bytes) -> Staged {
-        let request = Large::new(self.link.clone(), self.gate.clone(), Caller::default());
-        request.receive(&key(), body(bytes, true), NoDigest).await.unwrap().0
+        self.request(Caller::default()).receive(&key(), body(bytes, true), NoDigest).await.unwrap().0
     }
 
     pub async fn put(&self, bytes: &Bytes) -> Result<Outcome, CommitError> {

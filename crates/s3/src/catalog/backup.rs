@@ -35,7 +35,7 @@ impl Exported for Catalog {
         records: &'a RawValue,
     ) -> BoxFuture<'a, Result<(), AccessError>> {
         // Edits take turns, so only one request at a time holds its records parsed.
-        Box::pin(async { self.through(through).edit(|present| add_missing(present, records).map(drop)).await })
+        Box::pin(async { self.through(through).edit(None, |present| add_missing(present, records).map(drop)).await })
     }
 }
 

@@ -133,16 +133,16 @@ impl Catalog {
                     buckets.entry(name.into()).and_modify(|record| record.mark = None);
                     Ok(())
                 };
-                self.change(unmark).await?;
+                self.change(None, unmark).await?;
                 Ok(self.cached(name).is_some())
             }
             record => Ok(record.is_some()),
         }
     }
 
-    pub async fn create(&self, name: &str) -> S3Result {
+    pub async fn create(&self, name: &str, once: Option<&str>) -> S3Result {
         let record = BucketRecord { created_unix_ms: now_unix_ms(), cors: Arc::default(), mark: None };
-        self.change(|buckets| {
+        self.change(once, |buckets| {
             buckets.entry(name.into()).or_insert_with(|| record.clone());
             if buckets.len() > MAX_BUCKETS {
                 return Err(s3_error!(TooManyBuckets, "a cluster holds at most {MAX_BUCKETS} buckets"));
@@ -152,7 +152,11 @@ impl Catalog {
         .await
     }
 
-    pub async fn delete<F>(&self, name: &str, is_empty: impl Fn() -> F) -> S3Result
+    pub async fn has_applied(&self, once: Option<&str>) -> S3Result<bool> {
+        self.registry.has_applied(once).await.map_err(failed)
+    }
+
+    pub async fn delete<F>(&self, name: &str, once: Option<&str>, is_empty: impl Fn() -> F) -> S3Result
     where
         F: Future<Output = S3Result<bool>>,
     {
@@ -161,7 +165,7 @@ impl Catalog {
         }
         // Deletions that meet share one mark, so that they don't fail each other.
         let own = rand::random();
-        self.change(|buckets| Ok(_ = buckets.get_mut(name).ok_or_else(no_such_bucket)?.mark.get_or_insert(own)))
+        self.change(None, |buckets| Ok(_ = buckets.get_mut(name).ok_or_else(no_such_bucket)?.mark.get_or_insert(own)))
             .await?;
         let mark = self.cached(name).ok_or_else(no_such_bucket)?.mark.ok_or_else(not_empty)?;
         self.registry.settle().await.map_err(failed)?;
@@ -169,16 +173,16 @@ impl Catalog {
             self.keep(name).await?;
             return Err(not_empty());
         }
-        self.change(|buckets| match buckets.remove(name) {
+        self.change(once, |buckets| match buckets.remove(name) {
             Some(record) if record.mark != Some(mark) => Err(not_empty()),
             _ => Ok(()),
         })
         .await
     }
 
-    pub async fn set_cors(&self, name: &str, rules: Vec<Rule>) -> S3Result {
+    pub async fn set_cors(&self, name: &str, once: Option<&str>, rules: Vec<Rule>) -> S3Result {
         let rules: Arc<[Rule]> = rules.into();
-        self.change(|buckets| {
+        self.change(once, |buckets| {
             buckets.get_mut(name).ok_or_else(no_such_bucket)?.cors = rules.clone();
             if !rules.is_empty() && size_bytes(buckets) > MAX_BYTES_WITH_RULES {
                 return Err(s3_error!(InvalidRequest, "all buckets' rules may take {MAX_BYTES_WITH_RULES} bytes"));
@@ -189,18 +193,20 @@ impl Catalog {
         self.registry.settle().await.map_err(failed)
     }
 
-    async fn change(&self, edit: impl Fn(&mut Records<BucketRecord>) -> S3Result) -> S3Result {
-        self.edit(|buckets| edit(buckets).map_err(Refusal)).await.map_err(|Refusal(error)| error)
+    /// `once` is an idempotency key.
+    async fn change(&self, once: Option<&str>, edit: impl Fn(&mut Records<BucketRecord>) -> S3Result) -> S3Result {
+        self.edit(once, |buckets| edit(buckets).map_err(Refusal)).await.map_err(|Refusal(error)| error)
     }
 
     async fn edit<E: From<oncekv_types::Error>>(
         &self,
+        once: Option<&str>,
         edit: impl Fn(&mut Records<BucketRecord>) -> Result<(), E>,
     ) -> Result<(), E> {
         let mend_and_edit = |buckets: &mut _| {
             mend(buckets);
             edit(buckets)
         };
-        self.registry.change(&*self.writer, mend_and_edit).await
+        self.registry.change_once(&*self.writer, once, mend_and_edit).await
     }
 }

@@ -1,29 +1,31 @@
 //! Makes an upload's parts its object, with one write. A client that repeats the call gets the same answer.
 
-use super::{COMPLETING, MAX_PART_NUMBER, Upload, algorithm_of, no_such_upload, part_bytes, run_of};
+use super::{MAX_PART_NUMBER, TIME_TO_TIDY, Upload, algorithm_of, no_such_upload, part_bytes, run_of};
 use crate::{
     attributes::{self, ETAG, PART_SIZES, UPLOAD},
     call::{Call, Reply},
     conditions::Conditions,
     digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, Digests, checksum_fields, with_checksum},
     error::{failed, is_unknown, too_large},
-    write::put,
+    once::{Target, is_passing},
 };
 use base64::prelude::*;
 use futures_util::{StreamExt, TryStreamExt, future::ready};
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
-use oncekv_large::{CommitError, Content, Digest, MAX_LARGE_BYTES, Manifest, Staged};
-use oncekv_types::{Attributes, Change, Condition, Item, Key, Outcome, Value, Version, Write};
-use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
-use std::time::Duration;
+use oncekv_large::{CommitError, Content, Digest, MAX_LARGE_BYTES, Manifest, Staged, size_bytes};
+use oncekv_types::{Attributes, Change, Item, Key, Value};
+use s3s::{
+    S3Error, S3Response, S3Result,
+    crypto::{Checksum, Md5},
+    dto::*,
+    s3_error,
+};
 
 /// For every part but the last, as in S3.
 const MIN_PART_BYTES: u64 = 5 << 20;
 /// The most that a completion reads for a checksum, since it has to answer in time. Release 0.1.0 had no larger objects.
 const MAX_READ_BYTES: u64 = 16 << 20;
-/// The sweep removes whatever is left after this.
-const TIME_TO_TIDY: Duration = Duration::from_secs(2);
 
 type Parts = Vec<(Key, Item)>;
 
@@ -34,14 +36,14 @@ impl Call<'_> {
     ) -> Reply<CompleteMultipartUploadOutput> {
         let object = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
         let upload = Upload::new(&object, &input.upload_id)?;
-        let attributes = match self.complete(&object, &upload, &mut input).await {
+        let named = input.multipart_upload.take().and_then(|list| list.parts).unwrap_or_default();
+        let target = self.target_in_rounds(object.clone(), Some(self.name_of_completion(&input, &named)));
+        let etag = composite_etag(named.iter().map(|part| part.e_tag.as_ref().map_or("", ETag::value)));
+        let attributes = match self.complete(&target, &upload, &input, named).await {
             Ok(attributes) => attributes,
+            Err(error) if is_passing(&error) => return Err(error),
             // An earlier attempt may be why the parts are gone, why the bundle has ended, or why the condition fails.
-            Err(error) if !is_unknown(&error) => {
-                let current = self.store.head(&object).await?.map(|item| item.attributes);
-                current.filter(|attributes| attributes.get(UPLOAD) == Some(&input.upload_id)).ok_or(error)?
-            }
-            Err(error) => return Err(error),
+            Err(refusal) => self.first_completion(&target, &input, etag, refusal).await?,
         };
         if !matches!(tokio::time::timeout(TIME_TO_TIDY, self.store.drop_upload(&upload)).await, Ok(Ok(()))) {
             tracing::warn!("a completed upload is left for the sweep");
@@ -57,87 +59,114 @@ impl Call<'_> {
         Ok(S3Response::new(with_checksum!(output, attributes)))
     }
 
+    /// An upload's id is never used again, so what a completion asks for names it, whichever client sends it.
+    fn name_of_completion(&self, input: &CompleteMultipartUploadInput, named: &[CompletedPart]) -> String {
+        let mut name = Md5::new();
+        let mut add = |text: Option<&str>| name.update(format!("{}\n", text.unwrap_or_default()).as_bytes());
+        add(Some(&input.upload_id));
+        let headers = Algorithm::ALL.map(Algorithm::header).into_iter().chain([CHECKSUM_TYPE, "x-amz-mp-object-size"]);
+        headers.for_each(|header| add(self.header(header)));
+        for mut part in named.iter().cloned() {
+            add(part.part_number.map(|number| number.to_string()).as_deref());
+            add(part.e_tag.as_ref().map(ETag::value));
+            checksum_fields!(part).for_each(|(_, sum)| add(sum.as_deref()));
+        }
+        hex::encode(name.finalize())
+    }
+
+    /// The attributes to answer with, if this very completion was applied before.
+    async fn first_completion(
+        &self,
+        target: &Target,
+        input: &CompleteMultipartUploadInput,
+        etag: Option<String>,
+        refusal: S3Error,
+    ) -> S3Result<Attributes> {
+        let Some(etag) = etag else { return Err(refusal) };
+        // The object shows it for longer than a receipt does.
+        if let Some(item) = self.store.head(&target.key).await?
+            && item.attributes.get(UPLOAD) == Some(&input.upload_id)
+            && item.attributes.get(ETAG) == Some(&etag)
+            && self.check_claims(input, size_bytes(&item), &item.attributes).is_ok()
+        {
+            return Ok(item.attributes);
+        }
+        target.applied_despite(&refusal).await?.ok_or(refusal)?;
+        let claimed = self.claimed_checksums().map(|(algorithm, sum)| (algorithm.header().into(), sum.into()));
+        Ok(claimed.chain([(ETAG.into(), etag)]).collect())
+    }
+
+    fn claimed_checksums(&self) -> impl Iterator<Item = (Algorithm, &str)> {
+        Algorithm::ALL.into_iter().filter_map(|it| Some((it, self.header(it.header())?)))
+    }
+
+    /// Whether an object of this size and these attributes is what the client says.
+    fn check_claims(&self, input: &CompleteMultipartUploadInput, size_bytes: u64, object: &Attributes) -> S3Result {
+        if input.mpu_object_size.is_some_and(|claimed| claimed != size_bytes as i64) {
+            return Err(s3_error!(InvalidRequest, "the parts add up to {size_bytes} bytes"));
+        }
+        let kind = object.get(CHECKSUM_TYPE);
+        if input.checksum_type.as_ref().zip(kind).is_some_and(|(claimed, kind)| claimed.as_str() != kind) {
+            return Err(s3_error!(BadDigest, "the upload was created with another checksum type"));
+        }
+        for (algorithm, sum) in self.claimed_checksums() {
+            // Clients give a composite checksum with or without its count of parts.
+            let agrees = |own: &String| own == sum || own.split_once('-').is_some_and(|(own, _)| own == sum);
+            if !object.get(algorithm.header()).is_some_and(agrees) {
+                return Err(s3_error!(BadDigest, "the object does not match {}", algorithm.header()));
+            }
+        }
+        Ok(())
+    }
+
     async fn complete(
         &self,
-        object: &Key,
+        target: &Target,
         upload: &Upload,
-        input: &mut CompleteMultipartUploadInput,
+        input: &CompleteMultipartUploadInput,
+        named: Vec<CompletedPart>,
     ) -> S3Result<Attributes> {
         let conditions = Conditions::for_write(&self.headers)?;
-        let record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
-        let named = input.multipart_upload.take().and_then(|list| list.parts).unwrap_or_default();
+        let record = self.record(upload).await?;
         let parts = self.find_parts(upload, named).await?;
         let sizes: Vec<u64> = parts.iter().map(|(_, part)| part_bytes(part)).collect();
         let size_bytes: u64 = sizes.iter().sum();
         if size_bytes > MAX_LARGE_BYTES {
             return Err(too_large(MAX_LARGE_BYTES));
         }
-        if input.mpu_object_size.is_some_and(|claimed| claimed != size_bytes as i64) {
-            return Err(s3_error!(InvalidRequest, "the parts add up to {size_bytes} bytes"));
-        }
         let kind = record.attributes.get(CHECKSUM_TYPE).map(String::as_str);
-        if input.checksum_type.as_ref().zip(kind).is_some_and(|(claimed, kind)| claimed.as_str() != kind) {
-            return Err(s3_error!(BadDigest, "the upload was created with another checksum type"));
-        }
-        let claimed: Vec<_> =
-            Algorithm::ALL.into_iter().filter_map(|it| Some((it, self.header(it.header())?))).collect();
-        let algorithm = algorithm_of(&record)?.or(claimed.first().map(|(algorithm, _)| *algorithm));
+        let algorithm = algorithm_of(&record)?.or(self.claimed_checksums().next().map(|(algorithm, _)| algorithm));
         let checksum = match algorithm {
             Some(algorithm) if kind == Some(COMPOSITE) => Some((algorithm, composite_checksum(algorithm, &parts))),
             Some(algorithm) => Some((algorithm, self.whole_checksum(algorithm, upload, &record, &parts).await?)),
             None => None,
         };
-        for (algorithm, sum) in claimed {
-            // Clients give a composite checksum with or without its count of parts.
-            let agrees = |own: &str| own == sum || own.split_once('-').is_some_and(|(own, _)| own == sum);
-            if !checksum.as_ref().is_some_and(|(own_algorithm, own)| *own_algorithm == algorithm && agrees(own)) {
-                return Err(s3_error!(BadDigest, "the object does not match {}", algorithm.header()));
-            }
-        }
 
         let mut attributes = attributes::from_item(&record)?;
-        attributes.insert(ETAG.into(), composite_etag(&parts));
+        let etag = composite_etag(parts.iter().map(|(_, part)| part.attributes[ETAG].as_str()));
+        attributes.insert(ETAG.into(), etag.expect("we wrote these"));
         attributes.insert(UPLOAD.into(), input.upload_id.clone());
         attributes.extend(attributes::list_sizes(&sizes).map(|text| (PART_SIZES.into(), text)));
         attributes.extend(checksum.map(|(algorithm, sum)| (algorithm.header().into(), sum)));
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
+        self.check_claims(input, size_bytes, &attributes)?;
         let staged = self.stage(upload, record, &parts).await?;
-        let first_mark = self.mark_completing(upload).await?;
+        self.count_completion(upload).await?;
         let write = |value, attributes, guard| {
             let change = Change::Put { value, attributes, modified_unix_ms: None, guard };
-            self.write_if(object.clone(), change, &conditions)
+            self.write_unless_refused(target, change, &conditions)
         };
         let error = match staged.commit(attributes.clone(), write, is_unknown).await {
-            Ok(Ok(_)) => return Ok(attributes),
+            Ok(Ok(())) => return Ok(attributes),
             Ok(Err(error)) => error,
             Err(CommitError::Store(error)) => failed(error),
             // Another attempt has settled the bundle.
             Err(CommitError::Ended) => return Err(no_such_upload()),
         };
-        if let Some((unmarked, version)) = first_mark.filter(|_| !is_unknown(&error)) {
-            let _or_a_purge_ends_the_upload = self.rewrite_record(upload, version, unmarked).await;
+        if !is_unknown(&error) {
+            let _or_a_purge_ends_the_upload = self.discount_completion(upload).await;
         }
         Err(error)
-    }
-
-    /// If no other attempt had, returns the record's attributes from before, and its version now.
-    async fn mark_completing(&self, upload: &Upload) -> S3Result<Option<(Attributes, Version)>> {
-        loop {
-            let record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
-            let mut marked = record.attributes.clone();
-            let is_first = marked.insert(COMPLETING.into(), String::new()).is_none();
-            // Written even if it is there, so that the attempt which set it can't take it away.
-            if let Some(version) = self.rewrite_record(upload, record.version, marked).await? {
-                return Ok(is_first.then_some((record.attributes, version)));
-            }
-        }
-    }
-
-    /// `None` if the record is no longer at `version`.
-    async fn rewrite_record(&self, upload: &Upload, version: Version, with: Attributes) -> S3Result<Option<Version>> {
-        let (change, condition) = (put(Value::default(), with), Condition::version(version));
-        let write = Write { key: upload.record(), change, condition, idempotency_key: None, permit: None };
-        Ok(if let Outcome::Stored { version, .. } = self.store.write(write).await? { Some(version) } else { None })
     }
 
     /// The parts that the client named, if they are as it says and make an object that we can keep.
@@ -192,7 +221,7 @@ impl Call<'_> {
     async fn read_part(&self, key: &Key, checked: &Item) -> S3Result<Download> {
         let found = self.store.gate.get(&*self.store.service, key, &Caller::default()).await.map_err(failed)?;
         // A late retry may have written the part again, which is harmless if its bytes are the same.
-        let is_same = |item: &Item| item.fingerprint == checked.fingerprint && run_of(item).is_none();
+        let is_same = |item: &Item| item.attributes.get(ETAG) == checked.attributes.get(ETAG) && run_of(item).is_none();
         found.filter(|found| is_same(&found.item)).ok_or_else(invalid_part)
     }
 
@@ -246,10 +275,11 @@ fn invalid_part() -> S3Error {
     s3_error!(InvalidPart, "a part was not uploaded, or has another ETag or checksum")
 }
 
-/// As in S3: the MD5 of the parts' MD5s, a dash, and their count.
-fn composite_etag(parts: &Parts) -> String {
-    let md5s: String = parts.iter().map(|(_, part)| part.attributes[ETAG].as_str()).collect();
-    format!("{}-{}", digests::md5_hex(&hex::decode(md5s).expect("we wrote these")), parts.len())
+/// As in S3: the MD5 of the parts' MD5s, a dash, and their count. `None` if one is no MD5.
+fn composite_etag<'a>(etags: impl ExactSizeIterator<Item = &'a str>) -> Option<String> {
+    let count = etags.len();
+    let md5s: Option<Vec<[u8; 16]>> = etags.map(|etag| hex::FromHex::from_hex(etag).ok()).collect();
+    Some(format!("{}-{count}", digests::md5_hex(md5s?.as_flattened())))
 }
 
 fn composite_checksum(algorithm: Algorithm, parts: &Parts) -> String {

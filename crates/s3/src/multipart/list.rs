@@ -1,15 +1,18 @@
 //! Lists the uploads that are under way, and their parts.
 
-use super::{ALGORITHM, ID_DIGITS, MAX_PART_NUMBER, RECORDS, Upload, begun_unix_ms, part_bytes};
+use super::{ALGORITHM, ID_DIGITS, MAX_PART_NUMBER, RECORDS, Upload, begun_unix_ms, is_in, part_bytes};
 use crate::{
     attributes::{etag, timestamp},
     call::{Call, Reply},
     digests::{CHECKSUM_TYPE, with_checksum},
     list::{self, MAX_ENTRIES, Naming, owner},
 };
+use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
 use oncekv_access::Role;
-use oncekv_types::{Key, Space, Span};
-use s3s::{dto::*, s3_error};
+use oncekv_types::{Key, ScanEntry, Space, Span};
+use s3s::{S3Result, dto::*, s3_error};
+
+const FOLDERS_AT_ONCE: usize = 16;
 
 fn initiator() -> Option<Initiator> {
     owner().map(|Owner { id, display_name }| Initiator { id, display_name })
@@ -74,7 +77,9 @@ impl Call<'_> {
         }
         let (naming, limit) =
             (Naming::new(&start, &input.encoding_type)?, list::limit(input.max_uploads, MAX_ENTRIES)?);
-        let listing = self.store.list_for(&self.caller, span, folders, limit).await?;
+        let mut listing = self.store.list_for(&self.caller, span, folders, limit).await?;
+        let last = listing.last().map(|key| naming.plain(key));
+        listing.entries = self.of_this_bucket(&input.bucket, std::mem::take(&mut listing.entries)).await?;
         let uploads = listing.items().map(|(key, record)| {
             let (name, id) = name_and_id(naming.plain(key));
             MultipartUpload {
@@ -88,7 +93,6 @@ impl Call<'_> {
                 initiator: initiator(),
             }
         });
-        let last = listing.last().map(|key| naming.plain(key));
         let next = last.map(|text| if text.ends_with('/') { (text, String::new()) } else { name_and_id(text) });
         let (next_name, next_upload_id_marker) = next.unzip();
         Ok(listing.answer(ListMultipartUploadsOutput {
@@ -106,5 +110,28 @@ impl Call<'_> {
             next_upload_id_marker,
             request_charged: None,
         }))
+    }
+
+    /// Leaves out what a deleted bucket of the same name has left behind.
+    async fn of_this_bucket(&self, name: &str, entries: Vec<ScanEntry>) -> S3Result<Vec<ScanEntry>> {
+        let bucket = &self.require_bucket(name).await?;
+        let if_its_own = |entry| async move {
+            let is_its_own = match &entry {
+                ScanEntry::Item { item, .. } => is_in(bucket, item),
+                ScanEntry::Folder(folder) => {
+                    let first = self.store.list(Span::prefix(folder.clone()), None, 1).await?;
+                    let all = || self.store.list_all(Span::prefix(folder.clone()));
+                    let has_its_own = first.items().any(|(_, record)| is_in(bucket, record));
+                    has_its_own || all().try_any(|(_, record)| ready(is_in(bucket, &record))).await?
+                }
+            };
+            S3Result::Ok(is_its_own.then_some(entry))
+        };
+        stream::iter(entries)
+            .map(if_its_own)
+            .buffered(FOLDERS_AT_ONCE)
+            .try_filter_map(|it| ready(Ok(it)))
+            .try_collect()
+            .await
     }
 }

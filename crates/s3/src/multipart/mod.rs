@@ -2,13 +2,14 @@
 //!
 //! | Key in [`Space::Internal`] | Value |
 //! |---|---|
-//! | `s3/upload/BUCKET/NAME\0ID` | Nothing. Its attributes are those of the object to be, and the bundle's id |
-//! | `s3/part/BUCKET/NAME\0ID/NUMBER` | Nothing if an attribute names its run, and else the part. The number has five digits |
+//! | `s3/upload/BUCKET/NAME\0ID` | Nothing. Its attributes are those of the object to be, the bundle's id, and its bucket's time of creation |
+//! | `s3/part/BUCKET/NAME\0ID/NUMBER` | The part, unless an attribute names its run. The number has five digits |
 //!
 //! Invariant: a record is written before its parts and deleted before them, and an id is never used again. So a part
 //! without a record is garbage, whatever crashed and whenever.
 
 mod complete;
+mod completing;
 mod list;
 mod parts;
 mod sweep;
@@ -17,14 +18,16 @@ pub use sweep::keep_sweeping;
 
 use crate::{
     attributes::{self, now_unix_ms},
-    call::{Call, Reply},
+    call::{Call, Reply, bucket_of},
+    catalog::BucketRecord,
     digests::{Algorithm, CHECKSUM_TYPE, COMPOSITE, FULL_OBJECT},
     write::put,
 };
 use oncekv_access::Role;
 use oncekv_large::{BundleId, Run};
-use oncekv_types::{Item, Key, Space, Span, Value};
+use oncekv_types::{Change, Condition, Item, Key, Space, Span, Value};
 use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
+use std::time::Duration;
 
 const RECORDS: &str = "s3/upload/";
 const PARTS: &str = "s3/part/";
@@ -33,9 +36,13 @@ const TIME_DIGITS: usize = 12;
 pub const MAX_PART_NUMBER: PartNumber = 10_000;
 const ALGORITHM: &str = "x-amz-checksum-algorithm";
 const BUNDLE: &str = "s3-bundle";
-/// On the record of an upload whose object may have been written.
+/// When the upload's bucket was made. Another bucket of that name doesn't have the upload. Release 0.3.0 left it out.
+const BUCKET: &str = "s3-bucket";
+/// On the record of an upload whose object may have been written. It counts the completions that were not refused.
 const COMPLETING: &str = "s3-completing";
 const RUN: &str = "s3-run";
+/// How long an answer waits for what has ended to be removed.
+const TIME_TO_TIDY: Duration = Duration::from_secs(2);
 
 /// An upload's place in the key space: `BUCKET/NAME\0ID`.
 #[derive(Clone, PartialEq)]
@@ -86,6 +93,10 @@ fn no_such_upload() -> S3Error {
     s3_error!(NoSuchUpload, "the upload does not exist: it may have been completed, aborted or left for too long")
 }
 
+fn is_in(bucket: &BucketRecord, record: &Item) -> bool {
+    record.attributes.get(BUCKET).is_none_or(|created| *created == bucket.created_unix_ms.to_string())
+}
+
 fn bundle_of(record: &Item) -> Option<BundleId> {
     record.attributes.get(BUNDLE)?.parse().ok()
 }
@@ -126,6 +137,7 @@ impl Call<'_> {
         };
         attributes.extend(algorithm.map(|algorithm| (ALGORITHM.into(), algorithm.name())));
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
+        attributes.insert(BUCKET.into(), self.require_bucket(&input.bucket).await?.created_unix_ms.to_string());
 
         // The time comes first, because S3 lists an object's uploads oldest first.
         let id = format!("{:0TIME_DIGITS$x}{}", now_unix_ms(), hex::encode(rand::random::<[u8; 10]>()));
@@ -142,15 +154,28 @@ impl Call<'_> {
     }
 
     pub async fn abort_multipart_upload(&self, input: AbortMultipartUploadInput) -> Reply<AbortMultipartUploadOutput> {
-        let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
-        self.store.abandon(&upload, &record).await?;
+        let upload = Upload::new(&self.object(Role::ReadWrite, &input.bucket, &input.key).await?, &input.upload_id)?;
+        let target = self.target(upload.record(), self.idempotency_key()?);
+        match self.record(&upload).await {
+            Ok(record) => {
+                target.write(0, Change::Delete, Condition::default()).await?;
+                self.store.clear_away(&upload, &record).await;
+            }
+            Err(refusal) => _ = target.applied_despite(&refusal).await?.ok_or(refusal)?,
+        }
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 
     /// An upload that is under way, and its record.
     async fn upload(&self, role: Role, bucket: &str, name: &str, id: &str) -> S3Result<(Upload, Item)> {
         let upload = Upload::new(&self.object(role, bucket, name).await?, id)?;
-        let record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
+        let record = self.record(&upload).await?;
         Ok((upload, record))
+    }
+
+    async fn record(&self, upload: &Upload) -> S3Result<Item> {
+        let record = self.store.head(&upload.record()).await?;
+        let bucket = self.require_bucket(&bucket_of(&upload.object())).await?;
+        record.filter(|record| is_in(&bucket, record)).ok_or_else(no_such_upload)
     }
 }

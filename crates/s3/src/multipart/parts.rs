@@ -2,11 +2,12 @@
 
 use super::{BUNDLE, MAX_PART_NUMBER, RUN, Upload, algorithm_of, bundle_of, no_such_upload};
 use crate::{
-    attributes::timestamp,
+    attributes::{ETAG, timestamp},
     call::{Call, Reply},
-    conditions::applied,
+    conditions::{applied, conflict},
     digests::{Algorithm, Claims, Digests, with_checksum},
     error::{bad_copy, bad_upload, failed},
+    once::Target,
     write::{body_of, etag, put},
 };
 use bytes::Bytes;
@@ -14,8 +15,8 @@ use futures_util::Stream;
 use oncekv_access::Role;
 use oncekv_gate::Reservation;
 use oncekv_large::{Body, BundleId, MAX_PUT_BYTES, PIECE_BYTES, ReceiveError, WrittenRun, size_bytes};
-use oncekv_types::{Attributes, Change, Item, Value};
-use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
+use oncekv_types::{Attributes, Change, Condition, Item, Value};
+use s3s::{S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
 
 /// For a part that names no checksum, since the completion may still give this one for the whole object.
@@ -42,24 +43,35 @@ impl Call<'_> {
         }
         claims.algorithm.get_or_insert(UNASKED);
         let body = body_of(input.body)?;
-        let (part, digests) = self.receive_part(&upload, record, body, claims.digests(), bad_upload).await?;
+        let target = self.target(upload.part(input.part_number), self.idempotency_key()?);
+        let (part, digests) = self.receive_part(&target, &upload, record, body, claims.digests(), bad_upload).await?;
         let digests = claims.verify(self, digests)?;
-        self.store_part(&upload, input.part_number, part, digests.clone()).await?;
+        self.store_part(&target, &upload, part, digests.clone()).await?;
         Ok(S3Response::new(with_checksum!(UploadPartOutput { e_tag: etag(&digests), ..Default::default() }, digests)))
     }
 
     pub async fn upload_part_copy(&self, input: UploadPartCopyInput) -> Reply<UploadPartCopyOutput> {
         let (upload, record) = self.upload(Role::ReadWrite, &input.bucket, &input.key, &input.upload_id).await?;
         check_number(input.part_number)?;
-        let source = self.source(&input.copy_source).await?;
-        let wanted = cut(size_bytes(&source.found.item), self.header("x-amz-copy-source-range"))?;
-        let chunks = source.read(wanted.clone()).await?.into_stream();
-        let body = Body::new(chunks, Some(wanted.end - wanted.start), MAX_PUT_BYTES).map_err(bad_copy)?;
-        let digests = Digests::new(algorithm_of(&record)?.or(Some(UNASKED)));
-        let (part, digests) = self.receive_part(&upload, record, body, digests, bad_copy).await?;
-        let digests = digests.finish();
-        let last_modified =
-            self.store_part(&upload, input.part_number, part, digests.clone()).await?.and_then(timestamp);
+        let (from, range) = (self.source_key(&input.copy_source).await?, self.header("x-amz-copy-source-range"));
+        let idempotency_key = self.idempotency_key_for(|| format!("{range:?} {}", from.name()))?;
+        let target = self.target(upload.part(input.part_number), idempotency_key);
+        let copy = async {
+            let source = self.source(&from).await?;
+            let wanted = cut(size_bytes(&source.found.item), range)?;
+            let chunks = source.read(wanted.clone()).await?.into_stream();
+            let body = Body::new(chunks, Some(wanted.end - wanted.start), MAX_PUT_BYTES).map_err(bad_copy)?;
+            let digests = Digests::new(algorithm_of(&record)?.or(Some(UNASKED)));
+            let (part, digests) = self.receive_part(&target, &upload, record, body, digests, bad_copy).await?;
+            let digests = digests.finish();
+            Ok((digests.clone(), self.store_part(&target, &upload, part, digests).await?))
+        };
+        let (digests, modified_unix_ms) = match copy.await {
+            Ok(copied) => copied,
+            Err::<_, S3Error>(refusal) if *refusal.code() == S3ErrorCode::NoSuchUpload => return Err(refusal),
+            Err(refusal) => self.first_copy(&target, refusal).await?,
+        };
+        let last_modified = timestamp(modified_unix_ms);
         let result = CopyPartResult { e_tag: etag(&digests), last_modified, ..Default::default() };
         let copy_part_result = Some(with_checksum!(result, digests));
         Ok(S3Response::new(UploadPartCopyOutput { copy_part_result, ..Default::default() }))
@@ -67,6 +79,7 @@ impl Call<'_> {
 
     async fn receive_part<E>(
         &self,
+        Target { large, .. }: &Target,
         upload: &Upload,
         record: Item,
         body: Body<impl Stream<Item = Result<Bytes, E>> + Unpin>,
@@ -74,11 +87,11 @@ impl Call<'_> {
         refusal: fn(ReceiveError<E>) -> S3Error,
     ) -> S3Result<(Part, Digests)> {
         if body.declared_bytes().is_some_and(|bytes| bytes <= PIECE_BYTES as u64) {
-            let (bytes, _reservation, digests) = self.large().gather(body, digests).await.map_err(refusal)?;
+            let (bytes, _reservation, digests) = large.watching(large.gather(body, digests)).await.map_err(refusal)?;
             return Ok((Part::Small { value: Value::new(bytes), _reservation }, digests));
         }
         let bundle = self.bundle(upload, record).await?;
-        let (run, digests) = self.large().write_run(bundle, body, digests).await.map_err(refusal)?;
+        let (run, digests) = large.watching(large.write_run(bundle, body, digests)).await.map_err(refusal)?;
         Ok((Part::Run(run), digests))
     }
 
@@ -103,27 +116,28 @@ impl Call<'_> {
     /// Returns the time of the write.
     async fn store_part(
         &self,
+        target: &Target,
         upload: &Upload,
-        number: PartNumber,
         part: Part,
         mut attributes: Attributes,
-    ) -> S3Result<Option<u64>> {
+    ) -> S3Result<u64> {
         let (value, _reservation) = match part {
             Part::Small { value, _reservation } => (value, Some(_reservation)),
             Part::Run(run) => {
                 attributes.insert(RUN.into(), run.keep().to_string());
-                (Value::new(Bytes::new()), None)
+                // So that a receipt tells this part from another.
+                (Value::new(attributes[ETAG].clone().into()), None)
             }
         };
-        let outcome = self.store.change(upload.part(number), put(value, attributes)).await?;
+        let outcome = target.write(0, put(value, attributes), Condition::default()).await?;
         // If the upload ended meanwhile, whoever ended it may have missed this part. A failure here leaves the part.
         let record =
             self.store.head(&upload.record()).await.map_err(|_| failed(oncekv_types::Error::OutcomeUnknown))?;
         if record.is_none() {
-            self.store.change(upload.part(number), Change::Delete).await?;
+            self.store.change(target.key.clone(), Change::Delete).await?;
             return Err(no_such_upload());
         }
-        applied(outcome)
+        applied(outcome)?.ok_or_else(conflict)
     }
 }
 

@@ -3,9 +3,9 @@
 //! No single clock decides that an upload is abandoned. It must be old by the time of day, and must also have sat
 //! through a lifetime of sweeps. A clock that jumps, by whatever amount, brings forward one sweep.
 
-use super::{COMPLETING, PARTS, RECORDS, Upload, begun_unix_ms, bundle_of};
-use crate::{attributes::now_unix_ms, store::Store};
-use futures_util::TryStreamExt;
+use super::{COMPLETING, PARTS, RECORDS, TIME_TO_TIDY, Upload, begun_unix_ms, bundle_of, is_in};
+use crate::{attributes::now_unix_ms, catalog::BucketRecord, store::Store};
+use futures_util::{TryStreamExt, future::ready};
 use oncekv_gate::Caller;
 use oncekv_large::{Large, Rounds, Wait};
 use oncekv_types::{Change, Item, Key, Space, Span, Value};
@@ -16,6 +16,7 @@ const LIFETIME: Wait = Wait { attribute: "s3-sweeps", length: 24, stored_from: 1
 /// A completion that is under way has ended by then.
 const COMPLETES_WITHIN: Duration = Duration::from_secs(10);
 const DELETES_AT_ONCE: usize = 128;
+const UPLOADS_AT_ONCE: usize = 16;
 
 /// For each upload's record, the sweeps that it has sat through.
 type Counts = HashMap<Key, Rounds>;
@@ -42,35 +43,46 @@ fn under(root: &str, prefix: &str) -> Span {
 }
 
 impl Store {
-    pub async fn drop_uploads_in(&self, bucket: &str) {
-        let dropped = async {
-            let records = self.list_all(under(RECORDS, &format!("{bucket}/")));
-            records
-                .try_for_each(|(key, record)| async move { self.abandon(&Upload::of_record(&key), &record).await })
-                .await
-        };
-        if let Err(error) = dropped.await {
-            tracing::warn!(%error, "a deleted bucket's uploads are left for the sweep");
-        }
+    /// For a bucket that has been deleted. No request finds its uploads any more, so it waits only for a moment.
+    pub async fn drop_uploads_in(&self, name: &str, bucket: BucketRecord) {
+        let (store, span) = (self.clone(), under(RECORDS, &format!("{name}/")));
+        let drop_all = tokio::spawn(async move {
+            let records = store.list_all(span).try_filter(|(_, record)| ready(is_in(&bucket, record)));
+            let abandon = async |(key, record)| store.abandon(&Upload::of_record(&key), &record).await;
+            if let Err(error) = records.try_for_each_concurrent(UPLOADS_AT_ONCE, abandon).await {
+                tracing::warn!(%error, "a deleted bucket's uploads are left for the sweep");
+            }
+        });
+        let _or_it_goes_on = tokio::time::timeout(TIME_TO_TIDY, drop_all).await;
     }
 
-    /// Drops an upload that will never be completed, and has its pieces go soon.
-    pub(super) async fn abandon(&self, upload: &Upload, record: &Item) -> S3Result {
-        self.drop_upload(upload).await?;
+    /// Drops an upload that will never be completed.
+    async fn abandon(&self, upload: &Upload, record: &Item) -> S3Result {
+        self.change(upload.record(), Change::Delete).await?;
+        self.clear_away(upload, record).await;
+        Ok(())
+    }
+
+    /// Follows the deletion of such an upload's record, and has its pieces go soon.
+    pub(super) async fn clear_away(&self, upload: &Upload, record: &Item) {
+        self.try_to_drop_parts(upload).await;
         if let Some(bundle) = bundle_of(record) {
             let large = Large::new(self.service.clone(), self.gate.clone(), Caller::default());
             let _or_it_is_collected_later = large.discard(bundle).await;
         }
-        Ok(())
     }
 
     /// Fails only if the upload may still be under way.
     pub(super) async fn drop_upload(&self, upload: &Upload) -> S3Result {
         self.change(upload.record(), Change::Delete).await?;
+        self.try_to_drop_parts(upload).await;
+        Ok(())
+    }
+
+    async fn try_to_drop_parts(&self, upload: &Upload) {
         if let Err(error) = self.drop_parts(upload).await {
             tracing::warn!(%error, "an upload's parts are left for the sweep");
         }
-        Ok(())
     }
 
     async fn drop_parts(&self, upload: &Upload) -> S3Result {

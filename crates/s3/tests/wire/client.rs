@@ -106,6 +106,11 @@ impl Request {
         self
     }
 
+    /// As an SDK whose ids are unique sends each attempt at one call.
+    pub fn call(self, id: &str) -> Self {
+        self.unsigned_header("user-agent", "Boto3/1.45.0 ua/2.1").unsigned_header("amz-sdk-invocation-id", id)
+    }
+
     pub fn unsigned_header(mut self, name: &str, value: impl ToString) -> Self {
         self.unsigned.insert(name.into(), value.to_string());
         self

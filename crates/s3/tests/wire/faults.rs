@@ -44,7 +44,7 @@ async fn calls_that_are_each_in_time_do_not_add_up_to_a_late_answer() {
 #[tokio::test]
 async fn an_sdk_retry_does_not_undo_a_later_put() {
     let server = Server::open().await;
-    let first = server.request("PUT", "/docs/a").unsigned_header("amz-sdk-invocation-id", "one").body("first");
+    let first = server.request("PUT", "/docs/a").call("one").body("first");
     first.clone().send().await;
     server.put("/docs/a", "second").await;
     assert_eq!(first.send().await.outcome(), "200");

@@ -5,4 +5,5 @@ mod client;
 mod faults;
 mod guards;
 mod meanings;
+mod retries;
 mod uploads;

@@ -68,13 +68,13 @@ async fn a_retried_conditional_write_gets_its_first_answer() {
     let server = Server::open().await;
     for (method, answer) in [("PUT", "200"), ("DELETE", "204")] {
         let etag = server.put("/docs/a", "first").await.header("etag").unwrap().to_owned();
-        let write = server.request(method, "/docs/a").header("if-match", etag).header("amz-sdk-invocation-id", method);
+        let write = server.request(method, "/docs/a").header("if-match", etag).call(method);
         let attempt = |number| write.clone().header("amz-sdk-request", format!("attempt={number}; max=3")).send();
         assert_eq!(attempt(1).await.outcome(), answer);
         assert_eq!(attempt(2).await.outcome(), answer);
         server.put("/docs/a", "later").await;
         assert_eq!(attempt(3).await.outcome(), answer);
-        assert_eq!(write.header("amz-sdk-invocation-id", answer).send().await.outcome(), "412 PreconditionFailed");
+        assert_eq!(write.call(answer).send().await.outcome(), "412 PreconditionFailed");
         assert_eq!(server.get("/docs/a").await.body, "later");
     }
 }

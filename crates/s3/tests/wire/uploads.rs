@@ -2,6 +2,7 @@
 
 use crate::client::Server;
 use base64::prelude::*;
+use futures_util::future::join_all;
 use oncekv_types::{Change, Condition, Error, Key, Request, Response, Service, Space, Span, Value, Write};
 use s3s::crypto::{Checksum, Crc32c, Md5, Sha1, Sha256};
 use std::time::Duration;
@@ -35,7 +36,7 @@ async fn completing_drops_every_part_and_can_be_repeated() {
 }
 
 /// Like [`begin`], with these parts.
-async fn upload(server: &Server, bodies: &[&str]) -> (String, String) {
+pub async fn upload(server: &Server, bodies: &[&str]) -> (String, String) {
     let created = server.request("POST", "/docs/a?uploads=").send().await;
     let (target, mut list) = (format!("/docs/a?uploadId={}", created.element("UploadId").unwrap()), String::new());
     for (number, body) in (1..).zip(bodies) {
@@ -195,4 +196,41 @@ async fn a_completion_is_repeated_after_a_crash_that_left_its_record() {
         server.store.call(Request::Write(write)).await.unwrap();
     }
     assert_eq!(complete.send().await.outcome(), "200");
+}
+
+#[tokio::test]
+async fn a_purge_leaves_an_upload_whose_overlapping_completions_were_all_refused() {
+    let server = Server::open().await;
+    let (target, parts) = upload(&server, &[&"1".repeat(2 << 20)]).await;
+    server.put("/docs/a", "there").await;
+    server.store.delay(Duration::from_millis(20));
+    let refused = || server.request("POST", &target).header("if-none-match", "*").body(&*parts).send();
+    for answer in join_all([refused(), refused(), refused()]).await {
+        assert_eq!(answer.outcome(), "412 PreconditionFailed");
+    }
+    server.store.delay(Duration::ZERO);
+    server.s3.clone().sweep_parts().await.unwrap();
+    oncekv_large::collect_now(server.store.clone()).await.unwrap();
+    assert_eq!(server.request("POST", &target).body(parts).send().await.outcome(), "200");
+    assert_eq!(server.get("/docs/a").await.body.len(), 2 << 20);
+}
+
+#[tokio::test]
+async fn a_bucket_that_is_made_again_has_none_of_the_uploads_that_the_old_one_left() {
+    let server = Server::open().await;
+    let (old, parts) = begin(&server).await;
+    server.request("POST", "/docs/folder/b?uploads=").send().await;
+    server.store.fail_span(Span::prefix(Key::new(Space::Internal, "")), Error::Unavailable);
+    assert_eq!(server.request("DELETE", "/docs").send().await.outcome(), "204");
+    server.store.fail(None);
+    server.put("/docs", "").await;
+
+    let listed = server.get("/docs?delimiter=%2F&uploads=").await.body;
+    assert!(!listed.contains("<Upload>") && !listed.contains("folder/"), "{listed}");
+    assert_eq!(server.request("POST", &old).body(&*parts).send().await.outcome(), "404 NoSuchUpload");
+    server.request("POST", "/docs/folder/c?uploads=").send().await;
+    let (new, parts) = begin(&server).await;
+    let listed = server.get("/docs?delimiter=%2F&uploads=").await.body;
+    assert!(listed.matches("<Upload>").count() == 1 && listed.contains("folder/"), "{listed}");
+    assert_eq!(server.request("POST", &new).body(parts).send().await.outcome(), "200");
 }

@@ -1,0 +1,112 @@
+//! What a request with an idempotency key knows of the other attempts at it.
+//!
+//! The store compares a write with its receipt only as it commits. But a body may take longer than a receipt lasts, and
+//! its pieces need room that a repeat should not. So the request reads the receipt itself, and keeps what it finds.
+//!
+//! Invariant: no receipt that stood while a body was arriving has come and gone unseen.
+
+use crate::{Large, ReceiveError, calls::Store};
+use oncekv_types::{Error, FirstWrite, Key, Outcome, Request, Response, Write};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+use tokio::time::{Instant, sleep};
+
+const LOOK_EVERY: Duration = Duration::from_secs(10);
+/// A receipt lasts 35 s longer than the five minutes in which an attempt may arrive.
+const FIRST_LOOK_WITHIN: Duration = Duration::from_secs(35);
+const NEXT_LOOK_WITHIN: Duration = Duration::from_secs(300);
+
+pub(crate) struct Attempts {
+    key: Key,
+    idempotency_keys: Vec<String>,
+    decided: OnceLock<FirstWrite>,
+}
+
+impl Attempts {
+    async fn look(&self, store: &Store) -> Result<Option<FirstWrite>, Error> {
+        if let Some(first) = self.decided.get() {
+            return Ok(Some(*first));
+        }
+        for (count, text) in (1..).zip(&self.idempotency_keys) {
+            let read = Request::receipt(self.key.clone(), text.clone());
+            let Response::Receipt(first) = store.service().call(read).await? else { break };
+            if count == self.idempotency_keys.len() || !matches!(first.outcome, Outcome::ConditionFailed { .. }) {
+                return Ok(Some(*self.decided.get_or_init(|| first)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Large {
+    /// For a request that writes `key` under the first of these idempotency keys, and goes on to the next whenever its
+    /// condition fails.
+    pub fn keyed(self, key: &Key, idempotency_keys: Vec<String>) -> Self {
+        let attempts = (!idempotency_keys.is_empty())
+            .then(|| Arc::new(Attempts { key: key.clone(), idempotency_keys, decided: OnceLock::new() }));
+        Self { attempts, ..self }
+    }
+
+    pub fn idempotency_key(&self, number: usize) -> Option<String> {
+        self.attempts.as_ref()?.idempotency_keys.get(number).cloned()
+    }
+
+    /// The write of another attempt that has decided this request, if there is one by now.
+    pub async fn first_write(&self) -> Result<Option<FirstWrite>, Error> {
+        let Some(attempts) = &self.attempts else { return Ok(None) };
+        attempts.look(&self.store).await
+    }
+
+    /// The request's own write must go this way. A body that turned out to be a repeat has not been stored.
+    pub async fn write(&self, write: Write) -> Result<Outcome, Error> {
+        if let Some(first) = self.decided() {
+            return Ok(first.answer_to(&write.change));
+        }
+        match self.store.service().call(Request::Write(write)).await? {
+            Response::Written(outcome) => Ok(outcome),
+            other => panic!("a write was answered with {other:?}"),
+        }
+    }
+
+    pub(crate) fn decided(&self) -> Option<&FirstWrite> {
+        self.attempts.as_ref()?.decided.get()
+    }
+
+    /// Runs what takes in the request's body, and looks for receipts for as long as that lasts.
+    pub async fn watching<T, E>(
+        &self,
+        receive: impl Future<Output = Result<T, ReceiveError<E>>>,
+    ) -> Result<T, ReceiveError<E>> {
+        let mut look_by = Instant::now() + FIRST_LOOK_WITHIN;
+        let watch = async {
+            while self.attempts.is_some() && self.decided().is_none() {
+                sleep(LOOK_EVERY).await;
+                let asked = Instant::now();
+                let has_looked = Box::pin(self.first_write()).await.is_ok();
+                if self.decided().is_none() && Instant::now() > look_by {
+                    return;
+                }
+                if has_looked {
+                    look_by = asked + NEXT_LOOK_WITHIN;
+                }
+            }
+            std::future::pending().await
+        };
+        let received = tokio::select! {
+            biased;
+            received = receive => received,
+            () = watch => return Err(Error::Unavailable.into()),
+        };
+        match received {
+            Ok(_) if self.attempts.is_some() && self.decided().is_none() && Instant::now() > look_by => {
+                return Err(Error::Unavailable.into());
+            }
+            Err(ReceiveError::Store(Error::NoSpace)) => drop(received),
+            received => return received,
+        }
+        // Another attempt may just have taken the room. Half a body can't be compared with that one's.
+        Err(Box::pin(self.first_write()).await?.map_or(Error::NoSpace, |_| Error::OutcomeUnknown).into())
+    }
+}
