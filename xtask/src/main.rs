@@ -22,8 +22,11 @@ const UPGRADE: [&str; 2] = [
 ];
 
 /// Each with its commit.
-const RELEASES: [(&str, &str); 2] =
-    [("0.1.0", "91fa9d1754f6c6062712dd389a196775b9870d5a"), ("0.2.0", "8ca5414ebbd98f25b225c08e638a6550fd9bbf83")];
+const RELEASES: [(&str, &str); 3] = [
+    ("0.1.0", "91fa9d1754f6c6062712dd389a196775b9870d5a"),
+    ("0.2.0", "8ca5414ebbd98f25b225c08e638a6550fd9bbf83"),
+    ("0.3.0", "071e396900f6e1bb1f73b6f989ab2b679282359b"),
+];
 
 fn main() -> ExitCode {
     env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).expect("the workspace is there");

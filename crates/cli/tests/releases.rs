@@ -15,6 +15,12 @@ fn bench(seed: u64) -> Bench {
 
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
+fn a_rolling_upgrade_from_0_3_0_fails_no_request() -> Result<()> {
+    bench(1).upgrade(&release("0.3.0"), false)
+}
+
+#[test]
+#[ignore = "run by `cargo xtask releases`"]
 fn a_rolling_upgrade_from_0_2_0_fails_no_request() -> Result<()> {
     bench(1).upgrade(&release("0.2.0"), false)
 }
