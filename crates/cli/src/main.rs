@@ -15,6 +15,8 @@ use tokio::runtime::{Builder, Runtime};
 
 /// More threads only wake each other more often: the disk is the limit long before these are.
 const MAX_WORKERS: usize = 4;
+/// The packaged unit doesn't restart a node that exits with this.
+const STAYS_OUT: u8 = 3;
 
 /// A strongly consistent, replicated key-value store that writes each value to disk once.
 #[derive(Parser)]
@@ -143,5 +145,5 @@ fn main() -> ExitCode {
     } else if !unheard {
         output::warn(format_args!("oncekv: {error:#}"));
     }
-    ExitCode::FAILURE
+    if error.is::<oncekv_host::StaysOut>() { ExitCode::from(STAYS_OUT) } else { ExitCode::FAILURE }
 }

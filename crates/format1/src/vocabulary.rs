@@ -130,6 +130,6 @@ pub struct NodeInfo {
 
 impl From<NodeInfo> for today::NodeInfo {
     fn from(NodeInfo { name, peer_address, http_url, host, zone }: NodeInfo) -> Self {
-        Self { name, peer_address, http_url, host, zone }
+        Self { name, peer_address, http_url, host, zone, folder: None }
     }
 }

@@ -31,7 +31,7 @@ pub fn descriptor() -> Descriptor {
 
 pub fn node_info() -> NodeInfo {
     let [name, peer_address, http_url, host, zone] = ["n", "p", "u", "h", "z"].map(String::from);
-    NodeInfo { name, peer_address, http_url, host, zone }
+    NodeInfo { name, peer_address, http_url, host, zone, folder: None }
 }
 
 pub fn release() -> Release {

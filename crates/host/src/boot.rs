@@ -4,21 +4,22 @@ use crate::{
     Config,
     config::LEAST_CAPACITY,
     discovery,
-    disk::{self, RealDisk},
+    disk::{self, Ballast, RealDisk},
     driver::{Door, Driver},
-    folder::{Charter, Folder},
-    founding::{self, Membership},
+    folder::Folder,
+    founding::{self, GRACE, Membership},
     inbox::Inbox,
     memory,
-    peers::Peers,
+    peers::{Ousting, Peers},
     tls::Certificates,
     uptime::Uptime,
+    write_off::{self, StaysOut},
 };
 use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
-use oncekv_types::BootId;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use oncekv_types::{FolderTag, NodeInfo, Rank};
+use std::{convert::Infallible, io, sync::Arc, thread, time::Duration};
 use tokio::{net::TcpListener, task::spawn_blocking, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -39,11 +40,10 @@ impl Site {
     /// Returns once the node has been stopped, or can't go on.
     pub async fn live(self: Arc<Self>) -> Result<()> {
         disk::check_requirements(&self.folder.path)?;
-        let mut charter = self.folder.identity.charter.clone();
         loop {
-            let peers = Peers::new(&self.config, self.tls.clone(), self.began, charter.clone());
+            let peers = Peers::new(&self.config, self.tls.clone(), self.began, self.folder.clone());
             let listening = AbortOnDropHandle::new(tokio::spawn(peers.clone().listen(self.listener.clone())));
-            let result = self.boot(peers, &mut charter).await;
+            let result = self.boot(peers).await;
             listening.abort();
             let _ = listening.await;
 
@@ -73,31 +73,44 @@ impl Site {
         Ok(salvaged?)
     }
 
-    async fn boot(self: &Arc<Self>, peers: Arc<Peers>, charter: &mut Option<Charter>) -> Result<()> {
+    /// The node's last words.
+    fn give_way(&self, ousting: Ousting) -> anyhow::Error {
+        match ousting {
+            Ousting::Refused(refusal) => refusal.into(),
+            Ousting::WrittenOff(reason) if self.folder.charter().is_some() => {
+                write_off::mark(&self.folder.path, &reason).into()
+            }
+            // Were it started over and over, it would replace that node at its next restart.
+            Ousting::WrittenOff(reason) => {
+                StaysOut(format!("{reason}; give this one another name, or stop that one first to replace it")).into()
+            }
+        }
+    }
+
+    async fn boot(self: &Arc<Self>, peers: Arc<Peers>) -> Result<()> {
         let membership = async {
-            match charter {
-                None => founding::enter(&self.config, &peers).await.map(Some),
+            match self.folder.charter() {
+                None => founding::enter(&self.config, &self.folder, &peers).await.map(Some),
                 Some(_) => Ok(None),
             }
         };
         let membership = tokio::select! {
             biased;
-            refusal = peers.ousted() => return Err(refusal.into()),
+            ousting = peers.ousted() => return Err(self.give_way(ousting)),
             () = self.stop.cancelled() => return Ok(()),
             membership = membership => membership?,
         };
-        peers.learn_formats(self.folder.formats());
         if let Some(membership) = &membership {
-            peers.learn_formats(membership.formats);
-            peers.enrol(charter.insert(membership.charter.clone()).clone());
+            peers.enrol(membership.charter.clone());
         }
 
-        let (site, boot, afresh) = (self.clone(), peers.boot, membership.is_some());
-        let opened = spawn_blocking(move || site.open(boot, membership)).await?;
-        // An membership is good for this run only, so its failure is final.
+        let (site, greeter, afresh) = (self.clone(), peers.clone(), membership.is_some());
+        let opened = spawn_blocking(move || site.open(&greeter, membership)).await?;
+        peers.learn_formats(self.folder.formats());
+        // A membership is good for this run only, so its failure is final.
         let (node, disk) = opened.map_err(|error| if afresh { anyhow!("{error:#}") } else { error })?;
         let driver = Driver::start(node, disk.clone(), peers.clone(), &self.door, self.began, self.stop.clone())?;
-        self.door.cluster_id.send_replace(charter.as_ref().map(|charter| charter.id.0));
+        self.door.cluster_id.send_replace(self.folder.charter().map(|charter| charter.id.0));
         let result = self.run(driver, &peers).await;
         self.door.lead_to(None);
         let closed = spawn_blocking(move || disk.close());
@@ -109,7 +122,7 @@ impl Site {
     }
 
     /// With a membership, the node starts empty.
-    fn open(&self, boot: BootId, membership: Option<Membership>) -> Result<(Node, Arc<RealDisk>)> {
+    fn open(&self, peers: &Peers, membership: Option<Membership>) -> Result<(Node, Arc<RealDisk>)> {
         let (path, disk_id) = (&self.folder.path, self.folder.identity.disk);
         if membership.is_some() {
             RealDisk::discard(path, disk_id)?;
@@ -122,15 +135,40 @@ impl Site {
         let formats = membership
             .as_ref()
             .map_or(self.folder.formats(), |membership| membership.formats.merge(self.folder.formats()));
-        let (charter, known) = membership.map(|membership| (membership.charter, membership.known)).unzip();
-        let genesis = charter.as_ref().map(|charter| charter.genesis.clone());
-        let start = Start { boot, known: known.unwrap_or_default(), genesis, formats };
-        let node = Node::open(self.settings(capacity_bytes), disk.clone(), start, self.began.now());
-        let node = node.inspect_err(|_| disk.close())?;
-        charter.map(|charter| self.folder.enrol(charter, formats)).transpose()?;
+        let (mut settings, mut tag) = (self.settings(capacity_bytes), self.folder.tag());
+        if let Some(membership) = &membership {
+            let predecessor = membership.known.iter().find(|info| info.name == self.config.name);
+            let rank = Rank::after(predecessor.and_then(NodeInfo::rank).unwrap_or_default(), self.began.now().unix_ms);
+            tag = FolderTag { rank, ..tag };
+        }
+        settings.info.folder = Some(tag);
+        let known = membership.as_ref().map(|membership| membership.known.clone()).unwrap_or_default();
+        let genesis = membership.as_ref().map(|membership| membership.charter.genesis.clone());
+        let start = Start { boot: peers.boot, known, genesis, formats };
+        let mut node = Node::open(settings, disk.clone(), start, self.began.now()).inspect_err(|_| disk.close())?;
+        let grace = if membership.is_some() { Duration::ZERO } else { GRACE };
+        membership.map(|it| self.folder.enrol(it.charter, formats, tag.rank, it.lineage)).transpose()?;
+        self.extend_lineage(&mut node, peers, grace).inspect_err(|_| disk.close())?;
         disk.look_after(self.folder.clone());
         tracing::info!(name = self.config.name, capacity_bytes, "the node is running");
         Ok((node, disk))
+    }
+
+    /// Call it before the node does anything. Members that call in time spare an old copy a history of its own.
+    fn extend_lineage(&self, node: &mut Node, peers: &Peers, grace: Duration) -> Result<()> {
+        let has_one_founder = self.folder.charter().is_some_and(|charter| charter.genesis.founders.len() == 1);
+        let is_new = |epoch: &_| has_one_founder && self.folder.lineage().with_epoch(*epoch).is_some();
+        let Some(epoch) = node.lone_epoch().filter(is_new) else { return Ok(()) };
+        thread::sleep(grace);
+        let store = || {
+            let stored = self.folder.change_lineage(|own| own.with_epoch(epoch).filter(|_| peers.callers().is_empty()));
+            stored.map_err(|error| match error.downcast_ref().map(io::Error::kind) {
+                Some(io::ErrorKind::StorageFull) => DiskError::Full,
+                _ => DiskError::Io(format!("{error:#}")),
+            })
+        };
+        Ballast::open(&self.folder.path)?.make_room_for(store)?;
+        Ok(peers.callers().into_iter().try_for_each(|member| node.handle(self.began.now(), Event::Met(member)))?)
     }
 
     /// Reserves follow from this, so it is never more than the file system has, whatever the limit.
@@ -180,7 +218,7 @@ impl Site {
         let bases_bytes = self.settings(self.capacity_bytes()).base_cache_bytes;
         tokio::select! {
             biased;
-            refusal = peers.ousted() => Err(refusal.into()),
+            ousting = peers.ousted() => Err(self.give_way(ousting)),
             Err(stranded) = discovery::run(&self.config, peers) => Err(stranded),
             never = memory::divide(&self.config, bases_bytes, &inbox) => match never {},
             Err(error) = self.store_formats(peers, &inbox) => Err(error),

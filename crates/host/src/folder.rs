@@ -4,12 +4,14 @@ use crate::{
     Config,
     disk::{self, DiskId},
     files::{self, Depth, sync_folder},
+    lineage::Lineage,
     twin::Twin,
+    write_off,
 };
 use anyhow::{Context, Result, bail, ensure};
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_node::Genesis;
-use oncekv_types::{Format, Formats, Release, format};
+use oncekv_types::{FolderId, FolderTag, Format, Formats, Rank, Release, format};
 use parking_lot::Mutex;
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
@@ -64,9 +66,20 @@ pub struct Identity {
     /// Unknown until it has a charter.
     #[n(5)]
     pub formats: Formats,
+    /// Fixed with the charter.
+    #[n(6)]
+    pub rank: Option<Rank>,
+    #[cbor(n(7), default, skip_if = "Lineage::is_empty")]
+    pub lineage: Lineage,
 }
 
 impl Identity {
+    /// Of a folder that has never run.
+    pub fn new(cluster: String, name: String, disk: DiskId) -> Self {
+        let (charter, offered_bytes, formats, rank, lineage) = Default::default();
+        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage }
+    }
+
     pub fn ensure_fits(&self, config: &Config) -> Result<()> {
         let shown = config.dir.display();
         for (what, stored, wanted) in [("cluster", &self.cluster, &config.cluster), ("node", &self.name, &config.name)]
@@ -91,30 +104,33 @@ pub struct Folder {
     pub path: PathBuf,
     /// As it was found.
     pub identity: Identity,
+    /// Held while it is written.
     latest: Mutex<Identity>,
+    /// As last written, for those that must not wait for the disk.
+    stored: Mutex<Identity>,
     _lock: File,
 }
 
 impl Folder {
+    fn new(path: &Path, identity: Identity, _lock: File) -> Self {
+        Self { path: path.into(), latest: identity.clone().into(), stored: identity.clone().into(), identity, _lock }
+    }
+
     /// Makes the folder if need be.
     pub fn claim(config: &Config) -> Result<Self> {
         let path = &config.dir;
         let shown = path.display();
         DirBuilder::new().recursive(true).mode(0o700).create(path).with_context(|| format!("cannot make {shown}"))?;
         let _lock = lock(path)?;
+        write_off::ensure_unmarked(path)?;
         let found = read_identity(path)?;
         if found.is_none() {
             ensure_unused(path)?;
             sync_folder(&path.join("..")).with_context(|| format!("cannot sync the folder that holds {shown}"))?;
         }
-        let mut identity = found.filter(|identity| identity.charter.is_some()).unwrap_or_else(|| Identity {
-            cluster: config.cluster.clone(),
-            name: config.name.clone(),
-            disk: DiskId(rand::random()),
-            charter: None,
-            offered_bytes: 0,
-            formats: Formats::default(),
-        });
+        let mut identity = found
+            .filter(|identity| identity.charter.is_some())
+            .unwrap_or_else(|| Identity::new(config.cluster.clone(), config.name.clone(), DiskId(rand::random())));
         identity.ensure_fits(config)?;
         let offer = disk::offered_bytes(path, identity.offered_bytes);
         identity.offered_bytes = offer.with_context(|| format!("cannot read {shown}"))?;
@@ -125,7 +141,7 @@ impl Folder {
             Err(error) if is_optional && error.kind() == ErrorKind::StorageFull => {}
             written => written.with_context(|| format!("cannot write to {shown}"))?,
         }
-        let folder = Self { path: path.clone(), latest: identity.clone().into(), identity, _lock };
+        let folder = Self::new(path, identity, _lock);
         if folder.identity.charter.is_some() {
             folder.unmark()?;
         }
@@ -144,6 +160,11 @@ impl Folder {
         fs::exists(self.path.join(FOUNDER_MARK)).with_context(|| format!("cannot read {}", self.path.display()))
     }
 
+    /// `None` if there is no mark, or the clock says that it is yet to be made.
+    pub fn age_of_mark(&self) -> Option<Duration> {
+        fs::metadata(self.path.join(FOUNDER_MARK)).and_then(|mark| mark.modified()).ok()?.elapsed().ok()
+    }
+
     fn unmark(&self) -> Result<()> {
         if !self.is_marked_as_founder()? {
             return Ok(());
@@ -157,7 +178,7 @@ impl Folder {
         let _lock = lock(path)?;
         let identity = read_identity(path)?.with_context(|| format!("{} is not a node's folder", path.display()))?;
         ensure!(!is_half_converted(path), "{} is being converted; `oncekv serve` finishes that", path.display());
-        Ok(Self { path: path.into(), latest: identity.clone().into(), identity, _lock })
+        Ok(Self::new(path, identity, _lock))
     }
 
     /// False once the file system has been unmounted, or while its device fails every read.
@@ -176,23 +197,48 @@ impl Folder {
         Ok(())
     }
 
-    pub fn enrol(&self, charter: Charter, formats: Formats) -> Result<()> {
-        self.latest.lock().charter = Some(charter);
-        self.store_formats(formats)?;
+    pub fn enrol(&self, charter: Charter, formats: Formats, rank: Rank, lineage: Lineage) -> Result<()> {
+        self.change(|identity| {
+            let formats = identity.formats.merge(formats);
+            Some(Identity { charter: Some(charter), formats, rank: Some(rank), lineage, ..identity.clone() })
+        })?;
         self.unmark()
     }
 
+    /// `None` if the folder has never run.
+    pub fn charter(&self) -> Option<Charter> {
+        self.stored.lock().charter.clone()
+    }
+
+    pub fn tag(&self) -> FolderTag {
+        FolderTag { id: FolderId(self.identity.disk.0 as u64), rank: self.stored.lock().rank.unwrap_or_default() }
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.stored.lock().lineage.clone()
+    }
+
+    /// Stores what `change` returns, if anything.
+    pub fn change_lineage(&self, change: impl FnOnce(&Lineage) -> Option<Lineage>) -> Result<()> {
+        self.change(|identity| Some(Identity { lineage: change(&identity.lineage)?, ..identity.clone() }))
+    }
+
     pub fn formats(&self) -> Formats {
-        self.latest.lock().formats
+        self.stored.lock().formats
     }
 
     /// Afterwards, a release that lacks the required format refuses the folder.
     pub fn store_formats(&self, formats: Formats) -> Result<()> {
+        self.change(|identity| Some(Identity { formats: identity.formats.merge(formats), ..identity.clone() }))
+    }
+
+    fn change(&self, change: impl FnOnce(&Identity) -> Option<Identity>) -> Result<()> {
         let mut latest = self.latest.lock();
-        let identity = Identity { formats: latest.formats.merge(formats), ..latest.clone() };
+        let Some(identity) = change(&latest) else { return Ok(()) };
         Release::this().check(identity.formats)?;
         let written = identity_file(&self.path).write(&identity.to_bytes());
         written.with_context(|| format!("cannot write to {}", self.path.display()))?;
+        *self.stored.lock() = identity.clone();
         *latest = identity;
         Ok(())
     }

@@ -6,12 +6,16 @@
 //! founder's boot, so a founder that has restarted since can't take itself for a first-time member, and comes in as an
 //! emptied node does.
 //!
+//! A node also heeds the members that call it, as all the founders may have been emptied, or a sole founder's folder may be
+//! a copy from just after `init`. But another cluster may call too, at an address that has been given to this node.
+//!
 //! On a folder with no mark, `Config::founders` is empty here: those addresses have become `Config::join`.
 
 use crate::{
     Config,
     config::Address,
-    folder::{Charter, ClusterId},
+    folder::{Charter, ClusterId, Folder},
+    lineage::Lineage,
     peers::{Card, Peers, Refusal, Standing},
 };
 use anyhow::{Result, bail, ensure};
@@ -25,13 +29,28 @@ use tokio::time::{Instant, sleep};
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 const REPORT_PAUSE: Duration = Duration::from_secs(5);
 /// Time for the members of its own cluster to call a node that has just started.
-const GRACE: Duration = Duration::from_secs(2);
+pub const GRACE: Duration = Duration::from_secs(2);
 
 pub struct Membership {
     pub charter: Charter,
     /// The member that answered comes first.
     pub known: Vec<NodeInfo>,
     pub formats: Formats,
+    pub lineage: Lineage,
+}
+
+impl Membership {
+    /// Whether it is the cluster that the settings name: the one with all these founders, or with any address to join.
+    fn fits(&self, config: &Config) -> bool {
+        let nodes = self.known.iter().chain(self.charter.genesis.founders.iter().map(|(info, _)| info));
+        let addresses: BTreeSet<Address> = nodes.filter_map(|info| info.peer_address.parse().ok()).collect();
+        let own = config.peer_address();
+        let found = |seeds: &[Address]| -> Vec<bool> {
+            seeds.iter().filter(|&seed| *seed != own).map(|seed| addresses.contains(seed)).collect()
+        };
+        let joined = found(&config.join);
+        !found(&config.founders).contains(&false) && (joined.is_empty() || joined.contains(&true))
+    }
 }
 
 /// What one round of asking found, if it found no running member.
@@ -43,6 +62,8 @@ struct Answers {
     /// What is wrong with each of the others, strangers included.
     obstacles: Vec<String>,
     others: usize,
+    /// Callers from another cluster of the same name. They keep no founder waiting.
+    uninvited: Vec<String>,
 }
 
 impl Answers {
@@ -56,21 +77,25 @@ impl Answers {
 }
 
 /// Joins or founds. Waits for as long as that takes.
-pub async fn enter(config: &Config, peers: &Peers) -> Result<Membership> {
+pub async fn enter(config: &Config, folder: &Folder, peers: &Peers) -> Result<Membership> {
     let mut next_report = Instant::now() + GRACE;
+    // No other founder can tell a sole one that its mark has been used. One that was made just now can't have been.
+    let may_be_a_copy = config.founders.len() == 1 && folder.age_of_mark().is_none_or(|age| age > GRACE);
+    let not_before = Instant::now() + if may_be_a_copy { GRACE } else { Duration::ZERO };
     loop {
-        let mut found = match ask_around(config, peers).await {
+        let is_time = Instant::now() >= not_before;
+        let mut found = match ask_around(config, peers, |membership| membership.fits(config)).await {
             Ok(membership) => return Ok(membership),
             Err(found) => found,
         };
         found.ensure_among_friends(config)?;
         found.fresh.sort_by(|left, right| left.info.name.cmp(&right.info.name));
-        let all_fresh = found.obstacles.is_empty() && found.fresh.len() == config.founders.len();
+        let all_fresh = is_time && found.obstacles.is_empty() && found.fresh.len() == config.founders.len();
         if all_fresh && found.fresh.first().is_some_and(|first| first.boot == peers.boot) {
             return found_cluster(found.fresh);
         }
-        if Instant::now() >= next_report {
-            let (obstacles, folder) = (found.obstacles.join("; "), config.dir.display());
+        if is_time && Instant::now() >= next_report {
+            let (obstacles, folder) = (found.obstacles.iter().chain(&found.uninvited).join("; "), config.dir.display());
             if config.founders.is_empty() {
                 tracing::warn!(
                     obstacles,
@@ -95,14 +120,19 @@ fn found_cluster(founders: Vec<Card>) -> Result<Membership> {
     let newest = founders.iter().map(|card| card.release.newest_format).min().expect("this node is one");
     let formats = Formats::at(newest);
     let genesis = Genesis { founders: founders.into_iter().map(|card| (card.info, card.boot)).collect() };
-    Ok(Membership { charter: Charter { id: ClusterId(rand::random()), genesis }, known, formats })
+    Ok(Membership {
+        charter: Charter { id: ClusterId(rand::random()), genesis },
+        known,
+        formats,
+        lineage: Lineage::default(),
+    })
 }
 
 /// For a node that has a cluster: waits until another member of it is running. Fails if only strangers answer.
 pub async fn find_member(config: &Config, peers: &Peers) -> Result<Membership> {
     let began = Instant::now();
     loop {
-        match ask_around(config, peers).await {
+        match ask_around(config, peers, |_| true).await {
             Ok(membership) => return Ok(membership),
             Err(found) if began.elapsed() > GRACE && peers.callers().is_empty() => {
                 found.ensure_among_friends(config)?
@@ -113,10 +143,15 @@ pub async fn find_member(config: &Config, peers: &Peers) -> Result<Membership> {
     }
 }
 
-/// Asks the configured addresses, and whoever has called us a member: all the founders may have been emptied.
-async fn ask_around(config: &Config, peers: &Peers) -> Result<Membership, Answers> {
+/// Asks the configured addresses, and whoever has called us a member. A caller's cluster counts only if it `is_ours`.
+async fn ask_around(
+    config: &Config,
+    peers: &Peers,
+    is_ours: impl Fn(&Membership) -> bool,
+) -> Result<Membership, Answers> {
     let callers = peers.callers().into_iter().filter_map(|caller| caller.peer_address.parse().ok());
-    let mut addresses: BTreeSet<Address> = config.founders.iter().chain(&config.join).cloned().chain(callers).collect();
+    let seeds: BTreeSet<_> = config.founders.iter().chain(&config.join).collect();
+    let mut addresses: BTreeSet<Address> = seeds.iter().copied().cloned().chain(callers).collect();
     let mut found = Answers::default();
     if addresses.remove(&config.peer_address()) {
         found.fresh.push(peers.card());
@@ -130,11 +165,15 @@ async fn ask_around(config: &Config, peers: &Peers) -> Result<Membership, Answer
                 continue;
             }
             Ok((card, Standing::Running { charter, members })) => {
-                return Ok(Membership {
-                    charter,
-                    known: [card.info].into_iter().chain(members).collect(),
-                    formats: card.formats,
-                });
+                let known = [card.info].into_iter().chain(members).collect();
+                let membership = Membership { charter, known, formats: card.formats, lineage: card.lineage };
+                if seeds.contains(address) || is_ours(&membership) {
+                    return Ok(membership);
+                }
+                found
+                    .uninvited
+                    .push(format!("{address}: it calls this node, but its cluster lacks the configured addresses"));
+                continue;
             }
             Ok((_, Standing::Fresh { founders })) if founders.is_empty() => {
                 found.obstacles.push(format!("{address}: its folder is empty, and `oncekv init` has not marked it"))
@@ -143,6 +182,7 @@ async fn ask_around(config: &Config, peers: &Peers) -> Result<Membership, Answer
             Ok((_, Standing::Fresh { .. })) => {
                 found.obstacles.push(format!("{address}: it is new, with other founders"))
             }
+            Err(_) if !seeds.contains(address) && config.founders.len() > 1 => continue,
             Ok((_, Standing::Opening)) => found.obstacles.push(format!("{address}: it is starting")),
             Err(error) => {
                 found.obstacles.push(format!("{address}: {error:#}"));

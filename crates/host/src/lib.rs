@@ -12,17 +12,20 @@ mod folder;
 mod founding;
 mod inbox;
 mod inspect;
+mod lineage;
 mod memory;
 mod migration;
 mod peers;
 mod secrets;
 mod tls;
 mod uptime;
+mod write_off;
 
 pub use config::Config;
 pub use inspect::{FolderReport, inspect, save_remnants};
 pub use secrets::{make_secrets, renew_certificates};
 pub use tls::Certificates;
+pub use write_off::StaysOut;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use boot::Site;
@@ -105,11 +108,11 @@ impl Host {
         self.door.post(Event::FrontEnds(FrontEndMetrics { requests, certificate_seconds_left }));
     }
 
-    /// Waits until the node can't go on, and says why. The process should then exit.
+    /// Waits until the node can't go on, and says why. The process should then exit, for good if that is [`StaysOut`].
     pub async fn failed(&self) -> anyhow::Error {
         match self.ended.wait().await {
             Ok(()) => std::future::pending().await,
-            Err(error) => anyhow!("{error:#}"),
+            Err(error) => error.downcast_ref::<StaysOut>().map_or_else(|| anyhow!("{error:#}"), |it| it.clone().into()),
         }
     }
 

@@ -87,6 +87,14 @@ impl Node {
         self.core.cx().env(|env| env.clock.back_at())
     }
 
+    /// Its epoch, if it has ranges and knows of no other node. Then it would serve on nobody's word, even from an old disk.
+    pub fn lone_epoch(&self) -> Option<oncekv_types::Epoch> {
+        self.core.cx().with(|replicas, env| {
+            let members = std::collections::BTreeSet::from_iter(replicas.iter().flat_map(|it| it.range().nodes()));
+            (members == [env.id].into() && env.peers.iter().next().is_none()).then(|| env.peers.own().epoch)
+        })
+    }
+
     pub fn metrics(&self) -> oncekv_types::NodeMetrics {
         self.core.metrics()
     }

@@ -25,9 +25,43 @@ pub struct NodeInfo {
     /// Empty if there are no zones.
     #[n(4)]
     pub zone: String,
+    /// `None` from a release before 0.4.0, or if one has passed this on.
+    #[n(5)]
+    #[serde(skip)]
+    pub folder: Option<FolderTag>,
+}
+
+/// Tells apart the folders that have run under one name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct FolderTag {
+    #[n(0)]
+    pub id: FolderId,
+    #[n(1)]
+    pub rank: Rank,
+}
+
+/// Drawn at random when a folder is first used. A copy of the folder has it too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct FolderId(#[n(0)] pub u64);
+
+/// Higher for a folder that joined later. Zero until it has joined, and if it did so in a release before 0.4.0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct Rank(#[n(0)] pub u64);
+
+impl Rank {
+    /// For a folder that joins now. The time of day decides only among folders that the admitting member never knew.
+    pub fn after(predecessor: Self, unix_ms: u64) -> Self {
+        Self(unix_ms.max(predecessor.0.saturating_add(1)))
+    }
 }
 
 impl NodeInfo {
+    pub fn rank(&self) -> Option<Rank> {
+        self.folder.map(|folder| folder.rank)
+    }
+
     pub fn id(&self) -> NodeId {
         NodeId::of(&self.name)
     }

@@ -307,7 +307,7 @@ impl Cluster {
         for node in self.all() {
             if let Some(exit) = self.nodes[node].process.as_mut().map(Child::try_wait).transpose()?.flatten() {
                 self.nodes[node].process = None;
-                if self.nodes[node].may_exit && exit.code() == Some(1) {
+                if self.nodes[node].may_exit && matches!(exit.code(), Some(1 | 3)) {
                     continue;
                 }
                 let log = self.log(node)?;

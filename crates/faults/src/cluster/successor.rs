@@ -52,10 +52,14 @@ impl Cluster {
         self.reap(node)
     }
 
-    /// Ends both, and leaves the name to `node` again.
+    /// Ends both, and leaves the name to `node` again, as an operator would if it has been written off.
     pub fn end_namesake(&mut self, node: usize) -> Result<()> {
         let namesake = self.all().last().context("the cluster has no nodes")?;
         [node, namesake].into_iter().try_for_each(|node| self.end(node))?;
+        let mark = self.data(node).join("written-off");
+        if mark.exists() {
+            fs::remove_file(mark)?;
+        }
         self.lose_witness(namesake);
         self.network.stop_serving(namesake);
         self.nodes.pop();

@@ -279,6 +279,7 @@ impl Config {
             http_url: format!("{scheme}://{}", self.http_address()),
             host: self.host.as_deref().unwrap_or(default_host).into(),
             zone: self.zone.clone().unwrap_or_default(),
+            folder: None,
         }
     }
 }

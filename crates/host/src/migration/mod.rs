@@ -16,7 +16,7 @@ use crate::{
     errors::if_present,
     files::sync_folder,
     folder::{self, Charter, ClusterId, Identity, NEW_INDEX, is_half_converted},
-    peers::runs_format_1,
+    peers::may_run_format_1,
     tls::Certificates,
 };
 use anyhow::{Context, Result, bail};
@@ -63,10 +63,12 @@ pub async fn run(config: &Config, tls: Option<&Certificates>) -> Result<()> {
 
 /// The two formats can't talk, so a node that went ahead alone would be of no use, and could not go back.
 async fn ensure_stopped(config: &Config, tls: Option<&Certificates>, addresses: BTreeSet<String>) -> Result<()> {
-    let running = join_all(addresses.iter().map(|address| runs_format_1(address, &config.cluster, tls))).await;
+    let running = join_all(addresses.iter().map(|address| may_run_format_1(address, &config.cluster, tls))).await;
     let running = addresses.iter().zip(running).filter_map(|(address, runs)| runs.then_some(address)).join(", ");
     if !running.is_empty() {
-        bail!("release 0.1.0 still runs at {running}. Stop every node before you start any in this release");
+        bail!(
+            "release 0.1.0 still runs, or something hangs, at {running}. Stop every node before you start any in this release"
+        );
     }
     Ok(())
 }
@@ -101,8 +103,8 @@ impl Migration {
             id: ClusterId(charter.id),
             genesis: Genesis { founders: charter.into_founders() },
         });
-        let identity =
-            Identity { cluster, name, disk: DiskId(disk), charter, offered_bytes, formats: Formats::at(Format(2)) };
+        let formats = Formats::at(Format(2));
+        let identity = Identity { charter, offered_bytes, formats, ..Identity::new(cluster, name, DiskId(disk)) };
         if identity.charter.is_none() {
             // It has never run, so it has nothing to convert.
             return file.write(&identity.to_bytes()).map(|()| None).with_context(failed);

@@ -126,3 +126,13 @@ async fn a_damaged_index_or_another_node_s_folder_is_refused_and_left_alone() {
         assert!((sample.files(""), sample.files(INDEX)) == before && !is_half_converted(&sample.config.dir));
     }
 }
+
+#[tokio::test]
+async fn a_peer_that_takes_the_connection_and_stays_silent_may_still_run_the_old_release() {
+    let (sample, silent) = (Sample::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let config = Config { join: vec![silent.local_addr().unwrap().into()], ..sample.config.clone() };
+    let before = sample.files("");
+    let error = format!("{:#}", run(&config, None).await.unwrap_err());
+    assert!(error.contains("left in format 1") && error.contains("Stop every node"), "{error}");
+    assert!(sample.files("") == before);
+}

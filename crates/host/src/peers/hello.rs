@@ -4,11 +4,13 @@
 use super::{
     HELLO_TIMEOUT,
     frame::read_sealed,
-    socket::{self, Stream},
+    names::Names,
+    socket::{self, Duplex, Stream},
 };
 use crate::{
     config::Address,
     folder::{Charter, ClusterId},
+    lineage::Lineage,
     seal::{self, seal},
     tls::Certificates,
 };
@@ -48,13 +50,18 @@ pub struct Card {
     /// A member that knew its name has let it in.
     #[n(5)]
     pub accepted: bool,
+    #[cbor(n(6), default, skip_if = "Lineage::is_empty")]
+    pub lineage: Lineage,
 }
 
 impl Card {
-    /// Which of two live processes keeps their name. A second one is accepted only while the first doesn't answer, so
-    /// if both have been, the later has replaced the earlier, and may hold writes that the earlier lacks.
+    /// Which of two live processes keeps their name. A folder joins only while no other answers under its name, so the
+    /// later has replaced the earlier, and may hold writes that the earlier lacks. Copies of one folder have one rank, and
+    /// then the same goes for the process that was accepted later.
     pub fn outranks(&self, other: &Self) -> bool {
+        let rank = |card: &Self| (card.formats != Formats::default(), card.info.rank());
         match (self.accepted, other.accepted) {
+            _ if rank(self) != rank(other) => rank(self) > rank(other),
             (true, true) => self.uptime < other.uptime,
             (false, false) => self.uptime > other.uptime,
             (accepted, _) => accepted,
@@ -150,9 +157,9 @@ pub enum Refusal {
     #[error("it is node {0:?} now")]
     #[n(1)]
     OtherNode(#[n(0)] String),
-    #[error("a node named {:?} is running already, at {}; give this one another name, or leave it stopped if that one has replaced it", .0.name, .0.peer_address)]
+    #[error("a node named {:?} is running already, at {}", .0.name, .0.peer_address)]
     #[n(2)]
-    NameTaken(#[n(0)] NodeInfo),
+    NameTaken(#[n(0)] Box<NodeInfo>),
     #[error("it is not running yet")]
     #[n(3)]
     NotReady,
@@ -166,10 +173,25 @@ pub enum Refusal {
     },
 }
 
+/// Why a node must end.
+#[derive(Clone, Debug)]
+pub enum Ousting {
+    /// Its folder must not run again.
+    WrittenOff(String),
+    /// What is wrong may be put right.
+    Refused(Refusal),
+}
+
 impl Refusal {
-    /// Whether the caller, which has this name, must end.
-    pub fn ousts(&self, name: &str) -> bool {
-        matches!(self, Self::NameTaken(_)) || matches!(self, Self::Release { node, .. } if node == name)
+    /// What it means for the caller, which has this name.
+    pub fn ousting(&self, name: &str) -> Option<Ousting> {
+        match self {
+            Self::NameTaken(holder) if holder.folder.is_some() => Some(Ousting::WrittenOff(self.to_string())),
+            // A release before 0.4.0 has judged by uptime alone, and may have taken the successor for the predecessor.
+            Self::NameTaken(_) => Some(Ousting::Refused(self.clone())),
+            Self::Release { node, .. } if node == name => Some(Ousting::Refused(self.clone())),
+            _ => None,
+        }
     }
 }
 
@@ -179,7 +201,7 @@ pub async fn send(stream: &mut (impl AsyncWrite + Unpin), record: &impl Encoded)
 }
 
 /// The caller's side.
-pub async fn exchange(stream: &mut Stream, hello: &Hello) -> Result<Reply> {
+pub async fn exchange(stream: &mut impl Duplex, hello: &Hello) -> Result<Reply> {
     send(stream, hello).await?;
     let (version, body) =
         receive(stream).await.context("it gave no greeting (release 0.1.0 gives none to later ones)")?;
@@ -200,16 +222,23 @@ pub async fn accept(stream: &mut Stream) -> Result<Option<Hello>> {
     Ok(None)
 }
 
-/// Whether a node of this cluster answers there in format 1.
-pub async fn runs_format_1(address: &str, cluster: &str, tls: Option<&Certificates>) -> bool {
+/// Whether a node of this cluster answers there in format 1, or something takes the connection and stays silent, as
+/// one that is paused or busy does.
+pub async fn may_run_format_1(address: &str, cluster: &str, tls: Option<&Certificates>) -> bool {
+    let Ok(address) = address.parse() else { return false };
+    let Ok(candidates) = Names::default().resolve(&address).await else { return false };
     let probe = async {
-        let (mut stream, body) = (socket::connect(&address.parse()?, Lane::Control, tls).await?, oncekv_format1::PROBE);
+        let (mut stream, body) =
+            (socket::connect(&address, &candidates, Lane::Control, tls).await?, oncekv_format1::PROBE);
         stream.write_all(&[&MAGIC[..], &1u16.to_le_bytes(), &seal::prefix(body), body].concat()).await?;
         stream.flush().await?;
         receive(&mut stream).await
     };
-    let Ok(Ok((1, reply))) = timeout(HELLO_TIMEOUT, probe).await else { return false };
-    oncekv_format1::cluster_in_reply(&reply).is_some_and(|name| name == cluster)
+    match timeout(HELLO_TIMEOUT, probe).await {
+        Ok(Ok((1, reply))) => oncekv_format1::cluster_in_reply(&reply).is_some_and(|name| name == cluster),
+        Ok(_) => false,
+        Err(_silent) => true,
+    }
 }
 
 async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> Result<(u16, Bytes)> {
@@ -227,13 +256,48 @@ async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> Result<(u16, Bytes)> 
 mod tests {
     use super::*;
     use crate::{disk::DiskId, folder::Identity};
+    use itertools::Itertools;
     use oncekv_golden::{Golden, samples::*};
     use oncekv_node::Genesis;
-    use oncekv_types::Format;
+    use oncekv_types::{Epoch, FolderId, FolderTag, Format, Rank};
 
     fn card() -> Card {
-        let uptime = Duration::new(2, 3);
-        Card { info: node_info(), boot: BootId(1), uptime, release: release(), formats: FORMATS, accepted: true }
+        let (uptime, lineage) = (Duration::new(2, 3), Lineage::default());
+        Card {
+            info: node_info(),
+            boot: BootId(1),
+            uptime,
+            release: release(),
+            formats: FORMATS,
+            accepted: true,
+            lineage,
+        }
+    }
+
+    fn ranked(rank: u64) -> Card {
+        let folder = Some(FolderTag { id: FolderId(7), rank: Rank(rank) });
+        Card { info: NodeInfo { folder, ..node_info() }, ..card() }
+    }
+
+    #[test]
+    fn the_later_folder_keeps_a_name_whichever_process_is_younger_or_was_accepted() {
+        let empty = Card { formats: Formats::default(), ..ranked(0) };
+        let rising = [empty, card(), ranked(0), ranked(1), ranked(2)];
+        for (earlier, later) in rising.iter().tuple_combinations() {
+            for (accepted, seconds) in [(false, 1), (false, 9), (true, 1), (true, 9)] {
+                let later = Card { accepted, uptime: Duration::from_secs(seconds), ..later.clone() };
+                assert!(later.outranks(earlier) && !earlier.outranks(&later), "{earlier:?} and {later:?}");
+            }
+        }
+        assert_eq!([Rank::after(Rank(5), 9), Rank::after(Rank(5), 2)], [Rank(9), Rank(6)]);
+    }
+
+    #[test]
+    fn what_release_0_3_0_ignores_keeps_its_bytes() {
+        let (mut golden, lineage) = (Golden::default(), Lineage::default().with_epoch(Epoch(8)).unwrap().shared());
+        let identity = Identity::new("c".into(), "n".into(), DiskId(1));
+        golden.record(Card { lineage: lineage.clone(), ..ranked(9) });
+        insta::assert_snapshot!(golden.record(Identity { rank: Some(Rank(9)), lineage, ..identity }).to_string());
     }
 
     #[test]
@@ -251,12 +315,12 @@ mod tests {
         golden.variants([
             Refusal::OtherCluster("c".into()),
             Refusal::OtherNode("n".into()),
-            Refusal::NameTaken(node_info()),
+            Refusal::NameTaken(node_info().into()),
             Refusal::NotReady,
             Refusal::Release { node: "n".into(), reason: "r".into() },
         ]);
-        let (cluster, name, disk) = ("c".into(), "n".into(), DiskId(1 << 101));
-        let identity = Identity { cluster, name, disk, charter: Some(charter), offered_bytes: 6, formats: FORMATS };
+        let empty = Identity::new("c".into(), "n".into(), DiskId(1 << 101));
+        let identity = Identity { charter: Some(charter), offered_bytes: 6, formats: FORMATS, ..empty };
         assert_eq!(identity.to_bytes(), [&[3], &format::encode(&identity)[..]].concat());
         insta::assert_snapshot!(golden.record(identity).to_string());
     }
@@ -272,7 +336,7 @@ mod tests {
         assert!(card().agree(&with(2, 3)).is_ok() && with(2, 2).agree(&with(3, 3)).is_ok());
         for unfit in [with(2, 2), with(3, 4)] {
             for refusal in [card().agree(&unfit), unfit.agree(&card())].map(Result::unwrap_err) {
-                assert!(refusal.ousts("other") && !refusal.ousts("n"), "{refusal}");
+                assert!(refusal.ousting("other").is_some() && refusal.ousting("n").is_none(), "{refusal}");
             }
         }
     }

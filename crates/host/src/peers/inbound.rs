@@ -1,8 +1,8 @@
-//! Takes connections from peers: decides who may come in, and hands their messages to the node.
+//! Takes connections from peers: greets them, and hands their messages to the node.
 
 use super::{
     HELLO_TIMEOUT, Peers, frame,
-    hello::{self, Card, Hello, Purpose, Refusal, Reply, Welcome},
+    hello::{self, Purpose, Refusal, Reply, Standing, Welcome},
     socket::{self, Stream},
 };
 use crate::inbox::Inbox;
@@ -28,7 +28,6 @@ pub const ARRIVING_BYTES: usize = 32 << 20;
 const LARGE_BYTES: usize = 2 << 20;
 /// A large message gives up its room once its sender has taken this long, so that a paused peer stops no other.
 const ARRIVAL_TIME: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(5);
 
 impl Peers {
@@ -74,6 +73,9 @@ impl Peers {
             self.introduce(hello.from.info.clone());
         }
         let standing = matches!(hello.purpose, Purpose::Ask).then(|| self.standing());
+        if verdict.is_ok() && matches!(standing, Some(Standing::Running { .. })) {
+            self.share_lineage().await?;
+        }
         let reply: Reply = verdict.clone().map(|_| Welcome { from: self.card(), standing, accepts });
         hello::send(&mut stream, &reply).await?;
 
@@ -82,8 +84,13 @@ impl Peers {
         let Some(Err(error)) = session.run_until_cancelled(self.receive(stream, &peer, lane, &inbox)).await else {
             return Ok(());
         };
-        // When another lane breaks, its sender closes the control lane too.
-        if lane == Lane::Control {
+        // Its sender may not know that the lane has broken, so the others are closed too. But a sender that closes
+        // one by itself closes all, and they may still have its last messages.
+        let is_closed = error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::UnexpectedEof);
+        if !is_closed {
+            session.cancel();
+        }
+        if lane == Lane::Control || !is_closed {
             inbox.post(Event::LinkDown(peer.id()));
         }
         Err(error.context(peer.name))
@@ -112,33 +119,6 @@ impl Peers {
         }
     }
 
-    async fn judge(&self, hello: &Hello) -> Result<(), Refusal> {
-        let ids_differ = self.state.lock().cluster_id().zip(hello.cluster_id).is_some_and(|(own, its)| own != its);
-        if hello.cluster != self.cluster || ids_differ {
-            return Err(Refusal::OtherCluster(self.cluster.clone()));
-        }
-        match hello.purpose {
-            Purpose::Probe => Ok(()),
-            Purpose::Link { to, .. } if to != self.info.id() => Err(Refusal::OtherNode(self.info.name.clone())),
-            Purpose::Ask | Purpose::Link { .. } => match self.namesake(&hello.from).await {
-                Some(other) if other.outranks(&hello.from) => Err(Refusal::NameTaken(other.info)),
-                _ => self.card().agree(&hello.from),
-            },
-        }
-    }
-
-    /// Another live process with the caller's name. A node that has only moved leaves none at its old address.
-    async fn namesake(&self, caller: &Card) -> Option<Card> {
-        let other = if caller.info.name == self.info.name {
-            self.card()
-        } else {
-            let known_at = self.state.lock().members.get(&caller.info.id())?.peer_address.clone();
-            let old_address = Some(known_at).filter(|known| *known != caller.info.peer_address)?.parse().ok()?;
-            timeout(PROBE_TIMEOUT, self.dial(&old_address, Purpose::Probe)).await.ok()?.ok()?.1.from
-        };
-        (other.info.name == caller.info.name && other.boot != caller.boot).then_some(other)
-    }
-
     fn open_lane(&self, caller: &NodeInfo, lane: Lane) -> Result<(Inbox, CancellationToken), Refusal> {
         let mut state = self.state.lock();
         state.callers.insert(caller.id(), caller.clone());
@@ -157,4 +137,37 @@ fn is_hang_up(error: &anyhow::Error) -> bool {
     use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
     let kind = error.downcast_ref().map(io::Error::kind);
     matches!(kind, Some(BrokenPipe | ConnectionReset | TimedOut | UnexpectedEof))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, folder::Folder, peers::hello::Hello, uptime::Uptime};
+    use socket2::{SockFilter, SockRef};
+    use tokio::io::AsyncReadExt;
+
+    #[tokio::test]
+    async fn a_lane_whose_packets_are_all_lost_ends_the_others_from_that_peer() {
+        let root = tempfile::tempdir().unwrap();
+        let [callee, caller] = ["n1", "n2"].map(|name| {
+            let config = Config::new(name, "test", root.path().join(name));
+            Peers::new(&config, None, Uptime::start(), Folder::claim(&config).unwrap().into())
+        });
+        let listener = Arc::new(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        callee.admit(Inbox::default());
+        tokio::spawn(callee.clone().listen(listener.clone()));
+        let open = async |lane| {
+            let mut tcp = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let purpose = Purpose::Link { to: callee.info.id(), lane };
+            let greeting = Hello { cluster: "test".into(), cluster_id: None, from: caller.card(), purpose };
+            hello::exchange(&mut tcp, &greeting).await.unwrap().unwrap();
+            tcp
+        };
+        let (mut control, log) = (open(Lane::Control).await, open(Lane::Log).await);
+
+        let drop_all = SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+        SockRef::from(&log).attach_filter(&[drop_all]).unwrap();
+        let ended = timeout(Duration::from_secs(60), control.read_u8()).await.expect("the dead lane went unnoticed");
+        assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+    }
 }

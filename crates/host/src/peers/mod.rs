@@ -2,25 +2,28 @@
 //!
 //! Messages on a lane arrive in order or not at all, and nothing is ever sent twice.
 
+mod admission;
 mod frame;
 mod hello;
 mod inbound;
+mod names;
 mod outbound;
 mod socket;
 
-pub use hello::{Card, Refusal, Standing, runs_format_1};
+pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1};
 pub use outbound::Link;
 
 use crate::{
     Config,
     config::Address,
-    folder::{Charter, ClusterId},
+    folder::{Charter, ClusterId, Folder},
     inbox::Inbox,
     tls::Certificates,
     uptime::Uptime,
 };
 use anyhow::{Context, Result};
 use hello::{Hello, Purpose, Welcome};
+use names::Names;
 use oncekv_node::Event;
 use oncekv_types::{BootId, Formats, NodeId, NodeInfo, Release};
 use oncekv_wire::Lane;
@@ -41,17 +44,21 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// This node among its peers, for the length of one boot.
 pub struct Peers {
-    pub info: NodeInfo,
+    /// But for the folder's tag.
+    info: NodeInfo,
+    folder: Arc<Folder>,
     pub boot: BootId,
     cluster: String,
     founders: Vec<Address>,
+    /// Its settings name no other node.
+    has_no_seeds: bool,
     began: Uptime,
     tls: Option<Arc<Certificates>>,
+    names: Names,
     state: Mutex<State>,
     /// The latest that the node has heard of.
     pub formats: watch::Sender<Formats>,
-    /// Set once a peer says that another process has this node's name, or that its release can't be in the cluster.
-    ousted: SetOnce<Refusal>,
+    ousted: SetOnce<Ousting>,
     link_failed: Notify,
     /// Room for large messages that have begun to arrive, by lane.
     arriving: [Semaphore; 3],
@@ -70,6 +77,8 @@ struct State {
     linked: BTreeSet<NodeId>,
     /// Members that have tried to link to this node.
     callers: BTreeMap<NodeId, NodeInfo>,
+    /// The process that was last let in under each name.
+    holders: HashMap<NodeId, Card>,
     /// Ends the connections that a peer has made since its last control connection began.
     sessions: HashMap<NodeId, CancellationToken>,
 }
@@ -82,7 +91,7 @@ impl State {
 
 impl Peers {
     /// `began` is when the process did.
-    pub fn new(config: &Config, tls: Option<Arc<Certificates>>, began: Uptime, charter: Option<Charter>) -> Arc<Self> {
+    pub fn new(config: &Config, tls: Option<Arc<Certificates>>, began: Uptime, folder: Arc<Folder>) -> Arc<Self> {
         let mut founders = config.founders.clone();
         founders.sort();
         Arc::new(Self {
@@ -90,10 +99,13 @@ impl Peers {
             boot: BootId(rand::random_range(1..=u64::MAX)),
             cluster: config.cluster.clone(),
             founders,
+            has_no_seeds: config.founders.iter().chain(&config.join).all(|seed| *seed == config.peer_address()),
             began,
             tls,
-            state: Mutex::new(State { charter, ..State::default() }),
-            formats: watch::Sender::default(),
+            names: Names::default(),
+            state: Mutex::new(State { charter: folder.charter(), ..State::default() }),
+            formats: watch::Sender::new(folder.formats()),
+            folder,
             ousted: SetOnce::new(),
             link_failed: Notify::new(),
             arriving: Lane::ALL.map(|_| Semaphore::new(inbound::ARRIVING_BYTES)),
@@ -102,7 +114,8 @@ impl Peers {
 
     pub fn card(&self) -> Card {
         Card {
-            info: self.info.clone(),
+            info: NodeInfo { folder: Some(self.folder.tag()), ..self.info.clone() },
+            lineage: self.folder.lineage(),
             boot: self.boot,
             uptime: self.began.elapsed(),
             release: Release::this(),
@@ -118,7 +131,10 @@ impl Peers {
 
     /// From now on this node no longer says that it has never run.
     pub fn enrol(&self, charter: Charter) {
-        self.state.lock().charter = Some(charter);
+        let mut state = self.state.lock();
+        state.charter = Some(charter);
+        // They may be of any cluster with this name.
+        state.callers.clear();
     }
 
     pub fn learn_formats(&self, formats: Formats) {
@@ -162,7 +178,12 @@ impl Peers {
         self.state.lock().callers.values().cloned().collect()
     }
 
-    pub async fn ousted(&self) -> Refusal {
+    /// Ends the node, and keeps its folder from running again.
+    pub fn write_off(&self, reason: String) {
+        let _ = self.ousted.set(Ousting::WrittenOff(reason));
+    }
+
+    pub async fn ousted(&self) -> Ousting {
         self.ousted.wait().await.clone()
     }
 
@@ -174,17 +195,20 @@ impl Peers {
 
     async fn dial(&self, address: &Address, purpose: Purpose) -> Result<(Stream, Welcome)> {
         let lane = if let Purpose::Link { lane, .. } = purpose { lane } else { Lane::Control };
+        // A look-up alone may take as long as the greeting is given.
+        let candidates = self.names.resolve(address).await?;
         let greet = async {
-            let mut stream = socket::connect(address, lane, self.tls.as_deref()).await?;
+            let mut stream = socket::connect(address, &candidates, lane, self.tls.as_deref()).await?;
             let cluster_id = self.state.lock().cluster_id();
             let greeting = Hello { cluster: self.cluster.clone(), cluster_id, from: self.card(), purpose };
             let reply = hello::exchange(&mut stream, &greeting).await?;
-            if let Err(refusal) = &reply
-                && refusal.ousts(&self.info.name)
-            {
-                let _ = self.ousted.set(refusal.clone());
+            if let Some(ousting) = reply.as_ref().err().and_then(|refusal| refusal.ousting(&self.info.name)) {
+                let _ = self.ousted.set(ousting);
             }
             let welcome = reply?;
+            if cluster_id.is_some() && matches!(welcome.standing, Some(Standing::Running { .. })) {
+                self.compare_lineages(&welcome.from).await?;
+            }
             self.state.lock().accepted |= welcome.accepts;
             Ok((stream, welcome))
         };

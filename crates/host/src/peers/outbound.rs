@@ -212,7 +212,7 @@ impl Session<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Config, inbox::Input, uptime::Uptime};
+    use crate::{Config, folder::Folder, inbox::Input, uptime::Uptime};
     use bytes::Bytes;
     use oncekv_types::Unique;
     use oncekv_wire::Op;
@@ -233,7 +233,9 @@ mod tests {
     async fn a_full_lane_breaks_its_link_and_drops_what_waits() {
         let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let to = NodeInfo { peer_address: silent.local_addr().unwrap().to_string(), ..NodeInfo::default() };
-        let peers = Peers::new(&Config::new("n1", "test", "unused"), None, Uptime::start(), None);
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config::new("n1", "test", folder.path());
+        let peers = Peers::new(&config, None, Uptime::start(), Folder::claim(&config).unwrap().into());
         let inbox = Inbox::default();
         let link = Link::new(peers, to, inbox.clone());
         let op = Op::ListReceipts { source: Unique::default(), from: Bytes::from(vec![0; 1 << 20]) };

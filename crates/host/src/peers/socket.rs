@@ -1,17 +1,18 @@
 //! TCP and TLS, set up so that a dead path is noticed soon, and a slow one is left alone.
 //!
-//! A lane whose receiver holds back looks just like a dead one to the kernel's timeout. So only the control lane,
-//! which is never held back, has that timeout, and the other lanes share its fate.
+//! A lane whose receiver holds back looks just like a dead one to its sender's timeout. So only the control lane, which
+//! is never held back, has that timeout. The others are watched by their receivers, whose probes the sender's kernel
+//! answers however much waits. Any one connection may die alone, as when a firewall forgets it.
 
 use crate::{config::Address, tls::Certificates};
 use anyhow::{Context, Result};
 use futures_util::future::select_all;
 use oncekv_wire::Lane;
 use socket2::{SockRef, TcpKeepalive};
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::{TcpStream, lookup_host},
+    net::TcpStream,
     time::{sleep, timeout},
 };
 
@@ -19,21 +20,25 @@ use tokio::{
 const ATTEMPT_PAUSE: Duration = Duration::from_millis(250);
 const ATTEMPTS: u32 = 6;
 const CONTROL_SILENCE: Duration = Duration::from_millis(2500);
-const CONTROL_PROBE: Duration = Duration::from_secs(1);
-/// Only clears away the connections of callers that have vanished.
-const CALLER_PROBE: Duration = Duration::from_secs(15);
+const CALLER_SILENCE: Duration = Duration::from_secs(5);
+const PROBE_PAUSE: Duration = Duration::from_secs(1);
 
 pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
 
 pub type Stream = Box<dyn Duplex>;
 
-pub async fn connect(address: &Address, lane: Lane, tls: Option<&Certificates>) -> Result<Stream> {
-    let tcp = reach(address).await?;
+/// `candidates` are what the address resolves to.
+pub async fn connect(
+    address: &Address,
+    candidates: &[SocketAddr],
+    lane: Lane,
+    tls: Option<&Certificates>,
+) -> Result<Stream> {
+    let tcp = reach(candidates).await?;
     tcp.set_nodelay(true)?;
     if lane == Lane::Control {
-        keep_alive(&tcp, CONTROL_PROBE)?;
-        SockRef::from(&tcp).set_tcp_user_timeout(Some(CONTROL_SILENCE))?;
+        watch(&tcp, CONTROL_SILENCE)?;
     }
     Ok(match tls.and_then(Certificates::for_peers) {
         Some(tls) => Box::new(tls.connector.connect(address.host().to_owned().try_into()?, tcp).await.context("TLS")?),
@@ -41,10 +46,9 @@ pub async fn connect(address: &Address, lane: Lane, tls: Option<&Certificates>) 
     })
 }
 
-async fn reach(address: &Address) -> Result<TcpStream> {
-    let candidates: Vec<_> = lookup_host(address.to_string()).await?.collect();
+async fn reach(candidates: &[SocketAddr]) -> Result<TcpStream> {
     let attempt = async |number: u32| {
-        let mut order = candidates.clone();
+        let mut order = candidates.to_vec();
         if number > 0 {
             sleep(ATTEMPT_PAUSE * number).await;
             // One of a name's addresses may lead nowhere.
@@ -58,13 +62,15 @@ async fn reach(address: &Address) -> Result<TcpStream> {
 
 pub async fn accept(tcp: TcpStream, tls: Option<&Certificates>) -> Result<Stream> {
     tcp.set_nodelay(true)?;
-    keep_alive(&tcp, CALLER_PROBE)?;
+    watch(&tcp, CALLER_SILENCE)?;
     Ok(match tls.and_then(Certificates::for_peers) {
         Some(tls) => Box::new(tls.acceptor.accept(tcp).await.context("TLS")?),
         None => Box::new(tcp),
     })
 }
 
-fn keep_alive(tcp: &TcpStream, period: Duration) -> std::io::Result<()> {
-    SockRef::from(tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(period).with_interval(period))
+/// Has the kernel end the connection once the other one has been silent for that long.
+fn watch(tcp: &TcpStream, silence: Duration) -> std::io::Result<()> {
+    SockRef::from(tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_PAUSE).with_interval(PROBE_PAUSE))?;
+    SockRef::from(tcp).set_tcp_user_timeout(Some(silence))
 }

@@ -1,6 +1,9 @@
 //! Nodes in one process, on real folders and sockets: how they found, join, refuse each other and recover.
 
-use oncekv_host::{Config, Host, init, inspect, make_secrets, renew_certificates, start};
+mod founders;
+mod names;
+
+use oncekv_host::{Config, Host, StaysOut, init, inspect, make_secrets, renew_certificates, start};
 use oncekv_types::*;
 use std::{
     collections::BTreeSet,

@@ -1,0 +1,114 @@
+//! Decides who may come in: a node of this cluster and this history, and of two with one name, the later.
+
+use super::{
+    Peers,
+    hello::{Card, Hello, Purpose, Refusal},
+};
+use crate::lineage::Lineage;
+use anyhow::Result;
+use futures_util::future::join_all;
+use std::{collections::BTreeSet, time::Duration};
+use tokio::{task::spawn_blocking, time::timeout};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Peers {
+    pub(super) async fn judge(&self, hello: &Hello) -> Result<(), Refusal> {
+        let (caller, ids) = (&hello.from, self.state.lock().cluster_id().zip(hello.cluster_id));
+        if hello.cluster != self.cluster {
+            return Err(Refusal::OtherCluster(self.cluster.clone()));
+        }
+        if ids.is_some_and(|(own, its)| own != its) {
+            // It has founded again, from a copy of its marked folder, while its cluster could not reach it.
+            let calls_it_a_member = matches!(hello.purpose, Purpose::Link { to, .. } if to == self.info.id());
+            if calls_it_a_member && self.has_no_seeds && self.folder.lineage().is_alone() {
+                self.write_off_as_branch(caller);
+            }
+            return Err(Refusal::OtherCluster(self.cluster.clone()));
+        }
+        match hello.purpose {
+            Purpose::Probe => return Ok(()),
+            Purpose::Link { to, .. } if to != self.info.id() => return Err(Refusal::OtherNode(self.info.name.clone())),
+            Purpose::Ask | Purpose::Link { .. } => {}
+        }
+        if ids.is_some() {
+            self.compare_lineages(caller).await?;
+        }
+        if let Some(holder) = self.namesakes(caller).await.into_iter().find(|other| other.outranks(caller)) {
+            return Err(Refusal::NameTaken(holder.info.into()));
+        }
+        self.card().agree(caller)?;
+        if ids.is_some() && matches!(hello.purpose, Purpose::Link { .. }) {
+            self.state.lock().holders.insert(caller.info.id(), caller.clone());
+        }
+        Ok(())
+    }
+
+    /// Other live processes with the caller's name. A node that has only moved leaves none at its old address.
+    async fn namesakes(&self, caller: &Card) -> Vec<Card> {
+        let probe = async |address: String| {
+            Some(timeout(PROBE_TIMEOUT, self.dial(&address.parse().ok()?, Purpose::Probe)).await.ok()?.ok()?.1.from)
+        };
+        let found = match caller.info.name == self.info.name {
+            true => vec![Some(self.card())],
+            false => join_all(self.rival_addresses(caller).into_iter().map(probe)).await,
+        };
+        found
+            .into_iter()
+            .flatten()
+            .filter(|other| other.info.name == caller.info.name && other.boot != caller.boot)
+            .collect()
+    }
+
+    /// The caller's own is among them until it has been let in, as that address may have been given to its successor.
+    fn rival_addresses(&self, caller: &Card) -> BTreeSet<String> {
+        let state = self.state.lock();
+        let (member, holder) = (state.members.get(&caller.info.id()), state.holders.get(&caller.info.id()));
+        let known = member.into_iter().chain(holder.map(|holder| &holder.info));
+        let mut addresses: BTreeSet<_> = known.map(|info| info.peer_address.clone()).collect();
+        if holder.is_some_and(|holder| holder.boot == caller.boot) {
+            addresses.remove(&caller.info.peer_address);
+        }
+        addresses
+    }
+
+    /// For a node with this cluster's id. If this one is an old copy from when it was alone, it rejoins or ends.
+    pub(super) async fn compare_lineages(&self, other: &Card) -> Result<(), Refusal> {
+        let theirs = other.lineage.clone();
+        self.change_lone_lineage(move |own| own.agrees_with(&theirs).then_some(theirs))
+            .await
+            .or(Err(Refusal::NotReady))?;
+        let own = self.folder.lineage();
+        if own.agrees_with(&other.lineage) {
+            return Ok(());
+        }
+        if own.is_alone() && !other.lineage.is_alone() {
+            self.write_off_as_branch(other);
+        }
+        Err(Refusal::OtherCluster(self.cluster.clone()))
+    }
+
+    /// Call it before the charter is handed out.
+    pub(super) async fn share_lineage(&self) -> Result<()> {
+        self.change_lone_lineage(|own| Some(own.clone().shared())).await
+    }
+
+    async fn change_lone_lineage(
+        &self,
+        change: impl FnOnce(&Lineage) -> Option<Lineage> + Send + 'static,
+    ) -> Result<()> {
+        if !self.folder.lineage().is_alone() {
+            return Ok(());
+        }
+        let folder = self.folder.clone();
+        spawn_blocking(move || folder.change_lineage(|own| change(own).filter(|_| own.is_alone()))).await?
+    }
+
+    fn write_off_as_branch(&self, member: &Card) {
+        self.write_off(format!(
+            "it has served alone, but {} at {} is in a cluster that this node belongs to. It must be an old copy, and \
+             that cluster lacks any writes that it has taken since it was put back",
+            member.info.name, member.info.peer_address
+        ));
+    }
+}

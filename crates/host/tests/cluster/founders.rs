@@ -1,0 +1,98 @@
+//! Old copies of a sole founder's folder, and founders that another cluster calls.
+
+use super::*;
+use std::{fs::File, process::Command, time::SystemTime};
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// A sole founder whose folder was copied, and the two nodes that joined afterwards. All are stopped.
+struct Grown {
+    plan: Plan,
+    image: PathBuf,
+}
+
+impl Grown {
+    async fn new(copy_after_founding: bool) -> Self {
+        let mut plan = Plan::new(1);
+        if copy_after_founding {
+            stop_all(&plan.start().await).await;
+        }
+        let (image, join) = (plan.root.path().join("image"), plan.nodes[0].founders.clone());
+        copy(&plan.nodes[0].dir, &image);
+        if !copy_after_founding {
+            File::open(image.join("founder")).unwrap().set_modified(SystemTime::now() - PATIENCE).unwrap();
+        }
+        plan.nodes.extend(["n2", "n3"].map(|name| Config { join: join.clone(), ..plan.config(name) }));
+        let hosts = plan.start().await;
+        let has_all = |status: &ClusterStatus| status.nodes.iter().all(|node| node.replicas == status.ranges);
+        let is_done = |answer| matches!(answer, Response::Status(it) if has_all(&it) && it.ranges_moving == 0);
+        until(&hosts[0], Request::Status, |answer| is_done(answer).then_some(())).await;
+        save(&hosts[0]).await;
+        hosts[0].stop().await;
+        stop_all(&hosts).await;
+        Self { plan, image }
+    }
+
+    async fn start_on_image(&self) -> Host {
+        start(&Config { dir: self.image.clone(), ..self.plan.nodes[0].clone() }).await.unwrap()
+    }
+
+    async fn start_others(&self) -> Vec<Host> {
+        futures_util::future::try_join_all(self.plan.nodes[1..].iter().map(start)).await.unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_copy_of_a_sole_founder_catches_up_if_its_cluster_calls() {
+    for copy_after_founding in [false, true] {
+        let grown = Grown::new(copy_after_founding).await;
+        let others = grown.start_others().await;
+        assert_saved(&others[0]).await;
+        let old = grown.start_on_image().await;
+        healthy(&others[0], 3).await;
+        assert_saved(&old).await;
+        old.stop().await;
+        stop_all(&others).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_has_served_alone_is_written_off_when_its_cluster_calls() {
+    for copy_after_founding in [false, true] {
+        let grown = Grown::new(copy_after_founding).await;
+        let old = grown.start_on_image().await;
+        until(&old, Request::Get { key: Key::user("any").unwrap(), value: true }, Some).await;
+        let others = grown.start_others().await;
+        let error = timeout(PATIENCE, old.failed()).await.expect("the old copy goes on");
+        assert_says(&error.to_string(), "written off: it has served alone");
+        assert_saved(&others[0]).await;
+        stop_all(&others).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_at_a_dead_member_s_address_joins_only_the_cluster_that_its_settings_name() {
+    for is_founder in [true, false] {
+        let (old, mut new) = (Plan::new(3), Plan::new(3));
+        let old_hosts = old.start().await;
+        save(&old_hosts[0]).await;
+        old_hosts[2].stop().await;
+        new.nodes[2].peer.listen = old.nodes[2].peer.listen;
+        let addresses: Vec<_> = new.nodes.iter().map(Config::peer_address).take(2 + usize::from(is_founder)).collect();
+        new.nodes.iter_mut().for_each(|config| config.founders.clone_from(&addresses));
+        if !is_founder {
+            new.nodes[2] = Config { peer: new.nodes[2].peer.clone(), ..new.joiner("n3") };
+        }
+
+        let early = start(&new.nodes[2]).await.unwrap();
+        assert_stays_out(&early).await;
+        let hosts = [start(&new.nodes[0]).await.unwrap(), start(&new.nodes[1]).await.unwrap(), early];
+        healthy(&hosts[2], 3).await;
+        let (key, _) = document(100);
+        assert_eq!(until(&hosts[2], Request::Get { key, value: true }, Some).await, Response::Absent);
+        stop_all(&hosts).await;
+        stop_all(&old_hosts).await;
+    }
+}

@@ -1,0 +1,75 @@
+//! Two folders with one name.
+
+use super::*;
+
+async fn last_words(host: &Host) -> anyhow::Error {
+    timeout(PATIENCE, host.failed()).await.expect("the node goes on")
+}
+
+/// Stops n3, and starts `successor` in its place.
+async fn replace_third(plan: &Plan, successor: &Config) -> Vec<Host> {
+    let mut hosts = plan.start().await;
+    save(&hosts[0]).await;
+    hosts[2].stop().await;
+    hosts[2] = start(successor).await.unwrap();
+    assert_saved(&hosts[2]).await;
+    healthy(&hosts[0], 3).await;
+    hosts
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_folder_that_has_met_its_successor_stays_out_until_its_mark_is_deleted() {
+    let plan = Plan::new(3);
+    let (mut hosts, old) = (replace_third(&plan, &plan.joiner("n3")).await, &plan.nodes[2]);
+    let error = last_words(&start(old).await.unwrap()).await;
+    assert!(error.is::<StaysOut>(), "{error}");
+
+    hosts[2].stop().await;
+    let error = start(old).await.err().expect("it has taken its name back");
+    assert!(error.is::<StaysOut>(), "{error}");
+    assert_says(&error.to_string(), "written off: a node named \"n3\" is running already");
+    assert_eq!(inspect(&old.dir, drop).unwrap().found.faults, 0);
+
+    fs::remove_file(old.dir.join("written-off")).unwrap();
+    hosts[2] = start(old).await.unwrap();
+    assert_saved(&hosts[2]).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_gets_its_name_back_from_a_predecessor_that_was_let_in_meanwhile() {
+    let plan = Plan::new(3);
+    let successor = plan.joiner("n3");
+    let mut hosts = replace_third(&plan, &successor).await;
+    hosts[2].stop().await;
+    let predecessor = start(&plan.nodes[2]).await.unwrap();
+    assert_saved(&predecessor).await;
+
+    hosts[2] = start(&successor).await.unwrap();
+    assert_says(&last_words(&predecessor).await.to_string(), "written off");
+    assert_saved(&hosts[2]).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_predecessor_ends_though_its_address_now_leads_to_its_successor() {
+    let plan = Plan::new(3);
+    let mut old = plan.nodes[2].clone();
+    let hosts = replace_third(&plan, &Config { dir: plan.root.path().join("new"), ..old.clone() }).await;
+    (old.peer.advertise, old.peer.listen) = (Some(old.peer_address()), free_address());
+    assert_says(&failure(&old).await, "written off");
+    assert_saved(&hosts[2]).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_folder_with_a_name_that_is_in_use_may_be_given_another() {
+    let plan = Plan::new(3);
+    let (hosts, mistyped) = (plan.start().await, plan.joiner("n1"));
+    let error = last_words(&start(&mistyped).await.unwrap()).await;
+    assert!(error.is::<StaysOut>(), "{error}");
+    let renamed = start(&Config { name: "n4".into(), ..mistyped }).await.unwrap();
+    healthy(&renamed, 4).await;
+    renamed.stop().await;
+    stop_all(&hosts).await;
+}
