@@ -149,7 +149,9 @@ impl<'a> Census<'a> {
         let in_flux = range.unconfirmed_since(now).is_some() || range.merging || !descriptor.is_settled();
         let serves = (led || awaited) && descriptor.has_quorum(|node| of(node).is_some_and(|replica| replica.present));
 
-        let missing = self.voters_wanted.saturating_sub(descriptor.voters().filter(|&node| is_sound(node)).count());
+        // A range may have more replicas than there are hosts, if disks were moved together.
+        let wanted = self.voters_wanted.max(descriptor.voters().chain(descriptor.suspended()).count().min(REPLICAS));
+        let missing = wanted.saturating_sub(descriptor.voters().filter(|&node| is_sound(node)).count());
         // In a joint configuration, three sound voters may still not be enough to lose one.
         let is_vital = |voter| !descriptor.has_quorum(|node| node != voter && is_sound(node));
         let at_risk = missing > 0 || (self.voters_wanted == REPLICAS && descriptor.voters().any(is_vital));

@@ -98,6 +98,18 @@ fn health_needs_word_from_every_member() {
 }
 
 #[test]
+fn a_dead_replica_is_missed_though_the_others_are_as_many_as_the_hosts() {
+    let mut story = Story::new(3);
+    let moved = NodeInfo { host: info(0).host, ..info(1) };
+    story.coordinator.set_roster(story.now, vec![info(0), moved.clone(), info(2)], Vec::new());
+    story.reporters[1] = Reporter::new(moved, BootId(1), Epoch(7));
+    story.second(&[0, 1, 2]);
+    assert_eq!(story.status().health, Health::Healthy);
+    let status = story.coordinator.status(story.now, &[id(2)], &|_| None);
+    assert_eq!((status.health, status.ranges_at_risk), (Health::Degraded, 1));
+}
+
+#[test]
 fn a_node_that_returns_empty_is_not_healthy_even_before_its_leader_notices() {
     let mut story = Story::new(4);
     story.second(&[0, 1, 2, 3]);
