@@ -3,8 +3,10 @@
 //! A write is ruled out once another has been acknowledged that began after its own acknowledgement. A read may see
 //! any write that was not ruled out when it began, or that began later. A write with an attempt in doubt can land at
 //! any time, so it is never ruled out. A loaded document takes no memory here until it is written again.
+//!
+//! An append rules out nothing that it was added to, so a read must also have every one that was acknowledged before it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// Names a write by the logical time at which it began.
 pub type WriteId = u64;
@@ -47,12 +49,16 @@ pub struct Read {
     pub document: u64,
     began: u64,
     candidates: Vec<Candidate>,
+    /// How many had been acknowledged.
+    appends: usize,
 }
 
 #[derive(Default)]
 pub struct Checker {
     clock: u64,
     histories: HashMap<u64, History>,
+    /// By document, in the order of their acknowledgements.
+    appends: HashMap<u64, Vec<WriteId>>,
 }
 
 impl Checker {
@@ -76,6 +82,24 @@ impl Checker {
         own.settled = if in_doubt { u64::MAX } else { self.clock };
     }
 
+    /// For a write that has been acknowledged, and added to its document.
+    pub fn note_append(&mut self, document: u64, id: WriteId) {
+        self.appends.entry(document).or_default().push(id);
+    }
+
+    fn appends(&self, document: u64) -> &[WriteId] {
+        self.appends.get(&document).map_or(&[], Vec::as_slice)
+    }
+
+    /// What is wrong with a value that these writes made, if anything. `once`: no retry can have applied twice.
+    pub fn fault_in_appends(&self, read: &Read, writes: &[WriteId], once: bool) -> Option<&'static str> {
+        let found: HashSet<_> = writes.iter().collect();
+        if !self.appends(read.document)[..read.appends].iter().all(|id| found.contains(id)) {
+            return Some("lacked an acknowledged append");
+        }
+        (once && found.len() < writes.len()).then_some("had an append twice")
+    }
+
     /// Whether a write other than this one may still land.
     pub fn has_doubts(&self, document: u64, own: WriteId) -> bool {
         let mut candidates = self.histories.get(&document).into_iter().flat_map(|history| &history.candidates);
@@ -84,7 +108,7 @@ impl Checker {
 
     pub fn begin_read(&self, document: u64) -> Read {
         let candidates = self.histories.get(&document).cloned().unwrap_or_default().candidates;
-        Read { document, began: self.clock, candidates }
+        Read { document, began: self.clock, candidates, appends: self.appends(document).len() }
     }
 
     pub fn allows(&self, read: &Read, seen: Seen) -> bool {
@@ -132,6 +156,23 @@ mod tests {
         checker.acknowledge(1, slow, false);
         assert_eq!(allowed(checker, [slow, quick, LOADED].map(Seen::Value)), [true, true, false]);
         assert!([slow, quick, LOADED].into_iter().all(|id| checker.allows(&early_read, Seen::Value(id))));
+    }
+
+    #[test]
+    fn a_value_has_every_append_from_before_its_read() {
+        let checker = &mut Checker::default();
+        let append = |checker: &mut Checker| {
+            let id = write(checker, false, false);
+            checker.note_append(1, id);
+            id
+        };
+        let (first, second) = (append(checker), append(checker));
+        let read = checker.begin_read(1);
+        let later = append(checker);
+        let is_right = |writes: &[_], once| checker.fault_in_appends(&read, writes, once).is_none();
+        assert!(is_right(&[LOADED, first, second], true) && is_right(&[LOADED, first, second, later], true));
+        assert!(!is_right(&[LOADED, second], false) && !is_right(&[LOADED, first, later], false));
+        assert!(is_right(&[LOADED, first, first, second], false) && !is_right(&[LOADED, first, first, second], true));
     }
 
     #[test]

@@ -248,7 +248,11 @@ impl Driver {
                     }
                     in_doubt
                 };
-                self.state().checker.acknowledge(op.document, id, in_doubt);
+                let checker = &mut self.state().checker;
+                checker.acknowledge(op.document, id, in_doubt);
+                if self.workload.appends(op) {
+                    checker.note_append(op.document, id);
+                }
                 Ok(op.content.size as u64)
             }
             Kind::Get => {
@@ -315,14 +319,21 @@ impl Driver {
 
     /// `found` is `None` for an absent key, and holds `None` for one that came without its value.
     fn judge(&self, read: &Read, found: Option<Option<Bytes>>) -> Result<u64, Fault> {
-        let seen = match &found {
-            None => Seen::Absent,
-            Some(None) => Seen::Present,
-            Some(Some(value)) => self.workload.write_of(read.document, value).map_or(Seen::Damaged, Seen::Value),
+        let writes = found.iter().flatten().find_map(|value| self.workload.writes_of(read.document, value));
+        let seen = match (&found, writes.as_deref()) {
+            (None, _) => Seen::Absent,
+            (Some(None), _) => Seen::Present,
+            (_, Some(&[.., last])) => Seen::Value(last),
+            _ => Seen::Damaged,
         };
-        match self.state().checker.allows(read, seen) {
-            true => Ok(found.flatten().map_or(0, |value| value.len() as u64)),
-            false => Err(Fault::Wrong(format!("{} was {seen:?}", self.workload.key(read.document)))),
+        let wrong = |what: &str| Err(Fault::Wrong(format!("{} {what}", self.workload.key(read.document))));
+        let checker = &self.state().checker;
+        if !checker.allows(read, seen) {
+            return wrong(&format!("was {seen:?}"));
+        }
+        match writes.and_then(|writes| checker.fault_in_appends(read, &writes, self.manner.exactly_once)) {
+            Some(fault) => wrong(fault),
+            None => Ok(found.flatten().map_or(0, |value| value.len() as u64)),
         }
     }
 }

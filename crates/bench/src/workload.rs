@@ -282,16 +282,16 @@ impl Workload {
         }
     }
 
-    /// The last write that made this value, if all of it is intact and this document's.
-    pub fn write_of(&self, document: u64, value: &[u8]) -> Option<u64> {
+    /// The writes that made this value, in order, if all of it is intact and this document's.
+    pub fn writes_of(&self, document: u64, value: &[u8]) -> Option<Vec<u64>> {
         match self.preset {
-            Preset::Versions => value::write_of_file(document, value),
+            Preset::Versions => Some(vec![value::write_of_file(document, value)?]),
             Preset::Appends => {
                 let (loaded, appended) = value.split_at_checked(self.loaded_content(document).size)?;
-                let first = value::write_of(document, loaded)?;
-                appended.chunks(APPEND_BYTES).try_fold(first, |_, piece| value::write_of(document, piece))
+                let pieces = [loaded].into_iter().chain(appended.chunks(APPEND_BYTES));
+                pieces.map(|piece| value::write_of(document, piece)).collect()
             }
-            _ => value::write_of(document, value),
+            _ => Some(vec![value::write_of(document, value)?]),
         }
     }
 
