@@ -9,10 +9,12 @@ use crate::{
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
 use oncekv_types::{
-    CheckProgress, ClusterStatus, Health, Key, NodeId, RangeId, Request, Response, Space, Span, Unique,
+    CheckProgress, ClusterStatus, Descriptor, Health, Key, NodeId, RangeId, Request, Response, Route, Space, Span,
+    Unique,
 };
 use serde::Serialize;
 use std::{
+    collections::BTreeSet,
     sync::OnceLock,
     time::{Duration, Instant},
 };
@@ -39,6 +41,9 @@ struct Findings {
     keys: u64,
     bytes: u64,
     problems: Vec<String>,
+    /// Those that were asked to read something.
+    #[serde(skip)]
+    nodes: BTreeSet<NodeId>,
 }
 
 struct Verifier<'a> {
@@ -78,8 +83,14 @@ impl Options {
             (total.ranges, total.keys, total.bytes) =
                 (total.ranges + found.ranges, total.keys + found.keys, total.bytes + found.bytes);
             total.problems.extend(found.problems);
+            total.nodes.extend(found.nodes);
             bar.set_message(bytes(total.bytes));
             bar.inc(1);
+        }
+        if span != Span::all() {
+            let slivers = slivers(&Map::fetch(cluster, Span::all()).await?, total.nodes.clone());
+            let results = stream::iter(slivers).map(|sliver| verifier.piece(sliver)).buffer_unordered(at_once);
+            total.problems.extend(results.flat_map(|found| stream::iter(found.problems)).collect::<Vec<_>>().await);
         }
         bar.finish_and_clear();
 
@@ -102,6 +113,24 @@ impl Options {
 /// An election, or a node that has only just started, is no reason to fail.
 fn would_fail(status: &ClusterStatus) -> bool {
     status.health == Health::Unavailable || status.nodes.iter().any(|node| !node.up && node.replicas > 0)
+}
+
+/// A node makes sure that it could restart whenever it takes part in a check. These spans have one key at most, and
+/// checking them takes in each node with replicas that is not `covered` yet.
+fn slivers(map: &Map, mut covered: BTreeSet<NodeId>) -> Vec<Span> {
+    let mut slivers = Vec::new();
+    for Route { range, .. } in &map.routes {
+        let before = covered.len();
+        covered.extend(holders(range));
+        if covered.len() > before {
+            slivers.push(Span { start: range.span.start.clone(), end: range.span.start.successor() });
+        }
+    }
+    slivers
+}
+
+fn holders(range: &Descriptor) -> impl Iterator<Item = NodeId> {
+    range.voters().chain(range.suspended())
 }
 
 impl Verifier<'_> {
@@ -139,8 +168,7 @@ impl Verifier<'_> {
             Response::CheckStarted { check, range } if range.span.contains(&span.start) => (check, range),
             other => bail!("expected a check of this span, and got {other:?}"),
         };
-        let holders = range.voters().chain(range.suspended());
-        let readings = join_all(holders.map(async |node| (node, self.reading(node, check).await))).await;
+        let readings = join_all(holders(&range).map(async |node| (node, self.reading(node, check).await))).await;
         Ok(Check { range: range.id, span: range.span.intersection(span), readings })
     }
 
@@ -178,6 +206,7 @@ impl Verifier<'_> {
             problems.push(format!("the replicas DISAGREE: {}", each.collect::<Vec<_>>().join(", ")));
         }
         found.ranges += 1;
+        found.nodes.extend(check.readings.iter().map(|(node, _)| node));
         if let Some((_, reading)) = intact.first().filter(|_| check.range != RangeId::SYSTEM) {
             (found.keys, found.bytes) = (found.keys + reading.read.visible_keys(), found.bytes + reading.read.bytes);
         }

@@ -108,6 +108,24 @@ fn status_and_verify_notice_a_dead_node() {
 }
 
 #[test]
+fn verify_of_a_prefix_has_the_nodes_outside_it_checked_too() {
+    let cluster = Cluster::start("--nodes 4 --set range.max_size=1MiB");
+    assert!(cluster.run("bench --workload drafts --load 6MB --steady 0 --keep").ok);
+    cluster.until_status("all four have replicas, and none moves", |status| {
+        let nodes = status["nodes"].as_array().unwrap();
+        status["ranges_moving"] == 0 && nodes.iter().all(|node| node["replicas"].as_u64() > Some(1))
+    });
+    let routes = cluster.node(1).get("/v1/routes?prefix=none/").json();
+    let holders = routes["routes"][0]["replicas"].to_string();
+    let outside = (1..=4).find(|node| !holders.contains(&format!(":{}", cluster.port + node - 1))).unwrap();
+    cluster.kill(outside);
+    cluster.until_status("it is missed", |status| status["health"] == "degraded" && status["complete"] == true);
+    let verify = cluster.run("verify --prefix none/");
+    let said = String::from_utf8_lossy(&verify.out);
+    assert!(!verify.ok && said.contains(&format!("n{outside} was not checked")), "{said}");
+}
+
+#[test]
 fn completions_know_the_commands() {
     for shell in ["bash", "zsh", "fish"] {
         assert!(Cluster::unstarted().run(&format!("completions {shell}")).text().contains("can-stop"));
