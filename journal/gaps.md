@@ -24,7 +24,7 @@ which is right only if some member of every possible majority has forgotten noth
   ballot is written. A crash in between must not forget the loss. The price: until all of a node's gaps have closed, a restart
   opens them all again.
 - **No new format.** Release 0.2.0 skips the flag, and behaves as it did.
-- **An empty disk has no gap.** It can't be told from a member that has yet to apply the split which made the range, and
+- **An empty disk has no gap.** **Superseded** by [empty majorities](bugs/empty-majority.md). It can't be told from a member that has yet to apply the split which made the range, and
   counting that one would stop a range over a single fault.
 
 ## What the model said

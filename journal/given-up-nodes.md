@@ -27,6 +27,8 @@ part. The second keeps a single reboot from waiting for a dead node, however lon
 It notes its time of day in the witness at each tick, but only while none of its replicas waits. Otherwise a second start
 would take the first for a sign of life. That costs no write to the disk.
 
+**Partly superseded:** [the note on the disk is gone](bugs/stopped-clocks.md), and [a sole voter does wait](bugs/sole-voter-on-old-disk.md) for the nodes that were given up.
+
 A reboot loses the witness, and the absence then counts as long. That costs nothing while replicas in doubt wait for all
 voters anyway. The first design stopped there, and broke the promise that all nodes may reboot once a dead one is
 suspended. So while a member is suspended, the time also goes into a checkpoint every 5 s. So it does while a start would wait

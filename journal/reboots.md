@@ -39,3 +39,4 @@ as it would have been without the rule, and the time in which both others are ne
 - **That a replica could park at once.** A split that it had acknowledged made its new range after the reboot, in doubt.
   Leaders now don't split beside a node that is stopping, and a replica parks only when it has no split left to apply.
 - **That a voter which leaves without a replacement should always be suspended.** One that was ordered out came straight back.
+  **Superseded:** [it is now](bugs/suspension-ends-in-removal.md), since placement orders no voter out of three.

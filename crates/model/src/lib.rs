@@ -6,7 +6,7 @@
 //! a fork: a second disk of a replica appears, empty or copied, and both may then act at any time or never again. That
 //! covers a lost disk, an old image, a disk that returns, and two processes under one name. Only one replica forks,
 //! as the fault model says, but any may reboot. That same replica may find an entry's value damaged. Any number of
-//! replicas may lose the ends of their logs, provided that they know it.
+//! replicas may lose the ends of their logs, provided that they know it, or start on empty disks.
 //!
 //! Left out: pre-votes and timing, which only delay; splits, merges and snapshots.
 
@@ -43,6 +43,9 @@ pub struct Bounds {
     /// Times that a replica, which may be any, knowingly loses the end of its log. Use it with --forks 0
     #[arg(long, default_value_t = 0)]
     pub losses: u8,
+    /// Times that a replica, which may be any, loses its disk and starts on an empty one. Use it with --forks 0
+    #[arg(long, default_value_t = 0)]
+    pub wipes: u8,
     /// Values that are damaged before their entries are known to be committed
     #[arg(long, default_value_t = 0)]
     pub spoils: u8,
@@ -73,6 +76,10 @@ pub enum Flaw {
     VouchAgain,
     /// Doubt ends although a majority has lost entries
     IgnoreGaps,
+    /// An empty disk reports no gap
+    EmptyWithoutGap,
+    /// A sole voter in doubt asks only the members that it knows
+    TrustAlone,
     /// A replica with a damaged value gives way without asking who else has the entry
     GiveWayUnasked,
     /// A relay goes out although its entries have been overwritten meanwhile

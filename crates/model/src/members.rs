@@ -16,6 +16,8 @@ pub enum Changes {
     Move,
     /// Replica 2 begins suspended and replica 3 as a learner, which then replaces it
     Repair,
+    /// Replica 0 begins alone, and gains replica 1. A fork acts only after that, as it would lose the only copy before
+    Grow,
 }
 
 #[derive(Clone, Copy)]
@@ -40,6 +42,10 @@ const LEARNING_BESIDE_SUSPENDED: Members = members(0b1111, 0b0011, 0b0011);
 const PROMOTING: Members = members(0b1111, 0b0011, 0b1011);
 const RETIRED: Members = members(0b1111, 0b1011, 0b1011);
 const MOVED: Members = members(0b1011, 0b1011, 0b1011);
+const ALONE: Members = members(0b0001, 0b0001, 0b0001);
+const TEACHING: Members = members(0b0011, 0b0001, 0b0001);
+const PAIRING: Members = members(0b0011, 0b0001, 0b0011);
+const TWO: Members = members(0b0011, 0b0011, 0b0011);
 pub const WITHOUT_JOINT: &[Members] = &[THREE, SUSPENDED];
 
 impl Changes {
@@ -50,6 +56,7 @@ impl Changes {
             Self::Restore => &[SUSPENDED, RESTORING, THREE, SUSPENDING, SUSPENDED],
             Self::Move => &[THREE, LEARNING, SWAPPING, RETIRED, MOVED],
             Self::Repair => &[LEARNING_BESIDE_SUSPENDED, PROMOTING, RETIRED, MOVED],
+            Self::Grow => &[ALONE, TEACHING, PAIRING, TWO],
         }
     }
 }

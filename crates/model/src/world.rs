@@ -1,9 +1,9 @@
 //! All the disks, what may happen to them next, and what must always hold.
 
 use crate::{
-    Bounds, Flaw,
+    Bounds, Changes, Flaw,
     disk::{Disk, Entry, Feat, Log, Message, Role},
-    members::{self, Members, REPLICAS, each, only},
+    members::{self, Members, REPLICAS, Set, each, only},
 };
 use stateright::{Model, Property};
 
@@ -36,6 +36,7 @@ pub struct World {
     reboots: u8,
     parkings: u8,
     losses: u8,
+    wipes: u8,
     spoils: u8,
     reviews: u8,
     relays: u8,
@@ -63,6 +64,7 @@ pub enum Event {
     Reboot(usize),
     Park { disk: usize, trustee: usize },
     Lose { disk: usize, kept: usize },
+    Wipe(usize),
     Spoil { disk: usize, intact: usize },
     Review(usize),
     BeginRelay { from: usize, to: usize },
@@ -71,6 +73,11 @@ pub enum Event {
 impl Bounds {
     pub(crate) fn generations(&self) -> &'static [Members] {
         if self.flaw == Some(Flaw::SuspendInOneStep) { members::WITHOUT_JOINT } else { self.changes.generations() }
+    }
+
+    /// The replicas that are ever members.
+    pub(crate) fn everyone(&self) -> Set {
+        self.generations().iter().fold(0, |ever, members| ever | members.all)
     }
 }
 
@@ -98,6 +105,13 @@ impl World {
         Some(())
     }
 
+    /// The disks that may act.
+    fn awake(&self, bounds: &Bounds) -> &[Disk] {
+        let first_disks = &self.disks[..bounds.everyone().count_ones() as usize];
+        let has_grown = |disk: &Disk| disk.generation() as usize == bounds.generations().len() - 1;
+        if bounds.changes == Changes::Grow && !first_disks.iter().all(has_grown) { first_disks } else { &self.disks }
+    }
+
     fn is_consistent(&self) -> bool {
         self.disks.iter().all(|disk| self.committed.starts_with(&disk.log[..disk.commit]))
     }
@@ -105,7 +119,7 @@ impl World {
     /// Whether some leader that is behind could find a majority to confirm a read now.
     fn allows_stale_read(&self, bounds: &Bounds) -> bool {
         let is_behind = |disk: &&Disk| disk.has_current_commit() && disk.commit < self.committed.len();
-        self.disks.iter().filter(is_behind).any(|leader| {
+        self.awake(bounds).iter().filter(is_behind).any(|leader| {
             (0..1_u32 << self.disks.len()).any(|chosen| {
                 let asked = self.disks.iter().enumerate().filter(|(at, _)| chosen & (1 << at) != 0);
                 let asked = asked.map(|(_, disk)| disk).filter(|disk| disk.takes_part()).chain([leader]);
@@ -130,7 +144,7 @@ impl Model for Bounds {
     type Action = Event;
 
     fn init_states(&self) -> Vec<World> {
-        let (first, ever) = (self.generations()[0].all, self.generations().iter().fold(0, |ever, it| ever | it.all));
+        let (first, ever) = (self.generations()[0].all, self.everyone());
         let disks = each(ever).map(|replica| Disk::new(replica, if first & only(replica) != 0 { first } else { 0 }));
         vec![World { disks: disks.collect(), epochs: 1, ..World::default() }]
     }
@@ -138,8 +152,9 @@ impl Model for Bounds {
     fn actions(&self, world: &World, events: &mut Vec<Event>) {
         let fates = [Fate::Answered, Fate::ReplyLost, Fate::ReplyLate, Fate::RequestLate];
         let fates = &fates[..if world.delayed < self.late { 4 } else { 2 }];
-        for (at, disk) in world.disks.iter().enumerate() {
-            for (to, other) in world.disks.iter().enumerate() {
+        let awake = || world.awake(self).iter().enumerate();
+        for (at, disk) in awake() {
+            for (to, other) in awake() {
                 if disk.request(other.replica, self).is_some() {
                     events.extend(fates.iter().map(|&fate| Event::Exchange { from: at, to, fate }));
                 }
@@ -157,6 +172,7 @@ impl Model for Bounds {
             if world.losses < self.losses {
                 events.extend((0..=disk.log.len()).map(|kept| Event::Lose { disk: at, kept }));
             }
+            events.extend((world.wipes < self.wipes).then_some(Event::Wipe(at)));
             if self.replica.is_some_and(|chosen| chosen != disk.replica) {
                 continue;
             }
@@ -182,12 +198,13 @@ impl Model for Bounds {
                 // The reply to a late request is late too.
                 world.late.extend(world.disks[to].receive(&message, self));
             }
-            Event::Stand(disk) => world.disks[disk].stand(),
+            Event::Stand(disk) => world.disks[disk].stand(self),
             Event::Write(at) | Event::Change(at) => {
                 world.writes += u8::from(event == Event::Write(at));
                 let entry = if event == Event::Write(at) { Entry::Write(world.writes) } else { Entry::Change };
                 let leader = &mut world.disks[at];
                 leader.log.push((leader.term, entry));
+                leader.commit_if_alone(self);
             }
             Event::Fork { of, empty } => {
                 world.forks += 1;
@@ -208,6 +225,11 @@ impl Model for Bounds {
                 world.disks[disk].lose(kept);
                 world.reboot(disk, self);
             }
+            Event::Wipe(disk) => {
+                world.wipes += 1;
+                world.disks[disk].wipe(self);
+                world.reboot(disk, self);
+            }
             Event::Spoil { disk, intact } => {
                 world.spoils += 1;
                 world.victim = Some(world.disks[disk].replica);
@@ -226,14 +248,18 @@ impl Model for Bounds {
         if furthest.log[..furthest.commit].starts_with(&world.committed) {
             world.committed = furthest.log[..furthest.commit].to_vec();
         }
-        let may_return = world.reboots < self.reboots || world.forks < self.forks || world.losses < self.losses;
+        let may_return = world.reboots < self.reboots
+            || world.forks < self.forks
+            || world.losses < self.losses
+            || world.wipes < self.wipes;
         world.disks.iter_mut().for_each(|disk| disk.tidy(may_return));
         Some(world)
     }
 
     /// Two disks in doubt can outbid each other for ever.
     fn within_boundary(&self, world: &World) -> bool {
-        let most = 1 + (2 * self.forks).saturating_sub(1) + self.reboots + self.losses + 2 * self.parkings;
+        let most =
+            1 + (2 * self.forks).saturating_sub(1) + self.reboots + self.losses + 2 * self.wipes + 2 * self.parkings;
         world.disks.iter().all(|disk| disk.incarnations[disk.replica].number <= most)
     }
 

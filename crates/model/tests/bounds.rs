@@ -49,6 +49,16 @@ fn replicas_that_know_of_their_losses_forget_no_commit() {
 }
 
 #[test]
+fn nor_do_empty_disks() {
+    holds("--forks 0 --wipes 2", &[HELD_BY_GAPS]);
+}
+
+#[test]
+fn a_disk_from_when_its_replica_was_alone_does_no_harm() {
+    holds("--changes grow --replica 0 --elections 2", &[FENCED, LAST_CHANGE]);
+}
+
+#[test]
 fn relays_and_giving_way_lose_nothing() {
     holds("--forks 0 --reboots 1 --relays 1 --spoils 1 --reviews 1 --replica 0", &[RELAYED, GAVE_WAY, FLOOR_SINKS]);
     holds("--forks 0 --relays 1 --spoils 1 --reviews 1", &[RELAYED, GAVE_WAY]);
@@ -61,6 +71,8 @@ fn the_model_finds_each_flaw() {
         "--flaw suspend-in-one-step --replica 1",
         "--flaw vouch-again --parkings 1 --writes 0 --replica 1",
         "--flaw ignore-gaps --forks 0 --losses 2",
+        "--flaw empty-without-gap --forks 0 --wipes 2",
+        "--flaw trust-alone --changes grow --replica 0",
         "--flaw give-way-unasked --forks 0 --spoils 1",
         "--flaw relay-overwritten --forks 0 --relays 1",
     ] {

@@ -42,7 +42,7 @@ impl Core {
         let (mut env, custody) = Env::open(settings, disk, &start, now)?;
         start.known.into_iter().for_each(|info| env.peers.meet(info, false));
         let mut replicas = open::load(&mut env, custody)?;
-        let long_from = presence::absence_long_from(&env)?;
+        let long_from = presence::absence_long_from(&env);
         replicas.unconfirm_all();
         if let Some(genesis) = start.genesis {
             open::found(&mut replicas, &mut env, &genesis)?;
@@ -51,6 +51,7 @@ impl Core {
         let (services, orphans) = (Arc::new(Services::new(cx.clone())), Arc::new(Orphans::new(cx.clone())));
         cx.spawn(recovery::ask_about_leaderless_forever(cx.clone()));
         cx.spawn(recovery::rejoin_forever(cx.clone(), long_from));
+        cx.spawn(recovery::sole::ask_all_nodes_forever(cx.clone()));
         cx.spawn(services.reports.clone().report_forever());
         cx.spawn(cluster::look_for_forgotten_forever(cx.clone(), services.router.clone()));
         cx.spawn(upkeep::survey_forever(cx.clone()));

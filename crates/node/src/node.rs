@@ -112,8 +112,11 @@ impl Node {
     }
 
     /// Other nodes, of which replicas here have to hear from some, since all their members were away for long.
+    /// A sole voter in doubt has to hear from all.
     pub fn awaited_keepers(&self) -> Vec<oncekv_types::NodeId> {
-        self.core.cx().with(|replicas, env| crate::recovery::awaited_keepers(replicas, env))
+        self.core.cx().with(|replicas, env| {
+            [crate::recovery::awaited_keepers(replicas, env), crate::recovery::sole::awaited(replicas, env)].concat()
+        })
     }
 
     /// Those of the values that were last found damaged here.

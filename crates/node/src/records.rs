@@ -14,13 +14,12 @@ use oncekv_types::{Descriptor, Epoch, NodeId, NodeInfo, RangeId, ReplicaId, form
 use oncekv_wire::{RangeState, Receipt};
 use std::collections::BTreeSet;
 
-/// The first byte of a key in the node's table. An id follows, big-endian.
+/// The first byte of a key in the node's table. An id follows, big-endian. Folders of 0.3.0 may have a row under `a`,
+/// which nothing reads.
 #[derive(Clone, Copy)]
 enum Tag {
     /// Under the id 0: by how many milliseconds the cluster's time is ahead of this node's time of day.
     Clock = b'c' as isize,
-    /// Under the id 0: a time of day at which the node was running, and sure of its ranges.
-    PresentAt = b'a' as isize,
     /// By node: a [`SavedPeer`].
     Peer = b'p' as isize,
     /// By range: a [`SavedReplica`].
@@ -96,14 +95,6 @@ pub fn load_clock_lead_ms(view: &View) -> Result<i64> {
 
 pub fn save_clock_lead_ms(store: &mut Store, lead_ms: i64) {
     store.shelve(Shelf::Node, &Tag::Clock.key(0), &lead_ms);
-}
-
-pub fn present_at_unix_ms(view: &View) -> Result<Option<u64>> {
-    view.shelved(Shelf::Node, &Tag::PresentAt.key(0))
-}
-
-pub fn save_present_at(store: &mut Store, unix_ms: u64) {
-    store.shelve(Shelf::Node, &Tag::PresentAt.key(0), &unix_ms);
 }
 
 pub fn load_recovered(view: &View) -> Result<Vec<Descriptor>> {

@@ -108,8 +108,10 @@ pub async fn plan<E: From<String>>(
     }
     let too_few = (to_replace > 0).then_some(TooFew { to_replace, lost });
     let rescue = |range: Descriptor| {
-        let best = survivors::best(&range, &found);
-        let holder = best.or(survivors::best_remains(&range, &found));
+        let remains = survivors::best_remains(&range, &found);
+        let ancestor = survivors::best_ancestor(&range, &found).filter(|_| remains.is_none());
+        let best = survivors::best(&range, &found).or(ancestor);
+        let holder = best.or(remains);
         let fits = |node| holder.map_or(range.member(node).is_some(), |holder| holder.node == node);
         let node = up.iter().find(|name| fits(NodeId::of(name))).unwrap_or(first_up).clone();
         let merged = best.is_none() && holder.is_some();

@@ -49,6 +49,12 @@ pub fn best<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Sur
     copies.max_by_key(|it| (it.state.last, it.state.range.generation, it.node))
 }
 
+/// For a range of which no survivor has a replica: the latest whole copy from before it split off.
+pub fn best_ancestor<'a>(range: &Descriptor, survivors: &'a [Survivor]) -> Option<&'a Survivor> {
+    let copies = survivors.iter().filter(|it| it.state.whole && it.state.range.span.covers(&range.span));
+    copies.max_by_key(|it| (it.state.range.generation, it.state.last, it.node))
+}
+
 /// The copy with the most recent log, complete or not. Forcing the range there merges what its members have.
 ///
 /// Of equal logs, the least applied still has the most entries, whose rows the others may have lost.

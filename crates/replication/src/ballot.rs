@@ -25,6 +25,19 @@ pub struct Ballot {
     pub incarnations: Incarnations,
     #[n(7)]
     pub parked: Option<Parked>,
+    /// Set while it has a gap because it began empty, in the place of a folder that may have acknowledged entries.
+    #[n(8)]
+    pub emptied: Option<bool>,
+}
+
+impl Ballot {
+    /// Notes that its replica begins with nothing, on a node in this `epoch`. If the member was `born` on another folder,
+    /// whatever that one acknowledged is lost.
+    pub fn begin_empty(&mut self, born: Epoch, epoch: Epoch) {
+        if !born.shares_folder_with(epoch) {
+            self.emptied = Some(true);
+        }
+    }
 }
 
 /// Left by a replica that stopped cleanly while a voter was down. It lets one other voter vouch for the disk, once.

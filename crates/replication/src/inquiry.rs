@@ -19,6 +19,8 @@ pub struct Inquiry {
     replies: BTreeMap<ReplicaId, (Term, LogState)>,
     /// Members whose nodes say that they have dropped the replica.
     gone: BTreeSet<ReplicaId>,
+    /// No node knows of anything later than `range`.
+    is_unopposed: bool,
     /// Ticks. The first names the round, so that replies to earlier ones don't count.
     began: u64,
     ask_at: u64,
@@ -27,7 +29,8 @@ pub struct Inquiry {
 impl Inquiry {
     /// It first asks once `delay_ticks` have passed.
     pub fn new(me: ReplicaId, range: Descriptor, now: u64, delay_ticks: u64) -> Self {
-        Self { me, range, replies: BTreeMap::new(), gone: BTreeSet::new(), began: now, ask_at: now + delay_ticks }
+        let (replies, gone) = Default::default();
+        Self { me, range, replies, gone, is_unopposed: false, began: now, ask_at: now + delay_ticks }
     }
 
     fn round(&self, around: &impl Surroundings) -> Unique {
@@ -42,7 +45,21 @@ impl Inquiry {
     pub fn learn_members(&mut self, range: &Descriptor) {
         if self.range.generation < range.generation {
             self.range = range.clone();
+            self.is_unopposed = false;
         }
+    }
+
+    pub fn note_unopposed(&mut self) {
+        self.is_unopposed = true;
+    }
+
+    pub fn awaits_all_nodes(&self) -> bool {
+        self.is_alone() && !self.is_unopposed
+    }
+
+    /// Whether this replica is a majority by itself.
+    fn is_alone(&self) -> bool {
+        self.range.has_quorum(|node| self.range.member(node).is_some_and(|member| member.replica == self.me))
     }
 
     pub fn on_reply(&mut self, from: ReplicaId, round: Unique, reply: (Term, LogState), around: &impl Surroundings) {
@@ -78,11 +95,9 @@ impl Inquiry {
 
     /// The round is over once there are none.
     pub fn awaited(&self) -> Vec<Member> {
-        let is_me = |node| self.range.member(node).is_some_and(|member| member.replica == self.me);
         // A non-voter that has dropped its replica was removed, and never promoted. If a voter has, the descriptor is
         // out of date, and a later one will come.
-        let may_be_promoted =
-            |replica| (self.range.has_quorum(is_me) || self.is_changing(replica)) && !self.gone.contains(&replica);
+        let may_be_promoted = |replica| (self.is_alone() || self.is_changing(replica)) && !self.gone.contains(&replica);
         self.unheard().filter(|member| member.role.votes() || may_be_promoted(member.replica)).collect()
     }
 

@@ -57,12 +57,12 @@ impl Group {
             if self.range().member(self.node()).is_some_and(|me| me.role == Role::Outgoing) {
                 return Some(Step::HandOver);
             }
-            // A voter is removed if it is not needed, or was ordered out while it still answers.
+            // A voter that is needed is only suspended, even if it has answered since its suspension began.
             let is_replaced = members.iter().any(|member| member.role == Role::Incoming);
             let is_missed = !is_replaced && range.voters().count() <= REPLICAS;
             return Some(self.step_to(self.with_roles(|member| match member.role {
                 Role::Incoming => Role::Voter,
-                Role::Outgoing if is_missed && !around.is_up(member.node) => Role::Suspended,
+                Role::Outgoing if is_missed => Role::Suspended,
                 Role::Outgoing => Role::Retired,
                 role => role,
             })));

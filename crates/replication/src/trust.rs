@@ -14,7 +14,11 @@
 //!
 //! All that rests on someone else still having what this replica forgot. A replica that *knows* that it has lost synced
 //! entries has a *gap*, until its log has reached a floor. If the replicas with gaps make a majority, a committed entry
-//! may be in no log, and none of them takes a floor. The range then waits for an operator.
+//! may be in no log, and none of them takes a floor. The range then waits for an operator. A replica that begins empty
+//! in another folder's place has a gap too.
+//!
+//! A replica that alone is a majority has no voter to ask, and the range may have gained voters since its disk was
+//! copied. It stays in doubt until its node has found that no other node knows of that.
 
 use crate::{Ballot, Parked, Surroundings, consensus::Consensus, inquiry::Inquiry};
 use oncekv_types::{Descriptor, Epoch, Position, Term};
@@ -36,7 +40,8 @@ enum State {
 pub struct Trust {
     state: State,
     has_gap: bool,
-    /// These four are as in the [`Ballot`].
+    /// These five are as in the [`Ballot`].
+    emptied: Option<bool>,
     floor: Position,
     proven: Position,
     cleared: Epoch,
@@ -51,18 +56,21 @@ impl Trust {
         };
         // Damage may have cost it entries, and left the ballot.
         let parked = ballot.parked.filter(|parked| parked.last == raft.last());
-        Self { state, has_gap: false, floor: ballot.floor, proven: ballot.proven, cleared: ballot.cleared, parked }
+        let Ballot { floor, proven, cleared, .. } = *ballot;
+        // It may have ended between reaching its floor and noting that.
+        let emptied = ballot.emptied.filter(|_| floor == Position::default() || raft.last() < floor);
+        Self { state, has_gap: emptied.is_some(), emptied, floor, proven, cleared, parked }
     }
 
     /// Its own fields of the ballot.
     pub fn ballot(&self) -> Ballot {
-        let Self { floor, proven, cleared, parked, .. } = *self;
-        Ballot { floor, proven, cleared, parked, ..Ballot::default() }
+        let Self { floor, proven, cleared, parked, emptied, .. } = *self;
+        Ballot { floor, proven, cleared, parked, emptied, ..Ballot::default() }
     }
 
     pub fn is_written_in(&self, ballot: &Ballot) -> bool {
-        (self.floor, self.proven, self.cleared, self.parked)
-            == (ballot.floor, ballot.proven, ballot.cleared, ballot.parked)
+        (self.floor, self.proven, self.cleared, self.parked, self.emptied)
+            == (ballot.floor, ballot.proven, ballot.cleared, ballot.parked, ballot.emptied)
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -88,13 +96,18 @@ impl Trust {
     /// Does nothing until the synced log has reached the floor.
     pub fn close_gap(&mut self, raft: &Consensus) {
         if self.has_gap && !self.is_in_doubt() && raft.position(raft.persisted()) >= Some(self.floor) {
-            self.has_gap = false;
+            (self.has_gap, self.emptied) = (false, None);
         }
     }
 
     /// Whether all the voters have answered, and still nobody can tell what was committed.
     pub fn may_have_lost_commits(&self) -> bool {
         self.has_gap && self.inquiry().is_some_and(|it| it.awaited().is_empty() && it.has_majority_of_gaps())
+    }
+
+    /// Whether it is in doubt, alone is a majority, and has yet to be told that it is unopposed.
+    pub fn awaits_all_nodes(&self) -> bool {
+        matches!(&self.state, State::InDoubt(inquiry) if inquiry.awaits_all_nodes())
     }
 
     pub fn floor(&self) -> Position {
@@ -161,7 +174,9 @@ impl Trust {
 
     /// Asks those that have not replied, or ends the inquiry. Returns the new floor, if that has set one.
     pub fn inquire(&mut self, raft: &mut Consensus, around: &impl Surroundings) -> Option<Position> {
-        let is_answered = |inquiry: &Inquiry| inquiry.awaited().is_empty() && !self.may_have_lost_commits();
+        let is_answered = |inquiry: &Inquiry| {
+            inquiry.awaited().is_empty() && !self.may_have_lost_commits() && !self.awaits_all_nodes()
+        };
         let floor = match &self.state {
             State::InDoubt(inquiry) | State::Reviewing(inquiry) if is_answered(inquiry) => {
                 self.proven = inquiry.replies().map(|(_, log)| log.commit).fold(self.proven, Position::max);

@@ -53,7 +53,15 @@ fn a_ballot() {
         cleared: Epoch(6),
         incarnations,
         parked: Some(Parked { trustee: ReplicaId(7), incarnation, last: POSITION }),
+        emptied: None,
     });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn the_ballot_of_an_emptied_replica() {
+    let mut golden = Golden::default();
+    golden.record(Ballot { emptied: Some(true), ..Ballot::default() });
     insta::assert_snapshot!(golden);
 }
 

@@ -159,17 +159,16 @@ impl Cluster {
         self.nodes().for_each(|node| self.count_figures(node));
     }
 
-    /// Cleanup and placement must come to an end. While a dead node counts, the others may still note the time, which
-    /// nothing else could tell them after a power cut. That too must end once it has been forgotten.
+    /// Cleanup and placement must come to an end, both while a dead node counts and once it has been forgotten.
     pub fn wait_until_quiet(&mut self) {
-        self.wait_for_rest_since(|machine| machine.worked_at);
+        self.wait_for_rest();
         self.eventually("not forgotten", Self::forget_the_dead);
-        self.wait_for_rest_since(|machine| machine.changed_at);
+        self.wait_for_rest();
     }
 
-    fn wait_for_rest_since(&mut self, last: fn(&Machine) -> Duration) {
+    fn wait_for_rest(&mut self) {
         self.eventually("never quiet", |cluster| {
-            let busy = cluster.nodes().find(|&node| cluster.now - last(&cluster.machines[node]) < secs(6));
+            let busy = cluster.nodes().find(|&node| cluster.now - cluster.machines[node].changed_at < secs(6));
             busy.map_or(Ok(()), |node| Err(format!("n{node} still changes its disk")))
         });
     }

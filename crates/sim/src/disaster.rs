@@ -2,15 +2,18 @@
 //!
 //! Keys that its previews don't name must keep every promise. Where a preview keeps a copy, a key may go back, but
 //! not to before all replicas last agreed. Afterwards, all keys keep every promise again, even though
-//! some of the disks that were given up start again, often while the survivors are silent.
+//! some of the disks that were given up start again, often while the survivors are silent. The lost nodes may also be
+//! started empty too early, and a survivor may go back to its disk of just after the recovery.
 
-use crate::{Cluster, Cut, Load, faults::MAX_NODES, losses::Loss, ms, secs};
+use crate::{Cluster, Cut, Load, Media, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
 use oncekv_placement::rescue::{self, Plan, Rescue};
 use oncekv_types::{NodeId, Request, Response};
 use std::time::Duration;
 
 const REBOOT: &str = "operator: a reboot during recovery";
+/// Each stops the ranges that its node alone has, until they are forced again. So they have to end for a recovery to end.
+const MOST_REBOOTS: u64 = 2;
 
 impl Cluster {
     pub(crate) fn suffer_disaster(&mut self) {
@@ -36,6 +39,11 @@ impl Cluster {
         let lose = self.dice.pick(&[Self::destroy, Self::give_up]);
         dead.iter().for_each(|&node| lose(self, node));
         self.end_faults();
+        if self.dice.chance(30) {
+            self.coverage.hit("operator: lost nodes start empty before a recovery");
+            dead.iter().for_each(|&node| self.take_over(node));
+            self.work_for_a_while();
+        }
         self.sleep(secs(2));
         self.set_load(None);
         self.wait_for_all_calls();
@@ -45,6 +53,8 @@ impl Cluster {
         let mut losses = Vec::new();
         self.eventually("not recovered", |cluster| cluster.recover(agreed, &mut losses));
         let first = losses.len();
+        let survivor = self.any_node();
+        let image = self.dice.chance(50).then(|| self.image(survivor));
         let percent = self.dice.pick(&[50, 100]);
         for &node in &dead {
             if self.machines.len() < MAX_NODES && self.dice.chance(percent) {
@@ -63,6 +73,9 @@ impl Cluster {
         self.coverage.add("operator: a range forced by a later recovery", (losses.len() - first) as u64);
         self.accept(&losses);
         self.work_for_a_while();
+        if let Some(image) = image.filter(|_| losses.len() == first) {
+            self.go_back_to(survivor, image);
+        }
         if self.dice.chance(70) {
             self.coverage.hit("operator: the survivors are silent as lost disks start");
             for node in self.nodes() {
@@ -78,6 +91,19 @@ impl Cluster {
         }
         self.work_for_a_while();
         self.end_faults();
+    }
+
+    fn go_back_to(&mut self, node: usize, image: Media) {
+        self.coverage.hit("operator: a disk from just after a recovery");
+        self.settle();
+        self.swap_disk(node, Some(image));
+        if self.dice.chance(50) {
+            self.isolate(node, Cut::Drop);
+        }
+        self.start(node);
+        self.work_for_a_while();
+        self.heal_network();
+        self.settle();
     }
 
     pub(crate) fn work_for_a_while(&mut self) {
@@ -103,6 +129,12 @@ impl Cluster {
         self.accept(&losses);
     }
 
+    /// For a story that has carried these out itself.
+    pub fn accept_losses_of(&mut self, rescues: &[Rescue]) {
+        let loss = |it: &Rescue| Loss { span: it.range.span.clone(), back_to: it.kept.map(|_| Duration::ZERO) };
+        self.accept(&Vec::from_iter(rescues.iter().map(loss)));
+    }
+
     /// Previews once, and goes ahead. Some nodes crash while they are being forced.
     fn recover(&mut self, agreed: Duration, losses: &mut Vec<Loss>) -> Result<(), String> {
         let via = self.any_node();
@@ -117,6 +149,7 @@ impl Cluster {
             }
             return Err(format!("{too_few:?}"));
         }
+        let reboots = self.coverage.times(REBOOT);
         for rescue in plan.rescues {
             let (node, kept) = (self.number(NodeId::of(&rescue.node)), rescue.kept.is_some());
             tracing::info!("force {rescue:?}");
@@ -128,7 +161,7 @@ impl Cluster {
             if self.dice.chance(10) {
                 let delay = self.dice.spread(ms(1)..ms(300));
                 self.sleep(delay);
-                if self.dice.chance(50) {
+                if self.dice.chance(50) || self.coverage.times(REBOOT) == MOST_REBOOTS {
                     self.kill(node);
                 } else {
                     self.coverage.hit(REBOOT);
@@ -140,7 +173,7 @@ impl Cluster {
             }
             self.wait(force).map_err(|error| format!("forcing {rescue:?} got {error:?}"))?;
         }
-        Ok(())
+        (self.coverage.times(REBOOT) == reboots).then_some(()).ok_or("a survivor has rebooted".into())
     }
 
     /// What `oncekv recover` would show, asked at any node.

@@ -44,8 +44,6 @@ pub struct Machine {
     pub displaced: bool,
     /// When a job last changed its disk.
     pub(crate) changed_at: Duration,
-    /// The same, but for notes of the time.
-    pub(crate) worked_at: Duration,
     pub(crate) id: NodeId,
     pub(crate) disk: Arc<SimDisk>,
     pub(crate) powered: bool,
@@ -123,7 +121,6 @@ impl Cluster {
             refusal: None,
             displaced: false,
             changed_at: Duration::ZERO,
-            worked_at: Duration::ZERO,
             powered: true,
             process: None,
             settings,

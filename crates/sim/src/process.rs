@@ -214,9 +214,6 @@ impl Cluster {
         let machine = &mut self.machines[life.node];
         if !matches!(job, Job::Read(_) | Job::Warm(_) | Job::Work(_) | Job::Relink) {
             machine.changed_at = self.now;
-            if !machine.media().only_notes_the_time(&job) {
-                machine.worked_at = self.now;
-            }
         }
         self.coverage.add("disk: write into dead blocks", machine.media().reuses_blocks(&job).into());
         let done = if matches!(job, Job::Write(_) | Job::Commit(_)) && std::mem::take(&mut machine.fail_next_sync) {

@@ -63,6 +63,21 @@ id! {
     Epoch
 }
 
+impl Epoch {
+    /// The bits that all epochs of one folder share. The other 40 tell those epochs apart.
+    const FOLDER: u64 = u64::MAX << 40;
+
+    /// The epoch that follows this one on the same folder. An empty folder has none, and begins with `random` itself.
+    pub fn followed_by(self, random: Self) -> Self {
+        if self == Self::default() { random } else { Self(self.0 & Self::FOLDER | random.0 & !Self::FOLDER) }
+    }
+
+    /// Whether both are of one folder, or of copies of it.
+    pub fn shares_folder_with(self, other: Self) -> bool {
+        (self.0 ^ other.0) & Self::FOLDER == 0
+    }
+}
+
 impl NodeId {
     pub fn of(name: &str) -> Self {
         Self(crate::checksum(name.as_bytes()))

@@ -147,7 +147,7 @@ impl Plan {
                 format!("  {keys}: keep the copy on {node} ({}, {})", counted(kept.keys, "key"), bytes(kept.bytes))
             }
             None if *merged => format!("  {keys}: no copy is complete; merge what its members have on {node}"),
-            None => format!("  {keys}: NO COPY IS LEFT; begin empty on {node}"),
+            None => format!("  {keys}: NO COPY IS LEFT; begin on {node}, with any stray keys that nodes still have"),
         }));
         lines.push(
             "Acknowledged writes that a kept copy lacks will be lost for good, and deleted keys may return.".into(),

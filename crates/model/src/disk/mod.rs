@@ -222,8 +222,12 @@ impl Disk {
         is_free && self.members(bounds).votes(self.replica) && self.last() >= self.floor && !self.is_disowned()
     }
 
-    pub fn stand(&mut self) {
+    pub fn stand(&mut self, bounds: &Bounds) {
         (self.term, self.has_voted, self.role) = (self.term + 1, true, Role::Candidate { votes: only(self.replica) });
+        if self.members(bounds).has_quorum(only(self.replica)) {
+            self.raft(self.replica, self.term, &Body::Voted, bounds);
+            self.commit_if_alone(bounds);
+        }
     }
 
     /// As in the `raft` crate, a leader must have applied all earlier changes, and all entries of earlier terms.
@@ -248,7 +252,7 @@ impl Disk {
         if to == self.replica || self.role == Role::Ended {
             return None;
         }
-        if let Some(body) = self.relay_to(to, bounds).or_else(|| self.inquiry()?.ask(to, bounds)) {
+        if let Some(body) = self.relay_to(to, bounds).or_else(|| self.inquiry()?.ask(self.replica, to, bounds)) {
             return Some(self.message(to, body));
         }
         let body = match &self.role {

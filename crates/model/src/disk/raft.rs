@@ -50,6 +50,13 @@ impl Disk {
         None
     }
 
+    /// For a leader.
+    pub fn commit_if_alone(&mut self, bounds: &Bounds) {
+        if self.members(bounds).has_quorum(only(self.replica)) {
+            self.advance_commit([0; REPLICAS], bounds);
+        }
+    }
+
     fn advance_commit(&mut self, matched: [u8; REPLICAS], bounds: &Bounds) {
         let is_committed = |disk: &Self, length: usize| {
             let holders = those(|replica| replica == disk.replica || matched[replica] as usize >= length);

@@ -32,10 +32,17 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    pub(super) fn ask(&self, to: usize, bounds: &Bounds) -> Option<Body> {
-        let is_member = bounds.generations()[self.generation as usize].all & only(to) != 0;
+    /// Those that it asks. A sole voter asks every node.
+    fn audience(&self, me: usize, bounds: &Bounds) -> Set {
+        let members = bounds.generations()[self.generation as usize];
+        let asks_all = members.has_quorum(only(me)) && bounds.flaw != Some(Flaw::TrustAlone);
+        (if asks_all { bounds.everyone() } else { members.all }) & !only(me)
+    }
+
+    pub(super) fn ask(&self, me: usize, to: usize, bounds: &Bounds) -> Option<Body> {
+        let is_asked = self.audience(me, bounds) & only(to) != 0;
         let is_due = self.replies[to].is_none_or(|reply| reply.has_gap);
-        (is_member && is_due).then_some(Body::Inquire { round: self.round })
+        (is_asked && is_due).then_some(Body::Inquire { round: self.round })
     }
 
     pub fn ask_again(&mut self, replica: usize) {
@@ -83,6 +90,14 @@ impl Disk {
         self.unreadable = None;
         self.relay = None;
         self.doubt(parked, bounds);
+        if self.inquiry().is_some_and(|inquiry| inquiry.audience(self.replica, bounds) == 0) {
+            self.role = Role::Follower;
+        }
+    }
+
+    /// It has to reboot next.
+    pub fn wipe(&mut self, bounds: &Bounds) {
+        *self = Self { has_gap: bounds.flaw != Some(Flaw::EmptyWithoutGap), ..self.emptied() };
     }
 
     /// Damage to its journal leaves only this many entries. It has to reboot next.
@@ -148,14 +163,15 @@ impl Disk {
         let me = self.replica;
         let members = bounds.generations()[inquiry.generation as usize];
         let changing = inquiry.replies().fold(0, |set, reply| set | reply.changing);
-        let unheard = those(|replica| replica != me && inquiry.replies[replica].is_none()) & members.all;
+        let unheard = those(|replica| inquiry.replies[replica].is_none()) & inquiry.audience(me, bounds);
+        let awaited = if members.has_quorum(only(me)) { unheard } else { unheard & (members.voters() | changing) };
         let gaps = only(me) | those(|replica| inquiry.replies[replica].is_some_and(|reply| reply.has_gap));
         let vouches = |Parked { trustee, incarnation }| {
             let stays = members.may_vouch(me, trustee) && changing & only(trustee) == 0;
             let is_unused = |reply: Reply| reply.asker_was == incarnation || bounds.flaw == Some(Flaw::VouchAgain);
             stays && inquiry.replies[trustee].is_some_and(is_unused)
         };
-        if unheard & (members.voters() | changing) == 0 {
+        if awaited == 0 {
             if self.has_gap && members.has_quorum(gaps) && bounds.flaw != Some(Flaw::IgnoreGaps) {
                 self.feat = Some(Feat::HeldByGaps);
                 return;

@@ -54,6 +54,11 @@ impl Roll {
         peers.iter().map(|(node, _)| node).filter(move |&node| !self.given_up.contains(&node) && is_known(node))
     }
 
+    /// The same, and those that were given up.
+    pub fn all_nodes(&self, peers: &Peers) -> BTreeSet<NodeId> {
+        self.nodes(peers).chain(self.given_up.iter().copied().filter(|&node| peers.knows(node))).collect()
+    }
+
     /// Whether one that has `answered` would know of any recovery.
     pub fn is_heard(&self, peers: &Peers, answered: impl Fn(NodeId) -> bool) -> bool {
         are_too_few(&Vec::from_iter(self.nodes(peers).filter(|&node| !answered(node))), &self.quarters)

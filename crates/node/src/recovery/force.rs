@@ -13,7 +13,9 @@ use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_storage::View;
-use oncekv_types::{Descriptor, Error, Format, Generation, NodeId, RangeId, ReplicaState, Response, Route, Span};
+use oncekv_types::{
+    Descriptor, Error, Format, Generation, NodeId, Position, RangeId, ReplicaState, Response, Route, Span,
+};
 use oncekv_wire::{Message, Op, Refusal, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -96,9 +98,13 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     }
     let roll_call = others.iter().map(|&node| cx.call(node, Op::LaterRoutes(Vec::new()), cx.now() + FIND_WITHIN));
     survive(try_join_all(roll_call).await)?.ok_or(Error::Unavailable)?;
+    // With no replica to go on from, any node may have the keys: as orphans, or in a copy from before a split.
+    let has_log =
+        cx.with(|replicas, _| replicas.get(lost.id).is_some_and(|it| it.group().last() != Position::default()));
+    let sources = Vec::from_iter(others.iter().copied().filter(|&node| !has_log || lost.member(node).is_some()));
     let mut remains = Remains::default();
     while !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
-        for member in lost.nodes().filter(|node| others.contains(node)) {
+        for &member in &sources {
             // Going on without a member that the operator counts on would give up what only it has.
             match survive(gather(cx, repair, member, &lost.span, &mut remains).await)? {
                 Some(Stored::All) => {}

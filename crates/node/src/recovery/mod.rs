@@ -5,6 +5,7 @@ mod force;
 mod rejoin;
 mod repair;
 mod snapshots;
+pub mod sole;
 
 pub use catch_up::CatchUp;
 pub use force::{Forcing, list_remaining_receipts, list_remains, replica_states};

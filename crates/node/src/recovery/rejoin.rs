@@ -21,7 +21,7 @@ use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LONG_ABSENCE, WAIT, era};
 use oncekv_replication::Surroundings;
 use oncekv_types::{
-    ClusterTime, Generation, Key, Member, NodeId, NodeInfo, RangeId, Request, Response, Route, RouteTable, Span, Term,
+    ClusterTime, Generation, Key, Member, NodeId, NodeInfo, RangeId, Request, Response, Route, Span, Term,
 };
 use oncekv_wire::{Op, Reply};
 use rand::seq::IteratorRandom;
@@ -151,7 +151,7 @@ async fn still_exists(cx: &Cx, range: RangeId, answers: &Answers) -> Served<bool
 }
 
 /// Nodes may have joined after this one was lost, and before its fellow was. Returns those that it names, if it answers.
-async fn meet_peers_of(cx: &Cx, fellow: NodeId, patience: Duration) -> Served<Option<Vec<NodeId>>> {
+pub(super) async fn meet_peers_of(cx: &Cx, fellow: NodeId, patience: Duration) -> Served<Option<Vec<NodeId>>> {
     let question = Op::Client(Request::Routes(Span::system()));
     let reply = survive(cx.call(fellow, question, cx.now() + patience).await)?;
     let Some(Reply::Client(Response::Routes { nodes, .. })) = reply else { return Ok(None) };
@@ -243,16 +243,14 @@ fn questions(
 }
 
 /// Returns whether the node answered.
-async fn ask(cx: &Cx, node: NodeId, ranges: Vec<(Key, Generation)>, patience: Duration) -> Served<bool> {
+pub(super) async fn ask(cx: &Cx, node: NodeId, ranges: Vec<(Key, Generation)>, patience: Duration) -> Served<bool> {
     let reply = survive(cx.call(node, Op::LaterRoutes(ranges), cx.now() + patience).await)?;
     let Some(Reply::Routes(routes)) = reply else { return Ok(false) };
     cx.with(|replicas, env| {
-        let mut table = RouteTable::default();
         for route in &routes {
-            table.learn(route);
             env.learn(route);
+            membership::supersede(replicas, &route.range);
         }
-        membership::supersede(replicas, &table);
     });
     Ok(true)
 }

@@ -9,7 +9,7 @@ use super::{
 use crate::{env::Env, records};
 use oncekv_placement::rescue::LEAP;
 use oncekv_storage::Result;
-use oncekv_types::{Descriptor, Position, ReplicaId, Route, RouteTable};
+use oncekv_types::{Descriptor, Position, ReplicaId, Route};
 use oncekv_wire::{Body, Merge, RangeState};
 
 /// Makes sure of a replica for a descriptor that names this node, unless it is one that has been removed. `body`
@@ -60,14 +60,13 @@ fn awaits_absorption(replicas: &Replicas, env: &Env, upper: &Replica) -> bool {
     upper.phase().is_complete() && replicas.owner_below(&range.span.start).is_some_and(absorbs)
 }
 
-/// Stops the replicas whose first keys a peer's routes give to other ranges.
+/// Stops the replicas whose first keys a peer's route gives to another range.
 ///
-/// This node's own table may not show that, as a later route for any of a route's keys displaces all of it.
-pub fn supersede(replicas: &mut Replicas, routes: &RouteTable) {
+/// No table of routes can stand in for this, as a later route for any of a route's keys displaces all of it.
+pub fn supersede(replicas: &mut Replicas, heir: &Descriptor) {
     for replica in replicas.iter_mut() {
         let own = replica.range();
-        let heir = routes.find(&own.span.start).map(|route| &route.range);
-        if heir.is_some_and(|heir| heir.id != own.id && heir.generation > own.generation) {
+        if heir.id != own.id && heir.generation > own.generation && heir.span.contains(&own.span.start) {
             replica.set_title(Title::Superseded);
         }
     }

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::env::Env;
 use oncekv_replication::{Command, Proposal, Step, Surroundings};
-use oncekv_types::{Generation, Key, LogIndex, NodeId, Order, RangeId};
+use oncekv_types::{Epoch, Generation, Key, LogIndex, Member, NodeId, Order, RangeId};
 use oncekv_wire::{Merge, Vitals};
 use rand::RngExt;
 use std::time::Duration;
@@ -158,7 +158,9 @@ pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, cu
     if receipts::affordable_copies(env.store.view(), &replica.range().span.start) < cuts.len() {
         return;
     }
-    let epochs: Vec<_> = replica.range().nodes().map(|node| (node, env.peers.last_epoch(node))).collect();
+    // With no epoch of its folder, a member would take the new range for one that an earlier folder had.
+    let epoch = |member: &Member| Some(env.peers.last_epoch(member.node)).filter(|&it| it != Epoch::default());
+    let epochs = Vec::from_iter(replica.range().members.iter().map(|it| (it.node, epoch(it).unwrap_or(it.born))));
     let mut generation = replica.range().generation;
     for at in cuts.into_iter().rev() {
         let (right, epochs) = (RangeId(env.rng.random()), epochs.clone());

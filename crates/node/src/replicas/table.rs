@@ -154,6 +154,18 @@ impl Replicas {
         }
     }
 
+    /// For a replica that [awaits all nodes](Group::awaits_all_nodes). `later` is what they know of its keys, beyond
+    /// its own descriptor. Returns false if its log can't have led to that.
+    pub fn hear_all_nodes(&mut self, range: RangeId, later: &[&Descriptor]) -> bool {
+        let group = &mut self.at(range).group;
+        later.iter().filter(|it| it.id == range).for_each(|it| group.learn_members(it));
+        let may_follow = later.is_empty() || group.unapplied(group.last().index).any(|command| reshapes(command));
+        if may_follow {
+            group.note_unopposed();
+        }
+        may_follow || !group.awaits_all_nodes()
+    }
+
     /// What a member at `basis` has missed of the range, if this node knows.
     pub fn missed_since(&self, range: RangeId, basis: Basis) -> Option<Missed> {
         Missed::since(range, basis, |range| {
@@ -279,6 +291,9 @@ impl Replicas {
             stored.clone().unwrap_or(Ballot { replica, cleared: born.unwrap_or_default(), ..Ballot::default() });
         if ballot.term < applied.term {
             (ballot.term, ballot.vote) = (applied.term, 0);
+        }
+        if let Some(born) = born.filter(|_| stored.is_none() || phase == Phase::Empty) {
+            ballot.begin_empty(born, env.store.epoch());
         }
         if self.distrusted.remove(&id) {
             ballot.cleared = Epoch::default();
@@ -453,4 +468,12 @@ impl Replicas {
         store.request_checkpoint();
         self.notices.push(Notice::Removed(range));
     }
+}
+
+fn reshapes(command: &[u8]) -> bool {
+    use Command::{Abandon, Absorb, Freeze, Intend, Reconfigure, Split};
+    matches!(
+        Proposal::decode(command).map(|proposal| proposal.command),
+        Some(Reconfigure { .. } | Split { .. } | Intend { .. } | Freeze { .. } | Absorb { .. } | Abandon { .. })
+    )
 }

@@ -210,6 +210,16 @@ impl Group {
         self.doubt(Some(trustee), around);
     }
 
+    /// Whether it is in doubt with no other voter to ask. Its node must then ask every node that it knows.
+    pub fn awaits_all_nodes(&self) -> bool {
+        self.trust.awaits_all_nodes()
+    }
+
+    /// All of those have answered since the doubt began, and none knows of a change that this replica has forgotten.
+    pub fn note_unopposed(&mut self) {
+        self.trust.inquiry_mut().into_iter().for_each(|inquiry| inquiry.note_unopposed());
+    }
+
     /// Whether it has parked, and its trustee has yet to store that.
     pub fn is_parking(&self) -> bool {
         self.trust.awaits_trustee()

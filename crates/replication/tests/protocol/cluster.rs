@@ -129,8 +129,8 @@ impl Cluster {
                 self.epochs += 1;
                 (node.disk, node.epoch) = match verb {
                     "start" => (node.disk.clone(), node.epoch),
-                    "reboot" => (node.disk.clone(), Epoch(self.epochs)),
-                    "wipe" => (Disk::default(), Epoch(self.epochs)),
+                    "reboot" => (node.disk.clone(), node.epoch.followed_by(Epoch(self.epochs))),
+                    "wipe" => (Disk::default(), Epoch(self.epochs << 40)),
                     "roll-back" | "lose" => (node.image.clone().unwrap().0, Epoch(self.epochs)),
                     _ => node.image.replace((node.disk.clone(), node.epoch)).unwrap(),
                 };

@@ -69,5 +69,6 @@ transcripts![
     relay_overwritten,
     give_way,
     gaps,
-    gap_closes
+    gap_closes,
+    empty_disks,
 ];

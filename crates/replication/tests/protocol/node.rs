@@ -57,7 +57,8 @@ impl Node {
     pub fn open(&mut self, id: NodeId, range: Descriptor) {
         let (me, disk) = (*range.member(id).unwrap(), &self.disk);
         let applied = disk.snapshot.as_ref().map_or(Position::default(), |(_, applied)| *applied);
-        let new = Ballot { replica: me.replica, term: applied.term, cleared: me.born, ..Ballot::default() };
+        let mut new = Ballot { replica: me.replica, term: applied.term, cleared: me.born, ..Ballot::default() };
+        new.begin_empty(me.born, self.epoch);
         let start = Start {
             range,
             ballot: disk.ballot.clone().unwrap_or(new),

@@ -145,17 +145,6 @@ impl Media {
         })
     }
 
-    /// Whether it is a checkpoint that changes the time at which the node last ran, and nothing else.
-    pub fn only_notes_the_time(&self, job: &Job) -> bool {
-        const CHECKPOINT: &[u8] = b"c";
-        const CLOCK: &[u8] = b"nc";
-        const PRESENT_AT: &[u8] = b"na";
-        let Job::Commit(changes) = job else { return false };
-        let mut changed = changes.iter().filter(|(key, value)| self.index.rows.get(&key[..]) != value.as_ref());
-        changes.keys().any(|key| key.starts_with(PRESENT_AT))
-            && changed.all(|(key, _)| [CHECKPOINT, CLOCK, PRESENT_AT].iter().any(|row| key.starts_with(row)))
-    }
-
     pub fn perform(&mut self, job: Job) -> Done {
         self.use_handles(&job);
         let result = match job {

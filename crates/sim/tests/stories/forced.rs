@@ -3,7 +3,8 @@
 use crate::{fill, members, tell, time_to_write, version};
 use oncekv_placement::rescue::{self, Rescue};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Key, RangeId, Request, Response, Route};
+use oncekv_types::{Descriptor, Error, Key, RangeId, Request, Response, Route, Span, Term};
+use oncekv_wire::{Message, Reply};
 
 /// Leaves node 0 with two empty companions, and returns the preview.
 fn lose_two_of_three(cluster: &mut Cluster) -> Vec<Rescue> {
@@ -25,6 +26,8 @@ fn force(rescue: &Rescue) -> Request {
     rescue.request()
 }
 
+/// A survivor that has rebooted sees just what a copy of its disk would see behind a cut, once the lost nodes' names
+/// are in use again.
 #[test]
 fn one_recovery_is_enough_though_the_power_is_cut_just_after_each_range() {
     tell(Shape::tiny(), |cluster| {
@@ -33,20 +36,26 @@ fn one_recovery_is_enough_though_the_power_is_cut_just_after_each_range() {
             cluster.cut_power(0);
             cluster.start(0);
         }
+        assert_eq!(cluster.get(0, &Load::key(0)), Err(Error::Unavailable));
+        [1, 2].into_iter().for_each(|node| cluster.take_over(node));
         assert_eq!(cluster.wait_until_healthy().keys, 24);
     });
 }
 
 #[test]
-fn a_recovered_range_does_not_wait_for_the_lost_nodes_after_a_reboot() {
+fn a_recovered_range_waits_for_the_lost_nodes_only_after_a_reboot_and_until_it_is_recovered_again() {
     tell(Shape::tiny(), |cluster| {
         let rescues = lose_two_of_three(cluster);
         let first = rescues.iter().find(|it| it.range.span.contains(&Key::user(&Load::key(0)).unwrap())).unwrap();
         assert_eq!(cluster.call(0, force(first)), Ok(Response::Done));
+        restart(cluster, 0);
+        let kept = version(cluster.get(0, &Load::key(0)));
         cluster.cut_power(0);
         cluster.start(0);
-        version(cluster.get(0, &Load::key(0)));
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.get(0, &Load::key(0)), Err(Error::Unavailable));
         cluster.recover_and_accept();
+        assert_eq!(version(cluster.get(0, &Load::key(0))), kept);
     });
 }
 
@@ -166,7 +175,23 @@ fn nor_do_two_that_had_suspended_the_survivor_and_then_lost_power() {
     });
 }
 
-/// They had suspended the survivor, and so kept the time on their disks.
+#[test]
+fn nor_do_two_whose_clocks_both_stood_still() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        cluster.kill(0);
+        cluster.sleep(secs(70));
+        let lost_at = cluster.now;
+        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+        cluster.start(0);
+        return_beside_a_silent_survivor(cluster, 0, |cluster, node| {
+            cluster.machines[node].wall_skew_ms = -((cluster.now - lost_at).as_millis() as i64);
+            restart(cluster, node);
+        });
+    });
+}
+
 #[test]
 fn a_lost_node_whose_clock_stood_still_goes_by_its_fellows() {
     for head_start in [secs(0), secs(20)] {
@@ -404,7 +429,7 @@ fn nor_do_nodes_that_had_rebuilt_the_survivor_s_replicas_elsewhere() {
 }
 
 #[test]
-fn a_quick_reboot_of_all_does_not_wait_for_a_keeper_that_died_a_minute_before() {
+fn a_quick_reboot_of_all_waits_for_a_dead_keeper_until_an_empty_node_has_its_name() {
     for (nodes, is_repaired) in [(3, true), (4, true), (4, false)] {
         let mut shape = Shape { nodes, ..Shape::tiny() };
         shape.settings.repair_after = secs(if is_repaired { 20 } else { 600 });
@@ -424,6 +449,9 @@ fn a_quick_reboot_of_all_does_not_wait_for_a_keeper_that_died_a_minute_before() 
             live.iter().for_each(|&node| cluster.cut_power(node));
             cluster.sleep(secs(40));
             live.iter().for_each(|&node| cluster.start(node));
+            cluster.sleep(secs(5));
+            assert_eq!(cluster.get(members[0], "k"), Err(Error::Unavailable));
+            cluster.take_over(dead);
             cluster.sleep(secs(5));
             assert_eq!(version(cluster.get(members[0], "k")), written);
         });
@@ -468,4 +496,85 @@ fn a_founder_that_hangs_before_it_has_a_record_can_return() {
         cluster.sleep(secs(80));
         cluster.eventually("not back", |cluster| cluster.status(node).ok_or("placement can't be reached".into()));
     }
+}
+
+/// The survivor is n3. It has no route for the upper parts, and the spare n0 comes first by name.
+fn lose_all_but_a_copy_from_before_a_split(cluster: &mut Cluster) -> Vec<Rescue> {
+    cluster.set_draining(0, true);
+    cluster.eventually("not drained", |cluster| {
+        let status = cluster.wait_until_healthy();
+        (status.nodes[0].replicas == 0).then_some(()).ok_or("n0 has replicas".into())
+    });
+    fill(cluster, 0, 0..24, 100);
+    cluster.sleep(secs(2));
+    let before = cluster.routes(1).len();
+    cluster.kill(3);
+    for number in 0..24 {
+        time_to_write(cluster, 1, &format!("{}/picture", Load::key(number)));
+        version(cluster.put(1, &format!("{}/film", Load::key(number)), 9000));
+    }
+    cluster.eventually("no split", |cluster| (cluster.routes(0).len() > before + 1).then_some(()).ok_or(String::new()));
+    [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+    cluster.start(3);
+    cluster.sleep(rescue::WAIT);
+    restart(cluster, 0);
+    cluster.sleep(secs(2));
+    cluster.preview_recovery_at(3).unwrap()
+}
+
+#[test]
+fn a_copy_from_before_a_split_is_kept_for_every_part_even_if_the_recovery_breaks_off() {
+    let mut shape = Shape { nodes: 4, ..Shape::tiny() };
+    shape.settings.repair_after = secs(600);
+    for breaks_off in [false, true] {
+        tell(shape.clone(), |cluster| {
+            let rescues = lose_all_but_a_copy_from_before_a_split(cluster);
+            assert!(rescues.len() > 2 && rescues.iter().all(|it| it.kept.is_some() && it.node == "n3"), "{rescues:?}");
+            for rescue in rescues.iter().take(if breaks_off { 2 } else { usize::MAX }) {
+                assert_eq!(cluster.call(3, rescue.request()), Ok(Response::Done));
+            }
+            for rescue in cluster.preview_recovery_at(3).unwrap() {
+                assert_eq!(cluster.call(3, rescue.request()), Ok(Response::Done));
+            }
+            (0..24).for_each(|number| _ = version(cluster.get(3, &Load::key(number))));
+            cluster.accept_losses_of(&rescues);
+            [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+        });
+    }
+}
+
+/// A peer's answer has a recovered range, for one first key, and a later range that split off it, for another.
+#[test]
+fn a_later_route_in_the_same_answer_hides_no_recovery() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..24, 9000);
+        cluster.sleep(secs(5));
+        cluster.wait_until_healthy();
+        let old = cluster.routes(1);
+        assert!(old.len() > 3, "nothing has split");
+        let [.., low, high] = &old[..] else { unreachable!() };
+        let heir = |id, span: Span, leaps| {
+            let generation = high.range.generation + leaps * rescue::LEAP;
+            let range = Descriptor { id: RangeId(id), span, generation, members: Vec::new() };
+            Route { range, term: Term(0), leader: None }
+        };
+        let both = Span { start: low.range.span.start.clone(), end: Key::END };
+        let answer = vec![heir(7, both, 1), heir(8, high.range.span.clone(), 2)];
+        cluster.script.censor = Some(Box::new(|from, _, message| from == 1 && matches!(message, Message::Route(_))));
+        cluster.script.alter = Some(Box::new(move |to, message| {
+            if let (1, Message::Return { result: Ok(Reply::Routes(routes)), .. }) = (to, message) {
+                routes.clone_from(&answer);
+            }
+        }));
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        let images = [0, 1].map(|node| cluster.image(node));
+        [0, 1].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(ms(1500));
+        let Ok(Response::Replicas(left)) = cluster.call(1, Request::Replicas { node: cluster.id(1) }) else { panic!() };
+        assert!(left.iter().all(|it| it.range.id != low.range.id && it.range.id != high.range.id), "{left:?}");
+        // Those routes were made up.
+        for (node, image) in images.into_iter().enumerate() {
+            cluster.swap_disk(node, Some(image));
+        }
+    });
 }

@@ -1,8 +1,8 @@
-//! Journals that are damaged on several nodes.
+//! Journals that are damaged, or disks that are empty, on several nodes.
 
 use crate::{members, tell, time_to_write, version};
-use oncekv_sim::{Cluster, Damage, Shape, secs};
-use oncekv_types::{Error, Response};
+use oncekv_sim::{Cluster, Damage, Media, Shape, secs};
+use oncekv_types::{Error, Response, Version};
 
 fn lose_journal(cluster: &mut Cluster, node: usize) {
     cluster.kill(node);
@@ -43,5 +43,51 @@ fn journals_that_are_lost_one_at_a_time_cost_nothing() {
             cluster.start(node);
             cluster.wait_until_healthy();
         }
+    });
+}
+
+/// C is down while A and B commit a put. Both then start on empty disks. Returns the put's version, and A's real disk.
+fn empty_two_disks(cluster: &mut Cluster, [a, b, c]: [usize; 3]) -> (Version, Media) {
+    version(cluster.put(a, "k", 500));
+    cluster.sleep(secs(1));
+    cluster.kill(c);
+    let written = version(cluster.put(a, "k", 500));
+    let real = cluster.swap_disk(a, None);
+    cluster.swap_disk(b, None);
+    cluster.cut_power(c);
+    // The second time the nodes have to remember it.
+    for _ in 0..2 {
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10));
+        for node in cluster.nodes() {
+            assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
+        }
+        cluster.cut_power(a);
+        cluster.kill(b);
+    }
+    (written, real)
+}
+
+#[test]
+fn two_empty_disks_make_no_majority_and_one_real_disk_ends_the_wait() {
+    tell(Shape::default(), |cluster| {
+        let nodes @ [a, _, c] = members(cluster, "k");
+        let (written, real) = empty_two_disks(cluster, nodes);
+        cluster.swap_disk(a, Some(real));
+        cluster.end_faults();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(c, "k")), written);
+    });
+}
+
+#[test]
+fn so_does_a_recovery() {
+    tell(Shape::default(), |cluster| {
+        let nodes @ [.., c] = members(cluster, "k");
+        let (written, _) = empty_two_disks(cluster, nodes);
+        cluster.end_faults();
+        cluster.sleep(secs(5));
+        cluster.recover_and_accept();
+        assert_ne!(version(cluster.get(c, "k")), written);
     });
 }

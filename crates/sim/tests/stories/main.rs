@@ -23,6 +23,7 @@ mod requests;
 mod reshaping;
 mod scans;
 mod slow_nodes;
+mod sole_voters;
 mod spans;
 #[cfg(feature = "next-format")]
 mod upgrades;

@@ -1,8 +1,10 @@
 //! Reboots beside a node that is dead. A rebooted disk can't be told from an old one.
 
-use crate::{fill, members, tell, time_to_write, version};
-use oncekv_sim::{Cluster, Cut, Load, Media, Shape, secs};
-use oncekv_types::Error;
+use crate::{fill, members, route, tell, time_to_write, version};
+use oncekv_sim::{Cluster, Cut, Load, Media, Shape, ms, secs};
+use oncekv_types::{Error, Key};
+use oncekv_wire::{Body, GroupMessage, Message};
+use std::{cell::Cell, rc::Rc};
 
 fn stop(cluster: &mut Cluster, node: usize) {
     cluster.stop(node);
@@ -29,20 +31,27 @@ fn serves_all(cluster: &mut Cluster, node: usize) {
 }
 
 #[test]
-fn once_a_node_has_been_silent_for_a_minute_all_others_may_reboot() {
+fn once_a_node_has_been_silent_for_a_minute_the_others_may_reboot_in_turn() {
     for nodes in [3, 5] {
         tell(many_ranges(nodes), |cluster| {
             fill(cluster, 0, 0..40, 9000);
             cluster.sleep(secs(10));
             cluster.cut_power(1);
             cluster.sleep(secs(60));
-            reboot(cluster, 0);
-            serves_all(cluster, 2);
+            for node in cluster.nodes().filter(|&node| node != 1) {
+                reboot(cluster, node);
+                serves_all(cluster, if node == 2 { 0 } else { 2 });
+            }
+
+            // Members that reboot together can't tell for how long they were away, and so whether it was recovered.
+            let is_shared = |key: &String| route(cluster, &Key::user(key).unwrap()).range.suspended().count() == 1;
+            let key = (0..40).map(Load::key).find(is_shared).unwrap();
             cluster.nodes().filter(|&node| node != 1).for_each(|node| reboot(cluster, node));
-            serves_all(cluster, 0);
+            assert_eq!(cluster.get(0, &key), Err(Error::Unavailable));
 
             // Once it is back, any two of three serve again.
             cluster.start(1);
+            serves_all(cluster, 0);
             cluster.wait_until_healthy();
             cluster.kill(2);
             serves_all(cluster, 1);
@@ -203,5 +212,32 @@ fn members_that_were_away_name_a_dead_former_keeper_together_with_their_dead_fel
         cluster.replace_the_awaited();
         cluster.wait_until_healthy();
         assert_eq!(version(cluster.get(0, "k")), written);
+    });
+}
+
+#[test]
+fn a_node_that_returns_just_as_it_is_being_suspended_keeps_its_replicas() {
+    tell(Shape::default(), |cluster| {
+        let [a, _, c] = members(cluster, "k");
+        version(cluster.put(a, "k", 9000));
+        let before = route(cluster, &Key::user("k").unwrap()).range;
+        cluster.isolate(c, Cut::Drop);
+        cluster.sleep(secs(45));
+        // The first step then takes longer than its return does.
+        cluster.machines[a].disk_time = ms(400)..ms(450);
+        let began = Rc::new(Cell::new(false));
+        let seen = began.clone();
+        cluster.script.censor = Some(Box::new(move |_, _, message| {
+            if let Message::Group(GroupMessage { range, body: Body::Append { entries, .. }, .. }) = message {
+                seen.set(seen.get() || (*range == before.id && !entries.is_empty()));
+            }
+            false
+        }));
+        assert!(cluster.run_until(secs(10), |_| began.get()), "no suspension began");
+        cluster.heal_network();
+        cluster.sleep(secs(10));
+        cluster.end_faults();
+        cluster.wait_until_healthy();
+        assert_eq!(route(cluster, &Key::user("k").unwrap()).range.members, before.members);
     });
 }

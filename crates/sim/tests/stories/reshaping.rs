@@ -342,6 +342,13 @@ fn an_entry_of_a_dropped_replica_is_not_replayed_into_its_successor() {
         let range = prepare(cluster);
         let [leader, _, node] = members(cluster, LOW);
         let born = range.member(cluster.id(node)).unwrap().born;
+        // Only one of four voters can be removed.
+        let spare = cluster.nodes().find(|&it| range.member(cluster.id(it)).is_none()).unwrap();
+        let fourth = movement(cluster, Some((spare, Epoch::default())), None);
+        order(cluster, fourth, |cluster| {
+            let range = range_of(cluster, LOW);
+            range.is_settled() && range.members.len() == 4
+        });
         let slow =
             move |at, job: &Job| if at == node && matches!(job, Job::Write(_)) { secs(12) } else { Duration::ZERO };
         cluster.script.drag = Some(Box::new(slow));
@@ -363,13 +370,23 @@ fn an_entry_of_a_dropped_replica_is_not_replayed_into_its_successor() {
     });
 }
 
-/// Leaves two voters and a retired member. The leader's last two puts are damaged, and one other has the first.
+/// Leaves two voters and a member that is being removed. The leader's last two puts are damaged, and one other has the first.
 fn damage_a_tail(voter_is_ahead: bool) {
     tell(Shape::default(), |cluster| {
         prepare(cluster);
         let [leader, heir, retired] = members(cluster, LOW);
         let (ahead, behind) = if voter_is_ahead { (heir, retired) } else { (retired, heir) };
-        // The move's last step stays uncommitted.
+        // It stays suspended while its disk is taken for stalled, and gets entries all the same.
+        let suspended = cluster.id(retired);
+        let born = range_of(cluster, LOW).member(suspended).unwrap().born;
+        cluster.script.alter = Some(Box::new(move |to, message| {
+            if let Message::Pong { vitals, .. } = message {
+                vitals.stalled |= to == leader && vitals.epoch == born;
+            }
+        }));
+        let suspension = movement(cluster, None, Some(retired));
+        order(cluster, suspension, |cluster| range_of(cluster, LOW).suspended().any(|it| it == suspended));
+        // The removal stays uncommitted.
         let removes = |command: &Command| matches!(command, Command::Reconfigure { members, .. } if members.len() == 2);
         let sent = Rc::new(Cell::new(false));
         let shared = sent.clone();

@@ -92,6 +92,8 @@ impl Store {
         if !current {
             disk.set_witness(None)?;
         }
+        // A folder that has lost its whole index remembers no more than an empty one.
+        let fresh_epoch = if loss.is_total() { fresh_epoch } else { last.epoch.followed_by(fresh_epoch) };
 
         let mut store = Self {
             epoch: if current { last.epoch } else { fresh_epoch },

@@ -6,7 +6,7 @@ pub struct Bug {
     pub edit: (&'static str, &'static str, &'static str),
 }
 
-pub const BUGS: [Bug; 34] = [
+pub const BUGS: [Bug; 36] = [
     Bug {
         name: "acknowledge-before-sync",
         edit: (
@@ -63,8 +63,8 @@ pub const BUGS: [Bug; 34] = [
         name: "trust-a-torn-batch",
         edit: (
             "crates/storage/src/log/replay.rs",
-            "batch.number > synced && !sync_values(disk, &batch)?",
-            "batch.number > synced && still_needed.is_empty() && !sync_values(disk, &batch)?",
+            "batch.number > synced && !sync_values(disk, &batch, last.salt)?",
+            "batch.number > synced && still_needed.is_empty() && !sync_values(disk, &batch, last.salt)?",
         ),
     },
     Bug {
@@ -81,6 +81,18 @@ pub const BUGS: [Bug; 34] = [
             "crates/replication/src/group/mod.rs",
             "epoch);\n        if trust.is_in_doubt() {",
             "Epoch(1));\n        if ballot.parked.is_some() {",
+        ),
+    },
+    Bug {
+        name: "empty-without-gap",
+        edit: ("crates/replication/src/ballot.rs", "self.emptied = Some(true);", "self.emptied = None;"),
+    },
+    Bug {
+        name: "trust-a-sole-voter",
+        edit: (
+            "crates/replication/src/inquiry.rs",
+            "self.is_alone() && !self.is_unopposed",
+            "false && self.is_unopposed",
         ),
     },
     Bug { name: "revive-given-up-range", edit: ("crates/node/src/core.rs", "replicas.unconfirm_all();", "") },

@@ -1,0 +1,28 @@
+# An old disk of a sole voter elected itself
+
+**Found by** the round's opening check of the operator's tools, and for `recover` by its follow-up of leads.
+
+**How it showed.** A folder was copied while its node was a range's only voter: in a cluster of one, or just after `recover`. The range
+grew to three, and the node came back on the copy. It gave stale reads, and acknowledged puts that were then lost. Behind a cut its ranges split,
+and later displaced the real ones.
+
+**Cause.** A replica in doubt waits for the other voters of its descriptor, and this one had none.
+
+**Fix.** Such a replica stays in doubt for 2 s, in which members can call, and until every node that it knows has answered. That includes those that
+`recover` gave up, and those that the answers name. A later descriptor with other voters leads to an ordinary inquiry. A later route that its own log can't
+lead to proves the disk old, and the range then waits for `recover`.
+
+| Other option | Verdict |
+|---|---|
+| Leave out the nodes that were given up | All stories passed unchanged, but the copy served behind a cut |
+| Only stop ticking the replica | A learner's answer ends the doubt with no tick. So the rule is in `Trust` |
+
+**Cost.** A single node serves 2 s later after a reboot. After a reboot, a cluster on one host waits for all its disks. A survivor that reboots before its
+ranges have a second voter waits until the lost nodes start empty, or for another `recover`, which loses nothing more. No rule can spare it, since it sees just what
+its old copy sees behind a cut.
+
+Two stories asked for service there, and now assert the refusal and each way out. The simulator's operator now repeats a recovery in which a survivor
+rebooted. It cuts the power at most twice, as a cut in one of every twenty ranges let no recovery of fifty ranges end.
+
+**Tests.** The stories in `sole_voters.rs`; the model's `--flaw trust-alone`; and random runs that go back to a disk from just after a recovery, with the
+planted bug `trust-a-sole-voter`.
