@@ -86,7 +86,7 @@ fn says(said: &str, words: &str) -> Result<()> {
 }
 
 impl Bench {
-    /// From the `earlier` release. With zones, one zone at a time.
+    /// From the `earlier` release, whose newest format is older than this one's. With zones, one zone at a time.
     pub fn upgrade(&self, earlier: &Path, zoned: bool) -> Result<()> {
         let mut shape = Shape { zones: if zoned { 3 } else { 0 }, ..Shape::small(if zoned { 6 } else { 4 }) };
         shape.settings.retain(|line| !line.starts_with("repair.after"));
@@ -102,15 +102,9 @@ impl Bench {
             let crowd = load(trial, &restarts);
 
             steps.iter().try_for_each(|nodes| install(trial, &restarts, nodes, &self.binary))?;
-            let has_new_format = trial.client.metric("format_newest")? > before.0.into();
-            if has_new_format {
-                says(&trial.command("status")?, "Next: `oncekv finish-upgrade`")?;
-            }
+            says(&trial.command("status")?, "Next: `oncekv finish-upgrade`")?;
             install(trial, &restarts, &steps[0], earlier)?;
-            if has_new_format {
-                let refusal = trial.command("finish-upgrade").err().map(|it| it.to_string());
-                says(&refusal.unwrap_or_default(), "n1 still runs")?;
-            }
+            says(&trial.command("finish-upgrade").err().map(|it| it.to_string()).unwrap_or_default(), "n1 still runs")?;
             install(trial, &restarts, &steps[0], &self.binary)?;
 
             trial.client.must_write(&Change::put("faults/http/log", 1000))?;
@@ -123,8 +117,7 @@ impl Bench {
 
             trial.say(trial.command("finish-upgrade")?.trim());
             ensure!(matches!(append(trial, "later"), Outcome::Stored { .. }), "the new format took no edit");
-            let active = trial.client.metric("format_active")?;
-            ensure!(active == trial.client.metric("format_newest")?, "format {active} is still active");
+            ensure!(trial.client.metric("format_active")? > before.0.into(), "format {before} is still active");
             // This node replays entries of the new format.
             install(trial, &restarts, &steps[1], &self.binary)?;
             drop(crowd);
@@ -134,23 +127,9 @@ impl Bench {
             let last = trial.cluster.all().end - 1;
             trial.cluster.stop(last)?;
             trial.cluster.install(last, earlier);
-            if has_new_format {
-                says(&trial.cluster.start_in_vain(last)?, "install a later one")?;
-                files::empty(&trial.cluster.data(last))?;
-                says(&trial.cluster.start_in_vain(last)?, "can't be in this cluster")?;
-            } else {
-                trial.say("the earlier release joins on an empty folder, and opens one that this release has made");
-                for maker in [earlier, &self.binary] {
-                    files::empty(&trial.cluster.data(last))?;
-                    for binary in [maker, earlier] {
-                        trial.cluster.install(last, binary);
-                        trial.cluster.start(last)?;
-                        trial.settle()?;
-                        trial.client.at(last).must_scan("faults/http/")?;
-                        trial.cluster.stop(last)?;
-                    }
-                }
-            }
+            says(&trial.cluster.start_in_vain(last)?, "install a later one")?;
+            files::empty(&trial.cluster.data(last))?;
+            says(&trial.cluster.start_in_vain(last)?, "can't be in this cluster")?;
             trial.cluster.install(last, &self.binary);
             trial.cluster.start(last)?;
             trial.settle()?;

@@ -18,7 +18,8 @@ pub struct Format(#[n(0)] pub u16);
 impl Format {
     pub const OLDEST: Self = Self(2);
     pub const THIRD: Self = Self(3);
-    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(4) } else { Self::THIRD };
+    pub const FOURTH: Self = Self(4);
+    pub const NEWEST: Self = if cfg!(feature = "next-format") { Self(5) } else { Self::FOURTH };
 }
 
 impl fmt::Display for Format {
