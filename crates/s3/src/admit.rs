@@ -15,6 +15,7 @@ use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Uri};
 use http_body_util::BodyExt;
 use oncekv_access::{Access, Role};
+use percent_encoding::{CONTROLS, utf8_percent_encode};
 use s3s::{
     Body, S3Result,
     access::{S3Access, S3AccessContext},
@@ -58,8 +59,9 @@ pub fn for_library(request: Request<Body>, address: &Address) -> S3Result<Reques
     let wanted = head.headers.iter().filter(|(name, _)| LIBRARY_HEADERS.contains(&name.as_str()));
     let mut headers: HeaderMap = wanted.map(|(name, value)| (name.clone(), value.clone())).collect();
     if let Some(source) = screen::text(&head.headers, COPY_SOURCE) {
-        // Amazon decodes it like a form, and s5cmd relies on that.
-        let source = HeaderValue::try_from(source.replace('+', "%20")).expect("it was a header");
+        // Amazon decodes it like a form, and s5cmd relies on that. The library takes only ASCII.
+        let source = utf8_percent_encode(&source.replace('+', "%20"), CONTROLS).to_string();
+        let source = HeaderValue::try_from(source).expect("it is plain text");
         headers.insert(HeaderName::from_static(COPY_SOURCE), source);
     }
     if head.method == http::Method::POST || !address.names_object() {

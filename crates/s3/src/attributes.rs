@@ -87,11 +87,12 @@ pub fn to_headers(attributes: &Attributes, wanted: impl Fn(&str) -> bool) -> Hea
     attributes.iter().filter(|(name, _)| wanted(name)).filter_map(header).collect()
 }
 
-/// A value that did not come through S3 gets one made from its version. The dash tells clients that it is no MD5.
+/// A value that did not come through S3 gets one made from its version. A dash tells clients that it is no MD5, and they
+/// take what follows for the count of parts.
 pub fn etag(item: &Item) -> ETag {
     let plain = |tag: &&String| tag.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-');
     let stored = item.attributes.get(ETAG).filter(plain).cloned();
-    ETag::Strong(stored.unwrap_or_else(|| item.version.to_string().replace('.', "-")))
+    ETag::Strong(stored.unwrap_or_else(|| format!("{}-1", item.version)))
 }
 
 /// In whole seconds, so that listings and `Last-Modified` agree.

@@ -93,7 +93,10 @@ impl Conditions {
     /// As in HTTP, a date counts only where no ETag was given.
     pub fn judge(&self, item: &Item) -> Verdict {
         let (etag, modified) = (attributes::etag(item), attributes::time(item.modified_unix_ms));
-        let is_it = |tag: &str| tag == "*" || tag.trim_matches('"') == etag.value();
+        // Release 0.3.0 spelled a version with a dash for its dot.
+        let is_version = |tag: &str| tag.contains('-') && tag.replace('-', ".").parse().ok() == Some(item.version);
+        let is_it =
+            |tag: &str| tag == "*" || tag.trim_matches('"') == etag.value() || is_version(tag.trim_matches('"'));
         let wanted = match &self.if_match {
             Some(tags) => tags.split(',').any(|tag| is_it(tag.trim())),
             None => self.unmodified_since.is_none_or(|since| modified <= since),

@@ -32,7 +32,7 @@ pub use address::Names;
 
 use address::Address;
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, Method, Request, Response, header};
+use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header};
 use hyper::body::Body as _;
 use oncekv_access::Access;
 use oncekv_gate::Gate;
@@ -128,6 +128,10 @@ impl S3 {
             Ok(response) => response,
             Err(error) => error.to_http_response().expect("an error is written to memory"),
         };
+        // The library does this for a get alone.
+        if response.status() == StatusCode::OK && response.headers().contains_key(header::CONTENT_RANGE) {
+            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+        }
         // Objects are streams, so this is XML.
         if let Some(xml) = response.body().bytes() {
             let mut xml = escape_controls(xml);

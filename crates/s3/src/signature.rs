@@ -112,7 +112,7 @@ pub fn is_v2(uri: &Uri) -> bool {
     screen::parameter(uri, "Signature").is_some()
 }
 
-/// Amazon's headers, and then the object. Every parameter that an object's operations take is one that version 2 signs.
+/// Amazon's headers, and then the object. Version 2 signs every parameter of an object's operations but those that page.
 fn v2_text(head: &Parts, address: &Address) -> String {
     let amazons = head.headers.keys().filter(|name| screen::is_amazon(name.as_str()));
     let line = |value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()).trim().to_owned();
@@ -121,6 +121,7 @@ fn v2_text(head: &Parts, address: &Address) -> String {
     let headers: String = headers.iter().map(|(name, text)| format!("{name}:{text}\n")).collect();
 
     let signed = screen::parameters(&head.uri).filter(|(name, _)| !screen::is_signature_or_header(&head.uri, name));
+    let signed = signed.filter(|(name, _)| !matches!(&**name, "max-parts" | "part-number-marker"));
     let pair = |(name, text): (_, std::borrow::Cow<str>)| match text.is_empty() {
         true => format!("{name}"),
         false => format!("{name}={text}"),

@@ -49,6 +49,7 @@ const MEANINGFUL: Allowed = &[
     "if-none-match",
     "if-unmodified-since",
     "oncekv-attributes",
+    "range",
     "repr-digest",
 ];
 const CONDITIONS: Allowed = &["if-match", "if-none-match", "if-unmodified-since"];
@@ -123,15 +124,29 @@ pub fn check(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result {
     // With no body, there is nothing that a coding or a digest could be wrong about.
     let has_body =
         headers.contains_key("transfer-encoding") || headers.get("content-length").is_some_and(|it| it != "0");
-    // A cache may add `If-None-Match` to any read, and the whole answer is always right.
+    // A cache may add `If-None-Match` or `Range` to any read, and the whole answer is always right.
     let reads = ["Get", "Head", "List"].iter().any(|verb| operation.starts_with(verb));
     for (name, value) in headers {
         let name = name.as_str();
-        let is_idle =
-            (!has_body && matches!(name, "content-encoding" | "content-md5")) || (reads && name == "if-none-match");
+        let is_idle = (!has_body && matches!(name, "content-encoding" | "content-md5"))
+            || (reads && matches!(name, "if-none-match" | "range"));
         if !is_idle && (MEANINGFUL.contains(&name) || screen::is_amazon(name)) {
             check(name, value.to_str().unwrap_or_default())?;
         }
+    }
+    check_framing(operation, headers, has_body)
+}
+
+/// Refuses a body that would be stored as something else than its sender meant.
+fn check_framing(operation: &str, headers: &HeaderMap, has_body: bool) -> S3Result {
+    if matches!(operation, "PutObject" | "UploadPart") && !has_body && !headers.contains_key("content-length") {
+        return Err(s3_error!(MissingContentLength, "give a Content-Length, or send the body in chunks"));
+    }
+    let lines = headers.get_all("content-encoding").iter().filter_map(|line| line.to_str().ok());
+    let is_chunked = lines.flat_map(|line| line.split(',')).any(|it| it.trim().eq_ignore_ascii_case("aws-chunked"));
+    let is_streamed = screen::text(headers, "x-amz-content-sha256").is_some_and(|it| it.starts_with("STREAMING-"));
+    if has_body && is_chunked && !is_streamed {
+        return Err(s3_error!(InvalidRequest, "a chunked body needs x-amz-content-sha256: STREAMING-..."));
     }
     Ok(())
 }

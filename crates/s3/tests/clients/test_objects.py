@@ -168,6 +168,8 @@ def test_a_presigned_url_allows_what_was_signed_and_no_more(cluster, s3, bucket,
 
     upload_id = s3.create_multipart_upload(Bucket=bucket, Key="a b+é")["UploadId"]
     assert cluster.fetch("PUT", presign("upload_part", UploadId=upload_id, PartNumber=1), b"part").status == 200
+    paged = presign("list_parts", UploadId=upload_id, MaxParts=5, PartNumberMarker=0)
+    assert cluster.fetch("GET", paged).status == 200
 
 
 def test_download_headers_are_kept_as_they_were_sent(cluster, s3, bucket):

@@ -111,6 +111,7 @@ impl Request {
         self.unsigned_header("user-agent", "Boto3/1.45.0 ua/2.1").unsigned_header("amz-sdk-invocation-id", id)
     }
 
+    /// An empty one is left out, even `Content-Length`.
     pub fn unsigned_header(mut self, name: &str, value: impl ToString) -> Self {
         self.unsigned.insert(name.into(), value.to_string());
         self
@@ -165,6 +166,7 @@ impl Request {
 
     pub async fn send_as_it_is(mut self) -> Answer {
         self.unsigned.entry("content-length".into()).or_insert(self.body.len().to_string());
+        self.unsigned.retain(|_, text| !text.is_empty());
         self.unsigned.entry("connection".into()).or_insert("close".into());
         let headers: String = self.signed.iter().chain(&self.unsigned).map(|(n, v)| format!("{n}: {v}\r\n")).collect();
         let (method, path, query) = (self.method, self.path, self.query.join("&"));

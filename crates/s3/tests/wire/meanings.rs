@@ -1,7 +1,7 @@
 //! A request does what it says, or is refused.
 
 use crate::client::Server;
-use oncekv_types::Space;
+use oncekv_types::{Change, Condition, Key, Outcome, Request, Response, Service, Space, Value, Write};
 use std::time::{Duration, SystemTime};
 
 #[tokio::test]
@@ -15,6 +15,10 @@ async fn a_header_that_would_change_a_write_is_never_ignored() {
     let cases = [
         (put().header("content-digest", "sha-256=:AAAA:"), "400 BadDigest"),
         (put().header("repr-digest", "sha-256=:AAAA:"), "400 BadDigest"),
+        (put().header("range", "bytes=0-1"), "501 NotImplemented"),
+        (server.request("DELETE", "/docs/a").header("range", "bytes=0-1"), "501 NotImplemented"),
+        (put().header("content-encoding", "gzip, aws-chunked"), "400 InvalidRequest"),
+        (put().body("").unsigned_header("content-length", ""), "411 MissingContentLength"),
         (put().header("x-http-method-override", "DELETE"), "400 InvalidRequest"),
         (put().header("if-unmodified-since", "yesterday"), "400 InvalidArgument"),
         (put().unsigned_header("Content-MD5", md5).unsigned_header("content-md5", md5), "400 InvalidRequest"),
@@ -126,4 +130,27 @@ async fn a_header_that_holds_or_asks_for_nothing_is_taken() {
     for target in ["/", "/docs", "/docs?list-type=2"] {
         assert_eq!(server.request("GET", target).header("if-none-match", "\"tag\"").send().await.outcome(), "200");
     }
+}
+
+#[tokio::test]
+async fn a_value_from_the_http_api_has_the_one_part_that_its_etag_claims() {
+    let server = Server::open().await;
+    let value = Value::new("text".into());
+    let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
+    let (key, condition) = (Key::user("docs/a").unwrap(), Condition::default());
+    let put = server.store.call(Request::Write(Write { key, change, condition, idempotency_key: None, permit: None }));
+    let Ok(Response::Written(Outcome::Stored { version, .. })) = put.await else { panic!("it was not stored") };
+    let part = server.request("HEAD", "/docs/a?partNumber=1").send().await;
+    assert_eq!((&*part.outcome(), part.header("etag")), ("206", Some(&*format!("\"{version}-1\""))));
+    for tag in [format!("{version}-1"), version.to_string().replace('.', "-")] {
+        assert_eq!(server.request("GET", "/docs/a").header("if-match", tag).send().await.outcome(), "200");
+    }
+}
+
+#[tokio::test]
+async fn a_copy_may_name_its_source_in_plain_utf_8() {
+    let server = Server::open().await;
+    server.put("/docs/caf%C3%A9", "text").await;
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/café").send().await;
+    assert_eq!((&*copy.outcome(), &*server.get("/docs/b").await.body), ("200", "text"));
 }
