@@ -33,6 +33,9 @@ const BLOCK: usize = BLOCK_BYTES as usize;
 /// Under what one vectored write takes.
 const MAX_SLICES: usize = 1000;
 
+/// How much of a file that exists is reserved at once.
+const RESERVE_STEP_BYTES: u64 = 1 << 20;
+
 pub struct Files {
     handles: Handles,
     buffers: Buffers,
@@ -138,9 +141,13 @@ impl Files {
         let path = self.path(id);
         let exists = patiently(|| path.try_exists()).map_err(|error| io_error(path.display(), error))?;
         let is_new = !exists && !self.handles.is_open(id);
-        let reserve = || loop {
+        let create = || loop {
             let handle = self.handles.get_or_create(id)?;
-            patiently(|| Ok(fallocate(&handle.file, FallocateFlags::empty(), 0, len_bytes)?))?;
+            let ask = |at, bytes| patiently(|| Ok(fallocate(&handle.file, FallocateFlags::empty(), at, bytes)?));
+            match is_new {
+                true => ask(0, len_bytes)?,
+                false => reserve_again(&handle.file, len_bytes, ask)?,
+            }
             handle.file.sync_all()?;
             if !is_new {
                 sync_folder(self.handles.folder())?;
@@ -149,7 +156,7 @@ impl Files {
                 return Ok(());
             }
         };
-        let result = reserve().map_err(|error| io_error(path.display(), error));
+        let result = create().map_err(|error| io_error(path.display(), error));
         if result.is_ok() && id == FileId::Journal {
             self.journal_bytes.store(len_bytes, Relaxed);
         }
@@ -194,6 +201,17 @@ impl Files {
     }
 }
 
+/// XFS wants free space for all that one call covers, even for blocks that the file has. So it is asked in steps, and a
+/// refusal doesn't count if the file lacks nothing.
+fn reserve_again(file: &fs::File, len_bytes: u64, ask: impl Fn(u64, u64) -> io::Result<()>) -> io::Result<()> {
+    let step = |at| ask(at, RESERVE_STEP_BYTES.min(len_bytes - at));
+    let is_whole = |found: fs::Metadata| found.len().min(found.blocks() * 512) >= len_bytes;
+    match (0..len_bytes).step_by(RESERVE_STEP_BYTES as usize).try_for_each(step) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull && is_whole(file.metadata()?) => Ok(()),
+        result => result,
+    }
+}
+
 /// How much of the part can go to the device from where it is: its whole blocks, if it is aligned in both places.
 fn in_place_bytes(run: &Run, (offset, part): &(usize, Bytes)) -> usize {
     let aligned = offset % BLOCK == 0 && part.as_ptr().align_offset(BLOCK) == 0 && run.parts.len() <= MAX_SLICES / 2;
@@ -225,4 +243,25 @@ fn lay_out<'a>(run: &'a Run, mut spare: &'a mut [u8]) -> Vec<IoSlice<'a>> {
     slices.push(IoSlice::new(spare));
     slices.retain(|slice| !slice.is_empty());
     slices
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_reserved_again_where_there_is_room_only_for_what_it_lacks() {
+        const LEN_BYTES: u64 = 8 << 20;
+        let file = tempfile::tempfile().unwrap();
+        let reserve = |free_bytes| {
+            let as_xfs_does = |at, bytes| match bytes <= free_bytes {
+                true => Ok(fallocate(&file, FallocateFlags::empty(), at, bytes)?),
+                false => Err(io::ErrorKind::StorageFull.into()),
+            };
+            reserve_again(&file, LEN_BYTES, as_xfs_does).is_ok()
+        };
+        assert!(reserve(LEN_BYTES) && reserve(0));
+        fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, 1 << 20).unwrap();
+        assert!(!reserve(0) && reserve(2 << 20) && reserve(0));
+    }
 }
