@@ -15,7 +15,9 @@ use oncekv_system::{
     errors::{if_present, io_error},
     files::{Depth, FileSystem},
 };
+use parking_lot::Mutex;
 use std::{
+    io,
     iter::Peekable,
     path::{Path, PathBuf},
     sync::{
@@ -37,6 +39,8 @@ pub struct TableFolder {
     size_bytes: AtomicU64,
     written_bytes: AtomicU64,
     chores: Sender<Chore>,
+    /// Unused tables that could not be removed.
+    left: Mutex<Vec<PathBuf>>,
 }
 
 impl TableFolder {
@@ -58,6 +62,7 @@ impl TableFolder {
             size_bytes: 0.into(),
             written_bytes: 0.into(),
             chores,
+            left: Mutex::default(),
         })
     }
 
@@ -129,7 +134,7 @@ impl TableFolder {
             // Nothing depends on the new table yet, so no fault in it is damage to the index.
             self.open_table(label).map(|table| (table, rested)).map_err(|error| DiskError::Io(error.to_string()))
         });
-        let (table, rested) = table.inspect_err(|_| unlink(&*self.files, &path))?;
+        let (table, rested) = table.inspect_err(|_| self.discard(path))?;
         table.set_listed(false);
         Ok(Some((table, began.elapsed().saturating_sub(rested))))
     }
@@ -158,14 +163,30 @@ impl TableFolder {
     }
 
     pub fn remove(&self, file: &TableFile) {
-        file.unlink();
+        self.discard(file.path.clone());
         self.size_bytes.fetch_sub(file.layout.len_bytes() as u64, Relaxed);
+    }
+
+    fn discard(&self, path: PathBuf) {
+        if !unlink(&*self.files, &path) {
+            self.left.lock().push(path);
+        }
+    }
+
+    /// Tries again to remove the tables that could not be.
+    pub fn remove_left(&self) -> io::Result<()> {
+        let mut left = self.left.lock();
+        while let Some(path) = left.last() {
+            if_present(self.files.remove(path))?;
+            left.pop();
+        }
+        Ok(())
     }
 
     /// Removes the tables that a crash left behind.
     pub fn sweep(&self, is_listed: impl Fn(u64) -> bool) -> Result<(), DiskError> {
         let unlisted = list(&*self.files, &self.path)?.into_iter().filter(|&(_, number)| !is_listed(number));
-        unlisted.for_each(|(age, number)| unlink(&*self.files, &self.table_path(age, number)));
+        unlisted.for_each(|(age, number)| self.discard(self.table_path(age, number)));
         Ok(())
     }
 }
@@ -180,25 +201,30 @@ pub fn list(files: &dyn FileSystem, folder: &Path) -> Result<Vec<(u64, u64)>, Di
     Ok(names.iter().flatten().filter_map(|name| parse(name.to_str()?)).collect())
 }
 
-pub fn unlink(files: &dyn FileSystem, path: &Path) {
-    if let Err(error) = if_present(files.remove(path)) {
-        tracing::warn!(%error, file = %path.display(), "cannot remove an unused table of the index");
-    }
+/// Returns whether the file is gone.
+pub fn unlink(files: &dyn FileSystem, path: &Path) -> bool {
+    let warn = |error: &_| tracing::warn!(%error, file = %path.display(), "cannot remove an unused table of the index");
+    if_present(files.remove(path)).inspect_err(warn).is_ok()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use oncekv_storage::disk::Changes;
     use oncekv_system::files::{OpenFile, real};
-    use std::{ffi::OsString, io};
+    use std::{ffi::OsString, sync::atomic::AtomicBool};
 
-    /// The file's folder is deleted just after its second piece has been written.
-    struct Meddled(Arc<dyn FileSystem>);
+    /// The file's folder is deleted just after its second piece has been written. Removals fail while the flag is set.
+    struct Meddled(Arc<dyn FileSystem>, AtomicBool);
 
     impl FileSystem for Meddled {
         fn write(&self, path: &Path, pieces: &[(u64, &[u8])], most_bytes: u64) -> io::Result<()> {
             self.0.write(path, pieces, most_bytes)?;
-            if pieces[0].0 == 1 << 20 { std::fs::remove_dir_all(path.with_file_name("")) } else { Ok(()) }
+            if pieces.iter().any(|piece| piece.0 == 1 << 20) {
+                std::fs::remove_dir_all(path.with_file_name(""))
+            } else {
+                Ok(())
+            }
         }
         fn open(&self, path: &Path, depth: Depth) -> io::Result<Box<dyn OpenFile>> {
             self.0.open(path, depth)
@@ -210,7 +236,7 @@ mod tests {
             self.0.len_bytes(path)
         }
         fn remove(&self, path: &Path) -> io::Result<()> {
-            self.0.remove(path)
+            if self.1.load(Relaxed) { Err(io::Error::other("it is stuck")) } else { self.0.remove(path) }
         }
         fn list(&self, folder: &Path) -> io::Result<Vec<OsString>> {
             self.0.list(folder)
@@ -242,9 +268,26 @@ mod tests {
     }
 
     #[test]
+    fn a_compaction_succeeds_only_once_a_table_that_could_not_be_removed_is_gone() {
+        let (scratch, files) = (tempfile::tempdir().unwrap(), Arc::new(Meddled(real(), false.into())));
+        let path = scratch.path().join("index");
+        crate::Index::create_if_absent(files.clone(), &path).unwrap();
+        let stepped = crate::SteppedIndex::open(files.clone(), &path, 0).unwrap();
+        stepped.index.commit(&Changes::unit(b"secret"[..].into(), Some("value".into()))).unwrap();
+        stepped.index.commit(&Changes::unit(b"secret"[..].into(), None)).unwrap();
+        files.1.store(true, Relaxed);
+        stepped.index.compact().unwrap_err();
+        stepped.tidy(false);
+        stepped.index.compact().unwrap_err();
+        files.1.store(false, Relaxed);
+        stepped.index.compact().unwrap();
+        assert_eq!(list(&*files, &path).unwrap(), []);
+    }
+
+    #[test]
     fn a_table_that_is_deleted_between_its_pieces_ends_whole() {
         let scratch = tempfile::tempdir().unwrap();
-        let (files, chores) = (Arc::new(Meddled(real())), std::sync::mpsc::channel().0);
+        let (files, chores) = (Arc::new(Meddled(real(), false.into())), std::sync::mpsc::channel().0);
         let folder = TableFolder::open(files, &scratch.path().join("index"), 0, true, chores).unwrap();
         folder.pace.set(Some(1 << 30));
         let (path, bytes) = (folder.table_path(1, 1), vec![7; 3 << 20]);

@@ -43,14 +43,20 @@ use stack::{Slot, Stack};
 use std::{
     mem,
     path::Path,
-    sync::{Arc, OnceLock, mpsc},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
     thread::JoinHandle,
     time::Instant,
 };
 
 /// At this many runs, a commit waits for a merge.
 const MAX_RUNS: usize = 32;
-const COMMIT_TABLE_BYTES: usize = 16 << 20;
+/// Below this, its parity would be a large part of a table.
+const LEAST_TABLE_BYTES: usize = 256 << 10;
+const MOST_TABLE_BYTES: usize = 16 << 20;
 
 pub struct Index {
     shared: Arc<Shared>,
@@ -68,6 +74,10 @@ struct Shared {
     merge_ended: Condvar,
     /// Never held for longer than it takes to copy the pointer.
     latest: Mutex<Arc<Snapshot>>,
+    /// No table that is written is much longer.
+    table_bytes: AtomicUsize,
+    /// What a merge may take of the file system, if it must leave some for commits.
+    room_for_merges: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     /// Once set, nothing more is written.
     broken: OnceLock<DiskError>,
 }
@@ -151,6 +161,8 @@ impl Index {
             }),
             merges,
             merge_ended: Condvar::new(),
+            table_bytes: MOST_TABLE_BYTES.into(),
+            room_for_merges: OnceLock::new(),
             broken: OnceLock::new(),
         });
         Ok((Self { shared, chores, janitor: Mutex::default() }, inbox))
@@ -162,6 +174,22 @@ impl Index {
 
     pub fn size_bytes(&self) -> u64 {
         self.shared.folder.size_bytes()
+    }
+
+    /// The part of its size that is in tables which it no longer lists, or doesn't yet.
+    pub fn unlisted_bytes(&self) -> u64 {
+        let snapshot = self.shared.latest.lock().clone();
+        self.size_bytes().saturating_sub(snapshot.0.iter().map(Run::len_bytes).sum())
+    }
+
+    /// Until a merge has got through a table, that takes room beside its merged part. So a small disk needs small ones.
+    pub fn limit_tables(&self, table_bytes: u64) {
+        self.shared.table_bytes.store((table_bytes as usize).clamp(LEAST_TABLE_BYTES, MOST_TABLE_BYTES), Relaxed);
+    }
+
+    /// From now on, a merge that may free nothing with its next table stops unless that fits in `room_bytes`.
+    pub fn limit_merges(&self, room_bytes: impl Fn() -> u64 + Send + Sync + 'static) {
+        self.shared.room_for_merges.get_or_init(|| Box::new(room_bytes));
     }
 
     /// By commits and merges, since it was opened.
@@ -185,7 +213,7 @@ impl Index {
         shared.state.lock().stack.settle(&shared.folder)?;
         let mut entries = changes.iter().map(|(key, value)| Ok((key.into(), value.clone()))).peekable();
         let (age, mut run) = (shared.folder.next_age(), Run::default());
-        while let Some((table, _)) = shared.folder.write(age, &mut entries, COMMIT_TABLE_BYTES)? {
+        while let Some((table, _)) = shared.folder.write(age, &mut entries, shared.table_bytes.load(Relaxed))? {
             run.tables.push(table);
         }
         if run.tables.is_empty() {
@@ -209,6 +237,7 @@ impl Index {
         let replaced = self.shared.state.lock().stack.replaced_files();
         let TableFolder { files, path: folder, .. } = &self.shared.folder;
         let removed = replaced.iter().try_for_each(|file| if_present(files.remove(&file.path)).map(drop));
+        let removed = removed.and_then(|()| self.shared.folder.remove_left());
         removed.and_then(|()| files.sync_folder(folder)).map_err(|error| io_error(folder.display(), error))
     }
 
@@ -280,6 +309,8 @@ impl Shared {
 
     /// Tries again what has failed, and starts the merges that are overdue.
     fn look_around(self: &Arc<Self>, is_idle: impl FnOnce(&State) -> bool) {
+        // The first failure has been logged.
+        let _ = self.folder.remove_left();
         let mut state = self.state.lock();
         state.merge_failed = self.check().is_err() || state.stack.settle(&self.folder).is_err();
         let idle = is_idle(&state);

@@ -14,7 +14,14 @@ use super::{
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_storage::disk::DiskError;
-use std::{iter::Peekable, mem, ops::Range, sync::Arc, thread, time::Duration};
+use std::{
+    iter::Peekable,
+    mem,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
 
 /// Each table is laid out in memory and synced in one piece, and the log's writes wait behind that.
 const TABLE_BYTES: (u64, u64) = (2 << 20, 16 << 20);
@@ -28,6 +35,7 @@ pub struct Merge {
     entries: Option<Peekable<Entries>>,
     age: u64,
     keep_tombstones: bool,
+    input_bytes: u64,
     pub table_bytes: usize,
 }
 
@@ -43,6 +51,7 @@ impl Merge {
             inputs,
             entries: None,
             keep_tombstones: window.end < slots.len(),
+            input_bytes,
             table_bytes: (input_bytes / 64).clamp(TABLE_BYTES.0, TABLE_BYTES.1) as usize,
         };
         state.stack.begin_merge(id, window);
@@ -51,13 +60,18 @@ impl Merge {
 
     /// Writes and lists one table. Unless the merge has ended, it says how long the disk took.
     pub(super) fn step(&mut self, shared: &Shared) -> Result<Option<Duration>, DiskError> {
-        let keep_tombstones = self.keep_tombstones;
+        let (keep_tombstones, table_bytes) =
+            (self.keep_tombstones, self.table_bytes.min(shared.table_bytes.load(Relaxed)));
+        let lacks_room = || shared.room_for_merges.get().is_some_and(|room_bytes| room_bytes() < table_bytes as u64);
+        if self.input_bytes > table_bytes as u64 && lacks_room() {
+            return Err(DiskError::Full);
+        }
         let entries = self.entries.get_or_insert_with(|| {
             let all = newest(mem::take(&mut self.inputs).into_iter().map(Run::into_entries));
             let kept: Entries = Box::new(all.filter_ok(move |(_, value)| keep_tombstones || value.is_some()));
             kept.peekable()
         });
-        let (table, sync_time) = shared.folder.write(self.age, entries, self.table_bytes)?.unzip();
+        let (table, sync_time) = shared.folder.write(self.age, entries, table_bytes)?.unzip();
         let next_key = entries.peek().cloned().transpose()?.map(|(key, _)| Bytes::copy_from_slice(&key));
 
         let mut state = shared.state.lock();
@@ -128,4 +142,61 @@ fn after_step(slots: &[Slot], id: MergeId, table: Option<Arc<Table>>, next_key: 
         });
     }
     slots
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Index, SteppedIndex};
+    use oncekv_storage::disk::{Changes, DiskError};
+    use oncekv_system::files::real;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use std::{
+        fs,
+        sync::{Arc, Mutex},
+    };
+
+    /// It has two commits of 2 MB, which have the same keys.
+    fn with_small_tables(path: &std::path::Path) -> SteppedIndex {
+        Index::create_if_absent(real(), path).unwrap();
+        let (stepped, mut random) = (SteppedIndex::open(real(), path, 0).unwrap(), StdRng::seed_from_u64(1));
+        stepped.index.limit_tables(256 << 10);
+        let mut row = |number: u32| {
+            let mut value = vec![0; 1000];
+            random.fill_bytes(&mut value);
+            (number.to_be_bytes()[..].into(), Some(value.into()))
+        };
+        for _ in 0..2 {
+            let mut changes = Changes::new();
+            (0..2000).map(&mut row).for_each(|(key, value)| _ = changes.insert(key, value));
+            stepped.index.commit(&changes).unwrap();
+        }
+        stepped
+    }
+
+    #[test]
+    fn a_merge_of_small_tables_needs_little_room() {
+        let scratch = tempfile::tempdir().unwrap();
+        let stepped = with_small_tables(&scratch.path().join("index"));
+        let before_bytes = stepped.index.size_bytes();
+        stepped.tidy(true);
+        while stepped.step_merge(0, usize::MAX) {
+            assert!(stepped.index.size_bytes() < before_bytes + (1 << 20));
+            stepped.tidy(false);
+        }
+        assert!(stepped.index.size_bytes() < before_bytes && stepped.index.unlisted_bytes() > 0);
+        stepped.tidy(false);
+        assert_eq!((stepped.index.size_bytes() / 100_000, stepped.index.unlisted_bytes()), (21, 0));
+    }
+
+    #[test]
+    fn a_merge_takes_none_of_the_room_that_is_left_for_commits() {
+        let (scratch, room_bytes) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(100_000)));
+        let (path, room) = (scratch.path().join("index"), room_bytes.clone());
+        let (stepped, files) = (with_small_tables(&path), || fs::read_dir(&path).unwrap().count());
+        stepped.index.limit_merges(move || *room.lock().unwrap());
+        let before = files();
+        assert_eq!((stepped.index.compact(), files()), (Err(DiskError::Full), before));
+        *room_bytes.lock().unwrap() = 1 << 20;
+        stepped.index.compact().unwrap();
+    }
 }

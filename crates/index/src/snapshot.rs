@@ -19,6 +19,10 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn len_bytes(&self) -> u64 {
+        self.tables.iter().map(|table| table.file.layout.len_bytes() as u64).sum()
+    }
+
     pub fn tables_from(&self, key: &[u8]) -> &[Arc<Table>] {
         &self.tables[self.tables.partition_point(|table| *table.summary.last < *key)..]
     }

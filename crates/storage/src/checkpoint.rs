@@ -21,7 +21,8 @@ pub struct Pressure {
     pub dead_bytes: u64,
     /// What the next puts can have without it.
     pub free_bytes: u64,
-    pub file_system_free_bytes: u64,
+    /// What the index may still grow by.
+    pub index_room_bytes: u64,
     pub room_is_awaited: bool,
 }
 
@@ -74,8 +75,8 @@ impl Checkpoints {
         self.wanted > self.last.number
             || pressure.journal_is_half_full
             || pressure.journal_age >= settings.checkpoint_age
-            // It must start while the file system still has room for it.
-            || pressure.index_memory_bytes > settings.memtable_bytes.min(pressure.file_system_free_bytes / 4)
+            // It must start while there is still plenty of room for it.
+            || pressure.index_memory_bytes > settings.memtable_bytes.min(pressure.index_room_bytes / 8)
             || dead_bytes >= settings.checkpoint_dead_bytes
             || (dead_bytes > 0 && needed)
     }
@@ -103,7 +104,7 @@ mod tests {
         index_memory_bytes: 0,
         dead_bytes: 4096,
         free_bytes: 1 << 30,
-        file_system_free_bytes: 1 << 30,
+        index_room_bytes: 1 << 30,
         room_is_awaited: false,
     };
 

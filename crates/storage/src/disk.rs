@@ -201,6 +201,8 @@ pub struct Usage {
     pub free_bytes: u64,
     /// What the index takes, and any other file of the node's that has no [`FileId`].
     pub index_bytes: u64,
+    /// The part of that which is in replaced tables, and will go once no snapshot reads them.
+    pub index_replaced_bytes: u64,
     /// All that commits and merges have written since the disk was opened.
     pub index_written_bytes: u64,
 }
@@ -220,6 +222,9 @@ pub trait Disk: Send + Sync {
 
     /// Has commits and merges spread their writes out, to this many bytes a second in all. Quick.
     fn pace_index(&self, _bytes_per_s: Option<u64>) {}
+
+    /// Has commits and merges write files of about this size at most. Quick.
+    fn limit_index_tables(&self, _table_bytes: u64) {}
 
     /// What was last set, unless the machine has been restarted since.
     fn witness(&self) -> Option<Witness>;

@@ -26,6 +26,8 @@ pub enum Task {
     Drop,
     Repair,
     Checkup,
+    /// Merges an index that is short of room.
+    Squeeze,
     /// Any step of an erasure.
     Erase,
     /// The stages of a step of cleanup.

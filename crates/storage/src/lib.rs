@@ -14,7 +14,7 @@
 //! |---|---|
 //! | `store`, `import`, `inspect` | Nothing: [`Store`] passes each call on to the owners |
 //! | `salvage`, `unlisted`, `checkup` | The record of what a damaged index has lost; the blobs that it no longer lists; how far the check of the files has got |
-//! | `cleanup` | How far the scrub, joining and sorting have got, and what space to give back |
+//! | `cleanup` | How far the scrub, joining and sorting have got, what space to give back, and when to merge an index that is short of room |
 //! | `log`, `items` | The queue, the journal and the groups' entries; the count of missing blobs |
 //! | `garbage`, `read`, `rewrite`, `lookahead` | Dead extents and pins; the cache and reads; copies being written; records that entries will replace |
 //! | `space` | The segments, their holes and their files |

@@ -60,6 +60,15 @@ impl Twin {
         matches!([0, 1].map(|side| self.read_copy(side, Depth::Cache)), [Ok(Some(a)), Ok(Some(b))] if a == b)
     }
 
+    /// Whether one record alone can be read: both copies have it, or the other is missing or damaged.
+    pub fn is_unambiguous(&self) -> bool {
+        match [0, 1].map(|side| self.read_copy(side, Depth::Cache)) {
+            [Ok(Some(a)), Ok(Some(b))] => a == b,
+            [Ok(a), Ok(b)] => a.or(b).is_some(),
+            _ => false,
+        }
+    }
+
     /// Whether both copies are whole, and hold this record.
     pub fn holds(&self, record: &[u8], depth: Depth) -> bool {
         (0..2).all(|side| self.read_copy(side, depth).is_ok_and(|copy| copy.as_deref() == Some(record)))

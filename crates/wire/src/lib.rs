@@ -54,6 +54,16 @@ pub struct Vitals {
     /// It has handed over all that it can, and is about to end.
     #[n(6)]
     pub leaving: bool,
+    #[n(7)]
+    pub short_index: Option<ShortIndex>,
+}
+
+/// A node's index has so little room left that nothing lasting may be added to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct ShortIndex {
+    /// For a moment it has no room for deletes either.
+    #[n(0)]
+    pub awaits_merge: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]

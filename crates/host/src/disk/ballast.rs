@@ -7,6 +7,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use std::{
     fs::File,
     io,
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -21,11 +22,17 @@ pub struct Ballast {
 impl Ballast {
     pub fn open(folder: &Path) -> io::Result<Self> {
         let file = patiently(|| File::options().write(true).create(true).truncate(false).open(folder.join("ballast")))?;
-        Ok(Self { held: (file.metadata()?.len() >= BALLAST_BYTES).into(), file })
+        // A copy of the folder may have its length and no blocks.
+        Ok(Self { held: (file.metadata()?.blocks() * 512 >= BALLAST_BYTES).into(), file })
     }
 
     pub fn held_bytes(&self) -> u64 {
         if self.held.load(Relaxed) { BALLAST_BYTES } else { 0 }
+    }
+
+    /// What merges must leave of its space, once that has been given up.
+    pub fn left_for_commits_bytes(&self) -> u64 {
+        (BALLAST_BYTES - self.held_bytes()) / 4
     }
 
     /// If the work finds the file system full, gives up the ballast and tries it once more.

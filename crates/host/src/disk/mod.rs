@@ -46,7 +46,7 @@ pub struct RealDisk {
     index: Index,
     identity: OnceLock<Arc<Folder>>,
     witness: WitnessFile,
-    ballast: Ballast,
+    ballast: Arc<Ballast>,
     writes: Pool,
     reads: Pool,
     commits: Pool,
@@ -63,7 +63,7 @@ impl RealDisk {
             Index::create_if_absent(real(), &folder.join(INDEX))?;
         }
         let pool = |name, threads| Pool::new(name, threads).map_err(|error| DiskError::Io(error.to_string()));
-        let ballast = Ballast::open(folder).map_err(failed)?;
+        let ballast = Arc::new(Ballast::open(folder).map_err(failed)?);
         let disk = Self {
             folder: folder.into(),
             files: Files::new(folder, true)?,
@@ -78,6 +78,9 @@ impl RealDisk {
             chores: pool("disk-chore", 4)?,
         };
         disk.keep_ballast();
+        let (ballast, folder) = (disk.ballast.clone(), disk.folder.clone());
+        disk.index
+            .limit_merges(move || free_bytes(&folder).unwrap_or(0).saturating_sub(ballast.left_for_commits_bytes()));
         Ok(Arc::new(disk))
     }
 
@@ -182,9 +185,11 @@ impl RealDisk {
 
     fn mend_records(&self, depth: Depth) -> Result<(), DiskError> {
         // Without the identity, a damaged index would not be salvaged.
-        let mended = self.identity.get().map_or(Ok(()), |folder| folder.mend_identity(depth));
-        mended.map_err(|error| io_error(self.folder.display(), error))?;
-        self.index.mend_manifest(depth)
+        self.ballast.make_room_for(|| {
+            let mended = self.identity.get().map_or(Ok(()), |folder| folder.mend_identity(depth));
+            mended.map_err(|error| io_error(self.folder.display(), error))?;
+            self.index.mend_manifest(depth)
+        })
     }
 
     fn commit(&self, changes: &Changes) -> Result<(), DiskError> {
@@ -256,12 +261,17 @@ impl Disk for RealDisk {
         Usage {
             free_bytes: free_bytes(&self.folder).unwrap_or(0).saturating_sub(BALLAST_BYTES - held_bytes),
             index_bytes: self.index.size_bytes() + held_bytes,
+            index_replaced_bytes: self.index.unlisted_bytes(),
             index_written_bytes: self.index.written_bytes(),
         }
     }
 
     fn pace_index(&self, bytes_per_s: Option<u64>) {
         self.index.set_pace(bytes_per_s);
+    }
+
+    fn limit_index_tables(&self, table_bytes: u64) {
+        self.index.limit_tables(table_bytes);
     }
 
     fn witness(&self) -> Option<Witness> {

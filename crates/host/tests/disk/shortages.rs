@@ -5,7 +5,10 @@ use rustix::{
     fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create},
     process::{Resource, Rlimit, getrlimit, setrlimit},
 };
-use std::os::{fd::AsRawFd, unix::fs::symlink};
+use std::os::{
+    fd::AsRawFd,
+    unix::fs::{MetadataExt, symlink},
+};
 
 #[test]
 fn everything_opens_after_a_copy_of_the_manifest_has_refused_writes() {
@@ -57,4 +60,13 @@ fn jobs_wait_for_file_handles() {
     assert!(results.recv_timeout(Duration::from_millis(200)).is_err());
     setrlimit(Resource::Nofile, usual).unwrap();
     assert!(results.iter().take(2).all(|done| matches!(done, Done::Ok | Done::Written { .. })));
+}
+
+#[test]
+fn a_ballast_that_was_copied_without_its_blocks_gets_them_again() {
+    let scratch = Scratch::new();
+    let ballast = fs::File::create(scratch.0.path().join("ballast")).unwrap();
+    ballast.set_len(8 << 20).unwrap();
+    scratch.open().unwrap().close();
+    assert!(ballast.metadata().unwrap().blocks() * 512 >= 8 << 20);
 }

@@ -1,6 +1,7 @@
 //! What every part of a node stands on. Each field guards its own state.
 
 mod clock;
+mod index_room;
 mod lasting_routes;
 mod peers;
 mod roll;

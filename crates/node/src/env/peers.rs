@@ -6,7 +6,7 @@
 use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
 use oncekv_types::{BootId, ClusterTime, Epoch, NodeId, NodeInfo, Unique};
-use oncekv_wire::{Message, Vitals};
+use oncekv_wire::{Message, ShortIndex, Vitals};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -249,6 +249,10 @@ impl Peers {
         let peer = self.all.get_mut(&node).expect("only known peers are pinged");
         peer.ping_at = now + if peer.up { PING_TICKS } else { 1 + (now - peer.answered).min(40) / 20 };
         self.send(node, Message::Ping { id: Unique { boot: self.own.boot, serial: now }, time: self.time });
+    }
+
+    pub fn set_short_index(&mut self, short_index: Option<ShortIndex>) {
+        self.own.short_index = short_index;
     }
 
     /// The arguments describe this node's disk.

@@ -9,22 +9,25 @@
 use super::repair::ValueRepair;
 use crate::{
     cx::Cx,
-    records::page,
+    env::Env,
+    records::{self, page},
     replicas::{
         Count, Replicas,
         copies::{Difference, Target},
+        receipts::within,
         spares, split,
     },
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
-use oncekv_storage::{Result, View};
+use oncekv_storage::{Result, Room, View};
 use oncekv_types::{AsOf, Generation, Item, Key, NodeId, RangeId, Span, Unique};
 use oncekv_wire::{Op, Outline, Reply};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// How many ranges one node copies at a time.
 const AT_ONCE: usize = 4;
+const REST_AFTER_NO_ROOM: Duration = Duration::from_secs(3);
 
 pub struct CatchUp {
     cx: Cx,
@@ -39,6 +42,9 @@ struct Copy {
     leader: NodeId,
     source: Unique,
     span: Span,
+    /// The index had no room for some row, so the copy can't be finished. It goes on to remove what the leader no longer
+    /// has, as that is what makes room.
+    is_partial: Shared<bool>,
 }
 
 impl CatchUp {
@@ -87,12 +93,18 @@ impl CatchUp {
             replicas.begin_copy(env, shape, &state, since)
         })?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
-        let copy = Copy { target: Target { range, shape, as_of }, leader, source, span: state.range.span.clone() };
+        let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
+        let copy = Copy { target, leader, source, span, is_partial: Shared::default() };
         let count = match changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,
             None => self.copy_items(&copy, &copy.span).await?,
         };
         self.copy_receipts(&copy).await?;
+        if copy.is_partial.with(|is_partial| *is_partial) {
+            tracing::warn!(%range, "the index has no room for a copy of this range; delete keys, or add space");
+            self.cx.sleep(REST_AFTER_NO_ROOM).await;
+            return Err(Fail::Lost);
+        }
         await_synced(&self.cx, range, shape).await?;
         tracing::debug!(%range, keys = count.keys, ?since, "caught up");
         self.cx.with(|replicas, env| {
@@ -161,10 +173,38 @@ impl CatchUp {
 
     /// Takes the leader's items, and fetches the values that they need.
     async fn adopt(&self, copy: &Copy, differences: Vec<Difference>) -> Served<()> {
+        let adds_row = |view: &View, (key, item): &Difference| Ok(item.is_some() && view.item(key)?.is_none());
+        let differences = self.those_that_fit(copy, differences, adds_row).await?;
         let needed = self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, differences))?;
         let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
         // What finds no room is repaired later.
         self.repair.copy(copy.leader, needed, still_wanted).await.map(drop)
+    }
+
+    /// Waits until the index can take changes. If it stays short of room, leaves out those that would add a row.
+    async fn those_that_fit<T>(
+        &self,
+        copy: &Copy,
+        changes: Vec<T>,
+        adds_row: impl Fn(&View, &T) -> Result<bool>,
+    ) -> Served<Vec<T>> {
+        if copy.target.range == RangeId::SYSTEM {
+            return Ok(changes);
+        }
+        while self.cx.env(|env| env.store.index_awaits_merge() || env.store.room_in_index() == Room::Soon) {
+            self.cx.tick().await;
+        }
+        let Some(view) = self.cx.env(|env| env.store.index_is_short().then(|| env.store.view().clone())) else {
+            return Ok(changes);
+        };
+        let mut fitting = Vec::new();
+        for change in changes {
+            match adds_row(&view, &change)? {
+                true => copy.is_partial.with(|is_partial| *is_partial = true),
+                false => fitting.push(change),
+            }
+        }
+        Ok(fitting)
     }
 
     fn note_listed(&self, key: &Key) {
@@ -175,9 +215,17 @@ impl CatchUp {
         let mut from = Some(Bytes::new());
         while let Some(start) = from {
             let op = Op::ListReceipts { source: copy.source, from: start.clone() };
-            let Reply::Receipts { receipts, next } = self.cx.ask(copy.leader, op).await? else {
+            let Reply::Receipts { mut receipts, mut next } = self.cx.ask(copy.leader, op).await? else {
                 return Err(Fail::Lost);
             };
+            // This node may have far more than were listed, and each that it removes takes room at first.
+            let own = |env: &mut Env| page(within(env.store.view(), &copy.span, &start), 4 * env.settings.step_keys);
+            if let Some(end) = self.cx.env(own)?.1.filter(|end| next.as_ref().is_none_or(|next| end < next)) {
+                receipts.retain(|(key, _)| *key < end);
+                next = Some(end);
+            }
+            let adds_row = |view: &View, (key, _): &(Bytes, _)| Ok(records::receipt(view, key)?.is_none());
+            let receipts = self.those_that_fit(copy, receipts, adds_row).await?;
             self.cx.with(|replicas, env| copy.target.adopt_receipts(replicas, env, &start, receipts, next.as_ref()))?;
             from = next;
         }

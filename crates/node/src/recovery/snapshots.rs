@@ -22,6 +22,7 @@ const AFTERWARDS: Duration = Duration::from_secs(5);
 struct Snapshot {
     range: RangeId,
     index: LogIndex,
+    taken_at: Moment,
     expires: Moment,
     replica: ReplicaId,
     /// The follower, until it has had the last page.
@@ -46,6 +47,12 @@ impl Snapshots {
         self.open.with(|open| open.retain(|_, snapshot| now < snapshot.expires));
     }
 
+    /// Drops those that keep room which the index needs. Their followers ask for others, and keep what they have copied.
+    fn give_way(&self) {
+        let cut_off = self.cx.env(|env| env.store.snapshots_cut_off());
+        self.open.with(|open| open.retain(|_, snapshot| Some(snapshot.taken_at) >= cut_off));
+    }
+
     /// The entries after this one are what a follower will need once it has caught up.
     pub fn needed_after(&self, range: RangeId) -> Option<LogIndex> {
         self.open.with(|open| open.values().filter(|it| it.range == range).map(|snapshot| snapshot.index).min())
@@ -66,6 +73,7 @@ impl Snapshots {
             let snapshot = Snapshot {
                 range,
                 index: state.applied.index,
+                taken_at: env.now.moment,
                 expires: env.now.moment + IDLE_AT_MOST,
                 replica,
                 reader: Some(member.node),
@@ -98,6 +106,7 @@ impl Snapshots {
 
     /// A follower is fetching values from here on. At its pace, one page's may take long.
     pub fn keep(&self, follower: NodeId, key: &Key) {
+        self.give_way();
         let expires = self.cx.now() + IDLE_AT_MOST;
         let is_read = |snapshot: &&mut Snapshot| snapshot.reader == Some(follower) && snapshot.span.contains(key);
         self.open.with(|open| open.values_mut().filter(is_read).for_each(|snapshot| snapshot.expires = expires));
@@ -134,6 +143,7 @@ impl Snapshots {
 
     /// Also gives the length of a page.
     fn use_snapshot(&self, id: Unique) -> Served<(View, Span, usize)> {
+        self.give_way();
         let (now, limit) = self.cx.env(|env| (env.now.moment, env.settings.step_keys));
         self.open.with(|open| {
             let snapshot = open.get_mut(&id).ok_or(Fail::Lost)?;

@@ -15,7 +15,7 @@ use oncekv_types::{Key, Span};
 use oncekv_wire::Receipt;
 
 /// Part of the log's meaning: every replica must take the same number.
-const PER_ENTRY: usize = 1000;
+pub const PER_ENTRY: usize = 1000;
 /// Stands for the idempotency key, before a digest. No text begins with it.
 const ANONYMOUS: u8 = 0xff;
 const DIGEST_BYTES: usize = 16;

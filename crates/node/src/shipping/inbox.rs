@@ -3,10 +3,11 @@
 use super::kept::Kept;
 use crate::{
     env::{Env, StoreHandle},
-    replicas::{Replicas, receive},
+    replicas::{Replicas, receipts, receive},
 };
+use oncekv_replication::{Command, Proposal};
 use oncekv_storage::{Result, Room, Store};
-use oncekv_types::{Moment, NodeId, Value, Version};
+use oncekv_types::{Moment, NodeId, RangeId, Value, Version};
 use oncekv_wire::{Body, Entry, GroupMessage};
 use std::collections::VecDeque;
 
@@ -39,8 +40,12 @@ impl Inbox {
         while let Some((_, message)) = self.messages.front_mut() {
             if let Body::Append { after, commit, entries } = &mut message.body {
                 self.kept.restore(entries);
-                if !fit(&mut env.store, entries, commit.entries_since(after.index).unwrap_or(0)) {
+                let committed = commit.entries_since(after.index).unwrap_or(0);
+                if !fit(&mut env.store, entries, committed) {
                     break;
+                }
+                if message.range != RangeId::SYSTEM {
+                    fit_index(&env.store, entries, committed);
                 }
             }
             let (from, message) = self.messages.pop_front().expect("it was just looked at");
@@ -66,4 +71,21 @@ fn fit(store: &mut StoreHandle, entries: &mut Vec<Entry>, committed: u64) -> boo
         entries.iter_mut().filter(|entry| bytes(store, entry) > 0).for_each(|entry| entry.value = None);
     }
     room != Room::Soon
+}
+
+/// The same for the index. A leader keeps to what its followers have room for, but not while they are away.
+fn fit_index(store: &Store, entries: &mut Vec<Entry>, committed: u64) {
+    if store.index_is_short() {
+        entries.iter_mut().take(committed as usize).for_each(|entry| entry.value = None);
+    }
+    // Such an entry is short, and changes thousands of rows. The leader sends the rest again.
+    let is_step = |entry: &Entry| {
+        let command = entry.value.is_none().then(|| Proposal::decode(&entry.command)).flatten().map(|it| it.command);
+        matches!(command, Some(Command::Age { .. } | Command::DeleteSpan(_)))
+    };
+    let steps = store.steps_that_fit(2 * receipts::PER_ENTRY);
+    if entries.len() > steps {
+        let first_unfit = (0..entries.len()).filter(|&at| is_step(&entries[at])).nth(steps);
+        entries.truncate(first_unfit.unwrap_or(entries.len()));
+    }
 }

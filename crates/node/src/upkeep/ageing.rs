@@ -2,7 +2,7 @@
 
 use crate::{
     cx::Cx,
-    replicas::{Fate, receipts},
+    replicas::{Fate, Replica, receipts},
     task::{Fail, Served},
 };
 use bytes::Bytes;
@@ -13,11 +13,27 @@ use oncekv_types::{Generation, RangeId, Term};
 pub async fn age_receipts(cx: Cx, range: RangeId, generation: Generation, term: Term) -> Served<()> {
     let mut from = Bytes::new();
     loop {
-        let (_, fate) = cx.with(|replicas, env| -> Served<_> {
-            let replica = replicas.get(range).filter(|replica| replica.group().term() == term).ok_or(Fail::Lost)?;
-            receipts::within(env.store.view(), &replica.range().span, &from).next().ok_or(Fail::Lost)??;
-            replicas.propose(env, range, Command::Age { generation, from }).ok_or(Fail::Lost)
-        })?;
+        // The next round begins a lifetime after the last step. This one would then remove what that has just marked.
+        let deadline = cx.now() + cx.env(|env| env.settings.receipt_life) / 2;
+        let (_, fate) = loop {
+            let proposed = cx.with(|replicas, env| -> Served<_> {
+                let is_current = |replica: &&Replica| replica.group().term() == term && env.now.moment < deadline;
+                let replica = replicas.get(range).filter(is_current).ok_or(Fail::Lost)?;
+                receipts::within(env.store.view(), &replica.range().span, &from).next().ok_or(Fail::Lost)??;
+                // A step writes its receipts again, and the old rows stay until the index is merged.
+                if !env.allows_step(replica.range(), receipts::PER_ENTRY) {
+                    return Ok(None);
+                }
+                replicas
+                    .propose(env, range, Command::Age { generation, from: from.clone() })
+                    .ok_or(Fail::Lost)
+                    .map(Some)
+            })?;
+            match proposed {
+                Some(proposed) => break proposed,
+                None => cx.tick().await,
+            }
+        };
         match fate.await {
             Ok(Fate::Aged { next: Some(next) }) => from = next,
             _ => return Ok(()),

@@ -18,7 +18,6 @@ use oncekv_types::{Descriptor, Key, Span};
 use oncekv_wire::Op;
 use std::{sync::Arc, time::Duration};
 
-const KEYS_PER_TICK: usize = 4000;
 const GAPS_PER_TICK: usize = 200;
 const EVERY: Duration = Duration::from_secs(1);
 
@@ -88,16 +87,20 @@ impl Orphans {
 
     async fn drop_span(&self, span: &Span, range: &Descriptor) -> Result<()> {
         loop {
+            while self.cx.env(|env| env.store.index_awaits_merge()) {
+                self.cx.tick().await;
+            }
+            let keys = self.cx.env(|env| env.settings.step_keys * if env.store.index_is_short() { 1 } else { 4 });
             // Reading them off the loop first brings them into the index's cache.
             let (view, ahead) = (self.cx.env(|env| env.store.view().clone()), span.clone());
-            self.cx.read_index(&view, move |view: &View| view.items(&ahead).take(KEYS_PER_TICK).count()).await;
+            self.cx.read_index(&view, move |view: &View| view.items(&ahead).take(keys).count()).await;
             let more = self.cx.with(|replicas, env| {
                 let unchanged = env.routes.find(&span.start).is_some_and(|route| route.range == *range);
                 if !unchanged || replicas.owners_within(span).next().is_some() {
                     self.suspect();
                     return Ok(false);
                 }
-                disowned::drop_some(replicas, env, span, KEYS_PER_TICK)
+                disowned::drop_some(replicas, env, span, keys)
             })?;
             if !more {
                 return Ok(());

@@ -16,9 +16,10 @@ use crate::{
     task::ANSWER_WITHIN,
 };
 use futures_channel::oneshot::{self, Receiver, Sender};
-use oncekv_replication::WriteCommand;
+use oncekv_replication::{Surroundings, WriteCommand};
 use oncekv_storage::Room;
-use oncekv_types::{ClusterTime, Condition, Error, Limit, Moment, RangeId, Space, Term, Value, Version};
+use oncekv_types::{BLOCK_BYTES, ClusterTime, Condition, Error, Limit, Moment, RangeId, Space, Term, Value, Version};
+use oncekv_wire::ShortIndex;
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -47,6 +48,7 @@ struct Waiting {
     queued_at: Moment,
     /// What it was last found to wait for itself, and not just behind others.
     waits_for: Option<Limit>,
+    judged_in_tick: u64,
 }
 
 impl Waiting {
@@ -107,7 +109,7 @@ impl Admission {
     pub fn queue(&mut self, env: &Env, write: Ready) -> Receiver<Fate> {
         self.flushes += u64::from(write.command.condition == Condition::never());
         let (fate, receiver) = oneshot::channel();
-        let waiting = Waiting { write, fate, queued_at: env.now.moment, waits_for: None };
+        let waiting = Waiting { write, fate, queued_at: env.now.moment, waits_for: None, judged_in_tick: 0 };
         if self.backlog.turns_away(waiting.weight(), env.settings.waiting_bytes) {
             waiting.fate.send(Fate::Refused(Error::Overloaded(self.limit))).ok();
         } else {
@@ -128,6 +130,7 @@ impl Admission {
     }
 
     pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env) {
+        env.publish_index_room();
         let now = env.now.moment;
         let mut batches = BTreeMap::<RangeId, Vec<_>>::new();
         let mut round = Round { flushes: self.flushes, ..Round::default() };
@@ -141,7 +144,12 @@ impl Admission {
                     break;
                 }
             }
-            let verdict = round.judge(replicas, env, &waiting);
+            // Judging it takes a lookup, and the room in an index changes only from tick to tick.
+            let awaits_tick = waiting.waits_for == Some(Limit::Space)
+                && waiting.write.command.stored_bytes().is_none()
+                && waiting.judged_in_tick == env.peers.tick();
+            waiting.judged_in_tick = env.peers.tick();
+            let verdict = if awaits_tick { Verdict::Wait(Limit::Space) } else { round.judge(replicas, env, &waiting) };
             if let Verdict::Wait(limit) = verdict {
                 self.limit = limit;
                 waiting.waits_for = Some(limit);
@@ -192,6 +200,25 @@ fn limit_on_puts(replica: &Replica, env: &Env) -> Option<Limit> {
     is_held_up.then_some(Limit::Followers)
 }
 
+/// For a write that stores no bytes. It still takes room in the index: a row that hides the key's until they are
+/// merged, and its receipt.
+fn fits_short_index(env: &mut Env, command: &WriteCommand, short: ShortIndex) -> bool {
+    /// A row of an item is longer than a receipt by at least this, but for the value and the idempotency key.
+    const ITEM_BYTES: u64 = 40;
+    let WriteCommand { key, condition, idempotency_key, edit, .. } = command;
+    // An error here is met again when the entry is applied.
+    let old = env.store.look_up_to_replace(key).ok().flatten();
+    let deleted = old.as_ref().map(|old| &old.item).filter(|old| edit.is_none() && condition.holds(Some(old.version)));
+    let freed_bytes = deleted.map_or(0, |old| ITEM_BYTES + old.stored_bytes());
+    match idempotency_key {
+        // Its blocks go back to the file system, and the merge may need them.
+        _ if freed_bytes > 2 * BLOCK_BYTES => true,
+        None => deleted.is_none() || !short.awaits_merge,
+        Some(_) if short.awaits_merge => false,
+        Some(text) => text.len() as u64 <= freed_bytes || env.allows_lone_receipt(key.raw().len() + text.len()),
+    }
+}
+
 impl Round {
     fn judge(&mut self, replicas: &Replicas, env: &mut Env, waiting: &Waiting) -> Verdict {
         let Ready { range, term, command, blob, expiry, guarded_at, .. } = &waiting.write;
@@ -217,7 +244,13 @@ impl Round {
         if !replica.group().takes_proposals() || replica.is_losing(key, env.now.moment) {
             return Verdict::Wait(Limit::RangeChange);
         }
-        let Some(stored_bytes) = command.stored_bytes() else { return Verdict::Propose { disk_bytes: 0 } };
+        let short_index = env.short_index_in(replica.range()).filter(|_| *range != RangeId::SYSTEM);
+        let Some(stored_bytes) = command.stored_bytes() else {
+            return match short_index.is_none_or(|short| fits_short_index(env, command, short)) {
+                true => Verdict::Propose { disk_bytes: 0 },
+                false => Verdict::Wait(Limit::Space),
+            };
+        };
         let spare = |node| match node == env.id {
             true => Some(env.store.spare_bytes().saturating_sub(self.admitted_bytes)),
             false => env.peers.vitals(node).map(|vitals| vitals.spare_bytes),
@@ -229,6 +262,10 @@ impl Round {
         let exempt = (*range == RangeId::SYSTEM || is_rewritten_record) && disk_bytes == 0;
         if !exempt && replica.range().voters().filter_map(spare).any(|spare_bytes| spare_bytes <= stored_bytes) {
             return Verdict::End(Fate::Refused(Error::NoSpace));
+        }
+        // If that lasts, the node has nothing to spare.
+        if !exempt && short_index.is_some() {
+            return Verdict::Wait(Limit::Space);
         }
         if let Some(limit) = *self.ranges.entry(*range).or_insert_with(|| limit_on_puts(replica, env)) {
             return Verdict::Wait(limit);

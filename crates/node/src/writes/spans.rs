@@ -15,11 +15,13 @@ use crate::{
 };
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, DeleteSpan, Error, Key, Request, Response, Span, Step, checksum};
+use oncekv_types::{ClusterTime, DeleteSpan, Error, Key, Limit, Request, Response, Span, Step, checksum};
 use oncekv_wire::Op;
+use std::time::Duration;
 
 /// Times the usual keys of a step. Each holds up every replica's loop for two microseconds, and each step waits for a commit.
 const STEP_KEYS_FACTOR: usize = 8;
+const ROOM_WITHIN: Duration = Duration::from_secs(2);
 
 /// The part of the node that a client gave the request to.
 pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan, expiry: ClusterTime) -> Served<Response> {
@@ -48,8 +50,9 @@ pub async fn lead(cx: &Cx, leader: &Leader, delete: DeleteSpan) -> Served<Step> 
 async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: DeleteSpan) -> Served<Step> {
     // No header can hold a zero byte, so this is no write's key.
     let idempotency_key = format!("\0{:x}\0{idempotency_key}", checksum(span.end.raw()));
+    let (most_keys, is_short) = await_room(cx, &span.start).await?;
     let part = reads::confirm(cx, &span).await?;
-    let (view, most_keys) = cx.env(|env| (env.store.view().clone(), STEP_KEYS_FACTOR * env.settings.step_keys));
+    let view = cx.env(|env| env.store.view().clone());
     let viewed =
         cx.with(|replicas, _| replicas.owner(&span.start).map(|own| (own.range().clone(), own.group().applied())));
     let (range, applied) = viewed.ok_or_else(|| cx.elsewhere(&span.start))?;
@@ -67,6 +70,10 @@ async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: De
     if cx.env(|env| has_expired(env, expiry)) {
         return Err(Error::Unavailable.into());
     }
+    let name_bytes = step.start.raw().len() + step.end.raw().len() + idempotency_key.len();
+    if is_short && found.is_empty() && !cx.env(|env| env.allows_lone_receipt(name_bytes)) {
+        return Err(Error::Overloaded(Limit::Space).into());
+    }
     let proposed = cx.with(|replicas, env| {
         let own = replicas.owner(&span.start)?;
         let written = own.written_after(applied).filter(|_| *own.range() == range);
@@ -79,6 +86,25 @@ async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: De
         return Ok(step);
     }
     Err(cx.elsewhere(&span.start))
+}
+
+/// Each deleted key takes room in the members' indexes, until they are merged. Returns how many keys the step may have,
+/// and whether one of those indexes is short of room.
+async fn await_room(cx: &Cx, start: &Key) -> Served<(usize, bool)> {
+    let deadline = cx.now() + ROOM_WITHIN;
+    while cx.now() < deadline {
+        let allowed = cx.with(|replicas, env| {
+            let range = replicas.owner(start).ok_or_else(|| env.elsewhere(start))?.range();
+            let is_short = env.short_index_in(range).is_some();
+            let most_keys = env.settings.step_keys * if is_short { 1 } else { STEP_KEYS_FACTOR };
+            Served::Ok(env.allows_step(range, most_keys).then_some((most_keys, is_short)))
+        })?;
+        match allowed {
+            Some(allowed) => return Ok(allowed),
+            None => cx.tick().await,
+        }
+    }
+    Err(Error::Overloaded(Limit::Space).into())
 }
 
 /// The first step, and the part of it that has keys.

@@ -1,5 +1,7 @@
 //! Space: giving it back, running out of it, and never giving back too much.
 
+mod index_room;
+
 use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;

@@ -5,7 +5,8 @@
 //! 3. [`sort`]: the survivors of sparse files ([`vacate`]), and small values that lie scattered ([`walk`]), are
 //!    rewritten into key-sorted files. Sorted files that decay are merged with their key neighbours in the same way.
 //!
-//! Beside them, the [`scrub`] reads everything in turn, so that damage is found before it is needed.
+//! Beside them, the [`scrub`] reads everything in turn, so that damage is found before it is needed. And the [`squeeze`]
+//! keeps the index within its room.
 //!
 //! A step is three jobs: one searches the index, one reads the blobs that it found, and one writes them.
 
@@ -14,6 +15,7 @@ mod release;
 mod scrub;
 mod search;
 mod sort;
+pub mod squeeze;
 mod stretches;
 pub mod unpack;
 mod vacate;
@@ -33,6 +35,7 @@ use oncekv_types::{Key, Moment};
 use release::Release;
 use scrub::Scrub;
 use sort::Sorter;
+use squeeze::Squeeze;
 
 /// What cleanup works with, borrowed for one call.
 pub struct Tools<'a> {
@@ -49,12 +52,14 @@ pub struct Tools<'a> {
     pub dying_bytes: u64,
     pub pinned_bytes: u64,
     pub saved_bytes_total: u64,
+    pub index_awaits_merge: bool,
 }
 
 impl Tools<'_> {
     /// A snapshot keeps the old copy of a blob that moves. Cleanup stops long before that could break it.
+    /// The index keeps its old rows too, until it is merged.
     fn may_move(&self) -> bool {
-        self.pinned_bytes <= self.space.available_bytes() / 8
+        self.pinned_bytes <= self.space.available_bytes() / 8 && !self.index_awaits_merge
     }
 
     /// Whether the log's holes can take this much beside what they are promised to.
@@ -68,6 +73,7 @@ pub struct Cleanup {
     joiner: Joiner,
     sorter: Sorter,
     scrub: Scrub,
+    pub squeeze: Squeeze,
     rewritten_bytes_total: u64,
 }
 
@@ -78,6 +84,7 @@ impl Cleanup {
             joiner: Joiner::default(),
             sorter: Sorter::default(),
             scrub: Scrub::new(scrub_from),
+            squeeze: Squeeze::default(),
             rewritten_bytes_total: 0,
         }
     }

@@ -55,9 +55,11 @@ impl Release {
         let awaited = self.awaited_at.is_some_and(|at| tools.now - at < KEPT_FOR_WAITERS);
         self.shedding = !awaited && totals.free - slack > stop_below;
         let promised_bytes = tools.demand.promised_bytes;
+        // Free blocks are of no use to the index, so they go back well before it is short of room.
+        let borrowed_bytes = (settings.index_reserve_bytes as i64 / 2).min(space.index_reserve_bytes() / 4);
         let spare = match () {
             () if space.has_more_to_give_back() => None,
-            () if space.growable_bytes() < -(settings.index_reserve_bytes as i64) / 2 => {
+            () if space.growable_bytes() < -borrowed_bytes => {
                 space.emptiest_spare(1, promised_bytes as i64, promised_bytes)
             }
             () if self.shedding => surplus_segment(sorting, tools),

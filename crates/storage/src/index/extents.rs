@@ -22,7 +22,7 @@ pub type Live = (Extent, Key);
 /// By offset: an extent's length and key, or `None` if it has died.
 type InSegment = foldhash::HashMap<u32, Option<(u32, Key)>>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ExtentChanges(foldhash::HashMap<SegmentId, InSegment>);
 
 impl ExtentChanges {
@@ -36,6 +36,16 @@ impl ExtentChanges {
         match self.0.entry(extent.segment).or_default().entry(extent.offset_bytes) {
             Entry::Occupied(listed) => _ = listed.remove(),
             Entry::Vacant(unchanged) => _ = unchanged.insert(None),
+        }
+    }
+
+    /// Takes over the changes that followed these.
+    pub fn absorb(&mut self, later: Self) {
+        for (segment, changes) in later.0 {
+            match self.0.entry(segment) {
+                Entry::Occupied(earlier) => earlier.into_mut().extend(changes),
+                Entry::Vacant(unchanged) => _ = unchanged.insert(changes),
+            }
         }
     }
 
@@ -55,8 +65,7 @@ impl ExtentChanges {
 pub struct SegmentView {
     segment: SegmentId,
     tables: Arc<dyn Tables>,
-    /// Oldest first.
-    frozen: Vec<Arc<ExtentChanges>>,
+    frozen: Arc<ExtentChanges>,
     fresh: InSegment,
 }
 
@@ -64,10 +73,10 @@ impl SegmentView {
     pub fn new(
         segment: SegmentId,
         tables: Arc<dyn Tables>,
-        frozen: &[Arc<ExtentChanges>],
+        frozen: &Arc<ExtentChanges>,
         fresh: &ExtentChanges,
     ) -> Self {
-        Self { segment, tables, frozen: frozen.to_vec(), fresh: fresh.0.get(&segment).cloned().unwrap_or_default() }
+        Self { segment, tables, frozen: frozen.clone(), fresh: fresh.0.get(&segment).cloned().unwrap_or_default() }
     }
 
     /// In order. It may wait for the disk.
@@ -79,7 +88,7 @@ impl SegmentView {
             Ok((format::number(&at[1..]) as u32, Some((len_bytes, Key::from_raw(key)))))
         });
         let mut extents = rows.collect::<Result<BTreeMap<_, _>>>()?;
-        for changes in self.frozen.iter().filter_map(|frozen| frozen.0.get(&self.segment)).chain([&self.fresh]) {
+        for changes in self.frozen.0.get(&self.segment).into_iter().chain([&self.fresh]) {
             extents.extend(changes.iter().map(|(&offset_bytes, change)| (offset_bytes, change.clone())));
         }
         let live = |(offset_bytes, listed): (_, Option<_>)| {

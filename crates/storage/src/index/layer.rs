@@ -83,6 +83,12 @@ impl Layer {
         }
     }
 
+    /// Takes over the changes of the layer that followed it. Neither may be a snapshot.
+    pub fn absorb(&mut self, later: &Self) {
+        let written = later.shared.written.read();
+        written.latest.iter().for_each(|(key, numbered)| _ = self.insert(key, numbered.change.clone()));
+    }
+
     pub fn get(&self, key: &Key) -> Option<Change> {
         let written = self.shared.written.read();
         written.seen(written.latest.get(key)?, self.changes).cloned()
@@ -132,7 +138,7 @@ impl Layer {
         }
     }
 
-    /// In key order, for a layer that no longer grows.
+    /// In key order, for a layer that is no snapshot and doesn't grow meanwhile.
     pub fn for_each(&self, mut visit: impl FnMut(&Key, Option<&Record>)) {
         let written = self.shared.written.read();
         let mut latest = Vec::from_iter(&written.latest);
@@ -159,16 +165,16 @@ impl WeakLayer {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::model::Slot;
     use oncekv_types::{Item, Space};
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-    fn record(modified_unix_ms: u64) -> Arc<Record> {
+    pub fn record(modified_unix_ms: u64) -> Record {
         let (version, fingerprint, attributes, form) = Default::default();
         let item = Item { version, fingerprint, modified_unix_ms, attributes, form, tail: None };
-        Arc::new(Record { item, as_of: None, own: Slot::default(), base: None })
+        Record { item, as_of: None, own: Slot::default(), base: None }
     }
 
     #[test]
@@ -177,7 +183,7 @@ mod tests {
         let key = |rng: &mut StdRng| Key::new(Space::User, &rng.random_range(0..400).to_string());
         let mut snapshots = Vec::new();
         for step in 0..2000 {
-            let (written, change) = (key(&mut rng), rng.random_ratio(4, 5).then(|| record(step)));
+            let (written, change) = (key(&mut rng), rng.random_ratio(4, 5).then(|| Arc::new(record(step))));
             assert_eq!(layer.insert(&written, change.clone()), model.insert(written, change).is_none());
             if step % 50 == 0 {
                 snapshots.push((layer.clone(), model.clone()));

@@ -40,8 +40,7 @@ pub struct View {
     /// On their way into the tables.
     frozen: Changes,
     fresh_items: Layer,
-    /// Newest first. There are several after a commit has failed.
-    frozen_items: Arc<[Layer]>,
+    frozen_items: Option<Layer>,
     /// See `Index::cached_items`.
     cached_items: WeakLayer,
     tables: Arc<dyn Tables>,
@@ -74,7 +73,7 @@ impl View {
 
     /// Newest first.
     fn layers(&self) -> impl DoubleEndedIterator<Item = &Layer> {
-        once(&self.fresh_items).chain(&*self.frozen_items)
+        once(&self.fresh_items).chain(&self.frozen_items)
     }
 
     pub fn items<'a>(&'a self, span: &Span) -> impl Iterator<Item = Result<(Key, Record)>> + use<'a> {
@@ -196,8 +195,8 @@ pub struct Footprint {
 /// The changes that a checkpoint commits.
 pub struct Frozen {
     rows: Changes,
-    items: Arc<[Layer]>,
-    extents: Vec<Arc<ExtentChanges>>,
+    items: Option<Layer>,
+    extents: Arc<ExtentChanges>,
     /// It is only here to be freed off the loop.
     outdated: Option<Layer>,
 }
@@ -206,19 +205,19 @@ impl Frozen {
     /// It takes a while.
     pub fn into_changes(mut self) -> Changes {
         drop(self.outdated);
-        for layer in self.items.iter().rev() {
+        if let Some(layer) = &self.items {
             layer.for_each(|key, record| {
                 let row = record.map(|record| encode(&rows::RecordRow::from(record)));
                 self.rows.insert(tagged(Table::Items, key.raw()), row);
             });
         }
-        self.extents.iter().for_each(|extents| extents.add_to(&mut self.rows));
+        self.extents.add_to(&mut self.rows);
         self.rows
     }
 
     /// Of all but the extents.
     pub fn rows(&self) -> usize {
-        self.rows.len() + self.items.iter().map(Layer::keys).sum::<usize>()
+        self.rows.len() + self.items.as_ref().map_or(0, Layer::keys)
     }
 }
 
@@ -228,13 +227,13 @@ pub struct Index {
     /// found here far sooner than in the tables.
     cached_items: Option<Layer>,
     fresh_extents: ExtentChanges,
-    /// There are several after a commit has failed.
-    frozen_extents: Vec<Arc<ExtentChanges>>,
+    frozen_extents: Arc<ExtentChanges>,
     buffer: BytesMut,
     /// The last row. Encoding into a vector is quicker.
     encoded: Vec<u8>,
     fresh_bytes: u64,
     frozen_bytes: u64,
+    committed_bytes_total: u64,
     freezes: u64,
     changes: u64,
 }
@@ -246,11 +245,12 @@ impl Index {
             view: View { fresh, frozen, fresh_items, frozen_items, cached_items, tables },
             cached_items: None,
             fresh_extents: ExtentChanges::default(),
-            frozen_extents: Vec::new(),
+            frozen_extents: Arc::default(),
             buffer: BytesMut::new(),
             encoded: Vec::new(),
             fresh_bytes: 0,
             frozen_bytes: 0,
+            committed_bytes_total: 0,
             freezes: 0,
             changes: 0,
         }
@@ -283,6 +283,11 @@ impl Index {
     /// The memory taken by changes that no checkpoint has picked up yet.
     pub fn fresh_bytes(&self) -> u64 {
         self.fresh_bytes
+    }
+
+    /// What all changes since the start took in memory.
+    pub fn changed_bytes_total(&self) -> u64 {
+        self.committed_bytes_total + self.footprint().bytes
     }
 
     /// That of a snapshot taken now.
@@ -352,28 +357,32 @@ impl Index {
         self.view.fresh.insert(key, row);
     }
 
-    /// Everything that the tables lack, for a commit. It includes the changes of a commit that failed.
+    /// Everything that the tables lack, for a commit. The changes of a commit that failed take in the later ones, so
+    /// that reads cost no more however often that happens.
     pub fn freeze(&mut self) -> Frozen {
         let fresh = std::mem::take(&mut self.view.fresh);
         match self.view.frozen.is_empty() {
             true => self.view.frozen = fresh,
             false => self.view.frozen.extend(fresh),
         }
-        self.view.frozen_items = self.view.layers().cloned().collect();
+        match &mut self.view.frozen_items {
+            Some(failed) => failed.absorb(&self.view.fresh_items),
+            none => *none = Some(self.view.fresh_items.clone()),
+        }
         self.view.fresh_items = self.view.fresh_items.successor();
         self.frozen_bytes += std::mem::take(&mut self.fresh_bytes);
         self.freezes += 1;
-        self.frozen_extents.push(Arc::new(std::mem::take(&mut self.fresh_extents)));
+        Arc::make_mut(&mut self.frozen_extents).absorb(std::mem::take(&mut self.fresh_extents));
         let (rows, items) = (self.view.frozen.clone(), self.view.frozen_items.clone());
         Frozen { rows, items, extents: self.frozen_extents.clone(), outdated: self.take_cached() }
     }
 
     /// Returns the changes that were committed, as dropping many takes a while.
     pub fn committed(&mut self, tables: Arc<dyn Tables>) -> Frozen {
-        self.frozen_bytes = 0;
+        self.committed_bytes_total += std::mem::take(&mut self.frozen_bytes);
         self.refresh(tables);
         let (rows, items) = (std::mem::take(&mut self.view.frozen), std::mem::take(&mut self.view.frozen_items));
-        self.cached_items = items.first().filter(|layer| layer.has_many_repeats()).cloned();
+        self.cached_items = items.as_ref().filter(|layer| layer.has_many_repeats()).cloned();
         self.view.cached_items = self.cached_items.as_ref().map(Layer::downgrade).unwrap_or_default();
         Frozen { rows, items, extents: std::mem::take(&mut self.frozen_extents), outdated: None }
     }
@@ -414,6 +423,21 @@ mod tests {
         [a, c].into_iter().for_each(|extent| index.unlist_extent(extent));
         let changes = index.freeze().into_changes();
         assert_eq!((live(&index), changes.values().map(Option::is_some).collect_vec()), (vec![b], vec![false, true]));
+    }
+
+    #[test]
+    fn any_number_of_failed_commits_leaves_the_keys_readable_and_snapshots_as_they_were() {
+        let (mut index, [a, b]) = (Index::new(Arc::new(Empty)), [b"a", b"b"].map(|name| Key::from_raw(name)));
+        let keys = |view: &View| view.keys(&Span::all()).map(Result::unwrap).collect_vec();
+        index.set_item(&a, Some(layer::tests::record(1)));
+        index.freeze();
+        let snapshot = index.view().clone();
+        index.set_item(&a, None);
+        index.set_item(&b, Some(layer::tests::record(2)));
+        (0..5000).for_each(|_| drop(index.freeze()));
+        assert_eq!(index.view().layers().count(), 2);
+        assert_eq!((keys(&snapshot), keys(index.view())), (vec![a], vec![b]));
+        assert_eq!(index.freeze().into_changes().values().map(Option::is_some).collect_vec(), [false, true]);
     }
 
     #[test]

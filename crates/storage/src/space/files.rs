@@ -85,8 +85,11 @@ impl Files {
     /// What new files may still take. Negative if the index's reserve has been eaten into.
     pub fn growable_bytes(&self, segments: &Segments) -> i64 {
         let allowed = self.settings.capacity_bytes as i64 - self.used_bytes(segments) as i64;
-        let reserve = self.settings.index_reserve_bytes + self.usage.index_bytes / 4;
-        allowed.min(self.usage.free_bytes as i64) - reserve as i64
+        allowed.min(self.usage.free_bytes as i64) - self.index_reserve_bytes()
+    }
+
+    pub fn index_reserve_bytes(&self) -> i64 {
+        (self.settings.index_reserve_bytes + self.usage.index_bytes / 4) as i64
     }
 
     pub fn usual_segment_bytes(&self, segments: &Segments) -> u64 {

@@ -94,6 +94,11 @@ impl Space {
         self.files.growable_bytes(&self.segments)
     }
 
+    /// What files of values leave for the index to grow into.
+    pub fn index_reserve_bytes(&self) -> i64 {
+        self.files.index_reserve_bytes()
+    }
+
     pub fn usual_segment_bytes(&self) -> u64 {
         self.files.usual_segment_bytes(&self.segments)
     }

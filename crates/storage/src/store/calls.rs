@@ -262,6 +262,8 @@ impl Store {
             let is_it = |blob: &Located| blob.version == version && blob.fingerprint == value.fingerprint();
             match old.locate_missing(&key).find(is_it) {
                 Some(blob) if self.bytes_on_disk(blob.fingerprint) > 0 => large.push((blob, value)),
+                // It would lie in the index. The cluster's own records are few, and have to be on hand.
+                Some(_) if self.index_is_short() && !Span::system().contains(&key) => {}
                 Some(_) => self.supply(&key, &old, version, Place::inline(value.bytes().clone())),
                 None => {}
             }
@@ -320,7 +322,7 @@ impl Store {
         // Entries that wait for a majority count too, or a range that can't commit would fill the disk with them.
         let taken_bytes = self.log.queued_bytes() + self.log.groups().held_bytes();
         let spare = self.space.available_bytes().saturating_sub(taken_bytes + self.settings.log_reserve_bytes);
-        if self.checkpoints.has_failed() {
+        if self.checkpoints.has_failed() || self.room_in_index() == Room::Never {
             0
         } else if self.waiters.has_waited_long(self.now, &self.settings) && !self.is_making_room() {
             spare.min((self.space.totals().free as u64).saturating_sub(self.log.queued_bytes()))
@@ -331,6 +333,6 @@ impl Store {
 
     /// Whether the disk has room beyond what writes under way may need.
     pub fn has_room_for_repairs(&self) -> bool {
-        self.space.available_bytes() > self.settings.log_reserve_bytes / 2
+        self.space.available_bytes() > self.settings.log_reserve_bytes / 2 && !self.index_is_short()
     }
 }

@@ -1,10 +1,12 @@
 //! The store: its parts, and the dispatch of ticks and finished jobs among them.
 //!
-//! [`calls`] has what the node asks of it, [`open`] how it starts, and [`erase`] how it gets rid of dead bytes.
+//! [`calls`] has what the node asks of it, [`index_room`] what it may add to the index, [`open`] how it starts, and
+//! [`erase`] how it gets rid of dead bytes.
 
 mod audit;
 mod calls;
 mod erase;
+mod index_room;
 mod open;
 
 use crate::{
@@ -86,7 +88,10 @@ impl Store {
         self.budget.tick(now, self.written());
         self.space.tick(self.disk.usage(), self.budget.thrift());
         self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
-        self.unlisted.tick(&mut self.index)?;
+        self.keep_index_in_its_room();
+        if !self.index_awaits_merge() {
+            self.unlisted.tick(&mut self.index)?;
+        }
         if tidy {
             self.clean(Cleanup::tick);
         }
@@ -153,6 +158,7 @@ impl Store {
             Task::Work => return done.into_result().map(|()| Some(Finished::Worked)),
             Task::Erase => self.finish_erasure_job(job, done)?,
             Task::Checkup => self.checkups.on_job(done, &mut self.checkpoints)?,
+            Task::Squeeze => self.finish_squeeze(done.into_result())?,
             Task::Drop => done.into_result()?,
             Task::Survey => done.into_result().and_then(|()| self.space.on_survey(job))?,
             Task::Sift => done.into_result().map(|()| self.garbage.on_sift())?,
@@ -229,7 +235,10 @@ impl Store {
             index_memory_bytes: self.index.fresh_bytes(),
             dead_bytes: self.garbage.buried_bytes(),
             free_bytes: self.free_bytes(),
-            file_system_free_bytes: self.space.usage().free_bytes,
+            // A node that is over its capacity needs no checkpoint for each change.
+            index_room_bytes: (self.space.growable_bytes() + self.space.index_reserve_bytes())
+                .max(self.space.usage().free_bytes.min(self.settings.index_reserve_bytes / 2) as i64)
+                as u64,
             room_is_awaited: self.waiters.awaited_bytes() > 0 && self.needed_bytes() > self.space.totals().free as u64,
         };
         self.checkpoints.is_due(self.now, pressure, &self.settings)
@@ -239,6 +248,7 @@ impl Store {
     fn awaits_checkpoint(&self) -> bool {
         self.log.journal().is_nearly_full()
             || self.waiters.awaited_bytes() > 0
+            || self.index_is_short()
             || self.index.fresh_bytes() > self.settings.memtable_bytes
     }
 
@@ -279,6 +289,8 @@ impl Store {
         }
         result?;
         let committed = self.index.committed(self.disk.tables());
+        // Or the changes would count neither as in memory nor as in the tables, until the next tick.
+        self.space.tick(self.disk.usage(), self.budget.thrift());
         if committed.rows() > MANY_CHANGES {
             self.jobs.work(Task::Drop, move || drop(committed));
         }
@@ -361,6 +373,7 @@ impl Store {
     }
 
     fn clean<T>(&mut self, call: impl FnOnce(&mut Cleanup, &mut Tools) -> T) -> T {
+        let index_awaits_merge = self.index_awaits_merge();
         let Self { now, settings, index, space, budget, jobs, log, cleanup, .. } = self;
         let demand = Demand {
             promised_bytes: log.queued_bytes(),
@@ -384,6 +397,7 @@ impl Store {
                 dying_bytes,
                 pinned_bytes: self.garbage.pinned_bytes(),
                 saved_bytes_total,
+                index_awaits_merge,
             },
         )
     }

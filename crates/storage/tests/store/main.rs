@@ -2,6 +2,7 @@
 
 mod annexes;
 mod blobs;
+mod index_room;
 mod opening;
 mod priming;
 mod rig;

@@ -37,6 +37,9 @@ pub struct Image {
     pub rows: Rows,
     pub witness: Option<Witness>,
     pub is_full: bool,
+    /// If it is counted. It has the outdated rows too, until they are merged away.
+    pub index_bytes: Option<u64>,
+    pub replaced_bytes: u64,
 }
 
 #[derive(Default)]
@@ -50,7 +53,7 @@ impl Memory {
 
 impl Disk for Memory {
     fn run(&self, job: Job) -> Done {
-        let Image { files, rows, .. } = &mut *self.image();
+        let Image { files, rows, index_bytes, .. } = &mut *self.image();
         match job {
             Job::Write(runs) => {
                 for run in runs {
@@ -73,12 +76,19 @@ impl Disk for Memory {
                     .fill(0)
             }),
             Job::Remove(file) => _ = files.remove(&file),
-            Job::Commit(changes) => changes.into_iter().for_each(|(key, row)| match row {
-                Some(row) => _ = rows.0.insert((&key).into(), row),
-                None => _ = rows.0.remove(&key[..]),
+            Job::Commit(changes) => changes.into_iter().for_each(|(key, row)| {
+                *index_bytes = index_bytes.map(|bytes| bytes + (key.len() + row.as_ref().map_or(0, Bytes::len)) as u64);
+                match row {
+                    Some(row) => _ = rows.0.insert((&key).into(), row),
+                    None => _ = rows.0.remove(&key[..]),
+                }
             }),
+            Job::Compact => {
+                *index_bytes =
+                    index_bytes.map(|_| rows.0.iter().map(|(key, row)| (key.len() + row.len()) as u64).sum());
+            }
             Job::Work(work) => work.run(),
-            Job::Warm(_) | Job::Compact | Job::Relink | Job::Scrub { .. } => {}
+            Job::Warm(_) | Job::Relink | Job::Scrub { .. } => {}
         }
         Done::Ok
     }
@@ -97,7 +107,13 @@ impl Disk for Memory {
     }
 
     fn usage(&self) -> Usage {
-        Usage { free_bytes: if self.image().is_full { 0 } else { 1 << 40 }, ..Usage::default() }
+        let Image { is_full, index_bytes, replaced_bytes, .. } = *self.image();
+        Usage {
+            free_bytes: if is_full { 0 } else { 1 << 40 },
+            index_bytes: index_bytes.unwrap_or(0),
+            index_replaced_bytes: replaced_bytes,
+            ..Usage::default()
+        }
     }
 
     fn witness(&self) -> Option<Witness> {

@@ -23,8 +23,7 @@ fn incarnations() -> Incarnations {
 fn envelopes() {
     let (mut golden, id) = (Golden::default(), UNIQUE);
     let (boot, epoch) = (BootId(1), Epoch(2));
-    let vitals =
-        Vitals { boot, epoch, spare_bytes: 3, stalled: true, backlogged: false, stopping: true, leaving: false };
+    let vitals = Vitals { boot, epoch, spare_bytes: 3, stalled: true, stopping: true, ..Vitals::default() };
     golden.variants([
         Message::Ping { id, time: None },
         Message::Pong { id, vitals, time: None, leapt_to: None },
@@ -207,4 +206,11 @@ fn remains_with_when_they_were_current() {
     let as_of = Some(vec![Some(oncekv_types::AsOf { generation: Generation(3), index: LogIndex(70_000) })]);
     let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of, unreadable: None };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
+}
+
+#[test]
+fn vitals_of_a_short_index() {
+    let mut golden = Golden::default();
+    golden.record(Vitals { short_index: Some(oncekv_wire::ShortIndex { awaits_merge: true }), ..Vitals::default() });
+    insta::assert_snapshot!(golden);
 }

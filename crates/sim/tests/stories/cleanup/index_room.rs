@@ -1,0 +1,118 @@
+//! Loads that grow the index, on disks that have no room for that.
+
+use crate::{members, tell, version};
+use oncekv_sim::{Cluster, Load, Shape, secs};
+use oncekv_types::{Answer, Error, Limit, Request, Write};
+
+const KIB: u64 = 1 << 10;
+const RESERVE_BYTES: u64 = 512 * KIB;
+const SMALL_BYTES: u64 = 1536 * KIB;
+
+fn shape() -> Shape {
+    let mut shape = Shape::tiny();
+    shape.settings.storage.index_reserve_bytes = RESERVE_BYTES;
+    (shape.settings.range_max_bytes, shape.settings.step_keys) = (1 << 30, 20);
+    shape
+}
+
+/// The node must be down.
+fn shrink_disk(cluster: &mut Cluster, node: usize) {
+    cluster.machines[node].settings.storage.capacity_bytes = SMALL_BYTES;
+    cluster.machines[node].restore_room();
+}
+
+fn restart_all(cluster: &mut Cluster) {
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.nodes().for_each(|node| cluster.start(node));
+}
+
+#[track_caller]
+fn assert_room_for_checkpoints(cluster: &Cluster, node: usize) {
+    let media = cluster.machines[node].media();
+    let free_bytes = media.room_bytes.saturating_sub(media.used_bytes());
+    assert!(free_bytes > RESERVE_BYTES / 8, "n{node} has {free_bytes} bytes left");
+}
+
+fn keyed_delete(cluster: &mut Cluster, key: &str) -> Answer {
+    let write = Write { idempotency_key: Some("once".into()), ..cluster.write(key, None) };
+    cluster.call(0, Request::Write(write))
+}
+
+fn await_put(cluster: &mut Cluster) {
+    cluster.eventually("still full", |cluster| cluster.put(0, "new", 5000).map_err(|error| error.to_string()));
+}
+
+/// One disk is smaller than the others, so the leader can't go by its own.
+#[test]
+fn the_receipts_of_deletes_leave_a_full_disk_able_to_delete_and_to_start() {
+    tell(shape(), |cluster| {
+        let small = members(cluster, "a")[2];
+        cluster.kill(small);
+        shrink_disk(cluster, small);
+        cluster.start(small);
+        cluster.wait_until_healthy();
+        let stored = (0..).take_while(|&number| cluster.put(0, &Load::key(number), 20_000).is_ok()).count();
+
+        let absent = |number| format!("gone/{number:0900}");
+        let refusal = Err(Error::Overloaded(Limit::Space));
+        assert!((0..2000).any(|number| keyed_delete(cluster, &absent(number)) == refusal), "none was put off");
+        cluster.sleep(secs(5));
+        assert_room_for_checkpoints(cluster, small);
+
+        restart_all(cluster);
+        cluster.eventually("no read", |cluster| cluster.get(small, &Load::key(0)).map_err(|error| error.to_string()));
+        (0..stored).for_each(|number| _ = keyed_delete(cluster, &Load::key(number)).unwrap());
+        await_put(cluster);
+    });
+}
+
+/// Each value lies in the index, and together they would fill the small disk.
+fn outgrow_small_disk(cluster: &mut Cluster, small: usize) {
+    const KEYS: usize = 1500;
+    let via = (small + 1) % 3;
+    shrink_disk(cluster, small);
+    cluster.sleep(secs(3));
+    (0..KEYS).for_each(|number| _ = version(cluster.put(via, &Load::key(number), 1000)));
+    cluster.start(small);
+    cluster.sleep(secs(20));
+    assert_room_for_checkpoints(cluster, small);
+
+    (0..KEYS).for_each(|number| _ = cluster.delete(via, &Load::key(number)).unwrap());
+    await_put(cluster);
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_copy_of_small_values_stops_short_of_a_full_disk_and_ends_once_they_are_deleted() {
+    tell(shape(), |cluster| {
+        cluster.swap_disk(2, None);
+        outgrow_small_disk(cluster, 2);
+    });
+}
+
+#[test]
+fn so_does_a_follower_that_gets_them_from_the_log() {
+    let mut shape = shape();
+    (shape.settings.retained_log_bytes, shape.settings.repair_after) = (64 << 20, secs(3600));
+    tell(shape, |cluster| {
+        cluster.kill(2);
+        outgrow_small_disk(cluster, 2);
+    });
+}
+
+#[test]
+fn a_copy_of_receipts_stops_short_of_a_full_disk_and_ends_once_they_have_expired() {
+    let mut shape = shape();
+    shape.settings.receipt_life = secs(60);
+    tell(shape, |cluster| {
+        cluster.swap_disk(2, None);
+        shrink_disk(cluster, 2);
+        cluster.sleep(secs(3));
+        (0..8000).for_each(|number| _ = keyed_delete(cluster, &format!("gone/{number:0160}")).unwrap());
+        cluster.start(2);
+        cluster.sleep(secs(10));
+        assert_room_for_checkpoints(cluster, 2);
+        cluster.sleep(secs(120));
+        await_put(cluster);
+    });
+}

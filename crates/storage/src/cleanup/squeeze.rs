@@ -1,0 +1,152 @@
+//! Keeps the index within the room that is left for it.
+//!
+//! Freeing any space takes a checkpoint, and so does a start, so an index with no room for one would be stuck for good.
+//! Files of values therefore leave it a *reserve*, and it has these rules:
+//!
+//! | Left of the reserve | The index | What follows |
+//! |---|---|---|
+//! | Under a half | is *short* | Nothing that lasts is added to it. It is merged, which drops the rows that are outdated |
+//! | Under a quarter, after more changes | *awaits a merge* | Even changes that remove rows wait, since each first takes room of its own |
+//!
+//! The second wait ends with the merge, even if that fails or frees nothing. So rows can always be removed in the end.
+
+use crate::{
+    checkpoint::Checkpoints,
+    disk::Job,
+    garbage::{Garbage, PinId},
+    jobs::{Jobs, Task},
+};
+use oncekv_types::Moment;
+use std::time::Duration;
+
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// A merge's replaced tables go within a tick or two, unless a snapshot reads them.
+const SNAPSHOTS_GRACE: Duration = Duration::from_secs(2);
+/// A short index still takes a few rows that expire: this much at once, and as much again in `TRICKLE_TICKS`. Over the
+/// life of a receipt that makes 0.4 MB, and less with a very small reserve.
+const TRICKLE_BYTES: i64 = 64 << 10;
+const TRICKLE_TICKS: i64 = 1200;
+
+/// The index at one moment. Its changes count with what they take in memory, which is more than in a table.
+#[derive(Clone, Copy)]
+pub struct Figures {
+    /// What it may still grow by, once the changes in memory are in its tables.
+    pub room_bytes: i64,
+    pub reserve_bytes: i64,
+    /// Of tables that have been replaced, and are still being read.
+    pub replaced_bytes: u64,
+    pub changed_bytes_total: u64,
+}
+
+impl Figures {
+    pub fn is_short(&self) -> bool {
+        self.room_bytes < self.reserve_bytes / 2
+    }
+
+    fn trickle_bytes(&self) -> i64 {
+        TRICKLE_BYTES.min(self.reserve_bytes / 96)
+    }
+
+    fn has_changed_much_since(&self, changed_bytes_total: u64) -> bool {
+        (self.changed_bytes_total - changed_bytes_total) as i64 > self.reserve_bytes / 8
+    }
+}
+
+/// A checkpoint, and then a merge of all the tables.
+struct Relief {
+    /// `None` once the merge has begun.
+    awaited_checkpoint: Option<u64>,
+    covers_changed_bytes: u64,
+    has_failed: bool,
+}
+
+/// Counts of changed bytes are values of [`Figures::changed_bytes_total`].
+#[derive(Default)]
+pub struct Squeeze {
+    short_since: Option<Moment>,
+    changed_bytes_when_roomy: u64,
+    relief: Option<Relief>,
+    merged_bytes: Option<u64>,
+    retry_at: Option<Moment>,
+    /// Since when snapshots have kept much of the room, and the newest pin at that time.
+    crowded: Option<(Moment, Option<PinId>)>,
+    snapshots_cut_off: Option<Moment>,
+    /// For the steps that have been allowed in this tick.
+    promised_bytes: u64,
+    trickled_bytes: i64,
+}
+
+impl Squeeze {
+    pub fn tick(&mut self, now: Moment, index: Figures, checkpoints: &mut Checkpoints, jobs: &mut Jobs) {
+        self.promised_bytes = 0;
+        self.trickled_bytes = (self.trickled_bytes - index.trickle_bytes() / TRICKLE_TICKS).max(0);
+        self.short_since = index.is_short().then(|| self.short_since.unwrap_or(now));
+        if !index.is_short() {
+            self.changed_bytes_when_roomy = index.changed_bytes_total;
+            self.relief.take_if(|relief| relief.awaited_checkpoint.is_some());
+            return;
+        }
+        let is_due = self.merged_bytes.is_none_or(|merged| index.has_changed_much_since(merged))
+            || self.retry_at.is_some_and(|at| at <= now);
+        match &mut self.relief {
+            None if is_due => {
+                let (awaited_checkpoint, covers_changed_bytes) =
+                    (Some(checkpoints.request()), index.changed_bytes_total);
+                self.relief = Some(Relief { awaited_checkpoint, covers_changed_bytes, has_failed: false });
+            }
+            Some(Relief { awaited_checkpoint: awaited @ Some(_), has_failed, .. })
+                if Some(checkpoints.last().number) >= *awaited || checkpoints.has_failed() =>
+            {
+                (*awaited, *has_failed) = (None, checkpoints.has_failed());
+                jobs.start(Job::Compact, Task::Squeeze);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_merge(&mut self, now: Moment, has_finished: bool) {
+        let relief = self.relief.take().expect("it was under way");
+        self.merged_bytes = Some(relief.covers_changed_bytes);
+        self.retry_at = (relief.has_failed || !has_finished).then(|| now + RETRY_AFTER);
+    }
+
+    pub fn short_since(&self) -> Option<Moment> {
+        self.short_since
+    }
+
+    pub fn awaits_merge(&self, index: Figures) -> bool {
+        let since_bytes = self.merged_bytes.unwrap_or(0).max(self.changed_bytes_when_roomy);
+        index.room_bytes < index.reserve_bytes / 4 && index.has_changed_much_since(since_bytes)
+    }
+
+    /// Snapshots from before this have to give way.
+    pub fn snapshots_cut_off(&self) -> Option<Moment> {
+        self.snapshots_cut_off
+    }
+
+    /// Call each tick. A snapshot keeps the tables that merges replace, so with an old one they would only take room.
+    pub fn limit_snapshots(&mut self, now: Moment, index: Figures, garbage: &mut Garbage) {
+        let is_crowded = index.is_short() && index.replaced_bytes as i64 > index.reserve_bytes / 8;
+        self.crowded = is_crowded.then(|| self.crowded.unwrap_or((now, garbage.newest_pin())));
+        if let Some((since, newest)) = self.crowded.take_if(|(since, _)| now - *since > SNAPSHOTS_GRACE) {
+            self.snapshots_cut_off = Some(since);
+            while let Some(oldest) = garbage.oldest_pin().filter(|&oldest| Some(oldest) <= newest) {
+                garbage.unpin(oldest);
+            }
+        }
+    }
+
+    /// Steps show in the figures only once they have been applied, so those of one tick must fit together.
+    pub fn allows_step(&mut self, index: Figures, bytes: u64) -> bool {
+        let fits = (self.promised_bytes + bytes) as i64 <= index.room_bytes - index.reserve_bytes / 4;
+        let allowed = fits || (self.promised_bytes == 0 && !self.awaits_merge(index));
+        self.promised_bytes += if allowed { bytes } else { 0 };
+        allowed
+    }
+
+    pub fn allows_trickle(&mut self, index: Figures, bytes: u64) -> bool {
+        let allowed = self.trickled_bytes < index.trickle_bytes();
+        self.trickled_bytes += if allowed { bytes as i64 } else { 0 };
+        allowed
+    }
+}

@@ -1,0 +1,82 @@
+//! What the node may add to the index. `cleanup/squeeze.rs` has the rules.
+
+use super::Store;
+use crate::{Result, cleanup::squeeze::Figures, disk::DiskError, room::Room};
+use oncekv_types::Moment;
+
+/// What a step is taken to need for each of its rows. Only those with very long keys take more.
+const STEP_ROW_BYTES: u64 = 512;
+/// A merge keeps one partly used table of each run, so the reserve must hold many tables.
+const TABLES_IN_RESERVE: u64 = 32;
+
+impl Store {
+    fn index_figures(&self) -> Figures {
+        let reserve_bytes = self.space.index_reserve_bytes();
+        Figures {
+            room_bytes: self.space.growable_bytes() + reserve_bytes - self.index.footprint().bytes as i64,
+            reserve_bytes,
+            replaced_bytes: self.space.usage().index_replaced_bytes,
+            changed_bytes_total: self.index.changed_bytes_total(),
+        }
+    }
+
+    pub(super) fn keep_index_in_its_room(&mut self) {
+        let figures = self.index_figures();
+        self.disk.limit_index_tables(figures.reserve_bytes as u64 / TABLES_IN_RESERVE);
+        self.cleanup.squeeze.tick(self.now, figures, &mut self.checkpoints, &mut self.jobs);
+        self.cleanup.squeeze.limit_snapshots(self.now, figures, &mut self.garbage);
+    }
+
+    /// A merge that fails leaves the index sound, and is tried again.
+    pub(super) fn finish_squeeze(&mut self, result: Result<()>) -> Result<()> {
+        self.cleanup.squeeze.on_merge(self.now, result.is_ok());
+        match result {
+            Err(DiskError::Full | DiskError::Io(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// If so, nothing that lasts may be added to it.
+    pub fn index_is_short(&self) -> bool {
+        self.index_figures().is_short()
+    }
+
+    /// For new rows. A checkpoint or a merge often ends a shortage within a moment.
+    pub fn room_in_index(&self) -> Room {
+        match self.cleanup.squeeze.short_since() {
+            _ if !self.index_is_short() => Room::Now,
+            Some(since) if self.now - since > self.settings.stall_after => Room::Never,
+            _ => Room::Soon,
+        }
+    }
+
+    /// If so, even changes that remove rows should wait. That ends unaided.
+    pub fn index_awaits_merge(&self) -> bool {
+        self.cleanup.squeeze.awaits_merge(self.index_figures())
+    }
+
+    /// Whether a step that rewrites or removes so many rows may begin. If not, ask again after a tick.
+    pub fn allows_step(&mut self, rows: usize) -> bool {
+        let figures = self.index_figures();
+        self.cleanup.squeeze.allows_step(figures, rows as u64 * STEP_ROW_BYTES)
+    }
+
+    /// How many such steps it can take together, if others have begun them. It is none only while it awaits a merge.
+    pub fn steps_that_fit(&self, rows: usize) -> usize {
+        match u64::try_from(self.index_figures().room_bytes) {
+            Ok(room_bytes) if room_bytes > 0 => (room_bytes / 2 / (rows as u64 * STEP_ROW_BYTES)).max(1) as usize,
+            _ => usize::from(!self.index_awaits_merge()),
+        }
+    }
+
+    /// Whether a short index takes a row that will expire. It takes a few, so that no kind of delete stops altogether.
+    pub fn allows_trickle(&mut self, bytes: u64) -> bool {
+        let figures = self.index_figures();
+        self.cleanup.squeeze.allows_trickle(figures, bytes)
+    }
+
+    /// A clone of the [`crate::View`] from before this must be dropped, as it keeps room that the index needs.
+    pub fn snapshots_cut_off(&self) -> Option<Moment> {
+        self.cleanup.squeeze.snapshots_cut_off()
+    }
+}

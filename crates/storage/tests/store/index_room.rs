@@ -1,0 +1,70 @@
+//! An index that keeps its outdated rows until it is merged, on a disk with little room for them.
+
+use crate::rig::{MIB, Rig};
+use oncekv_storage::{Settings, Shelf};
+use oncekv_types::Span;
+
+const CAPACITY_BYTES: u64 = 32 * MIB;
+const STEP_ROWS: u32 = 500;
+
+fn write_step(rig: &mut Rig, step: u32) {
+    for row in step * STEP_ROWS..(step + 1) * STEP_ROWS {
+        rig.store.shelve(Shelf::Receipts, format!("{row:0300}").as_bytes(), &step);
+    }
+    rig.tick();
+    let used_bytes = rig.store.metrics().used_bytes;
+    assert!(used_bytes <= CAPACITY_BYTES, "it takes {used_bytes} bytes");
+}
+
+fn await_step(rig: &mut Rig) {
+    for _ in 0..20 {
+        if rig.store.allows_step(STEP_ROWS as usize) {
+            return;
+        }
+        rig.tick();
+    }
+    panic!("the wait has no end");
+}
+
+/// Adds rows for as long as a put would be taken. Returns how many steps of them.
+fn full_of_rows() -> (Rig, u32) {
+    let mut rig = Rig::new(Settings::new(CAPACITY_BYTES));
+    rig.disk.image().index_bytes = Some(0);
+    let steps = (0..).find(|&step| {
+        write_step(&mut rig, step);
+        rig.store.spare_bytes() == 0
+    });
+    (rig, steps.unwrap() + 1)
+}
+
+#[test]
+fn every_row_can_be_written_again_and_again_within_the_capacity() {
+    let (mut rig, steps) = full_of_rows();
+    for step in (0..steps).cycle().take(3 * steps as usize) {
+        await_step(&mut rig);
+        write_step(&mut rig, step);
+    }
+}
+
+#[test]
+fn steps_go_on_where_others_have_taken_all_the_room() {
+    let (mut rig, steps) = full_of_rows();
+    rig.disk.image().is_full = true;
+    for step in 0..steps {
+        await_step(&mut rig);
+        write_step(&mut rig, step);
+    }
+    assert!(rig.store.index_is_short());
+}
+
+#[test]
+fn a_snapshot_gives_way_only_if_it_keeps_room_that_the_index_needs() {
+    let mut rig = Rig::new(Settings::new(CAPACITY_BYTES));
+    let (pin, _) = rig.store.pin(Span::all());
+    for (is_full, replaced_bytes, stays) in [(false, 8 * MIB, true), (true, 0, true), (true, 8 * MIB, false)] {
+        rig.disk.image().is_full = is_full;
+        rig.disk.image().replaced_bytes = replaced_bytes;
+        (0..30).for_each(|_| rig.tick());
+        assert_eq!((rig.store.is_pinned(pin), rig.store.snapshots_cut_off().is_none()), (stays, stays));
+    }
+}
