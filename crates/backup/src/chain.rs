@@ -4,6 +4,7 @@
 
 use crate::{
     archive::{Saved, Summary, Value},
+    audit::Audit,
     listing::Walk,
     source::{Backup, Settings, Use},
 };
@@ -46,7 +47,7 @@ impl Chain {
     }
 
     pub fn begins_with_full_backup(&self) -> bool {
-        self.0[0].header.as_ref().is_none_or(|header| header.since.is_none())
+        self.0[0].is_full()
     }
 
     /// The archives that may hold keys with this prefix.
@@ -74,6 +75,23 @@ impl Chain {
             Some(version) if version == saved.version => each(saved, value),
             _ => Ok(()),
         })
+    }
+
+    /// Like [`Chain::each_value`], and fails if a key with `prefix` that should be in the archive is not.
+    pub fn audit(
+        &self,
+        place: Place,
+        prefix: &str,
+        mut each: impl FnMut(Saved, Value) -> Result<()>,
+    ) -> Result<Option<Summary>> {
+        let Some(mut audit) = Audit::new(&self.0, place.backup, place.archive, prefix)? else {
+            return self.each_value(place, each);
+        };
+        let summary = self.each_value(place, |saved, value| {
+            audit.found(&saved.key, &saved.version)?;
+            each(saved, value)
+        })?;
+        audit.finish().map(|()| summary)
     }
 
     /// Hands over the keys that the archive has as deleted, unless a later backup has them again.

@@ -1,7 +1,9 @@
 //! `check-backup`. It reads every byte that `restore` would, and needs no cluster.
+//!
+//! Invariant: a chain passes only if a restore gives each key of its last listing, at the listed version.
 
 use crate::{
-    archive::Summary,
+    archive::{Saved, Summary},
     chain::Chain,
     source::Settings,
     threads::{for_each, run_blocking},
@@ -34,7 +36,10 @@ pub(crate) struct Checked {
     totals: Totals,
 }
 
-pub(crate) fn check_storable(key: &str, size: u64) -> Result<()> {
+/// Whether a node will take the value under `key`.
+pub(crate) fn check_storable(key: &str, mut saved: Saved, size: u64) -> Result<()> {
+    saved.take_parts();
+    ensure!(saved.attributes_fit(), "{key:?} has more attributes than a value may have");
     Key::user(key).with_context(|| format!("{key:?}"))?;
     ensure!(size <= MAX_OBJECT_BYTES, "{key:?} is larger than the 1 TiB that a value may have");
     Ok(())
@@ -44,14 +49,14 @@ pub(crate) fn check_storable(key: &str, size: u64) -> Result<()> {
 pub(crate) fn check(
     chain: &Chain,
     prefix: &str,
-    judge: impl Fn(&str, u64) -> Result<()> + Sync,
+    judge: impl Fn(Saved, u64) -> Result<()> + Sync,
 ) -> Result<Vec<Checked>> {
     let all = Meter::new();
     for_each(JOBS, &chain.places(prefix), |&place| {
         let mut meter = all.sibling();
-        let summary = chain.each_value(place, |saved, value| {
+        let summary = chain.audit(place, prefix, |saved, value| {
             meter.count(value.size());
-            judge(&saved.key, value.size())
+            judge(saved, value.size())
         })?;
         chain.each_deleted(place, |_| Ok(()))?;
         Ok(Checked { backup: place.backup, summary, totals: meter.finish() })
@@ -62,7 +67,7 @@ impl Options {
     pub async fn run(self, json: bool, ca: Option<PathBuf>) -> Result<()> {
         run_blocking(move || {
             let chain = Chain::open(&self.backups, Settings { ca: ca.as_deref(), ..Settings::default() })?;
-            let checked = check(&chain, "", check_storable)?;
+            let checked = check(&chain, "", |saved, size| check_storable(&saved.key.clone(), saved, size))?;
             let totals: Totals = checked.iter().fold(Totals::default(), |sum, it| sum + it.totals);
             let mut summaries = checked.into_iter().filter_map(|it| Some((it.backup, it.summary?))).into_group_map();
             let summary = |number| summaries.remove(&number).and_then(|all| all.into_iter().reduce(Summary::and));

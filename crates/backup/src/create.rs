@@ -10,13 +10,10 @@ use crate::{
     repository::Repository,
     save::Job,
     source::{Backup, Settings, Use},
-    span::Span,
     threads::{may_pass, retrying, run_blocking, wait},
 };
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use oncekv_api::Registries;
-use oncekv_client::{Client, Method};
 use oncekv_command::{
     connect::Cluster,
     output::{counted, say_aside, warn},
@@ -99,26 +96,15 @@ impl Options {
         Ok(Job { client: client.clone(), header, earlier, meter: Meter::new() })
     }
 
-    fn registries(&self, client: &Client) -> Result<Option<Registries>> {
-        let read = || wait(client.call_json(Method::GET, "/v1/registries", None::<&()>));
-        self.prefix.is_empty().then(read).transpose().context("can't read the buckets and access keys")
-    }
-
-    fn job_for_one_archive(&self, cluster: &Cluster) -> Result<Job> {
-        let mut job = self.job(cluster)?;
-        job.header.registries = self.registries(&cluster.client)?;
-        Ok(job)
-    }
-
     fn fill_stream(&self, cluster: &Cluster, out: File) -> Result<Summary> {
         let advice = "a purge or a node's failure ended the backup, and a pipe can't be begun again as a file is";
-        write_archive(&self.job_for_one_archive(cluster)?, &out)
+        write_archive(&self.job(cluster)?, &out)
             .map_err(|error| if may_pass(&error) { error.context(advice) } else { error })
     }
 
     /// An archive is one scan, so it is begun again if a purge or a node's failure ends that.
     fn fill_file(&self, cluster: &Cluster, mut out: File) -> Result<Summary> {
-        let job = self.job_for_one_archive(cluster)?;
+        let job = self.job(cluster)?;
         retrying(|| {
             out.set_len(0)?;
             out.rewind()?;
@@ -164,10 +150,8 @@ impl Options {
         let is_same = plan.header.prefix == job.header.prefix && plan.header.since == job.header.since;
         ensure!(is_same, "it holds a backup that was begun with another prefix or another --since");
         plan.check_cluster(&job.client)?;
-        // An id of their own, so that one part's archive can't stand for the backup in a chain.
-        job.header = Header { id: format!("{}-part", plan.header.id), ..plan.header.clone() };
-        let manifest =
-            Worker { repository: &repository, plan: &plan, job: &job, jobs }.run(|| self.registries(&job.client))?;
+        job.header = plan.header.of_part();
+        let manifest = Worker { repository: &repository, plan: &plan, job: &job, jobs }.run()?;
         drop(job);
         let (summary, parts) = (manifest.summary(), counted(manifest.parts.len() as u64, "part"));
         cluster.report(&summary, format_args!("Saved {summary}, in {parts} to {}", self.file.display()))
@@ -200,8 +184,7 @@ impl Options {
 }
 
 fn write_archive(job: &Job, out: &File) -> Result<Summary> {
-    let (ending, _listing) = job.save(&Span::default(), "", &mut BufWriter::with_capacity(BUFFER_BYTES, out))?;
-    Ok(ending.summary)
+    job.save_all(&mut BufWriter::with_capacity(BUFFER_BYTES, out))
 }
 
 /// Keeps the disk busy while the archive is written, so that little is left for the end. It returns only to fail.

@@ -3,6 +3,9 @@
 //! A backup is one archive, or a repository with an archive for each span of keys.
 
 mod archive;
+mod audit;
+mod boundaries;
+mod bucket;
 mod chain;
 pub mod check;
 pub mod create;
@@ -14,6 +17,7 @@ mod members;
 mod parts;
 mod plan;
 mod publish;
+mod put;
 mod queues;
 mod repository;
 pub mod restore;

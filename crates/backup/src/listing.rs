@@ -87,9 +87,9 @@ impl<'a> Walk<'a> {
         self.next.as_ref().is_some_and(|line| line.key == key && line.version.as_deref() == Some(version))
     }
 
-    /// The next key, if it comes before `key`. With no `key`, any does.
-    pub fn next_before(&mut self, key: Option<&str>) -> Result<Option<String>> {
-        Ok(self.take_if(|next| key.is_none_or(|key| next < key))?.map(|line| line.key))
+    /// The next line, if it comes before `key`. With no `key`, any does.
+    pub fn next_before(&mut self, key: Option<&str>) -> Result<Option<Line>> {
+        self.take_if(|next| key.is_none_or(|key| next < key))
     }
 
     /// Moves past `key`.

@@ -17,6 +17,10 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    pub fn files(&self) -> impl Iterator<Item = String> {
+        self.parts.iter().flat_map(|part| [part.archive(), part.listing()])
+    }
+
     pub fn summary(&self) -> Summary {
         self.parts.iter().map(|part| part.ending.summary.clone()).reduce(Summary::and).unwrap_or_default()
     }

@@ -8,10 +8,11 @@ use oncekv_client::MAX_OBJECT_BYTES;
 use std::{
     collections::{BTreeMap, VecDeque},
     io::{self, Read},
+    ops::Range,
 };
 use tar_core::{
     EntryType, HEADER_SIZE, PaxExtensions, SparseEntry,
-    parse::{Limits, ParseEvent, ParsedEntry, Parser},
+    parse::{Limits, ParseError, ParseEvent, ParsedEntry, Parser},
 };
 
 /// The longest path that Linux takes, so `tar -x` can make no longer one. Those in our own archives are shorter too.
@@ -37,6 +38,7 @@ pub struct Member {
     /// With a sparse file's holes.
     pub size: u64,
     pub is_sparse: bool,
+    /// 0 for any time before 1970.
     pub modified_unix_s: u64,
     pub extended_attributes: BTreeMap<Vec<u8>, Vec<u8>>,
 }
@@ -69,7 +71,16 @@ impl Members {
             if head.is_empty() {
                 self.fill(&mut head, HEADER_SIZE)?;
             }
-            let (consumed, member) = match self.parser.parse(&head).context("it is damaged, or is no tar archive")? {
+            let event = match self.parser.parse(&head) {
+                Err(ParseError::InvalidPaxValue { key: "mtime", value })
+                    if let Some(at) = negative_time(&head, &value) =>
+                {
+                    head[at].fill(b'0');
+                    continue;
+                }
+                event => event.context("it is damaged, or is no tar archive")?,
+            };
+            let (consumed, member) = match event {
                 ParseEvent::NeedData { min_bytes } => {
                     let bytes = min_bytes.max(head.len() + 1).next_multiple_of(HEADER_SIZE);
                     self.fill(&mut head, bytes)?;
@@ -153,7 +164,8 @@ impl Members {
             kind,
             size,
             is_sparse,
-            modified_unix_s: entry.mtime,
+            // In GNU's format, a negative time comes wrapped round.
+            modified_unix_s: if entry.mtime.cast_signed() < 0 { 0 } else { entry.mtime },
             extended_attributes,
         }))
     }
@@ -171,6 +183,13 @@ impl Members {
 
 pub fn is_zero(bytes: &[u8]) -> bool {
     bytes.iter().all(|&byte| byte == 0)
+}
+
+/// Where the headers have this time, if it is before 1970. The parser takes none of those.
+fn negative_time(head: &[u8], time: &str) -> Option<Range<usize>> {
+    let record = format!(" mtime={time}\n");
+    let end = head.windows(record.len()).position(|bytes| bytes == record.as_bytes())? + record.len() - 1;
+    (time.starts_with('-') && time.parse::<f64>().is_ok()).then(|| end - time.len()..end)
 }
 
 /// The parser doesn't apply these to the members that follow.

@@ -3,25 +3,28 @@
 //! | File | Meaning |
 //! |---|---|
 //! | `plan.json` | The backup has begun |
-//! | `work/N.claim-G` | Someone is saving part N, and touches this file meanwhile. Whoever takes over makes the next G |
-//! | `parts/N-ATTEMPT.tar`, `.keys` | An archive, and a copy of its listing |
-//! | `work/N.json` | Part N is saved, in that attempt's files |
-//! | `backup.json` | The backup is finished. It names every part, and all other files can go |
+//! | `work/ID-begun` | Its parts are being saved |
+//! | `work/ID-N.claim-G` | Someone is saving part N, and touches this file meanwhile. Whoever takes over makes the next G |
+//! | `parts/ID-N-ATTEMPT.tar`, `.keys` | An archive, and a copy of its listing |
+//! | `work/ID-N.json` | Part N is saved, in that attempt's files |
+//! | `backup.json` | The backup is finished. It names every part, and the plan's other files can go |
 //!
 //! Invariant: each JSON file is created once, after all that it names. Claims only spare work: if two machines save
 //! one part, the first to say so counts.
+//!
+//! ID is the plan's. A command counts and deletes only files with its own, since the backup that it began may have been
+//! deleted, and another begun in its place.
 
 use crate::{
     archive::Header,
-    manifest::{MANIFEST, Manifest, Part, listing_checksum},
+    manifest::{MANIFEST, Manifest, PLAN, Part, listing_checksum},
     plan::Plan,
     queues::Queues,
     repository::Repository,
     save::Job,
     threads::{for_each, in_parallel, retrying},
 };
-use anyhow::{Context, Result};
-use oncekv_api::Registries;
+use anyhow::{Context, Result, bail, ensure};
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     io,
@@ -36,9 +39,7 @@ const TOUCH_EVERY: Duration = Duration::from_secs(2);
 const LAPSE_AFTER: Duration = Duration::from_secs(8);
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-fn saved_name(number: usize) -> String {
-    format!("work/{number:06}.json")
-}
+const REPLACED: &str = "this backup has been deleted meanwhile, or another has taken its place";
 
 pub struct Worker<'a> {
     pub repository: &'a Repository,
@@ -48,48 +49,130 @@ pub struct Worker<'a> {
 }
 
 impl Worker<'_> {
+    /// How the names of this plan's files in `subfolder` begin.
+    fn own(&self, subfolder: &str) -> String {
+        format!("{subfolder}/{}-", self.plan.header.id)
+    }
+
+    fn begun_name(&self) -> String {
+        format!("{}begun", self.own("work"))
+    }
+
+    fn saved_name(&self, number: usize) -> String {
+        format!("{}{number:06}.json", self.own("work"))
+    }
+
+    fn claim_name(&self, number: usize, generation: u32) -> String {
+        format!("{}{number:06}.claim-{generation}", self.own("work"))
+    }
+
     /// Returns once every part is saved, by whichever machine.
-    pub fn run(&self, registries: impl Fn() -> Result<Option<Registries>>) -> Result<Manifest> {
+    pub fn run(&self) -> Result<Manifest> {
+        self.begin()?;
         let mut first_seen = HashMap::new();
         let manifest = loop {
-            let files = self.repository.list()?;
-            if let Some(manifest) = self.repository.read_json(MANIFEST)? {
+            let files = self.repository.list("work")?;
+            if let Some(manifest) = self.manifest()? {
                 break manifest;
             }
-            let mut unsaved = (0..self.plan.parts.len()).filter(|&it| !files.contains_key(&saved_name(it))).peekable();
+            self.check_plan()?;
+            let numbers = 0..self.plan.parts.len();
+            let mut unsaved = numbers.filter(|&it| !files.contains_key(&self.saved_name(it))).peekable();
             if unsaved.peek().is_none() {
-                self.finish(&registries)?;
+                self.finish()?;
                 continue;
             }
-            let claims: HashMap<_, _> =
-                unsaved.filter_map(|number| Some((number, next_claim(number, &files, &mut first_seen)?))).collect();
+            let claims: HashMap<_, _> = unsaved
+                .filter_map(|number| Some((number, self.next_claim(number, &files, &mut first_seen)?)))
+                .collect();
             if claims.is_empty() {
                 thread::sleep(LOOK_EVERY);
             }
             // The machine that finishes deletes what others still write.
             if let Err(error) = self.save_all(claims) {
-                break self.repository.read_json(MANIFEST).ok().flatten().ok_or(error)?;
+                break self.manifest().ok().flatten().ok_or(error)?;
             }
         };
         self.tidy(&manifest)?;
         Ok(manifest)
     }
 
-    fn save_all(&self, claims: HashMap<usize, String>) -> Result<()> {
+    fn manifest(&self) -> Result<Option<Manifest>> {
+        let manifest = self.repository.read_json::<Manifest>(MANIFEST)?;
+        ensure!(manifest.as_ref().is_none_or(|it| it.header.id == self.plan.header.id), REPLACED);
+        Ok(manifest)
+    }
+
+    fn check_plan(&self) -> Result<()> {
+        ensure!(
+            self.repository.read_json::<Plan>(PLAN)?.is_some_and(|it| it.header.id == self.plan.header.id),
+            REPLACED
+        );
+        Ok(())
+    }
+
+    /// Only a finished backup has archives and no work. To save it again would destroy it, and reuse its id for other
+    /// values. Each look is later than the one before, as each of those files is made or deleted later.
+    fn begin(&self) -> Result<()> {
+        let was_finished = !self.repository.list("parts")?.is_empty() && self.repository.list("work")?.is_empty();
+        if !self.repository.has(MANIFEST)? {
+            ensure!(
+                !was_finished,
+                "it holds a finished backup that has lost its {MANIFEST}; put a copy of that back, or name another folder"
+            );
+            self.repository.create_json(&self.begun_name(), &())?;
+        }
+        Ok(())
+    }
+
+    /// The generation to claim, or `None` while someone holds the part. `first_seen` has when we first saw each claim
+    /// with each of its times.
+    fn next_claim(
+        &self,
+        number: usize,
+        files: &BTreeMap<String, SystemTime>,
+        first_seen: &mut HashMap<(String, SystemTime), Instant>,
+    ) -> Option<u32> {
+        let claim = |generation| self.claim_name(number, generation);
+        let next = (0..).find(|&generation| !files.contains_key(&claim(generation))).expect("files are not endless");
+        let is_held = next.checked_sub(1).map(claim).is_some_and(|latest| {
+            let touched = files[&latest];
+            first_seen.entry((latest, touched)).or_insert_with(Instant::now).elapsed() < LAPSE_AFTER
+        });
+        (!is_held).then_some(next)
+    }
+
+    fn save_all(&self, claims: HashMap<usize, u32>) -> Result<()> {
         let queues = Mutex::new(Queues::new(claims.keys().map(|&number| (number, &self.plan.parts[number].nodes[..]))));
         let queues = || queues.lock().expect("nothing panics under this lock");
         let work = |(number, node): (usize, &str)| {
-            let claim = &claims[&number];
-            // Claims are deleted once the backup is finished.
-            if self.repository.create_json(claim, &())? && !self.repository.has(MANIFEST)? {
-                let saved = self.holding(claim, || retrying(|| self.save(number, node)));
-                // So that nobody has to wait for it to lapse.
-                saved.inspect_err(|_| drop(self.repository.delete(claim)))?;
-            }
+            self.claim_and_save(number, claims[&number], node)?;
             queues().release(node);
             Ok(())
         };
         in_parallel(self.jobs, || queues().take(), work).map(drop)
+    }
+
+    fn claim_and_save(&self, number: usize, generation: u32, node: &str) -> Result<()> {
+        // The plan itself may be too long to read each time.
+        ensure!(self.repository.has(&self.begun_name())?, REPLACED);
+        let claim = self.claim_name(number, generation);
+        // Claims are deleted once the backup is finished.
+        if !self.repository.create_json(&claim, &())? || self.repository.has(MANIFEST)? {
+            return Ok(());
+        }
+        let start = format!("{}{number:06}-", self.own("parts"));
+        if generation > 0 {
+            // The destination may have no room for both.
+            self.repository.delete_unfinished(&start);
+        }
+        let save = || self.save(number, format!("{start}{:08x}", rand::random::<u32>()), node);
+        match self.holding(&claim, || retrying(save)) {
+            // Whoever has taken over has deleted what we were writing.
+            Err(_) if self.repository.has(&self.claim_name(number, generation + 1)).unwrap_or(false) => Ok(()),
+            // So that nobody has to wait for it to lapse.
+            saved => saved.inspect_err(|_| drop(self.repository.delete(&claim))),
+        }
     }
 
     fn holding<T>(&self, claim: &str, work: impl FnOnce() -> T) -> T {
@@ -106,51 +189,43 @@ impl Worker<'_> {
         })
     }
 
-    fn save(&self, number: usize, node: &str) -> Result<()> {
-        let (span, name) = (&self.plan.parts[number].span, format!("parts/{number:06}-{:08x}", rand::random::<u32>()));
-        let (ending, listing) = self.repository.write(&format!("{name}.tar"), |out| self.job.save(span, node, out))?;
-        // Another cluster may have taken the address meanwhile.
-        self.plan.check_cluster(&self.job.client)?;
-        let listing = std::fs::read(listing.path())?;
-        let part = Part { span: span.clone(), name, ending, listing_checksum: listing_checksum(&listing) };
-        self.repository.write(&part.listing(), |out| Ok(io::copy(&mut &listing[..], out)?))?;
-        self.repository.create_json(&saved_name(number), &part).map(drop)
+    fn save(&self, number: usize, name: String, node: &str) -> Result<()> {
+        let (span, archive) = (&self.plan.parts[number].span, format!("{name}.tar"));
+        let (ending, listing) = self.repository.write(&archive, |out| self.job.save_part(span, node, out))?;
+        let describe = || {
+            // Another cluster may have taken the address meanwhile.
+            self.plan.check_cluster(&self.job.client)?;
+            let listing = std::fs::read(listing.path())?;
+            let part = Part { span: span.clone(), name, ending, listing_checksum: listing_checksum(&listing) };
+            self.repository.write(&part.listing(), |out| Ok(io::copy(&mut &listing[..], out)?)).map(|_| part)
+        };
+        let part = describe().inspect_err(|_| drop(self.repository.delete(&archive)))?;
+        self.repository.create_json(&self.saved_name(number), &part).map(drop)
     }
 
-    fn finish(&self, registries: impl Fn() -> Result<Option<Registries>>) -> Result<()> {
+    fn finish(&self) -> Result<()> {
         let numbers: Vec<_> = (0..self.plan.parts.len()).collect();
-        let parts = for_each(self.jobs, &numbers, |&it| Ok((it, self.repository.read_json(&saved_name(it))?)))?;
+        let parts = for_each(self.jobs, &numbers, |&it| Ok((it, self.repository.read_json(&self.saved_name(it))?)))?;
         // One is missing only if another machine has finished meanwhile.
-        if let Some(parts) = BTreeMap::from_iter(parts).into_values().collect() {
-            let header = Header { registries: registries()?, ..self.plan.header.clone() };
-            self.plan.check_cluster(&self.job.client)?;
-            self.repository.create_json(MANIFEST, &Manifest { header, parts })?;
+        let Some(parts) = BTreeMap::from_iter(parts).into_values().collect() else { return Ok(()) };
+        let header = Header { registries: self.job.registries()?, ..self.plan.header.clone() };
+        let (manifest, files) = (Manifest { header, parts }, self.repository.list("parts")?);
+        if let Some(name) = manifest.files().find(|name| !files.contains_key(name)) {
+            bail!("{name} has been deleted since it was saved; delete the rest, and begin again");
         }
-        Ok(())
+        self.plan.check_cluster(&self.job.client)?;
+        self.check_plan()?;
+        self.repository.create_json(MANIFEST, &manifest).map(drop)
     }
 
     fn tidy(&self, manifest: &Manifest) -> Result<()> {
-        let needed: HashSet<_> = manifest.parts.iter().flat_map(|part| [part.archive(), part.listing()]).collect();
-        let is_spare =
-            |name: &String| name.starts_with("work/") || (name.starts_with("parts/") && !needed.contains(name));
-        let spare: Vec<_> = self.repository.list()?.into_keys().filter(is_spare).collect();
-        self.repository.delete_unfinished("parts");
-        self.repository.delete_unfinished("work");
-        for_each(self.jobs, &spare, |name| self.repository.delete(name)).context("can't delete spare files").map(drop)
+        let needed: HashSet<_> = manifest.files().collect();
+        for subfolder in ["parts", "work"] {
+            let (own, files) = (self.own(subfolder), self.repository.list(subfolder)?.into_keys());
+            let spare: Vec<_> = files.filter(|name| name.starts_with(&own) && !needed.contains(name)).collect();
+            self.repository.delete_unfinished(&own);
+            for_each(self.jobs, &spare, |name| self.repository.delete(name)).context("can't delete spare files")?;
+        }
+        Ok(())
     }
-}
-
-/// `None` while someone holds the part. `first_seen` has when we first saw each claim with each of its times.
-fn next_claim(
-    number: usize,
-    files: &BTreeMap<String, SystemTime>,
-    first_seen: &mut HashMap<(String, SystemTime), Instant>,
-) -> Option<String> {
-    let claim = |generation: u32| format!("work/{number:06}.claim-{generation}");
-    let next = (0..).find(|&generation| !files.contains_key(&claim(generation))).expect("files are not endless");
-    let is_held = next.checked_sub(1).map(claim).is_some_and(|latest| {
-        let touched = files[&latest];
-        first_seen.entry((latest, touched)).or_insert_with(Instant::now).elapsed() < LAPSE_AFTER
-    });
-    (!is_held).then(|| claim(next))
 }

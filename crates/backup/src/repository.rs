@@ -1,24 +1,25 @@
 //! A folder, or a path in an S3 bucket, that holds a backup in parts. A file in it appears only whole and durable.
 
-use crate::{publish::publish_new, threads::wait};
+use crate::{
+    bucket::{self, Store, bucket_and_path},
+    manifest::PLAN,
+    publish::publish_new,
+    threads::wait,
+};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::{
-    Certificate, ClientOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    client::ClientConfigKey,
-    local::LocalFileSystem,
-    path::Path as Name,
-    prefix::PrefixStore,
+    MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPayload, local::LocalFileSystem, path::Path as Name,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeMap,
-    env, fs,
+    fs,
     io::{self, Read, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::SystemTime,
 };
 use tokio::task::JoinSet;
@@ -28,48 +29,27 @@ const FIRST_PIECE_BYTES: usize = 8 << 20;
 /// S3 takes 10,000 pieces a file, so their size doubles after each this many.
 const PIECES_PER_SIZE: usize = 1000;
 const PIECES_AT_ONCE: usize = 2;
+/// Listings leave out names that end like this.
+const UNFINISHED: &str = "#0";
 
 pub struct Repository {
-    store: Box<dyn ObjectStore>,
+    store: Store,
+    /// The same, with patience for a slow upload.
+    uploads: Store,
     /// `None` for a bucket.
     folder: Option<PathBuf>,
-}
-
-fn bucket_and_path(location: &Path) -> Option<(&str, &str)> {
-    let rest = location.to_str()?.strip_prefix("s3://")?;
-    Some(rest.split_once('/').unwrap_or((rest, "")))
-}
-
-/// From the variables that begin with `AWS_`. The library's own way to read them can't be given certificates.
-fn bucket_settings(ca: Option<&Path>) -> Result<AmazonS3Builder> {
-    let bundle = env::var_os("AWS_CA_BUNDLE").filter(|path| !path.is_empty()).map(PathBuf::from);
-    // As with Amazon's tools, a bundle replaces the system's authorities. `--ca` may be meant for the cluster alone.
-    let mut options = ClientOptions::new().with_no_system_certificates(bundle.is_some());
-    for path in bundle.as_deref().into_iter().chain(ca) {
-        let pem = fs::read(path).with_context(|| path.display().to_string())?;
-        let certificates = Certificate::from_pem_bundle(&pem)?;
-        ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
-        options = certificates.into_iter().fold(options, ClientOptions::with_root_certificate);
-    }
-    let mut builder = AmazonS3Builder::new().with_client_options(options);
-    for (name, value) in env::vars_os() {
-        let name = name.to_string_lossy();
-        if name.starts_with("AWS_")
-            && let Ok(setting) = name.to_ascii_lowercase().parse()
-        {
-            builder = builder.with_config(setting, value.to_string_lossy());
-        }
-    }
-    Ok(builder)
 }
 
 /// The library would need hard links for this.
 fn create_file(path: &Path, bytes: &[u8]) -> io::Result<bool> {
     let folder = path.parent().expect("a file is in a folder");
     fs::create_dir_all(folder)?;
-    // Listings leave out names that end like this. The permissions are those of the library's files.
-    let mut file =
-        tempfile::Builder::new().suffix("#0").permissions(fs::Permissions::from_mode(0o666)).tempfile_in(folder)?;
+    // The permissions are those of the library's files.
+    let mut file = tempfile::Builder::new()
+        .prefix(path.file_name().expect("a file has a name"))
+        .suffix(UNFINISHED)
+        .permissions(fs::Permissions::from_mode(0o666))
+        .tempfile_in(folder)?;
     file.write_all(bytes)?;
     publish_new(file, path)
 }
@@ -92,30 +72,37 @@ impl Repository {
     /// `ca` names a file with a further certificate authority to trust.
     pub fn open(location: &Path, ca: Option<&Path>) -> Result<Self> {
         let Some((bucket, path)) = bucket_and_path(location) else {
-            let store = LocalFileSystem::new_with_prefix(fs::canonicalize(location)?)?.with_fsync(true);
-            return Ok(Self { store: Box::new(store), folder: Some(location.into()) });
+            let store = Arc::new(LocalFileSystem::new_with_prefix(fs::canonicalize(location)?)?.with_fsync(true));
+            return Ok(Self { store: store.clone(), uploads: store, folder: Some(location.into()) });
         };
-        let builder = bucket_settings(ca)?.with_bucket_name(bucket).with_allow_http(true);
-        // Without them, the library would wait for a cloud machine's metadata service.
-        let has_key = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
-        ensure!(has_key, "a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and perhaps AWS_ENDPOINT_URL");
-        // The default, 30 s, covers a whole download.
-        let builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
-        let builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), "2min");
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]
-        let _already_installed = rustls::crypto::ring::default_provider().install_default();
-        Ok(Self { store: Box::new(PrefixStore::new(builder.build()?, Name::parse(path)?)), folder: None })
+        let (store, uploads) = bucket::open(bucket::settings(ca)?, bucket, path)?;
+        Ok(Self { store, uploads, folder: None })
     }
 
-    /// Every file's name, and when it was last written.
-    pub fn list(&self) -> Result<BTreeMap<String, SystemTime>> {
-        Ok(wait(self.store.list(None).map_ok(|file| (file.location.into(), file.last_modified.into())).try_collect())?)
+    /// The name of each file below `subfolder`, and when it was last written.
+    pub fn list(&self, subfolder: &str) -> Result<BTreeMap<String, SystemTime>> {
+        let files = self.store.list(Some(&subfolder.into()));
+        Ok(wait(files.map_ok(|file| (file.location.into(), file.last_modified.into())).try_collect())?)
     }
 
-    /// An empty object doesn't count: it is how a bucket marks a folder.
+    /// What is empty doesn't count: that is how a bucket marks a folder.
     pub fn holds_anything(&self) -> Result<bool> {
-        let files = self.store.list(None).try_any(|file| std::future::ready(file.size > 0));
-        Ok(wait(files)?)
+        let Some(folder) = &self.folder else {
+            return Ok(wait(self.store.list(None).try_any(|file| std::future::ready(file.size > 0)))?);
+        };
+        // The library hides some names, and fails on a folder that it can't read.
+        for entry in fs::read_dir(folder)? {
+            let (name, path) = entry.map(|it| (it.file_name().to_string_lossy().into_owned(), it.path()))?;
+            let is_empty = || match fs::read_dir(&path) {
+                Ok(mut inside) => inside.next().is_none(),
+                Err(_) => path.metadata().is_ok_and(|file| file.len() == 0),
+            };
+            let is_expected = name == "lost+found" || (name.starts_with(PLAN) && name.ends_with(UNFINISHED));
+            if !is_expected && !is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn has(&self, name: &str) -> Result<bool> {
@@ -130,7 +117,7 @@ impl Repository {
         if let Some(folder) = &self.folder {
             return Ok(Box::new(fs::File::open(folder.join(name)).with_context(|| format!("can't open {name}"))?));
         }
-        let pieces = wait(self.store.get(&name.into()))?.into_stream();
+        let pieces = wait(bucket::download(self.store.clone(), name.into()))?;
         Ok(Box::new(SyncIoBridge::new(StreamReader::new(pieces))))
     }
 
@@ -188,10 +175,12 @@ impl Repository {
         }
     }
 
-    /// Deletes what killed processes left half written below a folder's `subfolder`. The library hides those files.
-    pub fn delete_unfinished(&self, subfolder: &str) {
+    /// Deletes a folder's half-written files, which the library hides, if their names begin with `start`.
+    pub fn delete_unfinished(&self, start: &str) {
+        let (subfolder, start) = start.split_once('/').expect("they are in subfolders");
         let files = self.folder.iter().flat_map(|folder| fs::read_dir(folder.join(subfolder))).flatten().flatten();
-        for file in files.filter(|file| file.file_name().to_string_lossy().contains('#')) {
+        let is_unfinished = |name: &str| name.starts_with(start) && name.contains('#');
+        for file in files.filter(|file| is_unfinished(&file.file_name().to_string_lossy())) {
             let _another_machine_may_be_first = fs::remove_file(file.path());
         }
     }
@@ -233,7 +222,7 @@ impl Upload<'_> {
         self.wait_until_sending(PIECES_AT_ONCE - 1)?;
         let begun = match &mut self.begun {
             Some(begun) => begun,
-            none => none.insert(wait(self.repository.store.put_multipart(&self.name))?),
+            none => none.insert(wait(self.repository.uploads.put_multipart(&self.name))?),
         };
         self.sending.spawn(begun.put_part(Bytes::from(std::mem::take(&mut self.piece)).into()));
         self.pieces += 1;
@@ -242,7 +231,7 @@ impl Upload<'_> {
 
     fn complete(&mut self) -> Result<()> {
         if self.begun.is_none() {
-            return Ok(wait(self.repository.store.put(&self.name, std::mem::take(&mut self.piece).into())).map(drop)?);
+            return Ok(wait(self.repository.uploads.put(&self.name, std::mem::take(&mut self.piece).into())).map(drop)?);
         }
         self.send_piece()?;
         self.wait_until_sending(0)?;

@@ -5,32 +5,24 @@ use crate::{
     chain::{Chain, Place},
     check::{check, check_storable},
     foreign::Naming,
+    put::{Existing, Put, look_up},
     source::Settings,
     threads::{for_each, retrying, run_blocking, wait},
 };
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use oncekv_access::Credentials;
 use oncekv_api::{Registries, RegistriesRestored, RestoreRegistries};
-use oncekv_client::{Client, Download, Error, Method, Write};
+use oncekv_client::{Client, Error, Method};
 use oncekv_command::{
     connect::Cluster,
     output::{counted, warn},
-    stream::put_reader,
     transfer::{Meter, Totals, Uploads},
 };
-use oncekv_types::{Key, REPLICAS};
-use std::{
-    io::Read,
-    num::NonZeroUsize,
-    path::PathBuf,
-    time::{Duration, SystemTime},
-};
+use oncekv_types::{Key, PIECES, REPLICAS};
+use std::{num::NonZeroUsize, path::PathBuf};
 
 /// By default one archive is restored for each three nodes at a time, up to this many.
 const MOST_JOBS: usize = 8;
-/// The end of the year 9999, after which a time can't be written.
-const LAST_UNIX_MS: u64 = 253_402_300_799_999;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -68,14 +60,6 @@ pub struct Options {
 enum AccessKeys {
     Add,
     Skip,
-}
-
-/// What to do about a key that has a value.
-#[derive(Clone, Copy, PartialEq)]
-enum Existing {
-    Compare,
-    Keep,
-    Overwrite,
 }
 
 impl Options {
@@ -126,8 +110,8 @@ impl Options {
         let name = &chain.backups()[0].name;
         ensure!(chain.begins_with_full_backup(), "{name} holds only changes; name the backups before it first");
         if !chain.last().is_pipe() {
-            check(&chain, &self.prefix, |key, size| {
-                self.target_of_value(key, size).map_or(Ok(()), |key| check_storable(&key, size))
+            check(&chain, &self.prefix, |saved, size| {
+                self.target_of_value(&saved.key, size).map_or(Ok(()), |key| check_storable(&key, saved, size))
             })?;
         }
         Ok(chain)
@@ -170,8 +154,12 @@ impl Options {
             _ => Existing::Compare,
         };
         let mut puts = Uploads::new(meter.sibling());
-        chain.each_value(place, |saved, value| {
+        chain.each_value(place, |mut saved, value| {
             let Some(key) = self.target_of_value(&saved.key, value.size()) else { return Ok(()) };
+            // Release 0.1 let clients set it.
+            if saved.attributes.remove(PIECES).is_some() {
+                warn(format_args!("Left out the attribute {PIECES:?} of {key:?}, which is now the store's own"));
+            }
             let (size, put) =
                 (value.size(), Put { client: client.clone(), saved: Saved { key: key.clone(), ..saved }, existing });
             match value {
@@ -223,73 +211,6 @@ fn report(cluster: &Cluster, totals: Totals, registries: RegistriesRestored) -> 
 async fn delete(client: Client, key: String, existing: Existing) -> Result<bool, Error> {
     match existing {
         Existing::Overwrite => client.delete(&key).exactly_once().await.map(|()| true),
-        _ => Ok(client.scan(&key).end(&format!("{key}\0")).await?.next().await?.is_none()),
-    }
-}
-
-/// A put that was restored by hand may have left any list. The S3 API ignores one that does not fit, and so do we.
-fn are_parts_of(size: u64, sizes: &[u64]) -> bool {
-    sizes.iter().try_fold(0u64, |total, part| total.checked_add(*part)) == Some(size)
-}
-
-/// Its methods say whether the key now has the saved value.
-struct Put {
-    client: Client,
-    saved: Saved,
-    existing: Existing,
-}
-
-impl Put {
-    fn options(&self, put: Write<String>) -> Write<String> {
-        let modified = SystemTime::UNIX_EPOCH + Duration::from_millis(self.saved.modified_unix_ms.min(LAST_UNIX_MS));
-        let put = put.attributes(&self.saved.attributes).restoring().modified(modified);
-        if self.existing == Existing::Overwrite { put.exactly_once() } else { put.if_absent() }
-    }
-
-    async fn whole(self, bytes: Bytes) -> Result<bool, Error> {
-        match self.options(self.client.put(&self.saved.key, bytes.clone())).await {
-            Err(Error::ConditionFailed { .. }) if self.existing == Existing::Keep => Ok(false),
-            // As after a restore that was interrupted.
-            Err(Error::ConditionFailed { .. }) => match self.client.download(&self.saved.key).await? {
-                Some(mut found) if self.may_be(&found, bytes.len() as u64) => {
-                    Ok(found.next_bytes().await?.unwrap_or_default() == bytes)
-                }
-                _ => Ok(false),
-            },
-            answer => answer.map(|_| true),
-        }
-    }
-
-    /// The value can be read only once, so we look first.
-    fn streamed(mut self, size: u64, source: &mut dyn Read) -> Result<bool> {
-        let parts = self.saved.take_parts().filter(|sizes| are_parts_of(size, sizes));
-        let found = (self.existing != Existing::Overwrite).then(|| wait(self.client.download(&self.saved.key)));
-        let Some(mut found) = found.transpose()?.flatten() else {
-            return self.store(size, parts.as_deref(), source);
-        };
-        let (mut is_same, mut saved) = (self.existing == Existing::Compare && self.may_be(&found, size), Vec::new());
-        while is_same && let Some(bytes) = wait(found.next_bytes())? {
-            saved.resize(bytes.len(), 0);
-            source.read_exact(&mut saved)?;
-            is_same = bytes == saved;
-        }
-        Ok(is_same)
-    }
-
-    fn store(&self, size: u64, parts: Option<&[u64]>, source: &mut dyn Read) -> Result<bool> {
-        let list: Vec<u8> = parts.into_iter().flatten().flat_map(|size| size.to_be_bytes()).collect();
-        let options = |put| match parts {
-            Some(sizes) => self.options(put).restoring_parts(sizes.len()),
-            None => self.options(put),
-        };
-        let body_bytes = list.len() as u64 + size;
-        match put_reader(&self.client, &self.saved.key, Some(body_bytes), &mut list.chain(source), options)? {
-            Err(Error::ConditionFailed { .. }) => Ok(false),
-            answer => Ok(answer.map(|_| true)?),
-        }
-    }
-
-    fn may_be(&self, found: &Download, size: u64) -> bool {
-        found.size == size && self.saved.attributes.iter().all(|(name, text)| found.attributes.get(name) == Some(text))
+        _ => Ok(look_up(&client, &key).await?.is_none()),
     }
 }

@@ -5,6 +5,7 @@
 
 use crate::{
     archive::{self, Ending, Header, Saved, Summary, Value},
+    boundaries,
     listing::{self, Line, Walk},
     source::Backup,
     span::Span,
@@ -14,14 +15,21 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use oncekv_client::{Client, Entry, Error, MAX_VALUE_BYTES, Record, Scan, Scanner};
+use oncekv_api::Registries;
+use oncekv_client::{Client, Entry, Error, MAX_VALUE_BYTES, Method, Record, Scan, Scanner};
 use oncekv_command::{stream::ScannedValue, transfer::Meter};
-use std::{io::Write, time::SystemTime};
+use std::{
+    io::Write,
+    time::{Duration, SystemTime},
+};
+use tokio_util::task::AbortOnDropHandle;
 
 const PAGE_KEYS: u64 = 10_000;
 /// Changed values that are neighbours are read in one request, up to this much.
 const RUN_BYTES: u64 = 2 << 20;
 const RUNS_AT_ONCE: usize = 8;
+/// A cursor is gone after a minute unused.
+const TOUCH_EVERY: Duration = Duration::from_secs(5);
 
 /// What is the same for all the archives of a backup.
 pub struct Job {
@@ -36,10 +44,34 @@ fn now() -> String {
 }
 
 impl Job {
+    /// `None` unless the whole cluster is being saved.
+    pub fn registries(&self) -> Result<Option<Registries>> {
+        let read = || wait(self.client.call_json(Method::GET, "/v1/registries", None::<&()>));
+        self.header.prefix.is_empty().then(read).transpose().context("can't read the buckets and access keys")
+    }
+
+    /// As one archive. Each attempt reads the buckets and access keys, so they are of its own time.
+    pub fn save_all(&self, out: &mut dyn Write) -> Result<Summary> {
+        let from = now();
+        let header = Header { registries: self.registries()?, ..self.header.clone() };
+        Ok(self.save(&header, from, &Span::default(), "", out)?.0.summary)
+    }
+
     /// Reads through the node with that URL, if there is one. Also gives the archive's listing.
-    pub fn save(&self, span: &Span, node: &str, out: &mut dyn Write) -> Result<(Ending, Spool)> {
+    pub fn save_part(&self, span: &Span, node: &str, out: &mut dyn Write) -> Result<(Ending, Spool)> {
+        self.save(&self.header, now(), span, node, out)
+    }
+
+    fn save(
+        &self,
+        header: &Header,
+        from: String,
+        span: &Span,
+        node: &str,
+        out: &mut dyn Write,
+    ) -> Result<(Ending, Spool)> {
         let earlier = self.earlier.as_ref().map(|earlier| Walk::new(earlier.listing(span))).transpose()?;
-        let (archive, listing) = (archive::Writer::new(out, &self.header)?, listing::Writer::new()?);
+        let (archive, listing) = (archive::Writer::new(out, header)?, listing::Writer::new()?);
         let mut saver =
             Saver { client: &self.client, node, archive, listing, meter: self.meter.sibling(), opened: None };
         let scan = || span.scan(&self.client, &self.header.prefix).via(node);
@@ -47,7 +79,7 @@ impl Job {
             Some(earlier) => saver.changes(scan, earlier)?,
             None => saver.everything(scan())?,
         }
-        let (from, to) = saver.opened.expect("a scan was opened");
+        let to = saver.opened.expect("a scan was opened");
         saver.archive.finish(saver.listing, Summary { totals: saver.meter.finish(), from, to })
     }
 }
@@ -58,8 +90,8 @@ struct Saver<'a> {
     archive: archive::Writer<'a>,
     listing: listing::Writer,
     meter: Meter,
-    /// Just before and after the scan began.
-    opened: Option<(String, String)>,
+    /// Just after the scan began.
+    opened: Option<String>,
 }
 
 /// Neighbouring keys that have changed.
@@ -72,7 +104,7 @@ struct Run {
 type Entries = Vec<(Record, Option<Bytes>)>;
 
 fn with_values(scan: Scan) -> Scan {
-    scan.streamed_values().attributes()
+    scan.streamed_values().attributes().read_ahead()
 }
 
 async fn collect(scanner: &mut Scanner) -> Result<Entries, Error> {
@@ -81,6 +113,14 @@ async fn collect(scanner: &mut Scanner) -> Result<Entries, Error> {
         entries.push((record, value));
     }
     Ok(entries)
+}
+
+/// Keeps a scan's point in time, however long the destination takes. If that fails, its next page will too.
+async fn keep_open(scan: impl Fn() -> Scan) {
+    loop {
+        tokio::time::sleep(TOUCH_EVERY).await;
+        let _only_to_use_it = async { collect(&mut scan().limit(1).await?).await }.await;
+    }
 }
 
 /// Empty at the scan's end. It stops at a value that is streamed. A task of its own spares a change of threads for each
@@ -98,8 +138,8 @@ async fn read_batch(mut scanner: Scanner) -> Result<(Scanner, Entries), Error> {
 
 impl Saver<'_> {
     fn open(&mut self, scan: Scan) -> Result<Scanner> {
-        let (before, scanner) = (now(), wait(scan)?);
-        self.opened = Some((before, now()));
+        let scanner = wait(scan)?;
+        self.opened = Some(now());
         Ok(scanner)
     }
 
@@ -130,13 +170,22 @@ impl Saver<'_> {
             first = self.open(with_values(scan()).limit(1))?;
             entry = wait(first.next())?;
         }
+        let mut unwritten = Entries::new();
         if let Some(Entry::Key(record, value)) = entry
             && self.list(&record, &mut earlier)?
         {
-            self.add_scanned(record, value, &mut first)?;
+            match value {
+                Some(_) => unwritten.push((record, value)),
+                None => self.add_scanned(record, value, &mut first)?,
+            }
         }
         wait(collect(&mut first))?;
         let mut next = first.cursor().map(String::from);
+        let _kept_open = next.clone().map(|cursor| {
+            let client = self.client.clone();
+            AbortOnDropHandle::new(tokio::spawn(keep_open(move || client.resume(&cursor))))
+        });
+        self.add_whole(unwritten)?;
         while let Some(cursor) = next {
             let mut page = wait(self.client.resume(&cursor).via(self.node).limit(PAGE_KEYS))?;
             let records = wait(collect(&mut page))?.into_iter().map(|(record, _)| record);
@@ -148,7 +197,7 @@ impl Saver<'_> {
     }
 
     fn list_deleted(&mut self, before: Option<&str>, earlier: &mut Walk) -> Result<()> {
-        while let Some(key) = earlier.next_before(before)? {
+        while let Some(Line { key, .. }) = earlier.next_before(before)? {
             self.listing.add(&Line { key, version: None })?;
             self.meter.count_deleted();
         }
@@ -221,13 +270,14 @@ impl Saver<'_> {
 
     fn add(&mut self, record: Record, value: Value) -> Result<()> {
         let modified = humantime::parse_rfc3339(&record.modified)?.duration_since(SystemTime::UNIX_EPOCH)?;
+        let parts = boundaries::unlisted(self.client, &record)?;
         let mut saved = Saved {
             key: record.key,
             version: record.version,
             attributes: record.attributes.unwrap_or_default(),
             modified_unix_ms: modified.as_millis() as u64,
         };
-        if let Some(sizes) = &record.parts {
+        if let Some(sizes) = &parts {
             saved.add_parts(sizes);
         }
         self.archive.add(&saved, value)?;

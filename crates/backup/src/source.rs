@@ -106,7 +106,7 @@ impl Backup {
     fn open_parts(&mut self, location: &Path, ca: Option<&Path>) -> Result<()> {
         let repository = Repository::open(location, ca)?;
         let Some(Manifest { header, parts }) = repository.read_json(MANIFEST)? else {
-            ensure!(!repository.has(PLAN)?, "this backup is unfinished; run its command again");
+            ensure!(!repository.has(PLAN)?, "it has no {MANIFEST}; if it is unfinished, run its command again");
             bail!("it holds no backup");
         };
         header.check_format()?;
@@ -170,6 +170,14 @@ impl Backup {
         matches!(self.archives, Archives::Pipe(_))
     }
 
+    pub fn is_full(&self) -> bool {
+        self.header.as_ref().is_none_or(|header| header.since.is_none())
+    }
+
+    pub fn has_listing(&self) -> bool {
+        self.listing.is_some() || self.is_in_parts()
+    }
+
     pub fn is_in_parts(&self) -> bool {
         matches!(self.archives, Archives::Parts(..))
     }
@@ -189,7 +197,12 @@ impl Backup {
                 let part = &parts[number];
                 let read = || {
                     let input = Input::from_stream(repository.read(&part.archive())?)?;
-                    let ending = Reader::new(Members::new(input))?.each_value(each)?;
+                    let reader = Reader::new(Members::new(input))?;
+                    ensure!(
+                        reader.header == self.header.as_ref().map(Header::of_part),
+                        "it is a part of another backup"
+                    );
+                    let ending = reader.each_value(each)?;
                     ensure!(ending.as_ref() == Some(&part.ending), "it is not the archive that {MANIFEST} names");
                     Ok(ending)
                 };

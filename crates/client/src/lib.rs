@@ -35,6 +35,7 @@
 
 #![warn(missing_docs)]
 
+mod ahead;
 mod builder;
 mod deletion;
 mod diff;

@@ -1,10 +1,6 @@
 //! Scans. A scan that gives `None` has given everything, as of one point in the commit order.
 
-use crate::{
-    Client, Error, MAX_VALUE_BYTES, Record,
-    routes::Url,
-    transport::{Arriving, Call},
-};
+use crate::{Client, Error, MAX_VALUE_BYTES, Record, ahead::Ahead, routes::Url, transport::Call};
 use bytes::{Buf, Bytes};
 use http::Method;
 use oncekv_api::ScanLine;
@@ -16,23 +12,28 @@ pub struct Scan {
     client: Client,
     query: BTreeMap<&'static str, String>,
     streams: bool,
+    reads_ahead: bool,
     via: Option<Url>,
 }
 
 impl Client {
     /// The keys that begin with `prefix`, in the order of their bytes.
     pub fn scan(&self, prefix: &str) -> Scan {
-        Scan { client: self.clone(), query: [("prefix", prefix.into())].into(), streams: false, via: None }
+        Scan::new(self).with("prefix", prefix)
     }
 
     /// Goes on from [`Scanner::cursor`], at the same point in time. Give the limit, `values` and `attributes` again.
     /// With [`Scan::start`], it skips ahead.
     pub fn resume(&self, cursor: &str) -> Scan {
-        Scan { client: self.clone(), query: [("cursor", cursor.into())].into(), streams: false, via: None }
+        Scan::new(self).with("cursor", cursor)
     }
 }
 
 impl Scan {
+    fn new(client: &Client) -> Self {
+        Self { client: client.clone(), query: BTreeMap::new(), streams: false, reads_ahead: false, via: None }
+    }
+
     fn with(mut self, name: &'static str, text: impl ToString) -> Self {
         self.query.insert(name, text.to_string());
         self
@@ -73,6 +74,12 @@ impl Scan {
         Self { via: Some(url.into()), ..self }
     }
 
+    /// For a caller that may be busy for minutes between reads. The scan then goes on slowly meanwhile, into up to 32 MiB
+    /// of memory, so that the node doesn't give up on it.
+    pub fn read_ahead(self) -> Self {
+        Self { reads_ahead: true, ..self }
+    }
+
     /// Gives at most this many entries.
     pub fn limit(self, entries: u64) -> Self {
         self.with("limit", entries)
@@ -97,6 +104,10 @@ impl IntoFuture for Scan {
                 .open(&Call { key: first_key, via: self.via, ..Call::new(Method::GET, path) })
                 .await?
                 .into_body();
+            let body = Ahead::new(body);
+            if self.reads_ahead {
+                body.keep_moving();
+            }
             let values = self.query.contains_key("values");
             Ok(Scanner {
                 body,
@@ -123,7 +134,7 @@ pub enum Entry {
 
 /// A scan under way. The node gives up on one that is not read for a minute.
 pub struct Scanner {
-    body: Arriving,
+    body: Ahead,
     /// Received and not yet parsed.
     chunk: Bytes,
     values: bool,

@@ -24,7 +24,8 @@ use tokio::{
 type Reply = Response<Full<Bytes>>;
 
 fn gate() -> Arc<Gate> {
-    Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into())
+    // Some tests skip time.
+    Gate::new(Limits { idle: Duration::from_secs(86_400), ..Limits::default() }, env!("CARGO_TARGET_TMPDIR").into())
 }
 
 async fn socket() -> (TcpListener, String) {
@@ -230,4 +231,32 @@ async fn uploads_that_share_a_slow_link_are_waited_for_and_a_dead_connection_is_
     assert!(shared.iter().all(Result::is_ok), "{shared:?}");
     let dead = answered_after(60, 1, 1000).await;
     assert!(matches!(dead[..], [Err(Error::OutcomeUnknown(_))]), "{dead:?}");
+}
+
+#[tokio::test]
+async fn a_scan_that_reads_ahead_keeps_moving_while_its_reader_is_busy() {
+    const LINES: usize = 24;
+    let (listener, url) = socket().await;
+    let made = Arc::new(AtomicUsize::new(0));
+    let counter = made.clone();
+    gate().listen(listener, None, move |request| {
+        let (made, is_scan) = (counter.clone(), request.uri().path() == "/v1/scan");
+        let folders = (0..LINES).map(|_| json!({ "prefix": "x".repeat(1 << 20) }));
+        let lines =
+            folders.chain([json!({ "done": true, "count": LINES })]).filter(move |_| is_scan).map(move |line| {
+                made.fetch_add(1, Relaxed);
+                Ok::<_, io::Error>(Frame::data(Bytes::from(format!("{line}\n"))))
+            });
+        std::future::ready(Response::new(StreamBody::new(stream::iter(lines).boxed())))
+    });
+    let mut scanner = Client::builder(&url).build().unwrap().scan("").read_ahead().await.unwrap();
+    // That is more than a connection's buffers hold.
+    for _ in 0..3000 {
+        if made.load(Relaxed) <= LINES {
+            skip(1).await;
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+    assert!(made.load(Relaxed) > LINES);
+    while scanner.next().await.unwrap().is_some() {}
 }

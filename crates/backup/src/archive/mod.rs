@@ -24,7 +24,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_api::{PART_SIZES, Registries, encode, encode_pairs};
 use oncekv_command::transfer::Totals;
-use oncekv_types::{Attributes, MAX_VALUE_BYTES, checksum};
+use oncekv_types::{Attributes, MAX_ATTRIBUTE_BYTES, MAX_VALUE_BYTES, checksum};
 use serde::{Deserialize, Serialize};
 use std::{fmt, io::Read};
 
@@ -52,6 +52,12 @@ pub struct Header {
 }
 
 impl Header {
+    /// With an id of its own, so that one part's archive can't stand for the backup in a chain.
+    pub fn of_part(&self) -> Self {
+        let (id, since, prefix) = (format!("{}-part", self.id), self.since.clone(), self.prefix.clone());
+        Self { format: self.format, id, since, prefix, registries: None }
+    }
+
     pub fn check_format(&self) -> Result<()> {
         ensure!(self.format == FORMAT, "it has format {}, which needs a later release of oncekv", self.format);
         Ok(())
@@ -109,6 +115,11 @@ impl Saved {
         let sizes = self.attributes.get(PART_SIZES)?.split(',').map(|size| size.parse().ok()).collect::<Option<_>>()?;
         self.attributes.remove(PART_SIZES);
         Some(sizes)
+    }
+
+    /// Whether a node takes that many.
+    pub fn attributes_fit(&self) -> bool {
+        self.attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() <= MAX_ATTRIBUTE_BYTES
     }
 
     fn checksum(&self, value_checksum: u64) -> String {

@@ -118,6 +118,7 @@ fn a_new_cluster_at_the_same_address_does_not_finish_the_old_ones_backup() {
     cluster.node(1).put("a", "text");
     cluster.run("backup '' all/").text();
     fs::remove_file(cluster.path("all/backup.json")).unwrap();
+    fs::remove_dir_all(cluster.path("all/parts")).unwrap();
     assert!(cluster.stop());
     fs::rename(cluster.path("data"), cluster.path("old")).unwrap();
     cluster.try_start("--nodes 1 --set storage.capacity=1GiB").unwrap();

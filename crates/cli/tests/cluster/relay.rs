@@ -12,6 +12,8 @@ pub enum Verdict {
     Pass,
     /// The answer breaks off after this many bytes.
     CutAfter(u64),
+    /// The node hears nothing.
+    Answer(u16, serde_json::Value),
 }
 
 type Rule = Arc<dyn Fn(&str) -> Verdict + Send + Sync>;
@@ -22,6 +24,10 @@ pub struct Relay {
 }
 
 impl Relay {
+    pub fn to(port: u16) -> Self {
+        Self::serve(TcpListener::bind("127.0.0.1:0").unwrap(), port)
+    }
+
     /// A cluster of one node, whose routes lead to the relay.
     pub fn with_cluster() -> (Self, Cluster) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -58,6 +64,11 @@ fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
     let most_bytes = match rule(&line) {
         Verdict::Pass => u64::MAX,
         Verdict::CutAfter(bytes) => bytes,
+        Verdict::Answer(status, body) => {
+            let head = format!("HTTP/1.1 {status} \r\nConnection: close\r\nContent-Length: {}", body.to_string().len());
+            client.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
+            return io::copy(&mut request, &mut io::sink()).map(drop);
+        }
     };
     let mut node = TcpStream::connect(("127.0.0.1", port))?;
     node.write_all(format!("{line}Connection: close\r\n").as_bytes())?;

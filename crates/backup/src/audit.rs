@@ -1,0 +1,57 @@
+//! Proves that a chain has a value for each key of its last listing.
+//!
+//! A key that a backup lists must be in its archive, or be listed with the same version by the backup before. So, going
+//! back from the last one, every key is found in some archive. Only what still counts at the chain's end has to be.
+
+use crate::{listing::Walk, source::Backup};
+use anyhow::{Result, ensure};
+
+/// Of one archive, for the keys with a prefix.
+pub struct Audit<'a> {
+    name: &'a str,
+    prefix: &'a str,
+    listed: Walk<'a>,
+    before: Option<Walk<'a>>,
+    /// `None` if this backup is the last.
+    last: Option<Walk<'a>>,
+}
+
+impl<'a> Audit<'a> {
+    /// `None` if there is nothing to go by: the chain begins with changes, or is one archive, which checks itself.
+    pub fn new(chain: &'a [Backup], number: usize, archive: usize, prefix: &'a str) -> Result<Option<Self>> {
+        let (backup, before) = (&chain[number], chain[..number].last());
+        if !backup.has_listing() || (before.is_none() && !backup.is_full()) {
+            return Ok(None);
+        }
+        let walk = |of: &'a Backup| Walk::new(of.listing(&backup.spans[archive]));
+        let (before, last) = (before.map(walk).transpose()?, chain[number + 1..].last().map(walk).transpose()?);
+        Ok(Some(Self { name: &backup.name, prefix, listed: walk(backup)?, before, last }))
+    }
+
+    /// For each of the archive's values that counts, in order.
+    pub fn found(&mut self, key: &str, version: &str) -> Result<()> {
+        self.pass_over(Some(key))?;
+        if self.listed.is_next(key, version) {
+            self.listed.version_of(key)?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        self.pass_over(None)
+    }
+
+    fn pass_over(&mut self, end: Option<&str>) -> Result<()> {
+        while let Some(line) = self.listed.next_before(end)? {
+            let is_in = |walk: &mut Walk| anyhow::Ok(walk.version_of(&line.key)? == line.version);
+            let counts = line.key.starts_with(self.prefix) && self.last.as_mut().map_or(Ok(true), is_in)?;
+            ensure!(
+                !counts || self.before.as_mut().map_or(Ok(false), is_in)?,
+                "no backup has the value of {:?} that {} lists; one of them has been made anew, or mixed with another",
+                line.key,
+                self.name
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! Restores one value. The value that a key has is the saved one only if its bytes and all its attributes are.
+
+use crate::{archive::Saved, threads::wait};
+use anyhow::Result;
+use bytes::Bytes;
+use oncekv_client::{Attributes, Client, Download, Entry, Error, Record, Write};
+use oncekv_command::stream::put_reader;
+use std::{
+    io::Read,
+    time::{Duration, SystemTime},
+};
+
+/// The end of the year 9999, after which a time can't be written.
+const LAST_UNIX_MS: u64 = 253_402_300_799_999;
+
+/// What to do about a key that has a value.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Existing {
+    Compare,
+    Keep,
+    Overwrite,
+}
+
+/// A scan tells the attributes exactly. A get's headers don't: they always have a content type.
+pub async fn look_up(client: &Client, key: &str) -> Result<Option<Record>, Error> {
+    let mut scanner = client.scan(key).end(&format!("{key}\0")).attributes().await?;
+    Ok(if let Some(Entry::Key(record, _)) = scanner.next().await? { Some(record) } else { None })
+}
+
+/// A plain list of parts may have been restored as an attribute, or as the parts themselves.
+fn without_parts(attributes: Attributes) -> Attributes {
+    let mut saved = Saved { attributes, ..Saved::default() };
+    saved.take_parts();
+    saved.attributes
+}
+
+/// Its public methods say whether the key now has the saved value.
+pub struct Put {
+    pub client: Client,
+    pub saved: Saved,
+    pub existing: Existing,
+}
+
+impl Put {
+    pub async fn whole(mut self, bytes: Bytes) -> Result<bool, Error> {
+        let size = bytes.len() as u64;
+        let list = if self.saved.attributes_fit() { Vec::new() } else { self.take_list(size) };
+        let body = if list.is_empty() { bytes.clone() } else { [&list[..], &bytes].concat().into() };
+        match self.options(self.client.put(&self.saved.key, body), &list).await {
+            Err(Error::ConditionFailed { .. }) if self.existing == Existing::Keep => Ok(false),
+            // As after a restore that was interrupted.
+            Err(Error::ConditionFailed { .. }) => {
+                let Some(record) = look_up(&self.client, &self.saved.key).await? else { return Ok(false) };
+                let Some(mut found) = self.download_if_alike(record, size).await? else { return Ok(false) };
+                Ok(found.next_bytes().await?.unwrap_or_default() == bytes)
+            }
+            answer => answer.map(|_| true),
+        }
+    }
+
+    /// The value can be read only once, so we look first.
+    pub fn streamed(mut self, size: u64, source: &mut dyn Read) -> Result<bool> {
+        let list = self.take_list(size);
+        let record = (self.existing != Existing::Overwrite).then(|| wait(look_up(&self.client, &self.saved.key)));
+        let Some(record) = record.transpose()?.flatten() else { return self.store(size, &list, source) };
+        let Some(mut found) = wait(self.download_if_alike(record, size))? else { return Ok(false) };
+        let (mut is_same, mut saved) = (true, Vec::new());
+        while is_same && let Some(bytes) = wait(found.next_bytes())? {
+            saved.resize(bytes.len(), 0);
+            source.read_exact(&mut saved)?;
+            is_same = bytes == saved;
+        }
+        Ok(is_same)
+    }
+
+    fn store(&self, size: u64, list: &[u8], source: &mut dyn Read) -> Result<bool> {
+        let (body_bytes, options) = (list.len() as u64 + size, |put| self.options(put, list));
+        match put_reader(&self.client, &self.saved.key, Some(body_bytes), &mut list.chain(source), options)? {
+            Err(Error::ConditionFailed { .. }) => Ok(false),
+            answer => Ok(answer.map(|_| true)?),
+        }
+    }
+
+    /// Takes the sizes of the parts out of the attributes, to begin the body with.
+    fn take_list(&mut self, size: u64) -> Vec<u8> {
+        // A put that was restored by hand may have left any list. The S3 API ignores one that does not fit, and so do we.
+        let fits = |sizes: &Vec<u64>| sizes.iter().try_fold(0u64, |total, part| total.checked_add(*part)) == Some(size);
+        self.saved.take_parts().filter(fits).into_iter().flatten().flat_map(u64::to_be_bytes).collect()
+    }
+
+    fn options(&self, put: Write<String>, list: &[u8]) -> Write<String> {
+        let modified = SystemTime::UNIX_EPOCH + Duration::from_millis(self.saved.modified_unix_ms.min(LAST_UNIX_MS));
+        let put = put.attributes(&self.saved.attributes).modified(modified);
+        let put = if list.is_empty() { put.restoring() } else { put.restoring_parts(list.len() / size_of::<u64>()) };
+        if self.existing == Existing::Overwrite { put.exactly_once() } else { put.if_absent() }
+    }
+
+    /// The value of `record`, if it is to be compared, and only its bytes could differ.
+    async fn download_if_alike(&self, record: Record, size: u64) -> Result<Option<Download>, Error> {
+        let [found, saved] = [record.attributes.unwrap_or_default(), self.saved.attributes.clone()].map(without_parts);
+        if self.existing != Existing::Compare || record.size != size || found != saved {
+            return Ok(None);
+        }
+        Ok(self.client.download(&self.saved.key).await?.filter(|found| found.version == record.version))
+    }
+}
