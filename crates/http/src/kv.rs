@@ -67,7 +67,11 @@ impl Api {
 }
 
 pub async fn commit(large: &Large, write: Write) -> Result<Reply, Failure> {
-    match large.write(write).await? {
+    answer(large.write(write).await?)
+}
+
+pub fn answer(outcome: Outcome) -> Result<Reply, Failure> {
+    match outcome {
         Outcome::Stored { version, .. } => {
             let mut reply = body::empty(StatusCode::OK);
             reply.headers_mut().insert(header::ETAG, conditions::etag(version));

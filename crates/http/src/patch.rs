@@ -11,7 +11,7 @@ use http::{HeaderName, HeaderValue, StatusCode};
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, EDITS, MODIFIED, RESTORE};
 use oncekv_gate::Upload;
 use oncekv_large::{Claims, claimed};
-use oncekv_types::{Change, Misfit, Patch, Write};
+use oncekv_types::{Misfit, Patch};
 
 /// A longer body is read on another thread, as it may have very many edits.
 const INLINE_BYTES: usize = 64 << 10;
@@ -41,7 +41,7 @@ impl Api {
             let message = "offsets mean nothing without a version, so give If-Match; only an append needs none";
             return Err(Failure::new(StatusCode::PRECONDITION_REQUIRED, "condition_required", message));
         }
-        kv::commit(&large, Write { change: Change::Patch(patch), ..write }).await
+        kv::answer(large.edit(write, patch).await?)
     }
 }
 

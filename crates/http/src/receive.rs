@@ -3,14 +3,16 @@
 use crate::{Api, Call, failure::Failure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
-use http::{HeaderMap, HeaderValue, Method, request::Parts};
+use http::{HeaderMap, HeaderValue, Method, header, request::Parts};
 use http_body_util::BodyStream;
 use hyper::body::{Body as _, Frame};
 use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, RESTORE, RESTORE_PARTS};
 use oncekv_gate::{Reservation, Upload};
-use oncekv_large::{Body, ClaimError, Claims, DIGEST_HEADERS, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged};
+use oncekv_large::{
+    ATTEMPTS_WITHIN, Body, ClaimError, Claims, DIGEST_HEADERS, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged,
+};
 use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES, Write};
-use std::io;
+use std::{io, time::Duration};
 
 /// Refuses the headers that the request's handler would not honour.
 pub fn check_headers(head: &Parts) -> Result<(), Failure> {
@@ -50,8 +52,16 @@ pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
         Some(text) if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&text.len()) => {
             Err(Failure::bad("bad_header", format!("an Idempotency-Key has 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes")))
         }
+        Some(_) if age(headers) > Some(ATTEMPTS_WITHIN) => Err(Failure::bad(
+            "bad_header",
+            "the Date is over five minutes old, so another attempt may have been applied and forgotten; nothing changed",
+        )),
         text => Ok(text.map(String::from)),
     }
+}
+
+fn age(headers: &HeaderMap) -> Option<Duration> {
+    httpdate::parse_http_date(headers.get(header::DATE)?.to_str().ok()?).ok()?.elapsed().ok()
 }
 
 fn claims(headers: &HeaderMap) -> Result<Claims, ClaimError> {

@@ -13,10 +13,11 @@ use std::{
 };
 use tokio::time::{Instant, sleep};
 
+/// For this long, a receipt makes other attempts repeats.
+pub const ATTEMPTS_WITHIN: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// A receipt lasts 35 s longer than the five minutes in which an attempt may arrive.
 const FIRST_LOOK_WITHIN: Duration = Duration::from_secs(35);
-const NEXT_LOOK_WITHIN: Duration = Duration::from_secs(300);
 
 pub(crate) struct Attempts {
     key: Key,
@@ -89,7 +90,7 @@ impl Large {
                     return;
                 }
                 if has_looked {
-                    look_by = asked + NEXT_LOOK_WITHIN;
+                    look_by = asked + ATTEMPTS_WITHIN;
                 }
             }
             std::future::pending().await

@@ -18,6 +18,7 @@ mod bundle;
 mod calls;
 mod claims;
 mod collect;
+mod edit;
 mod keep_alive;
 mod layout;
 mod purge;
@@ -25,6 +26,7 @@ mod read;
 mod rounds;
 mod write;
 
+pub use attempts::ATTEMPTS_WITHIN;
 pub use body::{Body, Digest, ReceiveError};
 pub use bundle::{CommitError, Seal, Staged};
 pub use claims::{ClaimError, Claims, DIGEST_HEADERS, claimed};

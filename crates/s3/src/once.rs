@@ -7,9 +7,14 @@ use crate::{
     error::{self, failed},
 };
 use http::StatusCode;
-use oncekv_large::Large;
+use oncekv_large::{ATTEMPTS_WITHIN, Large};
 use oncekv_types::{Attributes, Change, Condition, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Write};
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{
+    S3Error, S3Result,
+    dto::{Timestamp, TimestampFormat},
+    s3_error,
+};
+use std::time::SystemTime;
 
 /// How the user agents begin whose SDK takes each invocation id from a cryptographic source. Others, such as those for
 /// C++, Java and Rust, use a generator that a fork or a snapshot copies, and then give separate calls one id.
@@ -30,6 +35,10 @@ impl Call<'_> {
     pub fn idempotency_key(&self) -> S3Result<Option<String>> {
         let invocation = || self.headers.get("amz-sdk-invocation-id").filter(|_| self.has_unique_ids());
         let Some(key) = self.headers.get("idempotency-key").or_else(invocation) else { return Ok(None) };
+        if self.signed_at().is_some_and(|time| time < Timestamp::from(SystemTime::now() - ATTEMPTS_WITHIN)) {
+            let message = "it was signed over five minutes ago, so another attempt may have been applied and forgotten";
+            return Err(s3_error!(RequestTimeTooSkewed, "{message}; is the client's clock slow?"));
+        }
         match str::from_utf8(key.as_bytes()) {
             Ok(key) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
             _ => {
@@ -44,6 +53,18 @@ impl Call<'_> {
         let is_chosen = self.headers.contains_key("idempotency-key");
         let with_asked = |key| if is_chosen { md5_hex(format!("{key}\n{}", asked()).as_bytes()) } else { key };
         Ok(self.idempotency_key()?.map(with_asked))
+    }
+
+    /// `None` for a presigned URL, which may be sent at any time.
+    fn signed_at(&self) -> Option<Timestamp> {
+        let time = self.header("x-amz-date").filter(|_| self.headers.contains_key("authorization"))?;
+        let [year, month, day_and_hour, minute, second] =
+            [0..4, 4..6, 6..11, 11..13, 13..16].map(|digits| time.get(digits));
+        Timestamp::parse(
+            TimestampFormat::DateTime,
+            &format!("{}-{}-{}:{}:{}", year?, month?, day_and_hour?, minute?, second?),
+        )
+        .ok()
     }
 
     /// A page can't set `User-Agent`, so the SDK names itself in the other.

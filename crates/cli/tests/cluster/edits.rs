@@ -179,3 +179,30 @@ fn the_benchmark_sends_edits_appends_and_versions_of_files() {
         assert!(figures["latency"]["get"]["ops"].as_u64() > Some(0), "{workload} checked nothing: {figures}");
     }
 }
+
+#[test]
+fn a_small_value_that_came_in_parts_is_edited_like_any_other() {
+    let cluster = Cluster::start("--nodes 1");
+    let node = cluster.node(1);
+    let put_in_parts = || {
+        let body = [&5u64.to_be_bytes()[..], &6u64.to_be_bytes(), b"hello there"].concat();
+        let headers = [("oncekv-restore", "parts=2"), ("content-type", "text/plain")];
+        node.send("PUT", &kv("k"), &headers, &body).header("etag").to_owned()
+    };
+    let etag = put_in_parts();
+    let named = [("if-match", &*etag), ("repr-digest", SHA256), ("idempotency-key", "once")];
+    assert_eq!(patch(node, "k", &named[..1], "12 0 0\n").status, 400);
+    assert_eq!(patch(node, "k", &named[..2], "0 1 1\nj").status, 400);
+    let first = patch(node, "k", &named, "5 6 8\n, world!");
+    let now = node.get(&kv("k"));
+    assert_eq!((first.status, now.text(), now.header("content-type")), (200, "hello, world!", "text/plain"));
+
+    put_in_parts();
+    assert_eq!(patch(node, "k", &named, "5 6 8\n, world!").header("etag"), first.header("etag"));
+    thread::scope(|scope| {
+        for _ in 0..6 {
+            scope.spawn(|| assert_eq!(patch(node, "k", &[], &appending("!")).status, 200));
+        }
+    });
+    assert_eq!(node.get(&kv("k")).text(), "hello there!!!!!!");
+}

@@ -33,6 +33,7 @@ fn a_body_is_stored_only_as_its_headers_describe_it() {
         "Oncekv-Restore: perhaps",
         "Content-Type: a/b\r\nContent-Type: c/d",
         "Idempotency-Key: a\r\nIdempotency-Key: b",
+        "Idempotency-Key: held\r\nDate: Sun, 06 Nov 1994 08:49:37 GMT",
     ];
     refused.iter().for_each(|lines| assert_eq!(put(lines), 400, "{lines}"));
     let chunked = |codings: &str, trailer: &str| {
@@ -51,6 +52,7 @@ fn a_body_is_stored_only_as_its_headers_describe_it() {
     assert_eq!(node.get(&kv("k")).header("etag"), etag);
 
     assert_eq!(put(&format!("Content-MD5: {md5}\r\nContent-Digest: sha-256=:{sha256}:, sha-512=:{sha512}:")), 200);
+    assert_eq!(put("Idempotency-Key: in time\r\nDate: Fri, 01 Jan 2100 00:00:00 GMT"), 200);
     assert_eq!([put("Content-Encoding: identity"), chunked("Chunked", "")], [200, 200]);
     assert_eq!(node.raw("PUT /v1/kv/k HTTP/1.0\r\nContent-Length: 2\r\n\r\nhi"), 200);
     assert_eq!(node.get(&kv("k")).text(), "hi");

@@ -48,9 +48,7 @@ impl Server {
 
     /// `target` must be in canonical form: encoded, and with `=` after each parameter.
     pub fn request(&self, method: &'static str, target: &str) -> Request {
-        let mut now = Vec::new();
-        Timestamp::from(SystemTime::now()).format(TimestampFormat::DateTime, &mut now).unwrap();
-        let time = format!("{}Z", str::from_utf8(&now[..19]).unwrap().replace(['-', ':'], ""));
+        let time = signing_time(SystemTime::now());
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let request = Request {
             address: self.address,
@@ -92,6 +90,12 @@ pub struct Request {
     body: Vec<u8>,
 }
 
+fn signing_time(time: SystemTime) -> String {
+    let mut text = Vec::new();
+    Timestamp::from(time).format(TimestampFormat::DateTime, &mut text).unwrap();
+    format!("{}Z", str::from_utf8(&text[..19]).unwrap().replace(['-', ':'], ""))
+}
+
 pub fn sha256(bytes: impl AsRef<[u8]>) -> String {
     hex::encode(digest::digest(&digest::SHA256, bytes.as_ref()))
 }
@@ -99,6 +103,10 @@ pub fn sha256(bytes: impl AsRef<[u8]>) -> String {
 impl Request {
     pub fn signed_by(self, key: &Credentials) -> Self {
         Self { signer: (key.id.clone(), key.secret.expose().into()), ..self }
+    }
+
+    pub fn signed_ago(self, seconds: u64) -> Self {
+        Self { time: signing_time(SystemTime::now() - Duration::from_secs(seconds)), ..self }
     }
 
     pub fn header(mut self, name: &str, value: impl ToString) -> Self {

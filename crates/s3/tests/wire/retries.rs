@@ -157,3 +157,14 @@ async fn a_retried_change_of_a_bucket_undoes_no_later_one() {
     server.put("/work", "").await;
     assert_eq!([outcome(&delete).await, server.get("/work").await.outcome()], ["204", "200"]);
 }
+
+#[tokio::test]
+async fn an_attempt_that_was_held_for_longer_than_a_receipt_lasts_is_refused() {
+    let server = Server::open().await;
+    let put = server.request("PUT", "/docs/a").body("first");
+    assert_eq!(outcome(&put.clone().call("held").signed_ago(310)).await, "403 RequestTimeTooSkewed");
+    assert_eq!(server.get("/docs/a").await.outcome(), "404 NoSuchKey");
+    assert_eq!(outcome(&put.clone().call("slow").signed_ago(200)).await, "200");
+    let presigned = put.call("presigned").signed_ago(600).presign(3600);
+    assert_eq!(presigned.send_as_it_is().await.outcome(), "200");
+}
