@@ -28,6 +28,9 @@ The header alone would have left the tunnel open beside a local 0.3.0. Asking on
 needs two requests on one connection, which proxies don't promise. A node that is starting may not let the request wait, as it
 does others: it doesn't yet know which cluster it will be in.
 
+The first form of the fix doubted every answer without the header. So a restarting node's 503 made a plain put's outcome unknown.
+`a_node_that_names_no_cluster_while_it_starts_leaves_no_doubt` shows that.
+
 Two gaps are left, both with old releases. A node of 0.2.0 tells no id. And a 0.3.0 node of another cluster can take over the
 address of a newer one while the client is idle; it then gets one request, whose answer the client doesn't believe.
 

@@ -178,7 +178,7 @@ impl Options {
                 ensure!(repository.has(PLAN)?, "it holds other files; a backup in parts needs a folder of its own");
                 continue;
             }
-            repository.create_json(PLAN, &Plan::new(&job.client, job.header.clone(), self.part_size.0, jobs)?)?;
+            repository.create_json(PLAN, &Plan::new(job, self.part_size.0, jobs)?)?;
         }
     }
 }

@@ -25,6 +25,7 @@ use crate::{
     threads::{for_each, in_parallel, retrying},
 };
 use anyhow::{Context, Result, bail, ensure};
+use oncekv_api::Registries;
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     io,
@@ -208,7 +209,11 @@ impl Worker<'_> {
         let parts = for_each(self.jobs, &numbers, |&it| Ok((it, self.repository.read_json(&self.saved_name(it))?)))?;
         // One is missing only if another machine has finished meanwhile.
         let Some(parts) = BTreeMap::from_iter(parts).into_values().collect() else { return Ok(()) };
-        let header = Header { registries: self.job.registries()?, ..self.plan.header.clone() };
+        let with_earlier = |now: Registries| Registries {
+            buckets: self.plan.buckets.clone().into_iter().chain(now.buckets).collect(),
+            ..now
+        };
+        let header = Header { registries: self.job.registries()?.map(with_earlier), ..self.plan.header.clone() };
         let (manifest, files) = (Manifest { header, parts }, self.repository.list("parts")?);
         if let Some(name) = manifest.files().find(|name| !files.contains_key(name)) {
             bail!("{name} has been deleted since it was saved; delete the rest, and begin again");

@@ -2,12 +2,13 @@
 
 use crate::{
     archive::Header,
+    save::Job,
     span::Span,
     threads::{for_each, retrying, wait},
 };
 use anyhow::{Result, ensure};
 use oncekv_api::{RouteHint, RouteHints, encode, unescape};
-use oncekv_client::{Client, Entry, Method};
+use oncekv_client::{Client, Entry, MAX_KEY_BYTES, Method};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 
@@ -16,6 +17,9 @@ pub struct Plan {
     pub header: Header,
     /// The id of the cluster that is being saved, unless release 0.2 was involved.
     pub cluster: Option<String>,
+    /// Those at the start. One that is deleted meanwhile may still have objects in an early part.
+    #[serde(default)]
+    pub buckets: BTreeMap<String, serde_json::Value>,
     /// In key order, with no gaps.
     pub parts: Vec<Planned>,
 }
@@ -29,11 +33,13 @@ pub struct Planned {
 }
 
 impl Plan {
-    pub fn new(client: &Client, header: Header, part_bytes: u64, jobs: usize) -> Result<Self> {
+    pub fn new(job: &Job, part_bytes: u64, jobs: usize) -> Result<Self> {
+        let (client, header) = (&job.client, job.header.clone());
         let cut = |range: &Planned| retrying(|| cut(client, &header.prefix, range, part_bytes));
         let hints = routes(client, &header.prefix)?;
         let starts = for_each(jobs, &ranges(hints.routes, &header.prefix)?, cut)?;
-        Ok(Self { parts: spans(starts.into_iter().flatten().collect()), header, cluster: hints.cluster })
+        let buckets = job.registries()?.unwrap_or_default().buckets;
+        Ok(Self { parts: spans(starts.into_iter().flatten().collect()), header, cluster: hints.cluster, buckets })
     }
 
     /// Parts from two clusters would each be sound, and together a backup of neither.
@@ -68,8 +74,10 @@ fn routes(client: &Client, prefix: &str) -> Result<RouteHints> {
 fn ranges(routes: Vec<RouteHint>, prefix: &str) -> Result<Vec<Planned>> {
     let mut starts = BTreeMap::from([(String::new(), Vec::new())]);
     for route in routes {
-        // A range may begin in the middle of a character, and a scan can't.
-        let start = unescape(&route.start)?.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_string();
+        // A range may begin in the middle of a character, or at more than any key, and a scan can't.
+        let mut start = unescape(&route.start)?;
+        start.truncate(MAX_KEY_BYTES);
+        let start = start.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_string();
         starts.insert(if *start > *prefix { start } else { String::new() }, route.replicas);
     }
     Ok(spans(starts))
@@ -89,4 +97,16 @@ fn cut(client: &Client, prefix: &str, range: &Planned, part_bytes: u64) -> Resul
         }
         Ok(starts)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_begins_where_a_scan_can() {
+        let route = |start: String| RouteHint { start, end: None, leader: None, replicas: Vec::new() };
+        let parts = ranges(vec![route("a%C3".into()), route(encode("€".repeat(700)))], "").unwrap();
+        assert_eq!(Vec::from_iter(parts.into_iter().map(|part| part.span.start)), ["", "a", &"€".repeat(341)]);
+    }
 }

@@ -24,7 +24,12 @@ pub enum Existing {
 /// A scan tells the attributes exactly. A get's headers don't: they always have a content type.
 pub async fn look_up(client: &Client, key: &str) -> Result<Option<Record>, Error> {
     let mut scanner = client.scan(key).end(&format!("{key}\0")).attributes().await?;
-    Ok(if let Some(Entry::Key(record, _)) = scanner.next().await? { Some(record) } else { None })
+    let mut found = None;
+    // To its end, which frees the connection for the next.
+    while let Some(Entry::Key(record, _)) = scanner.next().await? {
+        found = Some(record);
+    }
+    Ok(found)
 }
 
 /// A plain list of parts may have been restored as an attribute, or as the parts themselves.

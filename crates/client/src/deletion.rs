@@ -1,6 +1,6 @@
 //! Deletes a prefix. The cluster finds the keys, so none of them travels.
 
-use crate::{Client, Error, setback::Doubt, transport::Call};
+use crate::{Client, Error, setback::Doubt, transport::Call, write::new_idempotency_key};
 use http::{HeaderValue, Method};
 use oncekv_api::{IDEMPOTENCY_KEY, PrefixDeleted, encode};
 
@@ -33,7 +33,7 @@ impl Client {
     }
 
     fn deletion(&self, prefix: &str, query: String) -> Deletion {
-        let idempotency_key = format!("{:x}", rand::random::<u128>()).try_into().expect("it is only digits");
+        let idempotency_key = new_idempotency_key().try_into().expect("it is only digits");
         Deletion {
             client: self.clone(),
             prefix: prefix.into(),

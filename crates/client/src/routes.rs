@@ -2,6 +2,7 @@
 
 use crate::{builder::origin, identity::Membership, window::Window};
 use oncekv_api::{RouteHints, encode, unescape};
+use oncekv_types::MAX_KEY_BYTES;
 use rand::seq::IteratorRandom;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -209,15 +210,18 @@ impl Routes {
         if Arc::strong_count(&self.lookups) > MAX_LOOKUPS {
             return None;
         }
+        // A range may end in the middle of a character, and a query can't.
+        let text = |bound: &[u8]| str::from_utf8(bound).ok().filter(|text| text.len() <= MAX_KEY_BYTES).map(encode);
         let (start, end) = match self.find_with_start(key.as_bytes()) {
             Some((_, route)) if route.is_fresh(suspect) => return None,
             Some((start, route)) => {
                 route.asked = Instant::now();
-                (encode(start), route.end.as_ref().map(encode))
+                (text(start), text(route.end.as_deref().unwrap_or_default()))
             }
-            None => (encode(key), Some(encode([key, "\0"].concat()))),
+            None => (None, None),
         };
-        let path = format!("/v1/routes?start={start}&end={}", end.unwrap_or_default());
+        let (start, end) = (start.unwrap_or_else(|| encode(key)), end.unwrap_or_else(|| encode([key, "\0"].concat())));
+        let path = format!("/v1/routes?start={start}&end={end}");
         Some(Lookup { path, _slot: self.lookups.clone() })
     }
 
@@ -284,6 +288,17 @@ mod tests {
             routes.shun(&moved.into());
         }
         assert_eq!(writes_go(routes, ["a", "z"]), ["https://seed", "https://seed"]);
+    }
+
+    #[test]
+    fn a_lookup_names_no_bound_that_a_node_would_refuse() {
+        for (start, end) in [("a%C3".into(), "b%C3".into()), ("a".repeat(2000), "b".repeat(2000))] {
+            let routes = &mut Routes::new(vec!["https://seed".into()], true);
+            learn(routes, &start, Some(&end), "https://b");
+            routes.find(b"b").unwrap().asked -= FRESH_FOR;
+            routes.find(b"b").unwrap().changed -= FRESH_FOR;
+            assert_eq!(routes.begin_lookup("b", false).unwrap().path, "/v1/routes?start=b&end=b%00");
+        }
     }
 
     #[test]

@@ -264,8 +264,9 @@ impl Transport {
                     return Err(Setback::InDoubt(why.into()));
                 }
             };
-            // A node that doesn't check may just have taken the address over.
-            if checks && !response.headers().contains_key(CLUSTER) && vet().await.is_err() {
+            // A node that doesn't check may just have taken the address over. Its setbacks would mislead nobody.
+            let is_setback = response.status().is_server_error() || response.status() == StatusCode::TOO_MANY_REQUESTS;
+            if checks && !is_setback && !response.headers().contains_key(CLUSTER) && vet().await.is_err() {
                 return Err(Setback::InDoubt(format!("{} came from no node of this cluster", response.status())));
             }
             finish(successful(response).await?, url.clone()).await

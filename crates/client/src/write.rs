@@ -9,7 +9,15 @@ use bytes::Bytes;
 use futures_util::Stream;
 use http::{HeaderName, HeaderValue, Method, Response, header};
 use oncekv_api::{ATTRIBUTES, CONTENT_TYPE, DeleteMany, IDEMPOTENCY_KEY, MODIFIED, RESTORE, RESTORE_PARTS, Skipped};
+use rand::{TryRng, rngs::SysRng};
 use std::{fmt::Write as _, io, pin::Pin, time::SystemTime};
+
+/// From the operating system, since forked processes would draw the same from a generator of their own.
+pub(crate) fn new_idempotency_key() -> String {
+    let mut bytes = [0; 16];
+    SysRng.try_fill_bytes(&mut bytes).expect("the operating system has random bytes");
+    format!("{:x}", u128::from_le_bytes(bytes))
+}
 
 /// A put, an edit or a delete. Set its options, then `await` it. All but a delete give the new version.
 #[must_use = "a write is sent when it is awaited"]
@@ -106,7 +114,7 @@ impl<T> Write<T> {
 
     /// Gives the write a random idempotency key, so that it is tried again also when its outcome is unknown.
     pub fn exactly_once(self) -> Self {
-        if self.has_idempotency_key() { self } else { self.idempotency_key(&format!("{:x}", rand::random::<u128>())) }
+        if self.has_idempotency_key() { self } else { self.idempotency_key(&new_idempotency_key()) }
     }
 
     /// Takes the write's idempotency key away, which saves the store a record. If its outcome is unknown, it then fails

@@ -260,3 +260,20 @@ async fn a_scan_that_reads_ahead_keeps_moving_while_its_reader_is_busy() {
     assert!(made.load(Relaxed) > LINES);
     while scanner.next().await.unwrap().is_some() {}
 }
+
+#[tokio::test]
+async fn a_node_that_names_no_cluster_while_it_starts_leaves_no_doubt() {
+    let (listener, url) = socket().await;
+    let count = Arc::new(AtomicUsize::new(0));
+    gate().listen(listener, None, move |_| {
+        let named = |mut reply: Reply| {
+            reply.headers_mut().insert("oncekv-cluster", "ours".try_into().unwrap());
+            reply
+        };
+        let is_starting = (1..6).contains(&count.fetch_add(1, Relaxed));
+        std::future::ready(if is_starting { failure(503, "unavailable") } else { named(stored()) })
+    });
+    let client = Client::builder(&url).build().unwrap();
+    assert!(client.is_ready().await);
+    assert_eq!(client.put("k", "").await.unwrap(), "v1");
+}

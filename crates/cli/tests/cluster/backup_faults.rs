@@ -11,7 +11,7 @@ use std::{
     fs,
     process::{Child, Command},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, Once,
         atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
@@ -228,4 +228,26 @@ fn a_time_before_1970_is_taken_as_1970() {
         let found = cluster.node(1).get(&kv(&format!("{format}/old")));
         assert_eq!((found.text(), found.header("last-modified")), ("text", "Thu, 01 Jan 1970 00:00:00 GMT"));
     }
+}
+
+#[test]
+fn an_object_in_a_backup_in_parts_keeps_a_bucket_that_is_deleted_meanwhile() {
+    let (relay, cluster) = Relay::with_cluster();
+    let node = cluster.node(1);
+    assert_eq!(node.s3(Node::OPEN, "PUT", "/photos", &[], b"").status, 200);
+    node.put("photos/cat", "meow");
+    let (is_saved, deleted) = (cluster.path("all/parts"), Once::new());
+    relay.set(move |line| {
+        if line.contains("/v1/registries") && is_saved.exists() {
+            deleted.call_once(|| {
+                node.send("DELETE", &kv("photos/cat"), &[], b"");
+                assert_eq!(node.s3(Node::OPEN, "DELETE", "/photos", &[], b"").status, 204);
+            });
+        }
+        Verdict::Pass
+    });
+    cluster.run(&format!("backup '' all/ --endpoint {}", relay.url)).text();
+    assert_eq!(node.get(&kv("photos/cat")).status, 404);
+    cluster.run("restore all").text();
+    assert_eq!(node.s3(Node::OPEN, "GET", "/photos/cat", &[], b"").text(), "meow");
 }

@@ -70,6 +70,7 @@ impl Node {
         let url = match method {
             "GET" => bucket.get_object(Some(&credentials), object).sign(day),
             "LIST" => bucket.list_objects_v2(Some(&credentials)).sign(day),
+            "DELETE" if object.is_empty() => bucket.delete_bucket(&credentials).sign(day),
             "PUT" if object.is_empty() => bucket.create_bucket(&credentials).sign(day),
             "PUT" => {
                 let mut put = bucket.put_object(Some(&credentials), object);
