@@ -11,6 +11,10 @@ use s3s::{S3Response, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
 
 const MAX_RULES: usize = 100;
+/// Of a bucket's rules, as JSON. Amazon has the same limit for their XML.
+const MAX_RULES_BYTES: usize = 64 << 10;
+/// Each that a preflight asks about is compared with every pattern, for anyone.
+const MAX_ASKED_HEADERS: usize = 100;
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
 const REQUEST_METHOD: &str = "access-control-request-method";
 const REQUEST_HEADERS: &str = "access-control-request-headers";
@@ -27,11 +31,11 @@ pub struct Rule {
 }
 
 fn fits(pattern: &str, text: &str) -> bool {
-    let (pattern, text) = (pattern.to_ascii_lowercase(), text.to_ascii_lowercase());
-    match pattern.split_once('*') {
-        Some((start, end)) => text.strip_prefix(start).is_some_and(|rest| rest.ends_with(end)),
-        None => pattern == text,
-    }
+    let Some((start, end)) = pattern.split_once('*') else { return pattern.eq_ignore_ascii_case(text) };
+    let text = text.as_bytes();
+    text.len() >= start.len() + end.len()
+        && text[..start.len()].eq_ignore_ascii_case(start.as_bytes())
+        && text[text.len() - end.len()..].eq_ignore_ascii_case(end.as_bytes())
 }
 
 /// The headers that let a page see the answer to this request, or send the one that this preflight asks about.
@@ -42,18 +46,21 @@ pub fn permit(rules: &[Rule], method: &Method, request: &HeaderMap) -> Option<He
         Method::OPTIONS => (screen::text(request, REQUEST_METHOD)?, screen::text(request, REQUEST_HEADERS)),
         _ => (method.as_str(), None),
     };
-    let names = || asked.unwrap_or_default().split(',').map(str::trim).filter(|name| !name.is_empty());
+    let names = Vec::from_iter(asked.unwrap_or_default().split(',').map(str::trim).filter(|name| !name.is_empty()));
+    if names.len() > MAX_ASKED_HEADERS {
+        return None;
+    }
     let rule = rules.iter().find(|rule| {
         rule.origins.iter().any(|pattern| fits(pattern, origin))
             && rule.methods.iter().any(|allowed| allowed == method)
-            && names().all(|name| rule.headers.iter().any(|pattern| fits(pattern, name)))
+            && names.iter().all(|name| rule.headers.iter().any(|pattern| fits(pattern, name)))
     })?;
     let anyone = rule.origins.iter().any(|pattern| pattern == "*");
     let lines = [
         (header::ACCESS_CONTROL_ALLOW_ORIGIN, if anyone { "*" } else { origin }.into()),
         (header::ACCESS_CONTROL_ALLOW_CREDENTIALS, if anyone { "" } else { "true" }.into()),
         (header::ACCESS_CONTROL_ALLOW_METHODS, rule.methods.join(", ")),
-        (header::ACCESS_CONTROL_ALLOW_HEADERS, names().collect::<Vec<_>>().join(", ")),
+        (header::ACCESS_CONTROL_ALLOW_HEADERS, names.join(", ")),
         (header::ACCESS_CONTROL_EXPOSE_HEADERS, rule.exposed.join(", ")),
         (header::ACCESS_CONTROL_MAX_AGE, rule.max_age_seconds.map(|it| it.to_string()).unwrap_or_default()),
     ];
@@ -92,6 +99,12 @@ pub fn check(rules: &[Rule]) -> Result<(), &'static str> {
     Ok(())
 }
 
+/// Only for new rules, so that a backup of larger ones can be restored.
+fn check_size(rules: &[Rule]) -> Result<(), &'static str> {
+    let size_bytes = serde_json::to_vec(rules).expect("they are only texts").len();
+    (size_bytes <= MAX_RULES_BYTES).then_some(()).ok_or("a bucket's CORS rules may take at most 64 KiB")
+}
+
 impl From<CORSRule> for Rule {
     fn from(rule: CORSRule) -> Self {
         Self {
@@ -126,7 +139,7 @@ impl Call<'_> {
             return Err(s3_error!(MalformedXML, "a bucket has 1 to {MAX_RULES} CORS rules"));
         }
         let rules = Vec::from_iter(rules.into_iter().map(Rule::from));
-        check(&rules).map_err(|problem| s3_error!(InvalidRequest, "{problem}"))?;
+        check_size(&rules).and(check(&rules)).map_err(|problem| s3_error!(InvalidRequest, "{problem}"))?;
         self.set_cors(&input.bucket, rules).await?;
         Ok(S3Response::new(PutBucketCorsOutput {}))
     }
@@ -143,5 +156,28 @@ impl Call<'_> {
             return Err(custom(StatusCode::NOT_FOUND, "NoSuchCORSConfiguration", "the bucket has no CORS rules"));
         }
         Ok(S3Response::new(GetBucketCorsOutput { cors_rules: Some(rules.iter().cloned().map(Into::into).collect()) }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn allowing(headers: Vec<String>) -> [Rule; 1] {
+        let (origins, methods) = (vec!["https://*.Example".into()], vec!["GET".into()]);
+        [Rule { id: None, origins, methods, headers, exposed: Vec::new(), max_age_seconds: None }]
+    }
+
+    #[test]
+    fn a_preflight_and_its_rules_name_only_so_many_headers() {
+        let is_permitted = |origin: &str, names: usize| {
+            let lines = [("origin", origin), (REQUEST_METHOD, "GET"), (REQUEST_HEADERS, &"X-a,".repeat(names))];
+            let request = lines.map(|(name, text)| (name.parse().unwrap(), text.parse().unwrap()));
+            permit(&allowing(vec!["x-*".into()]), &Method::OPTIONS, &HeaderMap::from_iter(request)).is_some()
+        };
+        assert!(is_permitted("https://app.example", 100) && !is_permitted("https://app.example", 101));
+        assert!(!is_permitted("https://example", 1) && !is_permitted("http://app.example", 1));
+        let is_taken = |names| check_size(&allowing(vec!["a".into(); names])).is_ok();
+        assert!(is_taken(1000) && !is_taken(90_000));
     }
 }
