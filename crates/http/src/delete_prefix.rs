@@ -10,6 +10,7 @@ use crate::{
 };
 use oncekv_access::Role;
 use oncekv_api::PrefixDeleted;
+use oncekv_gate::Upload;
 use oncekv_types::{DeleteSpan, Error, Key, Request, Response, Span};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -18,8 +19,12 @@ use tokio::time::Instant;
 const WORK_FOR: Duration = Duration::from_secs(1);
 
 impl Api {
-    pub(crate) async fn delete_prefix(&self, mut call: Call) -> Result<Reply, Failure> {
+    pub(crate) async fn delete_prefix(&self, mut call: Call, upload: Upload) -> Result<Reply, Failure> {
         let mut rest = span(&mut call)?;
+        // It might hold a bound, as `curl -d end=...` sends it.
+        if !matches!(self.receive(&call, upload).await?.0.trim_ascii(), b"" | b"{}") {
+            return Err(Failure::bad("bad_body", "this request takes no body; give its parameters in the query"));
+        }
         // Even without the client's, a step that reaches its leader twice must not delete twice.
         let idempotency_key = receive::idempotency_key(&call.head.headers)?;
         let idempotency_key = idempotency_key.unwrap_or_else(|| format!("{:x}", rand::random::<u128>()));

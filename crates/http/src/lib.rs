@@ -148,7 +148,7 @@ impl Api {
         let segments: Vec<&str> = path.splitn(4, '/').skip(1).collect();
         match (&segments[..], method) {
             (["v1", "delete"], "POST") => self.delete_many(&call, upload).await,
-            (["v1", "delete-prefix"], "POST") => self.delete_prefix(call).await,
+            (["v1", "delete-prefix"], "POST") => self.delete_prefix(call, upload).await,
             (["v1", "scan"], "GET") => self.scan(call).await,
             (["v1", "routes"], "GET") => self.routes(call).await,
             (["v1", "status"], "GET") => self.status_for(call).await,

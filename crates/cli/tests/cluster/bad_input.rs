@@ -33,6 +33,7 @@ fn bad_requests_are_refused() {
         assert_eq!(refusal("PUT", &kv("k"), &[header], b"x"), "400 bad_header", "{}", header.0);
     }
     assert_eq!(refusal("DELETE", "/v1/kv/k?recursive=true", &[], b""), "400 bad_query");
+    assert_eq!(refusal("POST", "/v1/delete-prefix?prefix=k", &[], b"end=a"), "400 bad_body");
     assert_eq!(refusal("GET", "/v1/scan?cursor=AAAA", &[], b""), "400 bad_cursor");
     assert_eq!(refusal("POST", &kv("k"), &[], b"x"), "405 method_not_allowed");
     assert_eq!(refusal("GET", "/v1/nothing", &[], b""), "404 no_such_path");
