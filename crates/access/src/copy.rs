@@ -40,7 +40,7 @@ pub(crate) struct Leased<T> {
 }
 
 impl<T> Leased<T> {
-    fn time_left(&self) -> Duration {
+    pub fn time_left(&self) -> Duration {
         Moment::now().until(self.until)
     }
 }

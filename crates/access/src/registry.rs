@@ -6,7 +6,7 @@
 
 use crate::{
     clock::Moment,
-    copy::{LEASE, LocalCopy, Source, Table},
+    copy::{LEASE, Leased, LocalCopy, Source, Table},
     peers::{self, ROUND, Round},
     vouchers,
 };
@@ -261,9 +261,12 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         changes.mark_changed();
         async move {
             while changes.changed().await.is_ok() {
-                let copy = changes.borrow_and_update().as_ref().map(|leased| Box::new(leased.table.raw.clone()));
-                if let Some(copy) = copy {
-                    let _repeated_at_each_renewal = service.call(Request::ShareTable(copy)).await;
+                // In this order, a pause between the two readings only shortens the lease.
+                let now = service.now();
+                let share = |it: &Leased<T>| Request::ShareTable(Box::new(it.table.raw.clone()), now + it.time_left());
+                let request = changes.borrow_and_update().as_ref().map(share);
+                if let Some(request) = request {
+                    let _repeated_at_each_renewal = service.call(request).await;
                 }
             }
         }

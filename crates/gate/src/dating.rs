@@ -25,6 +25,10 @@ impl Service for Dated {
         self.0.cluster_id()
     }
 
+    fn now(&self) -> Moment {
+        self.0.now()
+    }
+
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         match OPENED_AFTER.try_get() {
             Ok(opened_after) => self.0.call_sent_after(opened_after, request),

@@ -34,7 +34,10 @@ use folder::Folder;
 use oncekv_node::Event;
 use oncekv_system::{errors, files, pool, seal, threads, twin};
 use oncekv_types::{FrontEndMetrics, Moment, RecentRequests, Service};
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 use tokio::{
     net::TcpListener,
     sync::{SetOnce, watch},
@@ -49,6 +52,7 @@ pub struct Host {
     certificates: Option<Arc<Certificates>>,
     stop: DropGuard,
     ended: Arc<SetOnce<Result<()>>>,
+    is_leaving: AtomicBool,
 }
 
 /// Marks a founder's empty folder, so that it may found a cluster. Without that, a node only ever joins one.
@@ -74,14 +78,19 @@ pub async fn start(config: &Config) -> Result<Host> {
     let listener =
         TcpListener::bind(address).await.with_context(|| format!("peer.listen: can't listen on {address}"))?;
 
-    let (door, stop, ended) = (Arc::<Door>::default(), CancellationToken::new(), Arc::new(SetOnce::new()));
-    let host =
-        Host { door: door.clone(), certificates: tls.clone(), stop: stop.clone().drop_guard(), ended: ended.clone() };
+    let began = Uptime::start();
+    let (door, stop, ended) = (Arc::new(Door::new(began)), CancellationToken::new(), Arc::new(SetOnce::new()));
+    let host = Host {
+        door: door.clone(),
+        certificates: tls.clone(),
+        stop: stop.clone().drop_guard(),
+        ended: ended.clone(),
+        is_leaving: false.into(),
+    };
     if let Some(certificates) = &tls {
         tokio::spawn(stop.clone().run_until_cancelled_owned(certificates.clone().watch()));
     }
-    let site =
-        Site { config, folder: folder.into(), listener: listener.into(), tls, door, stop, began: Uptime::start() };
+    let site = Site { config, folder: folder.into(), listener: listener.into(), tls, door, stop, began };
     let life = tokio::spawn(Arc::new(site).live());
     tokio::spawn(async move { ended.set(life.await.unwrap_or_else(|panic| Err(panic.into()))) });
     Ok(host)
@@ -105,7 +114,14 @@ impl Host {
     /// For the cluster's status, with how long the node's certificate has left. Call it every second or more often.
     pub fn report_requests(&self, requests: RecentRequests) {
         let certificate_seconds_left = self.certificates.as_ref().map(|certificates| certificates.seconds_left());
-        self.door.post(Event::FrontEnds(FrontEndMetrics { requests, certificate_seconds_left }));
+        let leaving = self.is_leaving.load(Ordering::Relaxed).then_some(true);
+        self.door.post(Event::FrontEnds(FrontEndMetrics { requests, certificate_seconds_left, leaving }));
+    }
+
+    /// The node goes on serving, but the cluster's status no longer counts on it when another is to stop.
+    pub fn give_notice(&self) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+        self.report_requests(RecentRequests::default());
     }
 
     /// Waits until the node can't go on, and says why. The process should then exit, for good if that is [`StaysOut`].

@@ -125,7 +125,7 @@ impl MemStore {
 
 impl Service for MemStore {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        let names_key = !matches!(request, Request::Routes(_) | Request::ShareTable(_) | Request::Table { .. });
+        let names_key = !matches!(request, Request::Routes(_) | Request::ShareTable(..) | Request::Table { .. });
         let (state, node, delay) = (self.state.clone(), self.node, self.state().delay.filter(|_| names_key));
         Box::pin(async move {
             match delay {
@@ -148,7 +148,7 @@ impl State {
                 let nodes = self.cut_off.get(&from).map_or(&self.nodes, |island| &island.known).clone();
                 Ok(Response::Routes { routes: Vec::new(), nodes })
             }
-            Request::ShareTable(copy) => {
+            Request::ShareTable(copy, _) => {
                 self.tables.insert((from, copy.table), copy);
                 Ok(Response::Done)
             }

@@ -161,6 +161,8 @@ impl<'a> Census<'a> {
 
         // The cluster's own records are not the users' data.
         let tally = if range.id() == RangeId::SYSTEM { Tally::default() } else { range.tally };
+        let is_leaving = |node| row(node).is_some_and(|row| row.node.metrics.front_ends.leaving == Some(true));
+        let staying = Vec::from_iter(descriptor.nodes().filter(|&node| is_confirmed(node) && !is_leaving(node)));
         let needs_everyone = !serves || !descriptor.has_quorum(is_confirmed);
         for replica in &replicas {
             let Row { status, in_flux: node_in_flux, .. } = &mut self.rows[replica.row];
@@ -169,7 +171,7 @@ impl<'a> Census<'a> {
             status.live_bytes += tally.bytes;
             status.stored_bytes += tally.stored_bytes;
             status.leaders += u64::from(led && range.route.leader == Some(replica.node));
-            let spared = led && descriptor.has_quorum(|node| node != replica.node && is_confirmed(node));
+            let spared = led && descriptor.has_quorum(|node| node != replica.node && staying.contains(&node));
             status.safe_to_stop &= !needs_everyone && (spared || !replica.confirmed);
         }
         self.all_led &= led || in_flux;

@@ -110,6 +110,14 @@ fn a_dead_replica_is_missed_though_the_others_are_as_many_as_the_hosts() {
 }
 
 #[test]
+fn no_other_node_may_stop_while_one_has_been_told_to() {
+    let mut story = Story::new(3);
+    story.metrics[1].front_ends.leaving = Some(true);
+    story.second(&[0, 1, 2]);
+    assert_eq!(story.safe_to_stop(), [false, true, false]);
+}
+
+#[test]
 fn a_node_that_returns_empty_is_not_healthy_even_before_its_leader_notices() {
     let mut story = Story::new(4);
     story.second(&[0, 1, 2, 3]);

@@ -18,6 +18,10 @@ pub struct FrontEndMetrics {
     /// Until the node's certificate, or its authority's, ends. Below zero once it has, and absent without TLS.
     #[n(1)]
     pub certificate_seconds_left: Option<i64>,
+    /// The node has been told to stop.
+    #[n(2)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaving: Option<bool>,
 }
 
 /// The requests for keys that one node has answered in the last few seconds, through either API.

@@ -296,9 +296,15 @@ pub enum Request {
     /// `Done`. **Can't be undone.** Has the cluster move to this format, which every node's release must have.
     #[n(20)]
     RequireFormat(#[n(0)] Format),
-    /// `Done`. Replaces this node's copy of the table, which it keeps in memory only.
+    /// `Done`. Replaces this node's copy of the table, which it keeps in memory only. It may judge permits by that copy
+    /// until this moment of [`Service::now`]. It is never sent to another node.
     #[n(30)]
-    ShareTable(#[n(0)] Box<TableCopy>),
+    ShareTable(
+        #[n(0)] Box<TableCopy>,
+        #[cbor(skip)]
+        #[serde(skip)]
+        crate::Moment,
+    ),
     /// `Table`, or `Absent` if that node has no copy. `own` is the serial of the asker's.
     #[n(31)]
     Table {
@@ -351,7 +357,7 @@ impl Request {
             | Self::StartCheck(_)
             | Self::PollCheck { .. }
             | Self::Replicas { .. }
-            | Self::ShareTable(_)
+            | Self::ShareTable(..)
             | Self::Table { .. }
             | Self::DropBases(_)
             | Self::Purge { .. }
@@ -489,6 +495,11 @@ pub trait Service: Send + Sync + 'static {
     /// Drawn at random when the cluster was founded. A real node knows it before it answers any call.
     fn cluster_id(&self) -> Option<u128> {
         None
+    }
+
+    /// The node's own clock.
+    fn now(&self) -> crate::Moment {
+        crate::Moment::default()
     }
 
     /// For a request of which it is known only that it was sent after this moment. If the node has been away since, it

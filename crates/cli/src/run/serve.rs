@@ -79,6 +79,7 @@ impl Options {
         let leave = async {
             stop.await;
             tracing::info!("stopping");
+            host.give_notice();
             api.give_notice().await;
         };
         tokio::select! {

@@ -1,6 +1,6 @@
 //! The [`Service`] that front ends call. It outlives each boot of the node, and answers in time whatever that does.
 
-use crate::inbox::Inbox;
+use crate::{inbox::Inbox, uptime::Uptime};
 use oncekv_node::Event;
 use oncekv_types::{Answer, Error, Moment, Request, Service};
 use std::{pin::Pin, time::Duration};
@@ -14,8 +14,8 @@ const LAST_MOMENT: Duration = Duration::from_millis(8900);
 /// How long a request waits for a node that is starting, so that a restart refuses nobody.
 const OPEN_WITHIN: Duration = Duration::from_secs(4);
 
-#[derive(Default)]
 pub struct Door {
+    began: Uptime,
     inbox: watch::Sender<Option<Inbox>>,
     /// When the node's last absence ended.
     pub back_at: watch::Sender<Moment>,
@@ -23,6 +23,10 @@ pub struct Door {
 }
 
 impl Door {
+    pub fn new(began: Uptime) -> Self {
+        Self { began, inbox: Default::default(), back_at: Default::default(), cluster_id: Default::default() }
+    }
+
     pub fn lead_to(&self, inbox: Option<Inbox>) {
         self.inbox.send_replace(inbox);
     }
@@ -43,6 +47,10 @@ impl Service for Door {
 
     fn cluster_id(&self) -> Option<u128> {
         *self.cluster_id.borrow()
+    }
+
+    fn now(&self) -> Moment {
+        Moment(self.began.elapsed())
     }
 
     fn call_sent_after(&self, sent_after: Moment, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {

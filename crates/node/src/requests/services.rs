@@ -109,7 +109,7 @@ impl Services {
             | Request::ForceRange { node, .. } => {
                 return self.at_node(node, request).await;
             }
-            Request::Routes(_) | Request::ShareTable(_) | Request::Metrics | Request::RequireFormat(_) => {
+            Request::Routes(_) | Request::ShareTable(..) | Request::Metrics | Request::RequireFormat(_) => {
                 return Box::pin(self.serve_client(self.cx.env(|env| env.id), request)).await;
             }
         };
@@ -214,8 +214,8 @@ impl Services {
                 self.cx.env(|env| env.learn_formats(Formats { required, ..Formats::default() }));
                 Ok(Response::Done)
             }
-            Request::ShareTable(copy) => {
-                self.leader.permits.with(|permits| permits.share(copy));
+            Request::ShareTable(copy, leased_until) => {
+                self.leader.permits.with(|permits| permits.share(copy, leased_until));
                 Ok(Response::Done)
             }
             Request::Table { table, own, .. } => Ok(self.leader.permits.with(|permits| permits.report(table, own))),

@@ -5,6 +5,7 @@
 use super::{
     backlog::Backlog,
     flight::Flight,
+    permits::Permits,
     preconditions::{Unflushed, has_expired},
 };
 use crate::{
@@ -129,7 +130,7 @@ impl Admission {
         self.flight.tick(now, ANSWER_WITHIN / 4);
     }
 
-    pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env) {
+    pub fn admit(&mut self, replicas: &mut Replicas, env: &mut Env, permits: &Permits) {
         env.publish_index_room();
         let now = env.now.moment;
         let mut batches = BTreeMap::<RangeId, Vec<_>>::new();
@@ -149,7 +150,11 @@ impl Admission {
                 && waiting.write.command.stored_bytes().is_none()
                 && waiting.judged_in_tick == env.peers.tick();
             waiting.judged_in_tick = env.peers.tick();
-            let verdict = if awaits_tick { Verdict::Wait(Limit::Space) } else { round.judge(replicas, env, &waiting) };
+            let verdict = match awaits_tick {
+                _ if permits.has_lapsed(waiting.write.version, now) => Verdict::End(Fate::Refused(Error::Unavailable)),
+                true => Verdict::Wait(Limit::Space),
+                false => round.judge(replicas, env, &waiting),
+            };
             if let Verdict::Wait(limit) = verdict {
                 self.limit = limit;
                 waiting.waits_for = Some(limit);

@@ -218,7 +218,7 @@ impl Leader {
 
     /// Proposes the writes that need wait no longer.
     pub fn admit(&self, replicas: &mut Replicas, env: &mut Env) {
-        self.admission.with(|admission| admission.admit(replicas, env));
+        self.permits.with(|permits| self.admission.with(|admission| admission.admit(replicas, env, permits)));
     }
 
     pub fn on_tick(&self, now: Moment) {

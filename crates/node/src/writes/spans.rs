@@ -15,7 +15,7 @@ use crate::{
 };
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, DeleteSpan, Error, Key, Limit, Request, Response, Span, Step, checksum};
+use oncekv_types::{ClusterTime, DeleteSpan, Error, Key, Limit, Moment, Request, Response, Span, Step, checksum};
 use oncekv_wire::Op;
 use std::time::Duration;
 
@@ -42,12 +42,16 @@ pub async fn lead(cx: &Cx, leader: &Leader, delete: DeleteSpan) -> Served<Step> 
     if let Some(permit) = delete.permit {
         leader.permits.with(|permits| permits.begin(id, permit))?;
     }
-    let step = take_step(cx, delete).await;
+    let step = take_step(cx, delete, |now| leader.permits.with(|permits| permits.has_lapsed(id, now))).await;
     leader.permits.with(|permits| permits.end(id));
     step
 }
 
-async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: DeleteSpan) -> Served<Step> {
+async fn take_step(
+    cx: &Cx,
+    DeleteSpan { span, idempotency_key, expiry, .. }: DeleteSpan,
+    permit_has_lapsed: impl Fn(Moment) -> bool,
+) -> Served<Step> {
     // No header can hold a zero byte, so this is no write's key.
     let idempotency_key = format!("\0{:x}\0{idempotency_key}", checksum(span.end.raw()));
     let (most_keys, is_short) = await_room(cx, &span.start).await?;
@@ -67,7 +71,7 @@ async fn take_step(cx: &Cx, DeleteSpan { span, idempotency_key, expiry, .. }: De
         Ok(spans) => spans,
         Err(first) => return Ok(first),
     };
-    if cx.env(|env| has_expired(env, expiry)) {
+    if cx.env(|env| has_expired(env, expiry) || permit_has_lapsed(env.now.moment)) {
         return Err(Error::Unavailable.into());
     }
     let name_bytes = step.start.raw().len() + step.end.raw().len() + idempotency_key.len();

@@ -1,10 +1,11 @@
 //! Retries, races and scans, across changes of leader.
 
-use crate::{members, route, tell, time_to_write, version};
+use crate::{members, members_of, route, tell, time_to_write, version};
 use oncekv_sim::{Cut, Load, Shape, ms, secs, us};
 use oncekv_storage::disk::Job;
 use oncekv_types::{
-    Condition, Error, Key, Limit, NameHash, Order, Outcome, Permit, Request, Response, Space, TableCopy, Write,
+    Condition, DeleteSpan, Error, Key, Limit, Moment, NameHash, Order, Outcome, Permit, Request, Response, Space, Span,
+    TableCopy, Write,
 };
 
 #[test]
@@ -103,22 +104,38 @@ fn scans_stay_one_point_in_time_while_ranges_split_move_and_merge() {
     });
 }
 
+fn share(serial: u64, records: &[NameHash], leased_until: Moment) -> Request {
+    let (table, records) = (NameHash::of("keys"), records.iter().copied().collect());
+    let copy = TableCopy { table, serial, version: None, records, bytes: "".into(), vouchers: None };
+    Request::ShareTable(Box::new(copy), leased_until)
+}
+
+#[test]
+fn a_leader_whose_copy_of_the_keys_has_no_lease_proposes_no_write_with_a_permit() {
+    tell(Shape::default(), |cluster| {
+        let [leader, other, _] = members(cluster, "k");
+        let [table, record] = ["keys", "ada"].map(NameHash::of);
+        let permit = Some(Permit { table, serial: 1, record });
+        let put = Request::Write(Write { permit, ..cluster.write("k", Some(5000)) });
+        let span = Span::prefix(Key::new(Space::Internal, "none/"));
+        let deleter = members_of(cluster, &span.start)[0];
+        let delete = Request::DeleteSpan(DeleteSpan { span, idempotency_key: "once".into(), permit, expiry: None });
+        for (leased_until, is_leased) in [(ms(1), false), (secs(3600), true)] {
+            for (node, request) in [(leader, &put), (deleter, &delete)] {
+                cluster.call(node, share(1, &[record], Moment(leased_until))).unwrap();
+                assert_eq!(cluster.call(other, request.clone()).is_ok(), is_leased);
+            }
+            assert_eq!(cluster.get(other, "k") != Ok(Response::Absent), is_leased);
+        }
+    });
+}
+
 #[test]
 fn a_leader_refuses_a_permit_that_it_knows_to_be_void_and_owns_up_to_those_that_it_let_in() {
     tell(Shape::default(), |cluster| {
         let [leader, stale, _] = members(cluster, "k");
         let [table, ada, bob] = ["keys", "ada", "bob"].map(NameHash::of);
-        let share = |serial, records: &[_]| {
-            let records = records.iter().copied().collect();
-            Request::ShareTable(Box::new(TableCopy {
-                table,
-                serial,
-                version: None,
-                records,
-                bytes: "".into(),
-                vouchers: None,
-            }))
-        };
+        let share = |serial, records: &[_]| share(serial, records, Moment(secs(3600)));
         let write = cluster.write("k", Some(5000));
         let put =
             |record, serial| Request::Write(Write { permit: Some(Permit { table, serial, record }), ..write.clone() });

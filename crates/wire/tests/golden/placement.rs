@@ -44,7 +44,7 @@ pub fn metrics() -> NodeMetrics {
         },
         release: release(),
         formats: FORMATS,
-        front_ends: FrontEndMetrics { requests, certificate_seconds_left: Some(-1) },
+        front_ends: FrontEndMetrics { requests, certificate_seconds_left: Some(-1), leaving: None },
     }
 }
 

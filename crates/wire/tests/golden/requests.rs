@@ -101,7 +101,7 @@ fn requests() {
         Request::ForceRange { node, range: descriptor(), survivors: None },
         Request::GetWithin { key: key(), room_bytes: 1, range: None, receipt: None },
         Request::RequireFormat(Format(3)),
-        Request::ShareTable(table()),
+        Request::ShareTable(table(), Default::default()),
         Request::Table { node, table: NameHash::of("t"), own: Some(1) },
         Request::DeleteSpan(DeleteSpan {
             span: span(),
