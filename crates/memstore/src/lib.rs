@@ -30,6 +30,7 @@ struct State {
     scans: BTreeMap<Unique, Vec<(Key, ScanEntry)>>,
     calls: u64,
     failure: Option<(Span, Error)>,
+    failure_of_puts: Option<(Span, Error)>,
     delay: Option<std::time::Duration>,
     joined: u32,
     nodes: Vec<NodeInfo>,
@@ -89,6 +90,7 @@ impl MemStore {
     /// From now on, every call gets this error.
     pub fn fail(&self, error: Option<Error>) {
         self.state().failure = error.map(|error| (Span::all(), error));
+        self.state().failure_of_puts = None;
     }
 
     /// From now on, every call that names a key takes this long.
@@ -99,6 +101,11 @@ impl MemStore {
     /// From now on, calls that name a key in `span` get this error.
     pub fn fail_span(&self, span: Span, error: Error) {
         self.state().failure = Some((span, error));
+    }
+
+    /// The same, for puts alone.
+    pub fn fail_puts(&self, span: Span, error: Error) {
+        self.state().failure_of_puts = Some((span, error));
     }
 
     /// As if their lifetime had passed.
@@ -188,7 +195,9 @@ impl State {
             Request::NextPage { cursor, .. } | Request::CloseScan(cursor) => &cursor.next,
             _ => return Err(Error::Unavailable),
         };
-        if let Some((_, error)) = self.failure.as_ref().filter(|(span, _)| span.contains(key)) {
+        let is_put = matches!(request, Request::Write(Write { change: Change::Put { .. }, .. }));
+        let mut failures = self.failure.iter().chain(self.failure_of_puts.iter().filter(|_| is_put));
+        if let Some((_, error)) = failures.find(|(span, _)| span.contains(key)) {
             return Err(*error);
         }
         match request {

@@ -91,6 +91,12 @@ impl<'a> Call<'a> {
     }
 }
 
+/// Whether a word of the user agent begins with one of these. A page can't set `User-Agent`, and uses the other.
+pub fn is_from(headers: &HeaderMap, clients: &[&str]) -> bool {
+    let agents = ["user-agent", "x-amz-user-agent"].into_iter().filter_map(|name| screen::text(headers, name));
+    agents.flat_map(|agent| agent.split(' ')).any(|word| clients.iter().any(|start| word.starts_with(start)))
+}
+
 /// The bucket of an object's key.
 pub fn bucket_of(object: &Key) -> String {
     object.name().split('/').next().unwrap_or_default().into()

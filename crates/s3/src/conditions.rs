@@ -167,9 +167,12 @@ impl Call<'_> {
                 return Ok(modified_unix_ms);
             }
             // With another version, this may be the outcome of an earlier attempt, which then went on to the next round.
-            let is_settled = outcome == Outcome::ConditionFailed { current: current.map(|item| item.version) };
+            let current = current.map(|item| item.version);
+            let is_settled = outcome == Outcome::ConditionFailed { current };
             if let Some(refusal) = refusal.filter(|_| is_settled || round + 1 == ATTEMPTS) {
-                return Err(refusal);
+                // Unlike a version, an absence can come back.
+                let first = if current.is_none() { target.applied_despite(&refusal).await? } else { None };
+                return applied(first.ok_or(refusal)?)?.ok_or_else(conflict);
             }
         }
         Err(conflict())

@@ -1,35 +1,77 @@
-//! Begins an answer in time when its work takes longer, as a large copy's does.
+//! Begins a copy's answer in time when its work takes longer.
 //!
-//! As on Amazon, the status is then 200, spaces keep the connection busy, and the XML that follows them is either the
-//! result or an error. SDKs look for both.
+//! As on Amazon, the status is then 200, and spaces keep the connection busy until the result follows. But some clients take
+//! any 200 for success, and then delete the source of a move. So a failure is no whole answer: its XML and its body break off.
 
+use crate::{call::is_from, screen};
 use bytes::Bytes;
 use futures_util::{StreamExt, future::BoxFuture, stream};
-use http::{HeaderValue, Response, header};
+use http::{HeaderValue, Method, Request, Response, header};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use s3s::Body;
-use std::{convert::Infallible, time::Duration};
-use tokio::time::timeout;
+use std::{io, time::Duration};
+use tokio::time::{sleep, timeout};
 
 /// By then the gate has ended any request that is not making progress.
 const BEGIN_AFTER: Duration = Duration::from_millis(9500);
-const SPACE_EVERY: Duration = Duration::from_secs(2);
+/// Amazon's SDK for C++ gives up once it has had less than a byte a second for 3 s.
+const BEGIN_FOR_CPP_AFTER: Duration = Duration::from_secs(2);
+const SPACE_EVERY: Duration = Duration::from_millis(250);
 const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
-pub async fn begin_in_time(mut answer: BoxFuture<'static, Response<Body>>) -> Response<Body> {
-    if let Ok(response) = timeout(BEGIN_AFTER, &mut answer).await {
-        return response;
+/// How one copy's client is to be answered.
+#[derive(Clone, Copy)]
+pub struct Lengthy {
+    begin_after: Duration,
+    /// Whether it is known to find an error in the body of a 200.
+    reads_errors: bool,
+}
+
+impl Lengthy {
+    /// `None` unless the request is a copy.
+    pub fn of<B>(request: &Request<B>) -> Option<Self> {
+        let (headers, source) = (request.headers(), "x-amz-copy-source");
+        let names_source = || headers.contains_key(source) || screen::parameter(request.uri(), source).is_some();
+        (request.method() == Method::PUT && names_source()).then(|| {
+            let is_cpp = is_from(headers, &["aws-sdk-cpp/"]);
+            let reads_errors = is_cpp || is_from(headers, &["aws-cli/", "Botocore/"]);
+            Self { begin_after: if is_cpp { BEGIN_FOR_CPP_AFTER } else { BEGIN_AFTER }, reads_errors }
+        })
     }
-    let rest = stream::unfold(Some(answer), |answer| async {
-        let mut answer = answer?;
-        let Ok(response) = timeout(SPACE_EVERY, &mut answer).await else { return Some((" ".into(), Some(answer))) };
+
+    pub async fn begin_in_time(self, mut answer: BoxFuture<'static, Response<Body>>) -> Response<Body> {
+        if let Ok(response) = timeout(self.begin_after, &mut answer).await {
+            return response;
+        }
+        let rest = stream::unfold(Some(answer), move |answer| async move {
+            let mut answer = answer?;
+            Some(match timeout(SPACE_EVERY, &mut answer).await {
+                Ok(response) => (self.ending(response), None),
+                Err(_) => (vec![Ok(" ".into())], Some(answer)),
+            })
+        });
+        let chunks = stream::iter([Ok(Bytes::from(DECLARATION))]).chain(rest.flat_map(stream::iter));
+        let frames = chunks.then(|chunk| async {
+            if chunk.is_err() {
+                // What came before is to be sent first.
+                sleep(SPACE_EVERY).await;
+            }
+            chunk.map(Frame::data)
+        });
+        let mut response = Response::new(Body::http_body_unsync(StreamBody::new(frames)));
+        response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+        response
+    }
+
+    fn ending(self, response: Response<Body>) -> Vec<io::Result<Bytes>> {
         let xml = response.body().bytes().unwrap_or_default();
-        Some((xml.slice_ref(xml.strip_prefix(DECLARATION.as_bytes()).unwrap_or(&xml)), None))
-    });
-    let chunks = stream::iter([Bytes::from(DECLARATION)]).chain(rest);
-    let frames = chunks.map(|chunk| Ok::<_, Infallible>(Frame::data(chunk)));
-    let mut response = Response::new(Body::http_body_unsync(StreamBody::new(frames)));
-    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/xml"));
-    response
+        let xml = xml.slice_ref(xml.strip_prefix(DECLARATION.as_bytes()).unwrap_or(&xml));
+        if response.status().is_success() || self.reads_errors {
+            return vec![Ok(xml)];
+        }
+        // A proxy may hide the break. Clients that don't parse the body search it for this code.
+        let unclosed = "<Error><Code>InternalError</Code><Cause>";
+        vec![Ok(unclosed.into()), Ok(xml), Err(io::Error::other("the copy has failed"))]
+    }
 }

@@ -111,9 +111,9 @@ impl S3 {
 
     /// A handler for [`Gate::listen`].
     pub async fn handle(self: Arc<Self>, request: Request<oncekv_gate::Upload>) -> Response<Body> {
-        match request.method() == Method::PUT && request.body().is_end_stream() {
-            true => lengthy::begin_in_time(Box::pin(self.respond(request))).await,
-            false => self.respond(request).await,
+        match lengthy::Lengthy::of(&request).filter(|_| request.body().is_end_stream()) {
+            Some(lengthy) => lengthy.begin_in_time(Box::pin(self.respond(request))).await,
+            None => self.respond(request).await,
         }
     }
 

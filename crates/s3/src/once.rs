@@ -1,7 +1,7 @@
 //! Makes a call's retries take effect once, and never takes two calls for one.
 
 use crate::{
-    call::Call,
+    call::{Call, is_from},
     conditions::{ATTEMPTS, applied},
     digests::md5_hex,
     error::{self, failed},
@@ -33,7 +33,7 @@ const UNIQUE_IDS: [&str; 9] = [
 impl Call<'_> {
     /// What all attempts at this call have in common, and no other call has.
     pub fn idempotency_key(&self) -> S3Result<Option<String>> {
-        let invocation = || self.headers.get("amz-sdk-invocation-id").filter(|_| self.has_unique_ids());
+        let invocation = || self.headers.get("amz-sdk-invocation-id").filter(|_| is_from(&self.headers, &UNIQUE_IDS));
         let Some(key) = self.headers.get("idempotency-key").or_else(invocation) else { return Ok(None) };
         if self.signed_at().is_some_and(|time| time < Timestamp::from(SystemTime::now() - ATTEMPTS_WITHIN)) {
             let message = "it was signed over five minutes ago, so another attempt may have been applied and forgotten";
@@ -65,12 +65,6 @@ impl Call<'_> {
             &format!("{}-{}-{}:{}:{}", year?, month?, day_and_hour?, minute?, second?),
         )
         .ok()
-    }
-
-    /// A page can't set `User-Agent`, so the SDK names itself in the other.
-    fn has_unique_ids(&self) -> bool {
-        let agents = ["user-agent", "x-amz-user-agent"].into_iter().filter_map(|name| self.header(name));
-        agents.flat_map(|agent| agent.split(' ')).any(|word| UNIQUE_IDS.iter().any(|start| word.starts_with(start)))
     }
 
     /// For a call that writes `key` once.

@@ -151,7 +151,7 @@ impl Call<'_> {
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
         self.check_claims(input, size_bytes, &attributes)?;
         let staged = self.stage(upload, record, &parts).await?;
-        self.count_completion(upload).await?;
+        self.count_completion(upload, target).await?;
         let write = |value, attributes, guard| {
             let change = Change::Put { value, attributes, modified_unix_ms: None, guard };
             self.write_unless_refused(target, change, &conditions)

@@ -2,11 +2,14 @@
 //!
 //! A purge ends an upload with such a count, as its parts may be a copy of a deleted object. So the count and the seal
 //! on its bundle go again once every completion has been refused.
+//!
+//! A count that stays is from a completion that was cut short. Whether that one was applied shows only in its receipt, so
+//! no other may go on once such a receipt could have expired.
 
 use super::{COMPLETING, Upload, bundle_of, no_such_upload};
-use crate::{call::Call, error::failed, write::put};
-use oncekv_types::{Attributes, Condition, Item, Outcome, Value, Write};
-use s3s::S3Result;
+use crate::{call::Call, error::failed, once::Target, write::put};
+use oncekv_types::{Attributes, Change, Condition, Item, Outcome, Value, Version, Write};
+use s3s::{S3Result, s3_error};
 
 /// `None` for the mark of release 0.3.0, which doesn't count, and so stays.
 fn count(record: &Item) -> Option<u64> {
@@ -15,9 +18,18 @@ fn count(record: &Item) -> Option<u64> {
 
 impl Call<'_> {
     /// Comes before a completion seals the bundle.
-    pub(super) async fn count_completion(&self, upload: &Upload) -> S3Result {
+    pub(super) async fn count_completion(&self, upload: &Upload, target: &Target) -> S3Result {
+        let timer = self.target(target.key.clone(), Some(format!("completing\n{}", upload.id())));
         loop {
             let record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
+            if count(&record) == Some(0) {
+                // It changes nothing. Its receipt is in the same range as a completion's, and expires no later.
+                timer.write(0, Change::Delete, Condition::version(Version::default())).await?;
+            } else if target.large.first_write().await.map_err(failed)?.is_some()
+                || timer.large.first_write().await.map_err(failed)?.is_none()
+            {
+                return Err(s3_error!(NoSuchUpload, "an earlier attempt was cut short, and may have completed it"));
+            }
             let count = count(&record).map(|count| (count + 1).to_string()).unwrap_or_default();
             if self.store.annotate(upload.record(), record, COMPLETING, count).await? {
                 return Ok(());

@@ -70,6 +70,10 @@ impl Upload {
         Key::new(Space::User, &self.0[..self.0.len() - ID_DIGITS - 1])
     }
 
+    fn id(&self) -> &str {
+        &self.0[self.0.len() - ID_DIGITS..]
+    }
+
     fn record(&self) -> Key {
         Key::new(Space::Internal, &format!("{RECORDS}{}", self.0))
     }

@@ -163,9 +163,8 @@ async fn a_purge_ends_an_upload_that_may_have_become_an_object_and_no_other() {
     server.put("/docs/a", "there").await;
     let conditional = server.request("POST", &refused).header("if-none-match", "*").body(&*parts);
     assert_eq!(conditional.send().await.outcome(), "412 PreconditionFailed");
-    server.store.fail_span(Span::prefix(Key::user("docs/").unwrap()), Error::OutcomeUnknown);
-    assert_eq!(server.request("POST", &cut_short).body(&*parts).send().await.outcome(), "504 InternalError");
-    server.store.fail(None);
+    let completion = server.request("POST", &cut_short).body(&*parts);
+    assert_eq!(cut_short_at_its_write(&server, completion).await, "504 InternalError");
 
     server.s3.clone().sweep_parts().await.unwrap();
     assert_eq!(server.keys_in(Space::Internal), 4);
@@ -233,4 +232,68 @@ async fn a_bucket_that_is_made_again_has_none_of_the_uploads_that_the_old_one_le
     let listed = server.get("/docs?delimiter=%2F&uploads=").await.body;
     assert!(listed.matches("<Upload>").count() == 1 && listed.contains("folder/"), "{listed}");
     assert_eq!(server.request("POST", &new).body(parts).send().await.outcome(), "200");
+}
+
+#[tokio::test]
+async fn a_completion_that_was_cut_short_after_its_write_never_applies_again() {
+    let server = Server::open().await;
+    let (target, parts) = begin(&server).await;
+    let complete = server.request("POST", &target).body(parts);
+    let cut_short = async {
+        while server.keys_in(Space::User) == 0 {
+            tokio::task::yield_now().await;
+        }
+        server.store.fail_span(Span::prefix(Key::new(Space::Internal, "")), Error::Unavailable);
+    };
+    server.store.delay(Duration::from_millis(20));
+    tokio::join!(complete.clone().send(), cut_short);
+    server.store.fail(None);
+    server.request("DELETE", "/docs/a").send().await;
+    assert_eq!(server.keys_in(Space::Internal), 2);
+
+    server.store.forget_receipts();
+    assert_eq!(complete.send().await.outcome(), "404 NoSuchUpload");
+    assert_eq!(server.keys_in(Space::User), 0);
+}
+
+#[tokio::test]
+async fn a_completion_that_was_cut_short_before_its_write_can_be_tried_again() {
+    let server = Server::open().await;
+    let (target, parts) = begin(&server).await;
+    let complete = server.request("POST", &target).body(parts);
+    assert_eq!(cut_short_at_its_write(&server, complete.clone()).await, "504 InternalError");
+    assert_eq!(complete.send().await.outcome(), "200");
+    assert_eq!(server.get("/docs/a").await.body, "part");
+}
+
+async fn cut_short_at_its_write(server: &Server, completion: crate::client::Request) -> String {
+    server.store.fail_puts(Span::prefix(Key::user("docs/").unwrap()), Error::OutcomeUnknown);
+    let outcome = completion.send().await.outcome();
+    server.store.fail(None);
+    outcome
+}
+
+#[tokio::test]
+async fn a_copy_that_fails_after_its_200_has_no_whole_answer_unless_the_client_reads_errors() {
+    let server = Server::open().await;
+    server.put("/docs/a", &"1".repeat(17 << 20)).await;
+    server.store.delay(Duration::from_millis(1200));
+    server.store.fail_puts(Span::prefix(Key::user("docs/").unwrap()), Error::NoSpace);
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a");
+    let from = |agent| copy.clone().unsigned_header("user-agent", agent).send();
+    let (other, boto) = tokio::join!(from("MinIO (linux; amd64) minio-go/v7"), from("Boto3/1.45 Botocore/1.45"));
+    assert_eq!([other.outcome(), boto.outcome()], ["200 InternalError", "200 InsufficientStorage"]);
+    let last_chunk = "\r\n0\r\n\r\n";
+    assert!(boto.body.ends_with(last_chunk) && !other.body.ends_with(last_chunk), "{}", other.body);
+    assert!(other.body.matches("<Error>").count() > other.body.matches("</Error>").count(), "{}", other.body);
+}
+
+#[tokio::test]
+async fn a_copy_for_the_cpp_sdk_is_never_silent_for_long() {
+    let server = Server::open().await;
+    server.put("/docs/a", "text").await;
+    server.store.delay(Duration::from_millis(1500));
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a");
+    let copy = copy.unsigned_header("user-agent", "aws-sdk-cpp/1.11").send().await;
+    assert_eq!((copy.header("transfer-encoding"), copy.element("ETag").is_some()), (Some("chunked"), true));
 }
