@@ -149,6 +149,7 @@ fn answers() {
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
         Response::Setbacks(oncekv_types::Setbacks { keys: vec![(key(), oncekv_types::Setback::Older)], more: 2 }),
+        Response::Receipt(oncekv_types::FirstWrite { body: Some(FINGERPRINT), outcome: Outcome::Deleted }),
     ]);
     golden.variants([PurgeProgress::UnderWay("u".into()), PurgeProgress::Finished, PurgeProgress::Failed("f".into())]);
     golden.variants([
@@ -214,6 +215,5 @@ fn a_force_that_names_the_survivors() {
 fn a_receipt_that_is_read() {
     let mut golden = Golden::default();
     golden.record(Request::receipt(key(), "i".into()));
-    golden.record(Response::Receipt(oncekv_types::FirstWrite { body: Some(FINGERPRINT), outcome: Outcome::Deleted }));
     insta::assert_snapshot!(golden);
 }
