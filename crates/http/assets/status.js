@@ -33,9 +33,13 @@ function bytes(number) {
   return power ? `${(number / 1000 ** power).toFixed(1)} ${"kMGTP"[power - 1]}B` : `${number} B`;
 }
 
+// Until a node has saved this much, what it wrote at its start would drown out the rest.
+const TELLING_BYTES = 64e6;
+
 function writtenPerSaved(nodes) {
-  const counting = nodes.filter((node) => node.metrics.client_bytes_total != null);
-  const saved = sum(counting, (node) => node.metrics.client_bytes_total);
+  const savedBy = ({ metrics }) => metrics.client_bytes_total + metrics.catch_up_bytes_total;
+  const counting = nodes.filter((node) => node.metrics.client_bytes_total != null && savedBy(node) >= TELLING_BYTES);
+  const saved = sum(counting, savedBy);
   return saved ? (sum(counting, (node) => node.metrics.disk.written_bytes_total) / saved).toFixed(2) : "–";
 }
 

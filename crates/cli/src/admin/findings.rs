@@ -58,9 +58,10 @@ impl Findings {
     fn nodes(&mut self, status: &ClusterStatus) {
         let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.up);
         self.each(&down, |node| unreachable(node, status.health));
-        for trouble in [stalled, slow, damaged, short_of_space, certificate, draining] {
+        for trouble in [stalled, slow, damaged, short_of_space, certificate] {
             self.each(&up, trouble);
         }
+        self.each(&up, |node| draining(status, node));
         // In a healthy cluster these are the copies of planned moves.
         if status.health != Health::Healthy {
             self.each(&up, catching_up);
@@ -204,10 +205,14 @@ fn catching_up(node @ NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding 
     Some((problem, None))
 }
 
-fn draining(node: &NodeStatus) -> Finding {
-    let name = &node.name;
-    node.draining.then(|| match node.replicas {
-        0 => (format!("{name} is drained"), Some(format!("stop {name}, then `oncekv node forget {name}`"))),
-        left => (format!("{name} is draining, with {} left", counted(left, "replica")), None),
+fn draining(status: &ClusterStatus, node: &NodeStatus) -> Finding {
+    let (name, left) = (&node.name, counted(node.replicas, "replica"));
+    node.draining.then(|| match (node.replicas, status.check_room_without(node)) {
+        (0, _) => (format!("{name} is drained"), Some(format!("stop {name}, then `oncekv node forget {name}`"))),
+        (_, Ok(())) => (format!("{name} is draining, with {left} left"), None),
+        (_, Err(why)) => (
+            format!("{name} has {left} left, and its drain can't end: {why}"),
+            Some(format!("add a node, or `oncekv node undrain {name}`")),
+        ),
     })
 }

@@ -108,7 +108,10 @@ async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
             most_bytes = node.stored_bytes.max(most_bytes);
             let estimate =
                 oncekv_placement::time_left(began.elapsed(), most_bytes - node.stored_bytes, node.stored_bytes);
-            let estimate = estimate.map(|seconds| format!(", about {}", time(seconds))).unwrap_or_default();
+            let estimate = match status.check_room_without(node) {
+                Ok(()) => estimate.map(|seconds| format!(", about {}", time(seconds))).unwrap_or_default(),
+                Err(why) => format!(", which can't all move: {why}"),
+            };
             bar.set_message(format!(
                 "{} ({}) left{estimate}",
                 counted(node.replicas, "replica"),

@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 /// Nodes that have just started have elected their leaders, and reported, well within this time.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
+/// Until a node has saved this much, what it wrote at its start would drown out the rest. `status.js` has the same.
+const TELLING_BYTES: u64 = 64_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -77,10 +79,9 @@ fn verdict(status: &ClusterStatus) -> String {
 
 fn row(node: &NodeStatus) -> [String; 10] {
     let disk = &node.metrics.disk;
-    let written = match node.metrics.client_bytes_total.unwrap_or_default() {
-        0 => "-".into(),
-        saved => format!("{:.2}", disk.written_bytes_total as f64 / saved as f64),
-    };
+    let saved = node.metrics.client_bytes_total.map(|put| put + node.metrics.catch_up_bytes_total);
+    let ratio = saved.filter(|&saved| saved >= TELLING_BYTES).map(|it| disk.written_bytes_total as f64 / it as f64);
+    let written = ratio.map_or("-".into(), |ratio| format!("{ratio:.2}"));
     let state = match (node.up, node.draining) {
         (false, _) => "down",
         (true, true) => "draining",
@@ -133,7 +134,7 @@ mod tests {
         let disk = DiskMetrics {
             capacity_bytes: 4_000_000_000,
             available_bytes: 2_400_000_000,
-            written_bytes_total: 103,
+            written_bytes_total: 103_000_000,
             ..Default::default()
         };
         let node = |name: &str| NodeStatus {
@@ -146,7 +147,7 @@ mod tests {
             stored_bytes: 1_400_000_000,
             used_bytes: 1_600_000_000,
             metrics: NodeMetrics {
-                client_bytes_total: Some(100),
+                client_bytes_total: Some(100_000_000),
                 disk: disk.clone(),
                 release: release("0.2.0", 2),
                 formats: Formats::at(Format(2)),
@@ -180,6 +181,22 @@ mod tests {
         status.nodes[1].metrics.disk.damaged_values_total = 1;
         (status.nodes[2].up, status.nodes[2].silent_seconds) = (false, 250);
         insta::assert_snapshot!(render(&status));
+    }
+
+    #[test]
+    fn a_drain_that_cannot_end_says_why() {
+        let mut status = healthy();
+        status.nodes[0].draining = true;
+        assert!(render(&status).contains("n1 has 12 replicas left, and its drain can't end: without n1, 3 replicas"));
+    }
+
+    #[test]
+    fn a_restart_does_not_inflate_the_bytes_written_for_each_saved() {
+        let mut node = healthy().nodes.remove(0);
+        node.metrics.client_bytes_total = Some(10_000);
+        assert_eq!(row(&node)[9], "-");
+        node.metrics.catch_up_bytes_total = 100_000_000;
+        assert_eq!(row(&node)[9], "1.03");
     }
 
     #[test]

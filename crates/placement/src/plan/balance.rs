@@ -104,7 +104,8 @@ impl Planner<'_> {
         let settled = self.now - range.resized >= self.settings.load_settles_after;
         // A leader that leaves must first hand over to a member that stays, which is no help if that is swamped too.
         let is_swamped = |slot: &Slot| *slot == self.leader || self.node(*slot).is_swamped();
-        let leader_stays = range.footprint.homes.iter().all(is_swamped);
+        // A sole replica hands over to its successor.
+        let leader_stays = range.footprint.homes.len() > 1 && range.footprint.homes.iter().all(is_swamped);
         let movable = move |&&from: &&Slot| {
             range.pairing(self.now).is_none()
                 && (settled || self.haste(from) == Haste::Brisk)

@@ -7,7 +7,7 @@ use crate::{
     node::{Node, Slot, Sum},
     range::Range,
 };
-use oncekv_types::BLOCK_BYTES;
+use oncekv_types::{BLOCK_BYTES, MOVE_SPARE_PARTS, REPAIR_SPARE_PARTS};
 
 /// A search looks at the peers of the members that stay, and at this many other nodes.
 const STRANGERS: usize = 128;
@@ -66,9 +66,9 @@ impl Planner<'_> {
 
     pub(super) fn could_hold(&self, node: &Node, range: &Range, haste: Haste) -> bool {
         let (spare_parts, able) = if haste == Haste::Urgent {
-            (32, true)
+            (REPAIR_SPARE_PARTS, true)
         } else {
-            (10, node.recovered && node.is_fit(self.now, self.settings))
+            (MOVE_SPARE_PARTS, node.recovered && node.is_fit(self.now, self.settings))
         };
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.
         let padding_bytes =

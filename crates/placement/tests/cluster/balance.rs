@@ -59,6 +59,13 @@ fn nodes_on_one_host_share_its_copy() {
 }
 
 #[test]
+fn a_second_disk_of_the_only_host_gets_its_share() {
+    let mut cluster = Layout { nodes_per_host: 2, ..Layout::new(1, 100) }.build();
+    double(&mut cluster);
+    assert!(cluster.bytes_spread() <= 0.1, "{}", cluster.summary());
+}
+
+#[test]
 fn a_full_node_sheds_and_takes_nothing() {
     let mut cluster = Layout::new(6, 200).build();
     cluster.settle(100);

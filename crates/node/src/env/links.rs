@@ -1,0 +1,55 @@
+//! Tells a broken link from a dead node.
+//!
+//! A ping names the nodes that its sender misses, and the pong those of them that answer the other. So it takes a third
+//! node's word that a silent one is well. Nothing but the choice of leaders and of new members rests on this.
+
+use oncekv_types::NodeId;
+use std::collections::BTreeMap;
+
+/// A node that dies or returns is seen to do so by all its peers within this long of each other.
+const BROKEN_AFTER_TICKS: u64 = 20;
+/// A peer's word lapses unless its next pings or pongs repeat it.
+const WORD_LASTS_TICKS: u64 = 30;
+
+#[derive(Default)]
+pub struct Links {
+    /// Whom each peer misses, and the tick at which it said so.
+    missed_by: BTreeMap<NodeId, (Vec<NodeId>, u64)>,
+    /// The nodes that are silent here, with the first and the last tick at which a peer said that it reaches them.
+    reached_by_others: BTreeMap<NodeId, (u64, u64)>,
+}
+
+impl Links {
+    pub fn note_missed(&mut self, by: NodeId, missed: Vec<NodeId>, tick: u64) {
+        match missed.is_empty() {
+            true => self.missed_by.remove(&by),
+            false => self.missed_by.insert(by, (missed, tick)),
+        };
+    }
+
+    /// The nodes that it misses, and those that miss it. It may not be pinging the latter.
+    pub fn apart_from(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let missed = self.missed_by.get(&node).into_iter().flat_map(|(missed, _)| missed);
+        let missing_it = self.missed_by.iter().filter(move |(_, (missed, _))| missed.contains(&node));
+        missed.chain(missing_it.map(|(other, _)| other)).copied()
+    }
+
+    pub fn note_reached_by_other(&mut self, node: NodeId, tick: u64) {
+        self.reached_by_others.entry(node).or_insert((tick, tick)).1 = tick;
+    }
+
+    pub fn note_up(&mut self, node: NodeId) {
+        self.reached_by_others.remove(&node);
+    }
+
+    pub fn on_tick(&mut self, tick: u64) {
+        self.missed_by.retain(|_, (_, said_at)| tick - *said_at < WORD_LASTS_TICKS);
+        self.reached_by_others.retain(|_, (_, last)| tick - *last < WORD_LASTS_TICKS);
+    }
+
+    /// The nodes that this one can't reach, though a peer can.
+    pub fn broken(&self) -> impl Iterator<Item = NodeId> {
+        let lasting = self.reached_by_others.iter().filter(|(_, (first, last))| last - first >= BROKEN_AFTER_TICKS);
+        lasting.map(|(&node, _)| node)
+    }
+}
