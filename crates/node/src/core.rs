@@ -5,7 +5,7 @@ use crate::{
     cx::Cx,
     env::{Env, PeerNews},
     recovery,
-    replicas::{Notice, Replicas, open, presence, receive, settle, tick::Ticker},
+    replicas::{Notice, Replicas, contest, open, presence, receive, settle, tick::Ticker},
     requests::{Requests, Services},
     stop::Stop,
     task::{Shared, Task},
@@ -227,6 +227,9 @@ impl Core {
             Notice::AgeReceipts { range, generation, term } => {
                 self.cx.spawn(upkeep::age_receipts(self.cx.clone(), range, generation, term));
             }
+            Notice::Contested { range, replica } => {
+                self.cx.spawn(recovery::decide_contest(self.cx.clone(), range, replica));
+            }
             Notice::Changed => services.reports.report_soon(),
             Notice::Removed(range) => {
                 services.reports.on_removed(range);
@@ -246,6 +249,7 @@ impl Core {
             }
             effects.extend(env.store.flush(env.now.moment)?.into_iter().map(|(id, job)| Effect::Disk { id, job }));
             effects.extend(env.drain_effects());
+            effects.extend(contest::take_verdict(replicas, env.now.moment).map(Effect::Forked));
             Result::Ok(())
         })?;
         self.requests.drain_replies(&mut effects);

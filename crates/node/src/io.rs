@@ -107,6 +107,8 @@ pub enum Effect {
     Forget(NodeId),
     /// To be made durable, for the next [`Start`]. If the release lacks the required format, the node must end.
     StoreFormats(Formats),
+    /// The node has met another history of one of its ranges. It must end, and not start again by itself. The text says why.
+    Forked(String),
     /// The clean stop is finished.
     Stopped,
 }

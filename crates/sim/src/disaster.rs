@@ -43,6 +43,7 @@ impl Cluster {
             self.coverage.hit("operator: lost nodes start empty before a recovery");
             dead.iter().for_each(|&node| self.take_over(node));
             self.work_for_a_while();
+            self.end_faults();
         }
         self.sleep(secs(2));
         self.set_load(None);

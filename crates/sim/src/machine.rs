@@ -9,7 +9,7 @@ use crate::{
     secs,
 };
 use oncekv_node::{Event, Node, Now, Settings, Start};
-use oncekv_storage::disk::{DiskError, Job};
+use oncekv_storage::disk::{Disk, DiskError, Job};
 use oncekv_types::{BootId, Formats, Moment, NodeId};
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -289,6 +289,15 @@ impl Cluster {
         image.end_process();
         image.lose_power(&mut self.dice);
         image
+    }
+
+    /// The disk with its witness, as in a snapshot of the whole machine. The function that it returns goes back to that.
+    pub fn snapshot(&mut self, node: usize) -> impl FnOnce(&mut Self) + use<> {
+        let (image, witness) = (self.image(node), self.machines[node].disk.witness());
+        move |cluster| {
+            cluster.swap_disk(node, Some(image));
+            cluster.machines[node].disk.set_witness(witness).expect("no fuse is set");
+        }
     }
 
     /// Kills the node, and gives it another disk: an old image, or an empty one. The machine keeps its witnesses.

@@ -194,6 +194,10 @@ impl Cluster {
                 let at = self.now + self.dice.spread(us(5)..4 * self.shape.scheduling_time);
                 self.plan(at, Happening::Tell(life, Box::new(Event::Computed(id))));
             }
+            Effect::Forked(reason) => {
+                assert!(self.script.has_two_histories, "false alarm: n{} says that {reason}", life.node);
+                self.give_up(life.node);
+            }
             Effect::Stopped => {
                 self.coverage.hit("node: clean stop finished");
                 self.end_process(life.node);

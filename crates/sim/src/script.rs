@@ -20,6 +20,8 @@ pub struct Script {
     pub drag: Option<Drag>,
     /// While this is set, leaders get these orders in place of placement's.
     pub orders: Option<Vec<Order>>,
+    /// While this is set, a node may stop for good because it has met another history. It then counts as destroyed.
+    pub has_two_histories: bool,
 }
 
 impl Cluster {

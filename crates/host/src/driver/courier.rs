@@ -71,6 +71,7 @@ impl Courier {
                         inbox.post(Event::Computed(id));
                     });
                 }
+                Effect::Forked(reason) => self.peers.write_off(reason),
                 Effect::Stopped => {}
             }
         }

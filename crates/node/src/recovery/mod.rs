@@ -1,6 +1,7 @@
 //! How a replica gets what the log can't give it: a whole range's difference, or single values.
 
 mod catch_up;
+mod contest;
 mod force;
 mod rejoin;
 mod repair;
@@ -8,6 +9,7 @@ mod snapshots;
 pub mod sole;
 
 pub use catch_up::CatchUp;
+pub use contest::decide_contest;
 pub use force::{Forcing, list_remaining_receipts, list_remains, replica_states};
 pub use rejoin::{ask_about_leaderless_forever, awaited, awaited_keepers, later_routes, notice_pause, rejoin_forever};
 pub use repair::ValueRepair;

@@ -1,6 +1,7 @@
 //! Makes and removes replicas here as descriptors show this node joining and leaving ranges.
 
 use super::{
+    contest,
     count::Count,
     replica::{Phase, Replica},
     standing::Title,
@@ -17,7 +18,12 @@ use oncekv_wire::{Body, Merge, RangeState};
 pub(super) fn join(replicas: &mut Replicas, env: &mut Env, range: &Descriptor, body: &Body) -> Result<()> {
     let Some(member) = range.member(env.id) else { return Ok(()) };
     match replicas.get_mut(range.id) {
-        Some(old) if old.group.replica() < member.replica => replicas.remove(env, range.id, member.replica),
+        Some(old) if old.group.replica() < member.replica => {
+            if !contest::yields(replicas, range.id, range) {
+                return Ok(());
+            }
+            replicas.remove(env, range.id, member.replica);
+        }
         Some(old) => {
             let later = old.group.replica() == member.replica && old.range().generation < range.generation;
             if later && old.phase() == Phase::Empty {
@@ -28,7 +34,7 @@ pub(super) fn join(replicas: &mut Replicas, env: &mut Env, range: &Descriptor, b
         None => {}
     }
     let allowed = member.replica >= records::least_replica(&env.store, range.id)?;
-    if allowed && superseded(env, range, member.replica).is_none() {
+    if allowed && replicas.fork.is_none() && superseded(env, range, member.replica).is_none() {
         let state = RangeState { range: range.clone(), applied: Position::default(), merge: Merge::None };
         replicas.create(env, member.replica, state, Phase::Empty, Count::default());
         // A replica that was given up still inquires. And any message may be old, if this node has been away.
@@ -64,21 +70,28 @@ fn awaits_absorption(replicas: &Replicas, env: &Env, upper: &Replica) -> bool {
 ///
 /// No table of routes can stand in for this, as a later route for any of a route's keys displaces all of it.
 pub fn supersede(replicas: &mut Replicas, heir: &Descriptor) {
-    for replica in replicas.iter_mut() {
-        let own = replica.range();
-        if heir.id != own.id && heir.generation > own.generation && heir.span.contains(&own.span.start) {
-            replica.set_title(Title::Superseded);
+    let is_replaced = |own: &&Descriptor| {
+        heir.id != own.id && heir.generation > own.generation && heir.span.contains(&own.span.start)
+    };
+    for range in Vec::from_iter(replicas.iter().map(Replica::range).filter(is_replaced).map(|own| own.id)) {
+        if contest::yields(replicas, range, heir) {
+            replicas.at(range).set_title(Title::Superseded);
         }
     }
 }
 
-/// Removes the replicas that the routes show to be obsolete. Returns whether there were any.
+/// Removes the replicas that the routes show to be obsolete, or contests them. Returns whether there were any.
 pub fn remove_obsolete(replicas: &mut Replicas, env: &mut Env) -> bool {
-    let (mut obsolete, mut spared) = (Vec::new(), Vec::new());
+    if replicas.fork.is_some() {
+        return false;
+    }
+    let (mut obsolete, mut spared, mut contested) = (Vec::new(), Vec::new(), Vec::new());
     for replica in replicas.iter() {
         let (range, own) = (replica.range(), replica.group.replica());
         let later = superseded(env, range, own);
-        if replica.title() == Title::Superseded || later.is_some_and(|later| later.range.id != range.id) {
+        if contest::is_defensible(replica) {
+            contested.extend(later.map(|later| (range.id, later.range.clone())));
+        } else if replica.title() == Title::Superseded || later.is_some_and(|later| later.range.id != range.id) {
             if awaits_absorption(replicas, env, replica) {
                 spared.push(range.id);
             } else {
@@ -88,7 +101,8 @@ pub fn remove_obsolete(replicas: &mut Replicas, env: &mut Env) -> bool {
             obsolete.push((range.id, ReplicaId(own.0 + 1)));
         }
     }
+    contested.iter().for_each(|(range, rival)| _ = contest::yields(replicas, *range, rival));
     spared.iter().for_each(|&range| replicas.at(range).set_title(Title::Superseded));
     obsolete.iter().for_each(|&(range, least_next)| replicas.remove(env, range, least_next));
-    !obsolete.is_empty()
+    !obsolete.is_empty() || !contested.is_empty()
 }

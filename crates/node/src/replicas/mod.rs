@@ -7,6 +7,7 @@
 mod absent;
 mod apply;
 mod changes;
+pub mod contest;
 pub mod copies;
 mod count;
 mod decoded;

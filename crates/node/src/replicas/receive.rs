@@ -1,6 +1,7 @@
 //! Hands a peer's message to its group, first making the replica if the message introduces it.
 
 use super::{
+    contest,
     holds::Ended,
     membership, merge, settle,
     standing::Standing,
@@ -68,8 +69,10 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
         Body::Heartbeat { .. } => !env.store.needing_repair(&replica.range().span, 1)?.is_empty(),
         _ => false,
     };
-    if replica.group.receive(from, message, &env.peers, repairing) == Received::MustCopy {
-        replicas.notify(Notice::Behind { range, leader: from });
+    match replica.group.receive(from, message, &env.peers, repairing) {
+        Received::Done => {}
+        Received::MustCopy => replicas.notify(Notice::Behind { range, leader: from }),
+        Received::Diverged => contest::on_divergence(replicas, env, range),
     }
     settle::persist(replicas, env, range, offered);
     replicas.touch(range);

@@ -66,6 +66,8 @@ pub struct Replica {
     pub(super) recent: Recent,
     pub(super) watchers: Watchers,
     title: Title,
+    /// A later descriptor that has no place for it, while that is [contested](super::contest).
+    rival: Option<Box<Descriptor>>,
     phase: Phase,
     merge: Merge,
     count: Count,
@@ -102,6 +104,7 @@ impl Replica {
             recent: Recent::default(),
             watchers: Watchers::default(),
             title: Title::Confirmed,
+            rival: None,
             phase,
             merge,
             count,
@@ -206,11 +209,19 @@ impl Replica {
             Standing::InDoubt
         } else if !self.is_live() {
             Standing::VotesOnly
-        } else if self.is_frozen() {
+        } else if self.is_frozen() || self.rival.is_some() {
             Standing::Frozen
         } else {
             Standing::Serving
         }
+    }
+
+    pub fn rival(&self) -> Option<&Descriptor> {
+        self.rival.as_deref()
+    }
+
+    pub(super) fn set_rival(&mut self, rival: Descriptor) {
+        self.rival = Some(Box::new(rival));
     }
 
     pub(super) fn title(&self) -> Title {

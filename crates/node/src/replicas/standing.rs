@@ -17,7 +17,7 @@ pub enum Standing {
     InDoubt,
     /// It has no complete and durable copy of its keys yet.
     VotesOnly,
-    /// Its lower neighbour is about to absorb it.
+    /// Its lower neighbour is about to absorb it, or it is [contested](super::contest).
     Frozen,
     Serving,
 }

@@ -5,6 +5,7 @@
 use super::{
     absent::Absent,
     changes::Missed,
+    contest::{self, Fork},
     count::Count,
     holds::Holds,
     leftovers::Leftovers,
@@ -52,6 +53,11 @@ pub enum Notice {
         generation: Generation,
         term: Term,
     },
+    /// A later route has no place for the replica, which may yet be one of a working majority.
+    Contested {
+        range: RangeId,
+        replica: ReplicaId,
+    },
     /// The leader, bounds or members of a range have changed.
     Changed,
     Removed(RangeId),
@@ -65,6 +71,7 @@ pub struct Replicas {
     pub(super) leftovers: Leftovers,
     pub(super) absent: Absent,
     pub(super) client_bytes: u64,
+    pub(super) fork: Option<Fork>,
     by_range: BTreeMap<RangeId, Replica>,
     /// Those that own keys, by their first.
     owners: BTreeMap<Key, RangeId>,
@@ -90,6 +97,7 @@ impl Replicas {
             leftovers: Leftovers::default(),
             absent: Absent::default(),
             client_bytes: 0,
+            fork: None,
             by_range: BTreeMap::new(),
             owners: BTreeMap::new(),
             dirty: BTreeSet::new(),
@@ -382,6 +390,9 @@ impl Replicas {
         };
         let (may_copy, old_basis) = (since.is_none_or(holds), replica.basis());
         let old_end = replica.range().span.end.clone();
+        if absorbed.iter().filter(|&&other| !contest::yields(self, other, new)).count() > 0 {
+            return Err(Fail::Lost);
+        }
         self.leftovers.forget(&new.span);
         if !may_copy {
             return Err(Fail::Lost);

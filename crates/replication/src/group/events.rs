@@ -92,6 +92,7 @@ impl Group {
                 self.raft.say_in_term(from, term, reply);
             }
             _ if self.is_in_doubt() => {}
+            _ if term >= self.term() && self.contradicts(&body) => return Received::Diverged,
             Body::Heartbeat { commit, trimmed } => {
                 self.raft.step(from, term, body);
                 let leads = term == self.term() && self.note_leader(from, around);
@@ -267,6 +268,22 @@ impl Group {
     }
 
     // Following.
+
+    /// Whether the message calls an entry committed that can't be in one log with those that are committed here.
+    ///
+    /// No fault of the model leads to that. A disk that went back together with its witness does.
+    fn contradicts(&self, body: &Body) -> bool {
+        let own = self.raft.commit();
+        let conflicts = |other: Position| match other.index <= own.index {
+            true => other.term > own.term || self.position(other.index).is_some_and(|here| here != other),
+            false => other.term < own.term,
+        };
+        match *body {
+            Body::Heartbeat { commit, trimmed } => conflicts(commit) || conflicts(trimmed),
+            Body::Append { after, commit, .. } => after.index <= commit && conflicts(after),
+            _ => false,
+        }
+    }
 
     /// Returns whether Raft takes the sender for the leader.
     fn note_leader(&mut self, from: ReplicaId, around: &impl Surroundings) -> bool {

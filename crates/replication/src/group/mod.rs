@@ -48,6 +48,8 @@ pub enum Received {
     Done,
     /// The sender leads, and this replica can follow it only by copying the difference.
     MustCopy,
+    /// The sender has committed other entries than this replica has, so the range has two histories. Nothing was taken.
+    Diverged,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

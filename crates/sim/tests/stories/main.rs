@@ -25,6 +25,7 @@ mod scans;
 mod slow_nodes;
 mod sole_voters;
 mod spans;
+mod two_histories;
 #[cfg(feature = "next-format")]
 mod upgrades;
 

@@ -2,7 +2,7 @@
 
 use crate::{fill, members, members_of, route, tell, time_to_write, version};
 use oncekv_replication::{Command, Proposal};
-use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
+use oncekv_sim::{Cluster, Cut, Damage, Load, Script, Shape, ms, secs};
 use oncekv_storage::disk::Job;
 use oncekv_types::{Descriptor, Epoch, Key, Order, RangeId, Request, Response, Space};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Message, Op, Reply};
@@ -508,6 +508,14 @@ fn a_range_that_was_given_up_during_a_merge_serves_nothing_while_it_waits_to_be_
             stays_absorbing || (from == survivor && is_lost.contains(&to) && !gives_routes(message))
         }));
         resurrect_and_read(cluster, &lost, HIGH);
+
+        // By hiding its end, this story has revived the lower range.
+        cluster.script = Script { has_two_histories: true, ..Script::default() };
+        cluster.sleep(secs(20));
+        assert!(lost.iter().any(|&node| cluster.machines[node].destroyed));
+        lost.into_iter().for_each(|node| cluster.take_over(node));
+        cluster.sleep(secs(5));
+        cluster.recover_and_accept();
     });
 }
 
