@@ -5,7 +5,7 @@ use crate::{
     download::{LEAST_GUESS_BYTES, Need, reserved},
 };
 use bytes::Bytes;
-use oncekv_types::{Cursor, Error, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
+use oncekv_types::{Cursor, Error, PIECES, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -155,6 +155,8 @@ pub enum Start {
 
 enum Next {
     Here(Fetched),
+    /// The batch before it has a large value. A page that waited for all of that would keep its memory from others.
+    Later(Cursor),
     Coming(AbortOnDropHandle<Result<Fetched, Error>>),
     /// With the cursor, if the limit came before the end of the span.
     End(Option<Cursor>),
@@ -164,9 +166,9 @@ pub struct Pages {
     source: Source,
     open: Open,
     next: Next,
-    /// Where the batch that was last given out ended.
-    reached: Option<Cursor>,
-    keeping_open: Option<AbortOnDropHandle<()>>,
+    /// `None` for a new scan that has ended with its first batch.
+    scan: Option<Cursor>,
+    _keeping_open: Option<AbortOnDropHandle<()>>,
     wanted: u64,
 }
 
@@ -214,8 +216,27 @@ impl Gate {
             Start::Resume(cursor) => Request::NextPage { cursor: cursor.clone(), page },
         };
         let (first, open) = source.fetch(request, wanted, false).await?;
-        Ok(Pages { source, open, next: Next::Here(first), reached: None, keeping_open: None, wanted })
+        let scan = match start {
+            Start::New(_) => first.cursor.clone(),
+            Start::Resume(cursor) => Some(cursor),
+        };
+        let _keeping_open = scan.clone().map(|it| AbortOnDropHandle::new(tokio::spawn(keep_open(service.clone(), it))));
+        Ok(Pages { source, open, next: Next::Here(first), scan, _keeping_open, wanted })
     }
+}
+
+/// A scan does not count as unused while its pages are being sent, however long one takes.
+async fn keep_open(service: Arc<dyn Service>, cursor: Cursor) {
+    let page = PageSize { entries: 1, values: false, room_bytes: 0 };
+    loop {
+        tokio::time::sleep(TOUCH_EVERY).await;
+        let _or_the_next_page_fails = service.call(Request::NextPage { cursor: cursor.clone(), page }).await;
+    }
+}
+
+fn has_large_value(batch: &Batch) -> bool {
+    let is_large = |entry: &ScanEntry| matches!(entry, ScanEntry::Item { item, value: Some(_), .. } if item.attributes.contains_key(PIECES));
+    batch.entries.iter().any(is_large)
 }
 
 impl Pages {
@@ -223,15 +244,16 @@ impl Pages {
     pub async fn next(&mut self) -> Result<Option<Batch>, Error> {
         let Fetched { batch, cursor } = match std::mem::replace(&mut self.next, Next::End(None)) {
             Next::Here(fetched) => fetched,
+            Next::Later(cursor) => self.source.clone().fetch_midway(cursor, self.wanted).await?,
             Next::Coming(task) => task.await.expect("fetching a page does not panic")?,
             end @ Next::End(_) => {
                 self.next = end;
                 return Ok(None);
             }
         };
-        (self.reached, self.keeping_open) = (cursor.clone(), None);
         self.wanted -= batch.entries.len() as u64;
         self.next = match cursor {
+            Some(cursor) if self.wanted > 0 && has_large_value(&batch) => Next::Later(cursor),
             Some(cursor) if self.wanted > 0 => {
                 let fetch = self.source.clone().fetch_midway(cursor, self.wanted);
                 Next::Coming(AbortOnDropHandle::new(tokio::spawn(fetch)))
@@ -241,16 +263,16 @@ impl Pages {
         Ok(Some(batch))
     }
 
-    /// Until the next batch, the scan does not count as unused, however long this one takes to send.
-    pub fn keep_open(&mut self) {
-        let (service, reached) = (self.source.service.clone(), self.reached.clone());
-        let page = PageSize { entries: 1, values: false, room_bytes: 0 };
-        self.keeping_open = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            while let Some(cursor) = reached.clone() {
-                tokio::time::sleep(TOUCH_EVERY).await;
-                let _or_the_next_page_fails = service.call(Request::NextPage { cursor, page }).await;
-            }
-        })));
+    /// A cursor of the scan, unless the store has closed it already.
+    pub fn scan(&self) -> Option<&Cursor> {
+        self.scan.as_ref()
+    }
+
+    /// Ends the scan for all who have its cursors.
+    pub async fn close(self) {
+        if let Some(cursor) = self.scan {
+            let _or_it_expires = self.source.service.call(Request::CloseScan(cursor)).await;
+        }
     }
 
     /// Once `next` has given `None`: where to go on, if any entry is left. The scan then stays open.

@@ -173,7 +173,8 @@ impl Api {
             (["v1", "formats", _], _) => Err(Failure::method("PUT")),
             (["v1", "maintenance"], "POST") => self.maintain(&call, upload).await,
             (["v1", "maintenance", "pieces"], "POST") => self.collect_pieces(&call, upload).await,
-            (["v1", "maintenance" | "delete" | "delete-prefix"] | ["v1", "maintenance", "pieces"], _) => {
+            (["v1", "maintenance", "audit"], "POST") => self.audit_pieces(&call, upload).await,
+            (["v1", "maintenance" | "delete" | "delete-prefix"] | ["v1", "maintenance", "pieces" | "audit"], _) => {
                 Err(Failure::method("POST"))
             }
             _ => Err(Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; keys are under /v1/kv/")),

@@ -1,6 +1,7 @@
-//! The first step of a purge: deletes the pieces of dead large values, and the parts of uploads that have ended.
+//! What operators' commands ask of large values' pieces. Both jobs outlast a request, so the caller comes again.
 //!
-//! It outlasts a request, so the caller polls.
+//! The first step of a purge deletes the pieces of dead large values, and the parts of uploads that have ended. An audit
+//! finds the values that lack pieces.
 
 use crate::{
     Api, Call,
@@ -13,6 +14,7 @@ use futures_util::{
 };
 use oncekv_access::Role;
 use oncekv_gate::Upload;
+use oncekv_large::Audit;
 use oncekv_types::{PurgeProgress, Service};
 use std::{
     collections::VecDeque,
@@ -67,6 +69,12 @@ async fn collect(sweep: impl Future<Output = Result<(), String>>, service: Arc<d
 }
 
 impl Api {
+    pub(crate) async fn audit_pieces(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
+        call.grant.require(Role::Admin)?;
+        let audit: Audit = self.read_json(call, upload).await?;
+        Ok(body::json(&audit.step(call.service.clone()).await?))
+    }
+
     /// The body is the number of the purge.
     pub(crate) async fn collect_pieces(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::Admin)?;

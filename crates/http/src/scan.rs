@@ -35,15 +35,15 @@ impl Api {
             return Ok(body::text(content_type, end_line(0, None)));
         }
         let (large, allowed) = (self.large(&call), call.grant.span());
-        let (_keep_alive, resumed) = match &start {
-            Start::New(_) => (values.then(|| large.keep_alive(span.clone())), None),
-            Start::Resume(cursor) => (None, Some(cursor.clone())),
-        };
+        let is_new = matches!(start, Start::New(_));
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
-        // Even without values, since a later page may ask for them.
-        let page_keep_alive =
-            resumed.map(|cursor| self.scan_keep_alives.keep_alive(&cursor, span.intersection(&allowed)));
-        let writer = Writer { pages, span, allowed, attributes, count: 0, _keep_alive, page_keep_alive };
+        let page_keep_alive = pages.scan().and_then(|scan| match is_new {
+            true => values.then(|| self.scan_keep_alives.begin(scan, span.clone())),
+            // Even without values, since a later page may ask for them.
+            false => Some(self.scan_keep_alives.keep_alive(scan, span.intersection(&allowed))),
+        });
+        let writer =
+            Writer { pages, large: large.clone(), span, allowed, attributes, count: 0, claim: None, page_keep_alive };
         // The first step can still fail with a status of its own.
         let (first, writer) = writer.step().await?;
         let later = stream::try_unfold(writer, async |writer| match writer {
@@ -120,11 +120,13 @@ impl Chunk {
 
 struct Writer {
     pages: Pages,
+    large: Large,
     span: Span,
     allowed: Span,
     attributes: bool,
     count: u64,
-    _keep_alive: Option<KeepAlive>,
+    /// For the batch that is being sent.
+    claim: Option<KeepAlive>,
     page_keep_alive: Option<PageKeepAlive>,
 }
 
@@ -132,10 +134,21 @@ impl Writer {
     /// The next chunks, and the writer unless they are the last.
     async fn step(mut self) -> Result<(Vec<Chunk>, Option<Self>), Error> {
         if let Some(batch) = self.pages.next().await? {
+            for ScanEntry::Item { key, .. } | ScanEntry::Folder(key) in &batch.entries {
+                confine(&self.allowed, key)?;
+            }
+            self.claim = match self.large.claim(&batch.entries).await {
+                // Or each retry would be broken off at the same place.
+                Err(Error::ScanGone) => {
+                    self.pages.close().await;
+                    return Err(Error::ScanGone);
+                }
+                claim => claim?,
+            };
             return Ok((self.chunks(batch)?, Some(self)));
         }
         let rest = self.pages.rest().await?;
-        self.page_keep_alive.filter(|_| rest.is_none()).inspect(PageKeepAlive::note_last_page);
+        self.page_keep_alive.filter(|_| rest.is_some()).inspect(PageKeepAlive::note_cursor);
         rest.iter().try_for_each(|cursor| confine(&self.allowed, &cursor.next))?;
         let cursor = rest.map(|cursor| cursor::encode(&cursor, &self.span));
         Ok((vec![Chunk::Ready(end_line(self.count, cursor))], None))
@@ -145,7 +158,6 @@ impl Writer {
         let (mut chunks, mut lines) = (Vec::new(), Vec::new());
         for entry in take(&mut batch.entries) {
             let (ScanEntry::Item { key, .. } | ScanEntry::Folder(key)) = &entry;
-            confine(&self.allowed, key)?;
             self.count += 1;
             let name = key.name().into_owned();
             let ScanEntry::Item { key, item, value } = entry else {
@@ -166,7 +178,6 @@ impl Writer {
             push_json_line(&mut lines, &record);
             let Some(value) = value else { continue };
             if is_large(&item) {
-                self.pages.keep_open();
                 let found = Box::new(Download { item, bytes: value.bytes().clone(), start: 0 });
                 chunks.extend([Chunk::Ready(take(&mut lines).into()), Chunk::Pieces(key, found)]);
             } else if value.bytes().len() < OWN_CHUNK_BYTES {

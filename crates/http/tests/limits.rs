@@ -192,13 +192,32 @@ async fn later_pages_hold_the_large_values_of_their_own_scan_only() {
         let page = server.ask(&format!("GET /v1/scan?limit=1&{query}"), b"").await;
         query = format!("cursor={}", page.split_once("\"cursor\":\"").unwrap().1.split_once('"').unwrap().0);
     }
+    until(|| !server.store.keys(&Span::prefix(Key::new(Space::Internal, ""))).is_empty()).await;
     let holds = Request::Scan {
         scan: Scan { span: Span::prefix(Key::new(Space::Internal, "")), folders: None },
         page: PageSize { entries: 10, values: true, room_bytes: u32::MAX },
     };
     let Ok(Response::Page(page)) = server.store.call(holds).await else { panic!("the scan failed") };
-    let [ScanEntry::Item { value: Some(held), .. }] = &page.entries[..] else { panic!("the holds are {page:?}") };
-    assert_eq!(format::decode::<Span>(held.bytes()).unwrap(), Span::prefix(user("ada/")));
+    let [ScanEntry::Item { item, .. }] = &page.entries[..] else { panic!("the holds are {page:?}") };
+    let prefix = user("ada/");
+    assert_eq!(item.attributes["prefix"], format!("{} {}", prefix.raw().len(), checksum(prefix.raw()) as u16));
+}
+
+#[tokio::test]
+async fn a_first_page_holds_its_scans_large_values_and_a_cursor_that_has_lost_one_gets_410() {
+    let server = Server::start(Limits::default()).await;
+    server.store(user("a"), 1).await;
+    assert_eq!(status(&server.ask("PUT /v1/kv/b", &value(MAX_VALUE_BYTES + 1)).await), "200");
+    let page = server.ask("GET /v1/scan?limit=1&values=true", b"").await;
+    let cursor = page.split_once("\"cursor\":\"").unwrap().1.split_once('"').unwrap().0;
+    until(|| server.store.keys(&Span::prefix(Key::new(Space::Internal, "large-hold/scan/"))).len() == 1).await;
+
+    server.store(user("b"), 1).await;
+    let next = format!("GET /v1/scan?values=true&cursor={cursor}");
+    assert!(server.ask(&next, b"").await.contains("{\"done\":true,\"count\":1}"));
+    oncekv_large::collect_now(server.store.clone()).await.unwrap();
+    assert_eq!(status(&server.ask(&next, b"").await), "410");
+    assert_eq!(server.store.open_scans(), 0);
 }
 
 #[tokio::test]

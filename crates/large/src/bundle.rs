@@ -252,9 +252,30 @@ impl Store {
     }
 
     async fn discard(&self, bundle: BundleId) -> Result<(), Error> {
-        if let Some(Found { record: Record { phase: Phase::Open, .. }, item }) = self.record(bundle).await? {
-            self.delete(&bundle.record(), Condition::version(item.version)).await?;
+        if let Some(Found { record: record @ Record { phase: Phase::Open, .. }, item }) = self.record(bundle).await? {
+            self.end_open(bundle, &record, item.version).await?;
         }
         Ok(())
+    }
+
+    /// Deletes an open bundle's record if it is still at `version`, and says whether it did.
+    ///
+    /// A forced recovery may have lost its seal, but not its manifest, which is in another range. Then it is settled instead.
+    pub(crate) async fn end_open(&self, bundle: BundleId, record: &Record, version: Version) -> Result<bool, Error> {
+        match self.is_current(bundle, record).await? {
+            true => self.set_phase(bundle, record, version, Phase::Settled).await.map(|_| false),
+            false => self.delete(&bundle.record(), Condition::version(version)).await,
+        }
+    }
+
+    /// Settles a bundle that has been a value, with all its waits ahead of it. False if its record is no longer at `version`.
+    pub(crate) async fn restart_wait(
+        &self,
+        bundle: BundleId,
+        record: &Record,
+        version: Version,
+    ) -> Result<bool, Error> {
+        let record = Record { last_readers: None, ..record.clone() };
+        Ok(self.set_phase(bundle, &record, version, Phase::Settled).await?.is_some())
     }
 }

@@ -87,16 +87,14 @@ impl Store {
         Ok((page.entries, Some(rest).filter(|rest| !rest.is_empty())))
     }
 
-    /// The item that a scan has at its cursor's very key. A scan that is gone has none.
+    /// The item that a scan has at its cursor's very key.
     pub async fn item_at(&self, cursor: Cursor) -> Result<Option<Item>, Error> {
         let (wanted, mut next) = (cursor.next.clone(), Some(cursor));
         let page = PageSize { entries: 1, values: false, room_bytes: 0 };
         while let Some(cursor) = next.filter(|cursor| cursor.next <= wanted) {
-            let page = match self.0.call(Request::NextPage { cursor, page }).await {
-                Ok(Response::Page(page)) => page,
-                Ok(other) => panic!("a scan was answered with {other:?}"),
-                Err(Error::ScanGone) => break,
-                Err(error) => return Err(error),
+            let page = match self.0.call(Request::NextPage { cursor, page }).await? {
+                Response::Page(page) => page,
+                other => panic!("a scan was answered with {other:?}"),
             };
             match page.entries.into_iter().next() {
                 Some(ScanEntry::Item { key, item, .. }) if key == wanted => return Ok(Some(item)),

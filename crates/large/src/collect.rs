@@ -7,15 +7,21 @@
 //! forward one. They are short while it has something to wait for, so that a node which lives for only seconds gets on too.
 
 use crate::{
-    BundleId, Manifest, Rounds, Wait,
+    BundleId, Rounds, Wait,
     bundle::Found,
     calls::Store,
+    cover::Cover,
     layout::{self, Phase, ROUNDS, Record, Summary},
-    write::ONLY_RUN,
+    prune::Leftover,
+    scans::SCAN_KEEP_ALIVE_S,
 };
-use futures_util::{StreamExt, future::join_all, stream};
-use oncekv_types::{Condition, Error, Item, Key, NodeId, Request, Response, ScanEntry, Service, Span, Value, Version};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
+use oncekv_types::{Condition, Error, Item, Key, NodeId, ScanEntry, Service, Value, Version};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 use tokio::{sync::OnceCell, time::timeout};
 
 const LEAST_PAUSE_S: u32 = 1;
@@ -35,14 +41,19 @@ const KEEP_ALIVE: Wait = Wait {
     stored_from: RENEWED_WITHIN_S,
     step: |seconds| seconds.min(MOST_PAUSE_S.into()) as u32,
 };
-/// A scan's keep-alive is not renewed between pages, and its cursor lasts a minute.
-const SCAN_KEEP_ALIVE: Wait = Wait { length: 70, ..KEEP_ALIVE };
+/// Whoever was reading a value when it was replaced has written a keep-alive by then.
+pub(crate) const READERS_KNOWN_AFTER_S: u32 = 10;
+const KEEP_ALIVES_AT_ONCE: usize = 64;
+
+/// A scan's keep-alive is not renewed between pages. Most are left to expire, so not every count is stored.
+fn scan_patience(keep_alive: &Item) -> Wait {
+    Wait { length: SCAN_KEEP_ALIVE_S, stored_from: layout::rounds(keep_alive) + RENEWED_WITHIN_S, ..KEEP_ALIVE }
+}
 
 /// For how many seconds a bundle must have been unwanted.
 fn patience(record: &Record) -> Wait {
     match record.phase {
-        // Its last readers have written their keep-alives by then.
-        Phase::Settled => Wait { length: 10, stored_from: 1, ..KEEP_ALIVE },
+        Phase::Settled => Wait { length: READERS_KNOWN_AFTER_S, stored_from: 1, ..KEEP_ALIVE },
         // Only before format 3, while a leader may ignore a manifest's guard.
         Phase::Sealed if record.is_broken => Wait { length: 300, ..KEEP_ALIVE },
         // A writer that is alive has written its keep-alive by then, even through an election.
@@ -69,6 +80,7 @@ struct Collector {
     walks: u128,
     /// These are looked at in every round.
     suspects: BTreeMap<BundleId, Suspect>,
+    leftovers: BTreeMap<BundleId, Leftover>,
     keep_alives: BTreeMap<Key, Rounds>,
 }
 
@@ -113,8 +125,9 @@ impl Collector {
         // However short the rounds, they meet no more in a second than the longest may.
         let entries: usize = met.values().map(|met| met.runs.len() + usize::from(met.record)).sum();
         let earned_s = (entries * MOST_PAUSE_S as usize).div_ceil(ENTRIES_IN_A_ROUND) as u32;
-        let round = Round { store, keep_alives: OnceCell::new(), walks };
-        let (round, suspects) = (&round, &self.suspects);
+        let round = &Round { store, keep_alives: OnceCell::new(), leftovers: Mutex::default(), walks };
+        note(self.prune(round).await);
+        let suspects = &self.suspects;
         let visit = |(bundle, met)| async move {
             let before = suspects.get(&bundle).cloned();
             // A round in which we could not look does not count.
@@ -122,11 +135,29 @@ impl Collector {
         };
         let visited: Vec<_> = stream::iter(met).map(visit).buffer_unordered(BUNDLES_AT_ONCE).collect().await;
         self.suspects = visited.into_iter().flatten().collect();
+        for (bundle, leftover) in round.leftovers.lock().expect("no holder panics").drain(..) {
+            self.leftovers.entry(bundle).or_insert(leftover);
+        }
         note(self.expire_keep_alives(round, node).await);
-        match walked.is_some() && self.suspects.is_empty() && self.keep_alives.is_empty() {
+        match walked.is_some() && self.suspects.is_empty() && self.leftovers.is_empty() && self.keep_alives.is_empty() {
             true => MOST_PAUSE_S,
             false => earned_s.clamp(LEAST_PAUSE_S, MOST_PAUSE_S),
         }
+    }
+
+    /// It comes first in a round, so the keep-alives are listed only once these are ripe.
+    async fn prune(&mut self, round: &Round<'_>) -> Result<(), Error> {
+        let ripe: Vec<_> = self.leftovers.iter().filter(|(_, it)| it.is_ripe()).map(|(bundle, _)| *bundle).collect();
+        let mut deletions = Vec::new();
+        for bundle in ripe {
+            let keep_alives = round.keep_alives().await?;
+            if let Entry::Occupied(mut leftover) = self.leftovers.entry(bundle)
+                && !leftover.get_mut().is_held(keep_alives)
+            {
+                deletions.push(round.store.delete_runs(bundle, leftover.remove().runs));
+            }
+        }
+        stream::iter(deletions).buffer_unordered(BUNDLES_AT_ONCE).try_collect().await
     }
 
     async fn walk(&mut self, store: &Store, node: NodeId, met: &mut BTreeMap<BundleId, Met>) -> Result<(), Error> {
@@ -161,7 +192,7 @@ impl Collector {
         }
         let mut counts = Vec::new();
         for (key, StoredKeepAlive { item, value, .. }) in round.keep_alives().await? {
-            let wait = if layout::is_scan_keep_alive(key) { SCAN_KEEP_ALIVE } else { KEEP_ALIVE };
+            let wait = if layout::is_scan_keep_alive(key) { scan_patience(item) } else { KEEP_ALIVE };
             let before = self.keep_alives.get(key).copied();
             counts.push(async move {
                 let rounds = wait.count(round.store.service(), key, item, value, before).await;
@@ -170,7 +201,7 @@ impl Collector {
                 (!is_gone).then(|| (key.clone(), rounds))
             });
         }
-        let kept: Vec<_> = stream::iter(counts).buffer_unordered(BUNDLES_AT_ONCE).collect().await;
+        let kept: Vec<_> = stream::iter(counts).buffer_unordered(KEEP_ALIVES_AT_ONCE).collect().await;
         self.keep_alives = kept.into_iter().flatten().collect();
         Ok(())
     }
@@ -180,17 +211,19 @@ fn note<T>(result: Result<T, Error>) -> Option<T> {
     result.inspect_err(|error| tracing::debug!(%error, "unused pieces are left for a later round")).ok()
 }
 
-struct StoredKeepAlive {
+pub(crate) struct StoredKeepAlive {
     item: Item,
     value: Value,
-    span: Span,
+    pub cover: Cover,
 }
 
-type KeepAlives = BTreeMap<Key, StoredKeepAlive>;
+pub(crate) type KeepAlives = BTreeMap<Key, StoredKeepAlive>;
 
 struct Round<'a> {
     store: &'a Store,
     keep_alives: OnceCell<KeepAlives>,
+    /// Those that this round has found.
+    leftovers: Mutex<Vec<(BundleId, Leftover)>>,
     walks: u128,
 }
 
@@ -202,7 +235,8 @@ impl Round<'_> {
         };
         let is_due = bundle.0.wrapping_add(self.walks).is_multiple_of(WALKS_BETWEEN_PRUNINGS);
         if record.phase == Phase::Settled && is_due {
-            self.store.prune(bundle, &record, met.runs).await?;
+            let leftover = self.store.leftover(bundle, &record, met.runs).await?;
+            self.leftovers.lock().expect("no holder panics").extend(leftover.map(|leftover| (bundle, leftover)));
         }
         if !met.record {
             return Ok(None);
@@ -213,6 +247,10 @@ impl Round<'_> {
             Phase::Open | Phase::Sealed => !record.is_broken && self.store.head(&record.keeper).await?.is_some(),
         };
         if is_wanted {
+            // A forced recovery has brought its manifest back, and it may get new readers.
+            if record.phase == Phase::Settled && (record.last_readers.is_some() || layout::rounds(&item) > 0) {
+                self.store.restart_wait(bundle, &record, item.version).await?;
+            }
             return Ok(None);
         }
         let shown_by = before.as_ref().map(|before| before.shown_by.clone()).unwrap_or_default();
@@ -228,8 +266,12 @@ impl Round<'_> {
         let suspect = Suspect { rounds, readers: before.and_then(|before| before.readers), shown_by };
         match record.phase {
             Phase::Sealed if rounds.is_over || record.is_broken => self.settle(bundle, &record, suspect).await,
-            // It has never been a value, so nobody reads it.
-            Phase::Open if rounds.is_over => self.store.delete_bundle(bundle, rounds.version).await.map(|()| None),
+            Phase::Open if rounds.is_over => {
+                if self.store.end_open(bundle, &record, rounds.version).await? {
+                    self.store.delete_span(&bundle.pieces()).await?;
+                }
+                Ok(None)
+            }
             Phase::Settled if rounds.is_over => self.delete_unless_held(bundle, &record, suspect).await,
             _ => Ok(Some(suspect)),
         }
@@ -254,7 +296,7 @@ impl Round<'_> {
     ) -> Result<Option<Suspect>, Error> {
         let keep_alives = self.keep_alives().await?;
         let may_read = |key: &Key, keep_alive: &StoredKeepAlive| {
-            keep_alive.span.contains(&record.object) && !record.earlier_scans.contains(&layout::keep_alive_id(key))
+            keep_alive.cover.contains(&record.object) && !record.earlier_scans.contains(&layout::keep_alive_id(key))
         };
         let covering = || {
             keep_alives
@@ -277,9 +319,9 @@ impl Round<'_> {
         Ok(Some(suspect))
     }
 
-    /// Whether any of these may still show the bundle. A scan that was left would keep for over a minute all that was
-    /// replaced just before it began, or keep values although its node has crashed. So it is asked what it has at the key.
-    /// That counts as a use of the scan, so it is asked only once.
+    /// Whether any of these may still show the bundle. A scan would keep all that was replaced just before it began or lies
+    /// beside its span, or keep values although its node has crashed. So it is asked what it has at the key. That counts
+    /// as a use of the scan, so it is asked only once.
     async fn is_shown(
         &self,
         bundle: BundleId,
@@ -293,9 +335,13 @@ impl Round<'_> {
             if let Some(&shows) = known.get(&id) {
                 return Some((id, shows));
             }
-            let cursor = layout::cursor_at(keep_alive, &record.object).filter(|_| layout::is_overdue(keep_alive))?;
-            let item = timeout(ASK_SCANS_WITHIN, self.store.item_at(cursor)).await.ok()?.ok()?;
-            Some((id, item.is_some_and(|item| names(&item, bundle))))
+            let cursor = layout::cursor_at(keep_alive, &record.object)?;
+            match timeout(ASK_SCANS_WITHIN, self.store.item_at(cursor)).await.ok()? {
+                Ok(item) => Some((id, item.is_some_and(|item| names(&item, bundle)))),
+                // A page that is still being sent outlives its scan.
+                Err(Error::ScanGone) if layout::is_overdue(keep_alive) => Some((id, false)),
+                Err(_) => None,
+            }
         };
         let mut questions = Vec::new();
         for (key, keep_alive) in keep_alives {
@@ -314,7 +360,7 @@ impl Round<'_> {
                 (page, rest) = self.store.page(span, None, true).await?;
                 for entry in page {
                     if let ScanEntry::Item { key, item, value: Some(value) } = entry {
-                        keep_alives.insert(key, StoredKeepAlive { span: layout::decode(value.bytes())?, item, value });
+                        keep_alives.insert(key, StoredKeepAlive { cover: Cover::decode(&item, &value)?, item, value });
                     }
                 }
             }
@@ -330,7 +376,7 @@ impl Store {
     }
 
     /// Does nothing unless its record is still at `version`.
-    pub(crate) async fn delete_bundle(&self, bundle: BundleId, version: Version) -> Result<(), Error> {
+    async fn delete_bundle(&self, bundle: BundleId, version: Version) -> Result<(), Error> {
         if self.delete(&bundle.record(), Condition::version(version)).await? {
             self.delete_span(&bundle.pieces()).await?;
         }
@@ -343,28 +389,8 @@ impl Store {
         }
         Ok(())
     }
-
-    /// Deletes those of a settled bundle's runs that its manifest left out: parts that were sent twice, not named, or
-    /// cut short.
-    pub(crate) async fn prune(&self, bundle: BundleId, record: &Record, mut runs: Vec<u64>) -> Result<(), Error> {
-        let get = Request::GetWithin {
-            key: record.object.clone(),
-            room_bytes: layout::PIECE_BYTES as u32,
-            range: None,
-            receipt: None,
-        };
-        if runs.iter().any(|run| *run != ONLY_RUN)
-            && let Response::Found { item, value: Some(value) } = self.service().call(get).await?
-            && names(&item, bundle)
-        {
-            let named: Vec<u64> = Manifest::decode(value.bytes())?.runs.iter().map(|run| run.id).collect();
-            runs.retain(|run| !named.contains(run));
-            self.delete_runs(bundle, runs).await?;
-        }
-        Ok(())
-    }
 }
 
-fn names(item: &Item, bundle: BundleId) -> bool {
+pub(crate) fn names(item: &Item, bundle: BundleId) -> bool {
     Summary::of(item).is_some_and(|summary| summary.bundle == bundle)
 }

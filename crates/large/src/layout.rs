@@ -5,13 +5,13 @@
 //! | The client's | A [`Manifest`]. The attribute `oncekv-pieces` has the bundle's id, the size and the checksum |
 //! | `large/BUNDLE` | A [`Record`] |
 //! | `large/BUNDLE/RUN.NUMBER` | A piece |
-//! | `large-hold/ID`, `large-hold/scan/SCAN` | The span of keys whose replaced values someone is still reading. A scan's attribute `cursor` has its node and id |
+//! | `large-hold/ID`, `large-hold/scan/SCAN` | A [`Cover`](crate::cover::Cover): the keys whose replaced values someone is still reading. A scan's attribute `cursor` has its node and id |
 //!
 //! Ids and numbers are hexadecimal, of fixed width. A bundle's id is never used again, nor a run's for other bytes.
 
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Attributes, Cursor, Error, Folders, Item, Key, NodeId, Space, Span, Unique, format};
+use oncekv_types::{Attributes, Cursor, Error, Folders, Item, KEEP_ALIVES, Key, NodeId, Space, Span, Unique, format};
 use std::{fmt, num::ParseIntError, ops::Range, str::FromStr};
 
 /// A short range that straddles two pieces reads both, so this is what bounds its cost.
@@ -23,7 +23,6 @@ const SUMMARY: &str = oncekv_types::PIECES;
 pub(crate) const ROUNDS: &str = "rounds";
 const CURSOR: &str = "cursor";
 const BUNDLES: &str = "large/";
-const KEEP_ALIVES: &str = "large-hold/";
 const SCAN_KEEP_ALIVES: &str = "large-hold/scan/";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,7 +80,7 @@ fn is_false(flag: &bool) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(index_only)]
 pub(crate) enum Phase {
-    /// No manifest has been written, and none is on its way.
+    /// No manifest is on its way. None has been written either, unless a forced recovery has set the record back.
     #[n(0)]
     Open,
     /// A manifest may be on its way.
@@ -267,6 +266,11 @@ pub(crate) fn cursor_at(keep_alive: &Item, next: &Key) -> Option<Cursor> {
 /// Whether a collector has found that the keep-alive was not renewed in time.
 pub(crate) fn is_overdue(keep_alive: &Item) -> bool {
     keep_alive.attributes.contains_key(ROUNDS)
+}
+
+/// For how many seconds collectors have found it unchanged, as far as they have stored that.
+pub(crate) fn rounds(item: &Item) -> u32 {
+    item.attributes.get(ROUNDS).and_then(|count| count.parse().ok()).unwrap_or(0)
 }
 
 pub(crate) fn scan_keep_alives() -> Span {

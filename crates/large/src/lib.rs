@@ -9,33 +9,40 @@
 //! | A piece never changes, so a reader gets one whole version or fails | `layout.rs` |
 //! | A bundle's record is written before its pieces, and deleted before them | `bundle.rs`, `collect.rs` |
 //! | A record is deleted only once no manifest names it, and none still can | `bundle.rs`, `collect.rs` |
-//! | A replaced value stays while those who began to read it go on | `keep_alive.rs` |
+//! | A replaced value stays while those who began to read it go on | `keep_alive.rs`, `prune.rs` |
+//! | A scan begins no value that a collector may still take | `scans.rs` |
 //! | A repeat meets its receipt, however long its body takes | `attempts.rs` |
 
 mod attempts;
+mod audit;
 mod body;
 mod bundle;
 mod calls;
 mod claims;
 mod collect;
+mod cover;
 mod edit;
 mod keep_alive;
 mod layout;
+mod prune;
 mod purge;
 mod read;
 mod rounds;
+mod scans;
 mod write;
 
 pub use attempts::ATTEMPTS_WITHIN;
+pub use audit::{Audit, AuditStep};
 pub use body::{Body, Digest, ReceiveError};
 pub use bundle::{CommitError, Seal, Staged};
 pub use claims::{ClaimError, Claims, DIGEST_HEADERS, claimed};
 pub use collect::start_collecting;
-pub use keep_alive::{KeepAlive, PageKeepAlive, ScanKeepAlives};
+pub use keep_alive::KeepAlive;
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};
 pub use purge::collect_now;
 pub use read::Content;
 pub use rounds::{Rounds, Wait};
+pub use scans::{PageKeepAlive, ScanKeepAlives};
 pub use write::WrittenRun;
 
 use attempts::Attempts;

@@ -65,7 +65,10 @@ impl Store {
         };
         if record.phase == Phase::Settled {
             match self.is_current(bundle, &record).await? {
-                true => self.prune(bundle, &record, runs).await?,
+                true => {
+                    let leftover = self.leftover(bundle, &record, runs).await?;
+                    self.delete_runs(bundle, leftover.map(|it| it.runs).unwrap_or_default()).await?;
+                }
                 false => {
                     // On no condition, as it stays settled, and a collector may have just written its count.
                     self.delete(&bundle.record(), Condition::default()).await?;
@@ -90,7 +93,7 @@ impl Store {
             let keeper = self.head(&record.keeper).await?;
             let is_dead = keeper.is_none_or(|keeper| layout::is_keep_alive(&record.keeper) && is_unrenewed(&keeper));
             match record.phase {
-                Phase::Open if is_dead => self.delete_bundle(bundle, item.version).await?,
+                Phase::Open if is_dead => _ = self.end_open(bundle, &record, item.version).await?,
                 Phase::Sealed if is_dead || doubt.was_sealed => {
                     let Some(broken) = self.break_seal(bundle, &record, item.version).await? else { continue };
                     if !self.flush(&record.object).await? {

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 const PIECES_AHEAD: usize = 8;
 /// Once an answer has begun, it can no longer ask its client to try again.
-const PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Some or all of one version's bytes.
 pub enum Content {

@@ -13,7 +13,9 @@ use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
 
 /// Enough to keep the disks busy during a round of syncs.
-const PIECES_AT_ONCE: usize = 16;
+const BYTES_AT_ONCE: usize = 16 * PIECE_BYTES;
+/// What a shorter piece counts for. So thousands of tiny runs take only some dozens of rounds.
+const LEAST_PIECE_BYTES: usize = BYTES_AT_ONCE / 256;
 /// Leaves the request time for an answer that says what went wrong.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(7);
 /// That of a value that came in one body.
@@ -26,13 +28,15 @@ struct RunWriter<'a> {
     id: u64,
     size_bytes: u64,
     checksum: crc_fast::Digest,
-    under_way: JoinSet<Result<(), Error>>,
+    /// Each gives what it has added to `under_way_bytes`.
+    under_way: JoinSet<Result<usize, Error>>,
+    under_way_bytes: usize,
 }
 
 impl<'a> RunWriter<'a> {
     fn new(large: &'a Large, bundle: Option<BundleId>, id: u64) -> Self {
         let checksum = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
-        Self { large, bundle, id, size_bytes: 0, checksum, under_way: JoinSet::new() }
+        Self { large, bundle, id, size_bytes: 0, checksum, under_way: JoinSet::new(), under_way_bytes: 0 }
     }
 
     /// Only the last call may bring less than whole pieces. `reservation` is kept until they are stored.
@@ -46,12 +50,16 @@ impl<'a> RunWriter<'a> {
             if let Some(bundle) = self.bundle.filter(|_| self.large.decided().is_none()) {
                 let key = bundle.piece(self.id, number);
                 let (store, reservation) = (self.large.store.clone(), reservation.clone());
+                let weight_bytes = piece.bytes().len().max(LEAST_PIECE_BYTES);
+                self.under_way_bytes += weight_bytes;
                 self.under_way.spawn(async move {
                     let _reservation = reservation;
-                    patiently(PATIENCE, || store.put(&key, piece.clone(), Condition::default())).await.map(drop)
+                    patiently(PATIENCE, || store.put(&key, piece.clone(), Condition::default()))
+                        .await
+                        .map(|_| weight_bytes)
                 });
             }
-            self.wait_for_all_but(PIECES_AT_ONCE - 1).await?;
+            self.wait_for_all_but(BYTES_AT_ONCE - PIECE_BYTES).await?;
             self.large.caller.renew_time();
         }
         Ok(())
@@ -90,16 +98,24 @@ impl<'a> RunWriter<'a> {
         Ok(digest)
     }
 
-    async fn wait_for_all_but(&mut self, count: usize) -> Result<(), Error> {
-        while self.under_way.len() > count {
-            self.under_way.join_next().await.expect("some are under way").expect("a put does not panic")?;
+    async fn wait_for_all_but(&mut self, bytes: usize) -> Result<(), Error> {
+        while self.under_way_bytes > bytes {
+            let stored = self.under_way.join_next().await.expect("some are under way");
+            self.under_way_bytes -= stored.expect("a put does not panic")?;
         }
         Ok(())
     }
 
+    /// Goes on with the next id, while this run's last pieces may still be under way.
+    fn end_run(&mut self) -> Run {
+        let run = Run { id: self.id, size_bytes: self.size_bytes, checksum: self.checksum.finalize_reset() };
+        (self.id, self.size_bytes) = (self.id.wrapping_add(1), 0);
+        run
+    }
+
     async fn finish(mut self) -> Result<Run, Error> {
         self.wait_for_all_but(0).await?;
-        Ok(Run { id: self.id, size_bytes: self.size_bytes, checksum: self.checksum.finalize() })
+        Ok(self.end_run())
     }
 }
 
@@ -207,12 +223,12 @@ impl Large {
         let mut digest = digest.fed(list).await;
         drop(reservation);
         let draft = self.draft_unless_repeat(object).await?;
-        let mut runs = Vec::new();
-        for (id, size_bytes) in (0..).zip(sizes) {
-            let mut writer = RunWriter::new(self, draft.as_ref().map(Draft::bundle), id);
+        let (mut writer, mut runs) = (RunWriter::new(self, draft.as_ref().map(Draft::bundle), 0), Vec::new());
+        for size_bytes in sizes {
             digest = writer.push_next(&mut body, size_bytes, digest).await?;
-            runs.push(writer.finish().await?);
+            runs.push(writer.end_run());
         }
+        writer.wait_for_all_but(0).await?;
         if body.has_more().await? {
             return Err(UploadError::WrongLength.into());
         }

@@ -10,6 +10,9 @@ pub const MAX_KEY_BYTES: usize = 1024;
 /// No stored key of any space is longer. A front end's own keys may hold a client's, and an id or two.
 const MAX_RAW_BYTES: usize = 2 * MAX_KEY_BYTES;
 
+/// In [`Space::Internal`]: the keys through which readers keep large values from being collected.
+pub const KEEP_ALIVES: &str = "large-hold/";
+
 /// The key space has three parts. Clients can name only the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Space {

@@ -1,5 +1,6 @@
 //! The commands for operators.
 
+mod audit;
 mod findings;
 pub mod keys;
 pub mod node;

@@ -1,10 +1,15 @@
 //! `verify`. It succeeds only if every voter of every range has read its values, and all agree. Each node also
-//! makes sure of the rest that it needs to restart.
+//! makes sure of the rest that it needs to restart, and each large value must have all its pieces.
 
-use super::{Map, describe, status::settled};
+use super::{
+    Map,
+    audit::{LOST_PIECES, find_broken},
+    describe,
+    status::settled,
+};
 use crate::{
     connect::Cluster,
-    output::{bytes, counted, progress, say},
+    output::{bytes, counted, progress, say, warn},
 };
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
@@ -15,7 +20,7 @@ use oncekv_types::{
 use serde::Serialize;
 use std::{
     collections::BTreeSet,
-    sync::OnceLock,
+    sync::{Once, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -78,7 +83,8 @@ impl Options {
         let (verifier, mut total) =
             (Verifier { cluster, map, down, first_check: OnceLock::new() }, Findings::default());
         let at_once = (status.nodes.len() * RANGES_PER_NODE / oncekv_types::REPLICAS).max(RANGES_PER_NODE);
-        let mut results = stream::iter(pieces).map(|piece| verifier.piece(piece)).buffer_unordered(at_once);
+        let mut results =
+            stream::iter(pieces).map(|piece| verifier.piece_and_large_values(piece)).buffer_unordered(at_once);
         while let Some(found) = results.next().await {
             (total.ranges, total.keys, total.bytes) =
                 (total.ranges + found.ranges, total.keys + found.keys, total.bytes + found.bytes);
@@ -134,6 +140,24 @@ fn holders(range: &Descriptor) -> impl Iterator<Item = NodeId> {
 }
 
 impl Verifier<'_> {
+    async fn piece_and_large_values(&self, span: Span) -> Findings {
+        static WARNED: Once = Once::new();
+        let (mut found, mut broken) = (self.piece(span.clone()).await, Vec::new());
+        // It has failed already, and would only take long to fail again.
+        if found.ranges == 0 {
+            return found;
+        }
+        match find_broken(self.cluster, &span, &mut broken).await {
+            Ok(true) => {}
+            Ok(false) => WARNED.call_once(|| {
+                warn("A node of an earlier release can't tell whether large values have all their pieces.")
+            }),
+            Err(error) => found.problems.push(format!("{}: large values were not checked: {error}", describe(&span))),
+        }
+        found.problems.extend(broken.iter().map(|key| format!("{:?}: {LOST_PIECES}", key.name())));
+        found
+    }
+
     async fn piece(&self, mut rest: Span) -> Findings {
         let mut found = Findings::default();
         while !rest.is_empty() {

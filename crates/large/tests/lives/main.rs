@@ -1,5 +1,7 @@
 //! However a large value's life goes, it is read whole or not at all, and nothing of it stays. The clock is paused.
 
+mod readers;
+mod recovery;
 mod repeats;
 mod world;
 
@@ -128,26 +130,21 @@ async fn a_slow_reader_keeps_its_own_version_and_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_scan_keeps_its_values_from_page_to_page_until_it_ends_or_is_left() {
+async fn a_scan_keeps_its_values_from_page_to_page_until_its_cursor_expires() {
     let node = Process::start();
     let nodes = [(); 2].map(|()| ScanKeepAlives::new(node.another().link));
-    for ends in [true, false] {
-        node.put(&bytes(1, SIZE)).await.unwrap();
-        let cursor = node.begin_scan().await;
-        let page = |number: usize| nodes[number % 2].keep_alive(&cursor, Span::all());
-        drop(page(0));
-        node.delete(key()).await;
-        for number in 1..10 {
-            pass(59).await;
-            assert_eq!(node.internal_keys(), KEYS + 1);
-            drop(page(number));
-        }
-        if ends {
-            page(9).note_last_page();
-        }
-        pass(if ends { 11 } else { 85 }).await;
-        assert_eq!(node.internal_keys(), 0);
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let cursor = node.begin_scan().await;
+    let page = |number: usize| nodes[number % 2].keep_alive(&cursor, Span::all());
+    drop(page(0));
+    node.delete(key()).await;
+    for number in 1..10 {
+        pass(59).await;
+        assert_eq!(node.internal_keys(), KEYS + 1);
+        drop(page(number));
     }
+    pass(85).await;
+    assert_eq!(node.internal_keys(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -356,4 +353,18 @@ async fn a_scan_that_was_left_keeps_only_what_it_can_show() {
         pass(20).await;
         assert_eq!(node.internal_keys(), if is_gone { 1 } else { KEYS + 1 });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_tiny_runs_are_written_side_by_side() {
+    const RUNS: usize = 2000;
+    let (node, value) = (Process::alone(), bytes(1, RUNS));
+    let sent = [&1u64.to_be_bytes().repeat(RUNS), &value[..]].concat().into();
+    node.store().delay(Duration::from_millis(50));
+    let began = tokio::time::Instant::now();
+    let (staged, _) = node.large.receive_runs(&key(), RUNS, body(&sent, true), NoDigest).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+    node.commit(staged, Condition::default(), None).await.unwrap();
+    assert_eq!(checksum(&node.item().await), Some(oncekv_types::checksum(&value)));
+    assert!(node.get().await == value);
 }

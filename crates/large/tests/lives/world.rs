@@ -202,6 +202,21 @@ impl Process {
         self.write(key, Change::Delete, Condition::default(), None).await;
     }
 
+    pub async fn send(&self, request: Request) {
+        self.link.call(request).await.unwrap();
+    }
+
+    pub async fn stored(&self, key: &Key) -> (Item, Value) {
+        let found = self.gate.get(&*self.link, key, &Caller::default()).await.unwrap().unwrap();
+        (found.item, Value::new(Bytes::copy_from_slice(&found.bytes)))
+    }
+
+    /// The value, as a scan that began now would give it.
+    pub async fn entry(&self) -> ScanEntry {
+        let (item, value) = self.stored(&key()).await;
+        ScanEntry::Item { key: key(), item, value: Some(value) }
+    }
+
     pub async fn item(&self) -> Item {
         self.gate.get(&*self.link, &key(), &Caller::default()).await.unwrap().unwrap().item
     }

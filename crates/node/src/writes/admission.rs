@@ -19,7 +19,9 @@ use crate::{
 use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::{Surroundings, WriteCommand};
 use oncekv_storage::Room;
-use oncekv_types::{BLOCK_BYTES, ClusterTime, Condition, Error, Limit, Moment, RangeId, Space, Term, Value, Version};
+use oncekv_types::{
+    BLOCK_BYTES, ClusterTime, Condition, Error, KEEP_ALIVES, Limit, Moment, RangeId, Space, Term, Value, Version,
+};
 use oncekv_wire::ShortIndex;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -262,9 +264,10 @@ impl Round {
         };
         let disk_bytes = blob.as_ref().map_or(0, |blob| env.store.bytes_on_disk(blob.fingerprint()));
         // The cluster's own small records are what lets an operator add a node or drain one.
-        // A front end's are rewritten on the way to freeing space.
-        let is_rewritten_record = key.raw()[0] == Space::Internal as u8 && condition.if_match.is_some();
-        let exempt = (*range == RangeId::SYSTEM || is_rewritten_record) && disk_bytes == 0;
+        // A front end's are rewritten on the way to freeing space, and that must see its readers' keep-alives.
+        let guides_cleanup =
+            key.is_in(Space::Internal) && (condition.if_match.is_some() || key.name().starts_with(KEEP_ALIVES));
+        let exempt = (*range == RangeId::SYSTEM || guides_cleanup) && disk_bytes == 0;
         if !exempt && replica.range().voters().filter_map(spare).any(|spare_bytes| spare_bytes <= stored_bytes) {
             return Verdict::End(Fate::Refused(Error::NoSpace));
         }

@@ -1,0 +1,34 @@
+//! Looks for large values that lack pieces, for `verify` and `recover`.
+
+use crate::connect::Cluster;
+use oncekv_client::{Error, Method};
+use oncekv_large::{Audit, AuditStep};
+use oncekv_types::{Key, Space, Span};
+use std::time::Duration;
+
+/// Enough to sit out an election, or a node's restart.
+const ATTEMPTS: usize = 6;
+const PAUSE: Duration = Duration::from_secs(1);
+
+pub const LOST_PIECES: &str = "this large value has lost pieces, and can't be read; put it again, or delete it";
+
+/// Adds the keys in `span` to `broken`. False if the node is of a release that can't look.
+pub async fn find_broken(cluster: &Cluster, span: &Span, broken: &mut Vec<Key>) -> Result<bool, Error> {
+    let span = span.intersection(&Span::prefix(Key::new(Space::User, "")));
+    let (mut rest, mut failures) = ((!span.is_empty()).then(|| Audit::of(span)), 0);
+    while let Some(audit) = &rest {
+        match cluster.client.call_json::<AuditStep>(Method::POST, "/v1/maintenance/audit", Some(audit)).await {
+            Ok(step) => {
+                broken.extend(step.broken);
+                (rest, failures) = (step.rest, 0);
+            }
+            Err(Error::Refused { status: 404, .. }) => return Ok(false),
+            Err(error) if failures + 1 == ATTEMPTS => return Err(error),
+            Err(_) => {
+                failures += 1;
+                tokio::time::sleep(PAUSE).await;
+            }
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,99 @@
+//! Finds the large values that lack pieces. A forced recovery can leave such: a manifest and its pieces are in different
+//! ranges, and only some of those may have lost writes.
+
+use crate::{
+    PIECE_BYTES,
+    calls::Store,
+    layout::{self, Slice, Summary},
+};
+use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
+use oncekv_types::{Error, Key, ScanEntry, Service, Span, Version};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// Well within the time that a request has.
+const STEP: Duration = Duration::from_secs(1);
+const STRETCH_BYTES: u64 = 256 * PIECE_BYTES as u64;
+const LOOKUPS_AT_ONCE: usize = 32;
+
+/// What is left of a walk over a span of clients' keys.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Audit {
+    span: Span,
+    /// This version of the span's first key has been found whole up to this offset.
+    checked: Option<(Version, u64)>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AuditStep {
+    /// The keys whose values lack pieces.
+    pub broken: Vec<Key>,
+    pub rest: Option<Audit>,
+}
+
+enum Finding {
+    Whole,
+    Broken,
+    WholeUpTo(Version, u64),
+}
+
+impl Audit {
+    pub fn of(span: Span) -> Self {
+        Self { span, checked: None }
+    }
+
+    /// Works for about a second, and may be repeated.
+    pub async fn step(self, service: Arc<dyn Service>) -> Result<AuditStep, Error> {
+        let (store, until) = (&Store::new(service), Instant::now() + STEP);
+        let (mut broken, mut rest) = (Vec::new(), Some(self.span.clone()));
+        while let Some(span) = rest.take_if(|_| Instant::now() < until) {
+            let page;
+            (page, rest) = store.page(span, None, false).await?;
+            for entry in page {
+                let ScanEntry::Item { key, item, .. } = entry else { continue };
+                if !layout::is_large(&item) {
+                    continue;
+                }
+                let checked = match store.audit(&key, self.checked, until).await? {
+                    Finding::WholeUpTo(version, offset) => Some((version, offset)),
+                    Finding::Whole => None,
+                    Finding::Broken => {
+                        broken.push(key.clone());
+                        None
+                    }
+                };
+                if checked.is_some() || Instant::now() >= until {
+                    let span = self.span.from(&if checked.is_some() { key } else { key.successor() });
+                    return Ok(AuditStep { broken, rest: (!span.is_empty()).then_some(Self { span, checked }) });
+                }
+            }
+        }
+        Ok(AuditStep { broken, rest: rest.map(Self::of) })
+    }
+}
+
+impl Store {
+    async fn audit(&self, key: &Key, checked: Option<(Version, u64)>, until: Instant) -> Result<Finding, Error> {
+        let Some((item, manifest)) = self.manifest(key).await? else { return Ok(Finding::Whole) };
+        let Some(Summary { bundle, .. }) = Summary::of(&item) else { return Ok(Finding::Whole) };
+        let mut offset = checked.filter(|(version, _)| *version == item.version).map_or(0, |(_, offset)| offset);
+        // Without its record, a collector deletes the pieces.
+        let mut is_whole = self.head(&bundle.record()).await?.is_some();
+        while is_whole && offset < manifest.size_bytes() {
+            let stretch = offset..offset.saturating_add(STRETCH_BYTES);
+            offset = stretch.end;
+            let is_there = |Slice { piece, piece_bytes, .. }| async move {
+                Ok(self.head(&piece).await?.is_some_and(|piece| piece.size_bytes() == piece_bytes as u64))
+            };
+            let slices: Vec<Slice> = manifest.clone().slices(bundle, stretch).collect();
+            is_whole = stream::iter(slices).map(is_there).buffer_unordered(LOOKUPS_AT_ONCE).try_all(ready).await?;
+            if is_whole && offset < manifest.size_bytes() && Instant::now() >= until {
+                return Ok(Finding::WholeUpTo(item.version, offset));
+            }
+        }
+        // The pieces of a value that has been replaced meanwhile may go.
+        let is_broken = !is_whole && self.head(key).await?.is_some_and(|now| now.version == item.version);
+        Ok(if is_broken { Finding::Broken } else { Finding::Whole })
+    }
+}

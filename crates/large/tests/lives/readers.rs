@@ -1,0 +1,186 @@
+//! A reader gets its whole version, or is refused before it begins.
+
+use super::{KEYS, SIZE, world::*};
+use oncekv_gate::{Caller, Gate, Limits, Start};
+use oncekv_large::{Manifest, ScanKeepAlives, collect_now};
+use oncekv_types::{Change, Condition, Error, Key, Scan, Service, Space, Span, Value};
+use std::sync::Arc;
+
+fn folder(name: &str) -> Span {
+    Span::prefix(Key::new(Space::User, name))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_page_keeps_the_values_of_later_ones_however_long_it_takes() {
+    let node = Process::start();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let (cursor, scans) = (node.begin_scan().await, ScanKeepAlives::new(node.link.clone()));
+    let first = scans.begin(&cursor, Span::all());
+    node.delete(key()).await;
+    pass(300).await;
+    first.note_cursor();
+    drop(first);
+    pass(59).await;
+    assert_eq!(node.internal_keys(), KEYS + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_ends_with_its_first_page_leaves_no_keep_alive() {
+    let node = Process::start();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let (cursor, scans) = (node.begin_scan().await, ScanKeepAlives::new(node.link.clone()));
+    for (seconds, keep_alives) in [(1, 0), (3, 1)] {
+        let page = scans.begin(&cursor, Span::all());
+        pass(seconds).await;
+        assert_eq!(node.internal_keys(), KEYS + keep_alives);
+        drop(page);
+        pass(5).await;
+        assert_eq!(node.internal_keys(), KEYS);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_that_nothing_kept_is_claimed_whole_or_refused() {
+    let (node, value) = (Process::start(), bytes(1, SIZE));
+    let mut refused = 0;
+    for seconds in (0..20).step_by(2) {
+        node.put(&value).await.unwrap();
+        let entry = node.entry().await;
+        node.delete(key()).await;
+        pass(seconds).await;
+        let claim = node.large.claim(&[entry]).await;
+        pass(100).await;
+        match &claim {
+            Ok(_) => assert_eq!(node.internal_keys(), KEYS + 1, "after {seconds} s"),
+            Err(error) => (_, refused) = (assert_eq!(*error, Error::ScanGone), refused + 1),
+        }
+        drop(claim);
+        pass(10).await;
+        assert_eq!(node.internal_keys(), 0);
+    }
+    assert!((2..6).contains(&refused), "{refused} were refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_counts_though_the_last_readers_were_known() {
+    let node = Process::start();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let (entry, reader) = (node.entry().await, node.open(None).await);
+    node.delete(key()).await;
+    pass(30).await;
+    let _claim = node.large.claim(&[entry]).await.unwrap();
+    drop(reader);
+    pass(100).await;
+    assert_eq!(node.internal_keys(), KEYS + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_left_scans_gets_few_keep_alives_and_takes_none_from_a_lasting_one() {
+    let node = Process::start();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let scans = ScanKeepAlives::new(node.link.clone());
+    let mut pages = Vec::new();
+    for _ in 0..500 {
+        pages.push(scans.keep_alive(&node.begin_scan().await, folder("other/")));
+    }
+    pass(1).await;
+    drop(pages);
+    pass(10).await;
+    assert!(node.internal_keys() < KEYS + 100);
+    let cursor = node.begin_scan().await;
+    for number in 0..30 {
+        drop(scans.keep_alive(&cursor, Span::all()));
+        if number == 1 {
+            node.delete(key()).await;
+        }
+        pass(5).await;
+    }
+    assert_eq!(node.internal_keys(), KEYS + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_with_another_span_takes_nothing_from_its_scan() {
+    for is_first in [false, true] {
+        let node = Process::start();
+        node.put(&bytes(1, SIZE)).await.unwrap();
+        let (cursor, scans) = (node.begin_scan().await, ScanKeepAlives::new(node.link.clone()));
+        let mut spans = [folder("f"), folder("guest/")];
+        spans.rotate_left(is_first.into());
+        for span in spans {
+            drop(scans.keep_alive(&cursor, span));
+            pass(10).await;
+        }
+        node.delete(key()).await;
+        pass(40).await;
+        assert_eq!(node.internal_keys(), KEYS + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_keeps_the_parts_that_a_second_completion_left_out() {
+    let node = Process::start();
+    let bundle = node.large.open_bundle(&key(), &Key::new(Space::Internal, "upload")).await.unwrap();
+    let manifest = async |seed| {
+        let (run, _) = node.large.write_run(bundle, body(&bytes(seed, SIZE), true), NoDigest).await.unwrap();
+        node.large.stage(bundle, Manifest { runs: vec![run.keep()] })
+    };
+    let (first, second) = (manifest(1).await, node.delay_manifest(manifest(2).await).await);
+    node.commit(first, Condition::default(), None).await.unwrap();
+    let reader = node.open(None).await;
+    node.send(second).await;
+    pass(300).await;
+    let later = node.open(None).await;
+    assert!(drain(reader).await.unwrap() == bytes(1, SIZE));
+    pass(10).await;
+    assert_eq!(node.internal_keys(), KEYS + 1, "the second value, and its reader's keep-alive");
+    assert!(drain(later).await.unwrap() == bytes(2, SIZE));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_keep_alive_has_a_name() {
+    let node = Process::start();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let _reader = node.open(None).await;
+    let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(&node.begin_scan().await, folder("film"));
+    node.delete(key()).await;
+    pass(3).await;
+    collect_now(node.link.clone()).await.unwrap();
+    let left = node.store().keys(&Span::all());
+    assert_eq!(left.len(), 2);
+    for key in left {
+        let (item, value) = node.stored(&key).await;
+        assert!(!format!("{item:?} {:?}", value.bytes()).contains("fil"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_keeps_its_scan_open_and_none_is_read_ahead_of_a_large_value() {
+    for (size, read_ahead) in [(1, 1), (SIZE, 0)] {
+        let node = Process::alone();
+        node.put(&bytes(1, size)).await.unwrap();
+        for number in 0..30 {
+            let empty = Change::Put {
+                value: Value::default(),
+                attributes: Default::default(),
+                modified_unix_ms: None,
+                guard: None,
+            };
+            node.write(Key::user(&format!("film/{number}")).unwrap(), empty, Condition::default(), None).await;
+        }
+        let (gate, service): (_, Arc<dyn Service>) =
+            (Gate::new(Limits::default(), std::env::temp_dir()), node.link.clone());
+        let start = Start::New(Scan { span: folder(""), folders: None });
+        let mut pages = gate.scan(&service, &Caller::default(), start, true, None).await.unwrap();
+        pass(1).await;
+        let before = node.store().calls();
+        let mut count = pages.next().await.unwrap().unwrap().entries.len();
+        pass(1).await;
+        assert_eq!(node.store().calls() - before, read_ahead);
+        pass(59).await;
+        assert!(node.store().calls() - before > read_ahead, "the store closes a scan that is unused for a minute");
+        while let Some(batch) = pages.next().await.unwrap() {
+            count += batch.entries.len();
+        }
+        assert_eq!(count, 31);
+    }
+}

@@ -1,0 +1,82 @@
+//! A forced recovery sets some ranges back and not others, so a manifest, its record and its pieces may disagree.
+
+use super::{KEYS, SIZE, world::*};
+use oncekv_large::{Audit, Manifest, collect_now};
+use oncekv_types::{Change, Condition, Key, Space, Span};
+use std::time::Duration;
+
+fn internal_keys(node: &Process) -> Vec<Key> {
+    node.store().keys(&Span::prefix(Key::new(Space::Internal, "")))
+}
+
+/// The write that brings back what the key has now.
+async fn as_it_is(node: &Process, key: &Key) -> Change {
+    let (item, value) = node.stored(key).await;
+    Change::Put { value, attributes: item.attributes, modified_unix_ms: None, guard: None }
+}
+
+async fn broken(node: &Process) -> Vec<Key> {
+    let (mut broken, mut rest) = (Vec::new(), Some(Audit::of(Span::prefix(Key::new(Space::User, "")))));
+    while let Some(audit) = rest {
+        let step = audit.step(node.link.clone()).await.unwrap();
+        broken.extend(step.broken);
+        rest = step.rest;
+    }
+    broken
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_whose_record_is_open_again_outlives_every_kind_of_cleanup() {
+    for cleanup in ["an abort", "a collector", "a purge"] {
+        let (node, value) = (Process::alone(), bytes(1, SIZE));
+        let bundle = node.large.open_bundle(&key(), &Key::new(Space::Internal, "upload")).await.unwrap();
+        let record = internal_keys(&node).remove(0);
+        let open = as_it_is(&node, &record).await;
+        let runs = vec![node.large.write_run(bundle, body(&value, true), NoDigest).await.unwrap().0.keep()];
+        node.commit(node.large.stage(bundle, Manifest { runs }), Condition::default(), None).await.unwrap();
+        pass(1).await;
+        node.write(record, open, Condition::default(), None).await;
+        match cleanup {
+            "an abort" => node.large.discard(bundle).await.unwrap(),
+            "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new())),
+            _ => {}
+        }
+        node.collect_for(60).await;
+        assert_eq!(node.internal_keys(), KEYS, "after {cleanup}");
+        assert!(node.get().await == value);
+        node.delete(key()).await;
+        node.collect_for(20).await;
+        assert_eq!(node.internal_keys(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_that_has_come_back_waits_for_its_new_readers() {
+    let (node, value) = (Process::start(), bytes(1, SIZE));
+    node.put(&value).await.unwrap();
+    let (manifest, earlier) = (as_it_is(&node, &key()).await, node.open(None).await);
+    node.delete(key()).await;
+    pass(30).await;
+    node.write(key(), manifest, Condition::default(), None).await;
+    pass(10).await;
+    drop(earlier);
+    let reader = node.open(None).await;
+    node.delete(key()).await;
+    pass(60).await;
+    assert!(drain(reader).await.unwrap() == value);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_finds_a_value_that_lacks_any_piece_however_many_steps_it_takes() {
+    let node = Process::alone();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    pass(1).await;
+    node.store().delay(Duration::from_millis(600));
+    assert_eq!(broken(&node).await, []);
+    for lost in internal_keys(&node) {
+        let kept = as_it_is(&node, &lost).await;
+        node.delete(lost.clone()).await;
+        assert_eq!(broken(&node).await, [key()], "without {lost:?}");
+        node.write(lost, kept, Condition::default(), None).await;
+    }
+}
