@@ -14,6 +14,8 @@ use std::time::Duration;
 const REBOOT: &str = "operator: a reboot during recovery";
 /// Each stops the ranges that its node alone has, until they are forced again. So they have to end for a recovery to end.
 const MOST_REBOOTS: u64 = 2;
+const CRASH: &str = "operator: a crash during recovery";
+const MOST_CRASHES: u64 = 30;
 
 impl Cluster {
     pub(crate) fn suffer_disaster(&mut self) {
@@ -126,8 +128,19 @@ impl Cluster {
     /// Recovers whatever can't serve, and has the record go on from what is left.
     pub fn recover_and_accept(&mut self) {
         let mut losses = Vec::new();
-        self.eventually("not recovered", |cluster| cluster.recover(Duration::ZERO, &mut losses));
-        self.accept(&losses);
+        // The time that it is given counts from the last crash, since the more ranges it forces, the more it suffers.
+        for _ in 0..MOST_CRASHES {
+            let crashes = self.coverage.times(CRASH);
+            let is_done =
+                self.eventually("not recovered", |cluster| match cluster.recover(Duration::ZERO, &mut losses) {
+                    Err(_) if cluster.coverage.times(CRASH) > crashes => Ok(false),
+                    outcome => outcome.map(|()| true),
+                });
+            if is_done {
+                return self.accept(&losses);
+            }
+        }
+        panic!("not recovered: after {MOST_CRASHES} crashes, there are still ranges to force");
     }
 
     /// For a story that has carried these out itself.
@@ -162,6 +175,7 @@ impl Cluster {
             if self.dice.chance(10) {
                 let delay = self.dice.spread(ms(1)..ms(300));
                 self.sleep(delay);
+                self.coverage.hit(CRASH);
                 if self.dice.chance(50) || self.coverage.times(REBOOT) == MOST_REBOOTS {
                     self.kill(node);
                 } else {
