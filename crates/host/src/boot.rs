@@ -142,6 +142,8 @@ impl Site {
             tag = FolderTag { rank, ..tag };
         }
         settings.info.folder = Some(tag);
+        let charter = membership.as_ref().map(|membership| membership.charter.clone()).or(self.folder.charter());
+        settings.founders = charter.map(|charter| charter.genesis.founders.iter().map(|(info, _)| info.id()).collect());
         let known = membership.as_ref().map(|membership| membership.known.clone()).unwrap_or_default();
         let genesis = membership.as_ref().map(|membership| membership.charter.genesis.clone());
         let start = Start { boot: peers.boot, known, genesis, formats };

@@ -5,11 +5,13 @@ use crate::{
     body::{self, Reply},
     failure::Failure,
 };
+use bytes::Bytes;
 use http::StatusCode;
 use oncekv_access::Role;
 use oncekv_gate::Upload;
 use oncekv_types::{
-    Change, ClusterStatus, Error, Format, Key, NodeStatus, Request, Value, Write, drain_key, forgotten_key, node_key,
+    Change, ClusterStatus, Condition, Error, ForgottenFolders, Format, Key, NodeStatus, Request, Response, Span, Value,
+    Write, drain_key, forgotten_folders_key, forgotten_key, format, node_key,
 };
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -59,9 +61,32 @@ impl Api {
             return Err(Failure::new(StatusCode::CONFLICT, "node_in_use", message));
         }
         tracing::info!(node = node.name, "an admin is forgetting a node");
-        self.change(call, drain_key(&node.name), Change::Delete).await?;
+        self.bar_folder(call, &node.name).await?;
         self.change(call, forgotten_key(&node.name), mark()).await?;
-        self.change(call, node_key(&node.name), Change::Delete).await
+        self.change(call, node_key(&node.name), Change::Delete).await?;
+        // Placement takes a node for up a moment after it has stopped, and would move replicas to it without this mark.
+        self.change(call, drain_key(&node.name), Change::Delete).await
+    }
+
+    /// Adds the node's folder to the [`ForgottenFolders`], unless its release has named none.
+    async fn bar_folder(&self, call: &Call, name: &str) -> Result<(), Failure> {
+        // Not from its record, which a node that died soon after it joined may lack.
+        let Response::Routes { nodes, .. } = call.service.call(Request::Routes(Span::system())).await? else {
+            return Err(Error::Unavailable.into());
+        };
+        let Some(folder) = nodes.iter().find(|info| info.name == name).and_then(|info| info.folder) else {
+            return Ok(());
+        };
+        loop {
+            let (condition, mut folders) = read_forgotten(call).await?;
+            if !folders.insert(folder.id) {
+                return Ok(());
+            }
+            let (key, change) = (forgotten_folders_key(), put(format::encode(&folders)));
+            call.service
+                .call(Request::Write(Write { key, change, condition, idempotency_key: None, permit: None }))
+                .await?;
+        }
     }
 
     /// The caller names the format, so that it never gets a later one than it has checked.
@@ -109,13 +134,22 @@ impl Api {
     }
 }
 
+/// With the condition that they are still the same.
+async fn read_forgotten(call: &Call) -> Result<(Condition, ForgottenFolders), Failure> {
+    Ok(match call.service.call(Request::Get { key: forgotten_folders_key(), value: true }).await? {
+        Response::Found { item, value: Some(value) } => {
+            (Condition::version(item.version), format::decode(value.bytes()).unwrap_or_default())
+        }
+        _ => (Condition::absent(), ForgottenFolders::new()),
+    })
+}
+
 fn mark() -> Change {
-    Change::Put {
-        value: Value::new(Default::default()),
-        attributes: Default::default(),
-        modified_unix_ms: None,
-        guard: None,
-    }
+    put(Bytes::new())
+}
+
+fn put(bytes: Bytes) -> Change {
+    Change::Put { value: Value::new(bytes), attributes: Default::default(), modified_unix_ms: None, guard: None }
 }
 
 fn member<'a>(status: &'a ClusterStatus, name: &str) -> Result<&'a NodeStatus, Failure> {

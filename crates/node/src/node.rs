@@ -95,6 +95,11 @@ impl Node {
         })
     }
 
+    /// The host must keep them out. They only ever become more.
+    pub fn forgotten_folders(&self) -> oncekv_types::ForgottenFolders {
+        self.core.cx().env(|env| env.roll.forgotten().clone())
+    }
+
     pub fn metrics(&self) -> oncekv_types::NodeMetrics {
         self.core.metrics()
     }

@@ -10,7 +10,7 @@ use oncekv_storage::{
     import::Import,
     log::{GroupLog, Lsn},
 };
-use oncekv_types::{Descriptor, Epoch, NodeId, NodeInfo, RangeId, ReplicaId, format};
+use oncekv_types::{Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, format};
 use oncekv_wire::{RangeState, Receipt};
 use std::collections::BTreeSet;
 
@@ -34,6 +34,8 @@ enum Tag {
     Quarters = b'k' as isize,
     /// Under the id 0: those that a forced recovery here went on without, and that have not answered since.
     GivenUp = b'g' as isize,
+    /// Under the id 0: the [`ForgottenFolders`].
+    Forgotten = b'x' as isize,
 }
 
 impl Tag {
@@ -131,6 +133,14 @@ pub fn load_given_up(view: &View) -> Result<BTreeSet<NodeId>> {
 
 pub fn save_given_up(store: &mut Store, nodes: &BTreeSet<NodeId>) {
     store.shelve(Shelf::Node, &Tag::GivenUp.key(0), nodes);
+}
+
+pub fn load_forgotten(view: &View) -> Result<ForgottenFolders> {
+    Ok(view.shelved(Shelf::Node, &Tag::Forgotten.key(0))?.unwrap_or_default())
+}
+
+pub fn save_forgotten(store: &mut Store, folders: &ForgottenFolders) {
+    store.shelve(Shelf::Node, &Tag::Forgotten.key(0), folders);
 }
 
 pub fn load_replicas(view: &View) -> Result<Vec<SavedReplica>> {

@@ -9,6 +9,8 @@ const MIB: u64 = 1 << 20;
 pub struct Settings {
     pub info: NodeInfo,
     pub release: oncekv_types::Release,
+    /// The cluster's founders, if they are known.
+    pub founders: Option<Vec<oncekv_types::NodeId>>,
     pub storage: oncekv_storage::Settings,
     /// A range splits above either of these.
     pub range_max_bytes: u64,
@@ -87,6 +89,7 @@ impl Settings {
         Self {
             info,
             release: oncekv_types::Release::this(),
+            founders: None,
             storage: oncekv_storage::Settings::new(capacity_bytes),
             range_max_bytes,
             range_max_keys,

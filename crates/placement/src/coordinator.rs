@@ -17,8 +17,8 @@ use crate::{
     status::{self, Hearsay},
 };
 use oncekv_types::{
-    ClusterStatus, Formats, Health, Moment, NodeId, NodeInfo, Order, REPLICAS, RangeId, Report, Route, RouteTable,
-    Unique, Update,
+    ClusterStatus, ForgottenFolders, Formats, Health, Moment, NodeId, NodeInfo, Order, REPLICAS, RangeId, Report,
+    Route, RouteTable, Unique, Update,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -101,6 +101,16 @@ impl Coordinator {
             let node = &mut self.atlas.nodes.all[slot];
             node.draining = draining.contains(&node.id);
             if std::mem::replace(&mut node.listed, listed.contains(&slot)) && !node.listed {
+                self.atlas.forget(slot);
+            }
+        }
+    }
+
+    /// For those that reported, and were forgotten before they had a record. Call it after [`Self::set_roster`].
+    pub fn drop_forgotten(&mut self, forgotten: &ForgottenFolders) {
+        for slot in 0..self.atlas.nodes.all.len() {
+            let node = &self.atlas.nodes.all[slot];
+            if !node.listed && node.info.as_ref().is_some_and(|info| info.is_among(forgotten)) {
                 self.atlas.forget(slot);
             }
         }

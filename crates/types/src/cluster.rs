@@ -6,7 +6,7 @@ use crate::{
 };
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How a node describes itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -58,6 +58,10 @@ impl Rank {
 }
 
 impl NodeInfo {
+    pub fn is_among(&self, forgotten: &ForgottenFolders) -> bool {
+        self.folder.is_some_and(|folder| forgotten.contains(&folder.id))
+    }
+
     pub fn rank(&self) -> Option<Rank> {
         self.folder.map(|folder| folder.rank)
     }
@@ -76,6 +80,14 @@ pub fn node_key(name: &str) -> Key {
 /// absent may have been lost.
 pub fn forgotten_key(name: &str) -> Key {
     Key::new(Space::System, &format!("forgotten/{name}"))
+}
+
+/// The folders that nodes had when they were forgotten. None of them may come back, though its name may.
+pub type ForgottenFolders = BTreeSet<FolderId>;
+
+/// Has the [`ForgottenFolders`]. Every node keeps a copy, since it needs them while no range serves.
+pub fn forgotten_folders_key() -> Key {
+    Key::new(Space::System, "forgotten-folders")
 }
 
 /// While this key exists, placement moves every replica off the node.

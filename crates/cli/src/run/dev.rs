@@ -60,12 +60,20 @@ impl Options {
         for config in configs {
             processes.push(self.spawn(&config.name).with_context(|| format!("can't start {}", config.name))?);
         }
-        tokio::select! {
-            ready = until_ready(configs) => ready?,
-            () = self.explain_wait(&configs[0].name) => {}
-            (name, status) = next_exit(processes) => {
-                return Err(anyhow!("{name} did not start ({status}): {}", self.last_words(&name)));
+        let mut configs = configs.to_vec();
+        loop {
+            let (name, status) = tokio::select! {
+                ready = until_ready(&configs) => break ready?,
+                () = self.explain_wait(&configs[0].name) => break,
+                ended = next_exit(processes) => ended,
+            };
+            let failure = anyhow!("{name} did not start ({status}): {}", self.last_words(&name));
+            // As after `oncekv node forget`.
+            if status.code() != Some(crate::STAYS_OUT.into()) || processes.is_empty() {
+                return Err(failure);
             }
+            warn(failure);
+            configs.retain(|config| config.name != name);
         }
         let (first, nodes) = (&configs[0], counted(configs.len() as u64, "node"));
         say(format_args!("ready: {nodes} at {} (S3 on port {})", first.info().http_url, first.s3.listen.port()))?;

@@ -58,7 +58,7 @@ fn dev_starts_ten_nodes() {
 
 #[test]
 fn a_drained_node_can_be_stopped_and_forgotten() {
-    let cluster = Cluster::start("--nodes 4 --set range.max_size=1MiB");
+    let mut cluster = Cluster::start("--nodes 4 --set range.max_size=1MiB");
     for number in 0..40 {
         cluster.node(1).put(&number.to_string(), rand::random_iter().take(100_000).collect::<Vec<u8>>());
     }
@@ -72,6 +72,23 @@ fn a_drained_node_can_be_stopped_and_forgotten() {
         it["health"] == "healthy" && it["nodes"].as_array().unwrap().len() == 3
     });
     assert_eq!(cluster.run("verify --json").json()["keys"], 40);
+
+    // Its folder stays out, and its name doesn't.
+    let serve = || cluster.command("serve --config data/n2.toml").output().unwrap();
+    for refused in [serve(), serve()] {
+        assert_eq!(refused.status.code(), Some(3));
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("written off: an operator has run"), "{refused:?}");
+    }
+    for nodes in [3, 4] {
+        cluster.stop();
+        if nodes == 4 {
+            std::fs::remove_dir_all(cluster.path("data/n2")).unwrap();
+        }
+        cluster.try_start("--nodes 4 --set range.max_size=1MiB").unwrap();
+        cluster.until_status("all are up", |it| {
+            it["health"] == "healthy" && it["nodes"].as_array().unwrap().len() == nodes
+        });
+    }
 }
 
 #[test]

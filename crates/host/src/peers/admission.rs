@@ -1,4 +1,4 @@
-//! Decides who may come in: a node of this cluster and this history, and of two with one name, the later.
+//! Decides who may come in: a node of this cluster and this history that is not forgotten, and of two with one name, the later.
 
 use super::{
     Peers,
@@ -7,10 +7,32 @@ use super::{
 use crate::lineage::Lineage;
 use anyhow::Result;
 use futures_util::future::join_all;
-use std::{collections::BTreeSet, time::Duration};
-use tokio::{task::spawn_blocking, time::timeout};
+use oncekv_types::ForgottenFolders;
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// For what a process sent before it ended to arrive. With two probes, it fits into the time for a greeting.
+const LAST_WORDS_TIME: Duration = Duration::from_secs(2);
+
+/// The process that was last let in under a name.
+#[derive(Clone)]
+pub struct Holder {
+    pub card: Card,
+    /// Counts those on its control lane, while that is open.
+    pub messages: Weak<AtomicU64>,
+}
 
 impl Peers {
     pub(super) async fn judge(&self, hello: &Hello) -> Result<(), Refusal> {
@@ -31,17 +53,34 @@ impl Peers {
             Purpose::Link { to, .. } if to != self.info.id() => return Err(Refusal::OtherNode(self.info.name.clone())),
             Purpose::Ask | Purpose::Link { .. } => {}
         }
+        if caller.info.is_among(&self.state.lock().forgotten) {
+            return Err(Refusal::Forgotten);
+        }
+        let mut holder = self.namesakes(caller).await.into_iter().find(|other| other.outranks(caller));
+        if holder.is_none() && hello.cluster_id.is_some() {
+            holder = self.successor_that_calls(caller).await;
+        }
+        if let Some(holder) = holder {
+            return Err(Refusal::NameTaken(holder.info.into()));
+        }
         if ids.is_some() {
             self.compare_lineages(caller).await?;
         }
-        if let Some(holder) = self.namesakes(caller).await.into_iter().find(|other| other.outranks(caller)) {
-            return Err(Refusal::NameTaken(holder.info.into()));
+        self.card().agree(caller)
+    }
+
+    /// One of them may be running, this node's own too, if it came back before the others had heard of the `forget`.
+    pub fn bar(&self, forgotten: ForgottenFolders) {
+        let mut state = self.state.lock();
+        if state.forgotten == forgotten {
+            return;
         }
-        self.card().agree(caller)?;
-        if ids.is_some() && matches!(hello.purpose, Purpose::Link { .. }) {
-            self.state.lock().holders.insert(caller.info.id(), caller.clone());
+        if forgotten.contains(&self.folder.tag().id) {
+            self.write_off(Refusal::Forgotten.to_string());
         }
-        Ok(())
+        let barred = state.holders.iter().filter(|(_, holder)| holder.card.info.is_among(&forgotten));
+        barred.filter_map(|(node, _)| state.sessions.get(node)).for_each(CancellationToken::cancel);
+        state.forgotten = forgotten;
     }
 
     /// Other live processes with the caller's name. A node that has only moved leaves none at its old address.
@@ -60,13 +99,25 @@ impl Peers {
             .collect()
     }
 
+    /// A later folder with the caller's name that answers no probe, as behind a firewall, but whose messages keep coming.
+    async fn successor_that_calls(&self, caller: &Card) -> Option<Card> {
+        let holder = self.state.lock().holders.get(&caller.info.id()).cloned();
+        let holder = holder.filter(|holder| holder.card.info.rank() > caller.info.rank())?;
+        let heard = || Some(holder.messages.upgrade()?.load(Relaxed));
+        heard()?;
+        sleep(LAST_WORDS_TIME).await;
+        let before = heard()?;
+        sleep(PROBE_TIMEOUT).await;
+        (heard()? > before).then_some(holder.card)
+    }
+
     /// The caller's own is among them until it has been let in, as that address may have been given to its successor.
     fn rival_addresses(&self, caller: &Card) -> BTreeSet<String> {
         let state = self.state.lock();
         let (member, holder) = (state.members.get(&caller.info.id()), state.holders.get(&caller.info.id()));
-        let known = member.into_iter().chain(holder.map(|holder| &holder.info));
+        let known = member.into_iter().chain(holder.map(|holder| &holder.card.info));
         let mut addresses: BTreeSet<_> = known.map(|info| info.peer_address.clone()).collect();
-        if holder.is_some_and(|holder| holder.boot == caller.boot) {
+        if holder.is_some_and(|holder| holder.card.boot == caller.boot) {
             addresses.remove(&caller.info.peer_address);
         }
         addresses

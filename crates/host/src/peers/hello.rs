@@ -171,6 +171,10 @@ pub enum Refusal {
         #[n(1)]
         reason: String,
     },
+    /// Only for a caller that has named its folder, which no release before 0.4.0 does.
+    #[error("an operator has run `oncekv node forget` on its node")]
+    #[n(5)]
+    Forgotten,
 }
 
 /// Why a node must end.
@@ -187,6 +191,7 @@ impl Refusal {
     pub fn ousting(&self, name: &str) -> Option<Ousting> {
         match self {
             Self::NameTaken(holder) if holder.folder.is_some() => Some(Ousting::WrittenOff(self.to_string())),
+            Self::Forgotten => Some(Ousting::WrittenOff(self.to_string())),
             // A release before 0.4.0 has judged by uptime alone, and may have taken the successor for the predecessor.
             Self::NameTaken(_) => Some(Ousting::Refused(self.clone())),
             Self::Release { node, .. } if node == name => Some(Ousting::Refused(self.clone())),
@@ -318,6 +323,7 @@ mod tests {
             Refusal::NameTaken(node_info().into()),
             Refusal::NotReady,
             Refusal::Release { node: "n".into(), reason: "r".into() },
+            Refusal::Forgotten,
         ]);
         let empty = Identity::new("c".into(), "n".into(), DiskId(1 << 101));
         let identity = Identity { charter: Some(charter), offered_bytes: 6, formats: FORMATS, ..empty };

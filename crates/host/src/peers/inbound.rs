@@ -1,8 +1,10 @@
 //! Takes connections from peers: greets them, and hands their messages to the node.
 
 use super::{
-    HELLO_TIMEOUT, Peers, frame,
-    hello::{self, Purpose, Refusal, Reply, Standing, Welcome},
+    HELLO_TIMEOUT, Peers,
+    admission::Holder,
+    frame,
+    hello::{self, Card, Purpose, Refusal, Reply, Standing, Welcome},
     socket::{self, Stream},
 };
 use crate::inbox::Inbox;
@@ -10,7 +12,16 @@ use anyhow::{Context, Result};
 use oncekv_node::Event;
 use oncekv_types::NodeInfo;
 use oncekv_wire::Lane;
-use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{
     io::BufReader,
     net::{TcpListener, TcpStream},
@@ -65,8 +76,11 @@ impl Peers {
         let Some(hello) = hello else { return Ok(()) };
         let accepts =
             !matches!(hello.purpose, Purpose::Probe) && self.state.lock().members.contains_key(&hello.from.info.id());
+        let messages = Arc::default();
         let verdict = self.judge(&hello).await.and_then(|()| match hello.purpose {
-            Purpose::Link { lane, .. } => self.open_lane(&hello.from.info, lane).map(|way_in| Some((lane, way_in))),
+            Purpose::Link { lane, .. } => {
+                self.open_lane(&hello.from, lane, &messages).map(|way_in| Some((lane, way_in)))
+            }
             Purpose::Probe | Purpose::Ask => Ok(None),
         });
         if verdict.is_ok() && matches!(hello.purpose, Purpose::Ask) && hello.cluster_id.is_some() {
@@ -81,7 +95,8 @@ impl Peers {
 
         let Ok(Some((lane, (inbox, session)))) = verdict else { return Ok(()) };
         let peer = hello.from.info;
-        let Some(Err(error)) = session.run_until_cancelled(self.receive(stream, &peer, lane, &inbox)).await else {
+        let received = self.receive(stream, &peer, lane, &inbox, &messages);
+        let Some(Err(error)) = session.run_until_cancelled(received).await else {
             return Ok(());
         };
         // Its sender may not know that the lane has broken, so the others are closed too. But a sender that closes
@@ -96,10 +111,18 @@ impl Peers {
         Err(error.context(peer.name))
     }
 
-    async fn receive(&self, stream: Stream, peer: &NodeInfo, lane: Lane, inbox: &Inbox) -> Result<Infallible> {
+    async fn receive(
+        &self,
+        stream: Stream,
+        peer: &NodeInfo,
+        lane: Lane,
+        inbox: &Inbox,
+        messages: &AtomicU64,
+    ) -> Result<Infallible> {
         let (mut stream, from) = (BufReader::with_capacity(READ_BUFFER_BYTES, stream), peer.id());
         loop {
             let head = frame::read_head(&mut stream).await?;
+            messages.fetch_add(1, Relaxed);
             let weight_bytes = head.weight_bytes();
             let value_bytes: usize = head.value_sizes().iter().sum();
             if value_bytes <= LARGE_BYTES {
@@ -119,13 +142,19 @@ impl Peers {
         }
     }
 
-    fn open_lane(&self, caller: &NodeInfo, lane: Lane) -> Result<(Inbox, CancellationToken), Refusal> {
-        let mut state = self.state.lock();
+    fn open_lane(
+        &self,
+        card: &Card,
+        lane: Lane,
+        messages: &Arc<AtomicU64>,
+    ) -> Result<(Inbox, CancellationToken), Refusal> {
+        let (mut state, caller) = (self.state.lock(), &card.info);
         state.callers.insert(caller.id(), caller.clone());
         let inbox = state.inbox.clone().ok_or(Refusal::NotReady)?;
         if lane == Lane::Control {
             // The peer has given up its earlier connections, though we may never have heard them close.
             state.sessions.remove(&caller.id()).inspect(CancellationToken::cancel);
+            state.holders.insert(caller.id(), Holder { card: card.clone(), messages: Arc::downgrade(messages) });
             inbox.post(Event::Met(caller.clone()));
         }
         Ok((inbox, state.sessions.entry(caller.id()).or_default().clone()))

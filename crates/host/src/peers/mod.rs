@@ -25,7 +25,7 @@ use anyhow::{Context, Result};
 use hello::{Hello, Purpose, Welcome};
 use names::Names;
 use oncekv_node::Event;
-use oncekv_types::{BootId, Formats, NodeId, NodeInfo, Release};
+use oncekv_types::{BootId, ForgottenFolders, Formats, NodeId, NodeInfo, Release};
 use oncekv_wire::Lane;
 use parking_lot::Mutex;
 use socket::Stream;
@@ -77,8 +77,8 @@ struct State {
     linked: BTreeSet<NodeId>,
     /// Members that have tried to link to this node.
     callers: BTreeMap<NodeId, NodeInfo>,
-    /// The process that was last let in under each name.
-    holders: HashMap<NodeId, Card>,
+    forgotten: ForgottenFolders,
+    holders: HashMap<NodeId, admission::Holder>,
     /// Ends the connections that a peer has made since its last control connection began.
     sessions: HashMap<NodeId, CancellationToken>,
 }

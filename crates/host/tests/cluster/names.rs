@@ -63,6 +63,23 @@ async fn a_predecessor_ends_though_its_address_now_leads_to_its_successor() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_predecessor_ends_though_nobody_can_call_its_successor() {
+    let plan = Plan::new(3);
+    let mut successor = plan.joiner("n3");
+    let mut hosts = replace_third(&plan, &successor).await;
+    hosts[2].stop().await;
+    let nowhere = free_address();
+    successor.peer.advertise = Some(nowhere.into());
+    hosts[2] = start(&successor).await.unwrap();
+    for host in &hosts[..2] {
+        let has_called = |answer| matches!(answer, Response::Routes { nodes, .. } if nodes.iter().any(|it| it.peer_address == nowhere.to_string()));
+        until(host, Request::Routes(Span::system()), |answer| has_called(answer).then_some(())).await;
+    }
+    assert_says(&failure(&plan.nodes[2]).await, "written off");
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_empty_folder_with_a_name_that_is_in_use_may_be_given_another() {
     let plan = Plan::new(3);
     let (hosts, mistyped) = (plan.start().await, plan.joiner("n1"));

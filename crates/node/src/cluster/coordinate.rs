@@ -16,8 +16,8 @@ use oncekv_placement::{Coordinator, keepers::Quarters, status_from_reports};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
-    Attributes, Change, ClusterStatus, Condition, Format, Key, Moment, NodeId, NodeInfo, Position, RangeId, Report,
-    Request, Response, Span, Term, Value, Write, drain_key, format, node_key,
+    Attributes, Change, ClusterStatus, Condition, Error, Format, Key, Moment, NodeId, NodeInfo, Position, RangeId,
+    Report, Request, Response, Span, Term, Value, Write, drain_key, forgotten_folders_key, format, node_key,
 };
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -102,8 +102,15 @@ impl Coordination {
             let running = running.get_or_insert_with(|| Running::new(env, group.term()));
             if std::mem::replace(&mut running.read_at, group.applied()) != group.applied() {
                 let (nodes, draining) = read_roster(&mut env.store)?;
+                // Sooner than other nodes hear of them, so that none is registered again.
+                let forgotten = read_values(&mut env.store, forgotten_folders_key())?;
+                forgotten
+                    .iter()
+                    .filter_map(|value| format::decode(value.bytes()).ok())
+                    .for_each(|it| env.add_forgotten(it));
                 running.roster = nodes.iter().map(|info| (info.id(), info.clone())).collect();
                 running.coordinator.set_roster(env.now.moment, nodes, draining);
+                running.coordinator.drop_forgotten(env.roll.forgotten());
             }
             if env.peers.tick().is_multiple_of(RECORDS_EVERY_TICKS)
                 && let Some(quarters) = running.take_quarters()
@@ -123,6 +130,9 @@ impl Coordination {
 
     pub fn on_report(self: &Arc<Self>, from: NodeId, report: Report) -> Served<Reply> {
         let (info, now) = (report.info.clone(), self.cx.now());
+        if self.cx.env(|env| info.is_among(env.roll.forgotten())) {
+            return Err(Error::Unavailable.into());
+        }
         let (update, is_new, is_admitted) = self.with_running(|running| {
             let update = running.coordinator.on_report(now, from, report);
             running.heard.insert(from, now);
@@ -255,17 +265,24 @@ impl Coordination {
 
 /// A node whose record can't be read at once is left out, and so is registered again when it next reports.
 fn read_roster(store: &mut StoreHandle) -> Result<(Vec<NodeInfo>, Vec<NodeId>)> {
-    let (view, mut nodes) = (store.view().clone(), Vec::new());
-    for row in view.items(&Span::prefix(node_key(""))) {
-        let (key, record) = row?;
-        if let Reading::Ready(values) = store.read(vec![record.locate(&key)]) {
-            nodes.extend(values.iter().flatten().filter_map(|value| {
-                format::decode(value.bytes()).ok().or_else(|| oncekv_format1::node_info(value.bytes()))
-            }));
-        }
-    }
+    let decode =
+        |value: &Value| format::decode(value.bytes()).ok().or_else(|| oncekv_format1::node_info(value.bytes()));
+    let nodes = read_values(store, node_key(""))?.iter().filter_map(decode).collect();
+    let view = store.view();
     let prefix = drain_key("");
     let draining =
         view.items(&Span::prefix(prefix.clone())).map(|row| Ok(NodeId::of(&row?.0.name()[prefix.name().len()..])));
     Ok((nodes, draining.collect::<Result<_>>()?))
+}
+
+/// Those that can be read at once.
+fn read_values(store: &mut StoreHandle, prefix: Key) -> Result<Vec<Value>> {
+    let (view, mut found) = (store.view().clone(), Vec::new());
+    for row in view.items(&Span::prefix(prefix)) {
+        let (key, record) = row?;
+        if let Reading::Ready(values) = store.read(vec![record.locate(&key)]) {
+            found.extend(values.iter().flatten().cloned());
+        }
+    }
+    Ok(found)
 }

@@ -1,4 +1,4 @@
-//! Keeps this node's roll in step with the system range: the quarters, and any `forget` that it has missed.
+//! Keeps this node's roll in step with the system range: the quarters, the forgotten folders, and any `forget` that it has missed.
 //!
 //! Placement passes a `forget` on only until its leader changes. A node that was away meanwhile would go on counting the
 //! dead one, and no command could stop that.
@@ -9,8 +9,12 @@ use crate::{
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Served, survive},
 };
-use oncekv_placement::keepers::Quarters;
-use oncekv_types::{Key, NodeInfo, Request, Response, Space, Version, forgotten_key, format, node_key};
+use oncekv_placement::{keepers::Quarters, rescue::era};
+use oncekv_types::{
+    Key, NodeId, NodeInfo, Request, Response, Space, Span, Version, forgotten_folders_key, forgotten_key,
+    format::{self, Encoded},
+    node_key,
+};
 use oncekv_wire::Op;
 use std::{sync::Arc, time::Duration};
 
@@ -30,10 +34,15 @@ pub(super) enum Record {
 }
 
 pub async fn look_for_forgotten_forever(cx: Cx, router: Arc<Router>) -> Served<()> {
-    let mut version = None;
+    let (mut quarters_seen, mut folders_seen) = (None, None);
     loop {
         cx.sleep(EVERY).await;
-        survive(follow_quarters(&cx, &router, &mut version).await)?;
+        if let Some(Some(quarters)) = survive(follow(&cx, &router, quarters_key(), &mut quarters_seen).await)? {
+            cx.env(|env| env.set_quarters(quarters));
+        }
+        if let Some(Some(folders)) = survive(follow(&cx, &router, forgotten_folders_key(), &mut folders_seen).await)? {
+            cx.env(|env| env.add_forgotten(folders));
+        }
         for info in cx.env(|env| gone(env)) {
             let record = survive(look_up(&cx, &router, &info.name).await)?;
             cx.env(|env| match record {
@@ -53,25 +62,44 @@ pub(super) fn gone(env: &Env) -> Vec<NodeInfo> {
 pub(super) async fn look_up(cx: &Cx, router: &Router, name: &str) -> Served<Record> {
     Ok(if get(cx, router, node_key(name), false).await? != Response::Absent {
         Record::Present
-    } else if get(cx, router, forgotten_key(name), false).await? != Response::Absent {
+    } else if get(cx, router, forgotten_key(name), false).await? != Response::Absent
+        || was_dropped(cx, router, name).await?
+    {
         Record::Forgotten
     } else {
         Record::Missing
     })
 }
 
-async fn follow_quarters(cx: &Cx, router: &Router, last: &mut Option<Version>) -> Served<()> {
-    if matches!(get(cx, router, quarters_key(), false).await?, Response::Found { item, .. } if Some(item.version) != *last)
-        && let Some((version, quarters)) = read_quarters(cx, router).await?
-    {
-        *last = Some(version);
-        cx.env(|env| env.set_quarters(quarters));
+/// For a node with no record and no mark, as a `forget` under 0.1.0 or 0.2.0 left it. Only founders get replicas before
+/// they have a record, and only `recover` loses one. So any other node was forgotten, or has never had data.
+async fn was_dropped(cx: &Cx, router: &Router, name: &str) -> Served<bool> {
+    if cx.env(|env| env.settings.founders.as_ref().is_none_or(|founders| founders.contains(&NodeId::of(name)))) {
+        return Ok(false);
     }
-    Ok(())
+    let (key, op) = (node_key(name), Op::Client(Request::Routes(Span::system())));
+    let leader = router.find_leader(&key, cx.now() + FIND_WITHIN).await?;
+    Ok(matches!(response(cx.call(leader.node, op, cx.now() + FIND_WITHIN).await?)?,
+        Response::Routes { routes, .. } if routes.first().is_some_and(|route| era(route.range.generation) == 0)))
+}
+
+/// The record, if it has changed since the `last` version that this has returned.
+async fn follow<T: Encoded>(cx: &Cx, router: &Router, key: Key, last: &mut Option<Version>) -> Served<Option<T>> {
+    if !matches!(get(cx, router, key.clone(), false).await?, Response::Found { item, .. } if Some(item.version) != *last)
+    {
+        return Ok(None);
+    }
+    let (version, record) = read(cx, router, key).await?.unzip();
+    *last = version;
+    Ok(record)
 }
 
 pub(super) async fn read_quarters(cx: &Cx, router: &Router) -> Served<Option<(Version, Quarters)>> {
-    Ok(match get(cx, router, quarters_key(), true).await? {
+    read(cx, router, quarters_key()).await
+}
+
+async fn read<T: Encoded>(cx: &Cx, router: &Router, key: Key) -> Served<Option<(Version, T)>> {
+    Ok(match get(cx, router, key, true).await? {
         Response::Found { item, value: Some(value) } => format::decode(value.bytes()).ok().map(|it| (item.version, it)),
         _ => None,
     })

@@ -38,7 +38,8 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
     let is_gone = |node| {
         peers.is_given_up(node)
             || peers.is_silent_for(node, env.settings.repair_after)
-            || (replica.range().is_learner(node) && peers.is_silent_for(node, LEARNER_PATIENCE))
+            // One that has been forgotten is not pinged, and so is never silent.
+            || (replica.range().is_learner(node) && (peers.is_silent_for(node, LEARNER_PATIENCE) || !peers.knows(node)))
     };
     let step = match replica.merge() {
         _ if env.peers.own().stopping => Some(Step::HandOver),

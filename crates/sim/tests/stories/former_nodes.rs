@@ -1,5 +1,7 @@
 //! Forced recoveries in clusters whose nodes have changed, so that the lost ones and the survivors know of different nodes.
 
+mod forgetting;
+
 use crate::{fill, members, members_of, tell, time_to_write, version};
 use oncekv_placement::rescue;
 use oncekv_sim::{Cluster, Cut, Load, Shape, secs};

@@ -1,0 +1,102 @@
+//! A node that has been forgotten is gone for good, and nothing waits for it.
+
+use crate::{fill, tell, version};
+use oncekv_placement::rescue;
+use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_types::{
+    Change, FolderId, FolderTag, ForgottenFolders, Key, NodeId, Rank, Request, Value, Write, forgotten_folders_key,
+    forgotten_key, format, node_key,
+};
+
+fn change(cluster: &mut Cluster, key: Key, size_bytes: Option<usize>) {
+    let write = Write { key, ..cluster.write("", size_bytes) };
+    cluster.call(1, Request::Write(write)).unwrap();
+}
+
+/// Node 3 joins on a folder with this id.
+fn join(cluster: &mut Cluster, id: FolderId) {
+    let node = cluster.join();
+    cluster.kill(node);
+    cluster.machines[node].settings.info.folder = Some(FolderTag { id, rank: Rank(1) });
+    cluster.start(node);
+    cluster.sleep(secs(20));
+}
+
+fn drain_and_destroy(cluster: &mut Cluster) {
+    cluster.set_draining(3, true);
+    cluster.sleep(secs(20));
+    cluster.destroy(3);
+    cluster.sleep(secs(5));
+}
+
+/// Node 0 may get another disk meanwhile.
+fn cold_start(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+    (0..3).for_each(|node| cluster.cut_power(node));
+    cluster.sleep(rescue::WAIT);
+    meanwhile(cluster);
+    (0..3).for_each(|node| cluster.start(node));
+    cluster.sleep(secs(10));
+}
+
+#[test]
+fn a_move_to_a_node_that_is_then_forgotten_is_given_up() {
+    tell(Shape::tiny(), |cluster| {
+        fill(cluster, 0, 0..48, 9000);
+        let node = cluster.join();
+        let id = cluster.id(node);
+        let is_learner = |cluster: &mut Cluster| cluster.routes(1).iter().any(|route| route.range.is_learner(id));
+        cluster.machines[node].cap_disk(Some(20_000));
+        cluster.eventually("no move", |cluster| is_learner(cluster).then_some(()).ok_or("none has begun".into()));
+        cluster.destroy(node);
+        cluster.sleep(secs(3));
+        change(cluster, forgotten_key("n3"), Some(8));
+        change(cluster, node_key("n3"), None);
+        cluster.machines[node].forgotten = true;
+        cluster.sleep(secs(30));
+        assert!(!is_learner(cluster));
+    });
+}
+
+#[test]
+fn an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten() {
+    tell(Shape::tiny(), |cluster| {
+        join(cluster, FolderId(7));
+        drain_and_destroy(cluster);
+        let image = cluster.image(0);
+        let mut write = Write { key: forgotten_folders_key(), ..cluster.write("", Some(8)) };
+        let Change::Put { value, .. } = &mut write.change else { unreachable!() };
+        *value = Value::new(format::encode(&ForgottenFolders::from([FolderId(7)])));
+        cluster.call(1, Request::Write(write)).unwrap();
+        cluster.forget_the_dead().unwrap();
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(10));
+
+        cold_start(cluster, |cluster| drop(cluster.swap_disk(0, Some(image))));
+        (0..3).for_each(|node| assert_eq!(version(cluster.get(node, "k")), written));
+    });
+}
+
+/// Releases 0.1.0 and 0.2.0 only deleted its record.
+#[test]
+fn a_forget_that_left_no_mark_reaches_a_node_that_missed_it() {
+    let mut shape = Shape::tiny();
+    shape.settings.founders = Some(["n0", "n1", "n2"].map(NodeId::of).into());
+    tell(shape, |cluster| {
+        join(cluster, FolderId(7));
+        drain_and_destroy(cluster);
+        let written = version(cluster.put(0, "k", 9000));
+        cluster.kill(0);
+        cluster.sleep(secs(5));
+        change(cluster, node_key("n3"), None);
+        cluster.machines[3].forgotten = true;
+        cluster.sleep(secs(5));
+        // A new placement doesn't pass the news on.
+        (1..3).for_each(|node| cluster.kill(node));
+        (0..3).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30));
+        assert_eq!(cluster.wait_until_healthy().nodes.len(), 3);
+
+        cold_start(cluster, |_| {});
+        assert_eq!(version(cluster.get(0, "k")), written);
+    });
+}
