@@ -14,6 +14,7 @@ use crate::{
 use bytes::Bytes;
 use minicbor::{Decoder, Encoder};
 use oncekv_types::{shared_prefix, shared_suffix};
+use std::ops::Range;
 
 /// The base is indexed by a window of this many bytes at every stride. A shared stretch as long as both is found.
 const WINDOW: usize = 16;
@@ -97,18 +98,30 @@ impl<'a> Finder<'a> {
     }
 }
 
-/// `None` if the value has little in common with the base.
-pub fn encode(base: &[u8], value: &[u8]) -> Option<Bytes> {
+/// How many of the base's bytes are in none of the pieces.
+fn unused_bytes(base: &[u8], mut pieces: Vec<Range<usize>>) -> usize {
+    pieces.sort_unstable_by_key(|piece| piece.start);
+    let step = |(unused, end): (usize, usize), piece: Range<usize>| {
+        (unused + piece.start.saturating_sub(end), end.max(piece.end))
+    };
+    let (unused, end) = pieces.into_iter().fold((0, 0), step);
+    unused + base.len() - end
+}
+
+/// `None` if the value has little in common with the base. Also says how many of the base's bytes it doesn't use.
+pub fn encode(base: &[u8], value: &[u8]) -> Option<(Bytes, usize)> {
     let finder = Finder::new(base);
     if !finder.resembles(value) {
         return None;
     }
     let (mut new_bytes, mut steps, mut done) = (Vec::with_capacity(4096), Encoder::new(Vec::with_capacity(512)), 0);
+    let mut pieces = Vec::new();
     while done < value.len() {
         let none = Piece { in_base: 0, in_value: value.len(), len: 0 };
         let Piece { in_base, in_value, len } = finder.next_piece(value, done, value.len()).unwrap_or(none);
         new_bytes.extend_from_slice(&value[done..in_value]);
         steps.encode(in_value - done).and_then(|it| it.encode(in_base)?.encode(len)).ok()?;
+        pieces.push(in_base..in_base + len);
         done = in_value + len;
     }
     let mut script = Encoder::new(Vec::with_capacity(new_bytes.len() + steps.writer().len() + 5));
@@ -121,7 +134,7 @@ pub fn encode(base: &[u8], value: &[u8]) -> Option<Bytes> {
     with_frame(&script, |frame| {
         let (script_bytes, rest) =
             if frame.len() + 4 <= script.len() { (script.len(), frame) } else { (0, &script[..]) };
-        Some([&minicbor::to_vec(script_bytes).ok()?, rest].concat().into())
+        Some(([&minicbor::to_vec(script_bytes).ok()?, rest].concat().into(), unused_bytes(base, pieces)))
     })?
 }
 

@@ -118,8 +118,13 @@ pub fn compress(value: &Value) -> Encoded {
 pub fn differ(value: &Value, ancestry: Ancestry, base_blob: &[u8]) -> Difference {
     let (Ancestry { base, spent_bytes, deltas, .. }, bytes) = (ancestry, value.bytes());
     let found = with_base(base, base_blob, |old| {
-        let Some(delta) = delta::encode(old, bytes) else { return Difference::Unrelated };
+        let Some((delta, unused_bytes)) = delta::encode(old, bytes) else { return Difference::Unrelated };
         if delta.len() > ancestry.worth_bytes(bytes.len()) || !passes_check(delta::gives(old, &delta, bytes)) {
+            return Difference::Drifted;
+        }
+        // The bytes that the value no longer has may be most of what the base takes, if the others compress well.
+        let together_bytes = base_blob.len() + delta.len();
+        if 2 * unused_bytes > base_blob.len() && frames::compress(bytes, together_bytes / 2).is_some() {
             return Difference::Drifted;
         }
         let blob = Value::new(delta);

@@ -260,3 +260,10 @@ proptest! {
         prop_assert!(decoded.is_none_or(|value| *value.bytes() == bytes));
     }
 }
+
+#[test]
+fn a_value_that_has_been_wiped_keeps_no_base() {
+    let mut draft = Draft::new(&[noise(1, 400_000), vec![0; 600_000]].concat());
+    draft.save(&vec![0; 1_000_000]);
+    assert!(draft.item.stored_bytes() < 1000, "{:?}", draft.item);
+}

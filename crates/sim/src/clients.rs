@@ -190,6 +190,14 @@ impl Cluster {
         (Write { condition: Condition::version(version), ..Self::patch_of(key, patch) }, new.into())
     }
 
+    /// An edit that removes all after the first `kept_bytes` of this version, which holds `old`.
+    pub fn truncation(&mut self, key: &str, version: Version, old: &[u8], kept_bytes: usize) -> Write {
+        let (mut patch, removed_bytes) = (Vec::new(), (old.len() - kept_bytes) as u64);
+        Edit { offset: Some(kept_bytes as u64), removed_bytes, added: &[] }.write(&mut patch);
+        self.record.patched.insert(oncekv_types::checksum(&patch), Body::of(&old[..kept_bytes]));
+        Write { condition: Condition::version(version), ..Self::patch_of(key, patch) }
+    }
+
     fn patch_of(key: &str, patch: Vec<u8>) -> Write {
         let patch = Patch::new(patch.into(), Vec::new()).expect("it is well formed");
         Write { change: Change::Patch(patch), ..Self::write_of(key, None) }

@@ -177,11 +177,13 @@ impl Editor {
         if has_more && patch.reach.is_append && patch.claims.is_empty() {
             return most_bytes;
         }
-        let has_shrunk = 2 * size_bytes < item.formed_fingerprint().size_bytes.into();
+        // The removed bytes may be those that didn't compress. With a delta, the blobs may be twice too large already.
+        let blob_bytes = item.stored_bytes() - item.tail_bytes() as u64;
+        let removed_bytes = u64::from(item.formed_fingerprint().size_bytes).saturating_sub(size_bytes);
+        let has_shrunk = removed_bytes > blob_bytes / if matches!(item.form, Form::Delta { .. }) { 10 } else { 2 };
         if has_shrunk || !self.cx.env(|env| env.settings.compression.keeps_earlier(key)) {
             return 0;
         }
-        let blob_bytes = item.stored_bytes() - item.tail_bytes() as u64;
         most_bytes.min((TAIL_SCALE * (blob_bytes as f64).cbrt()).max(1024.0) as usize)
     }
 

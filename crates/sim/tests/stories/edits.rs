@@ -208,3 +208,17 @@ fn a_leader_with_no_majority_refuses_no_edit_for_good() {
         assert!(matches!(answer, Err(Error::Unavailable | Error::OutcomeUnknown)), "it got {answer:?}");
     });
 }
+
+#[test]
+fn an_edit_that_removes_all_that_did_not_compress_keeps_no_blob_of_it() {
+    tell(Shape::default(), |cluster| {
+        let noise = cluster.write("k", Some(40_000)).change.body().unwrap().bytes().clone();
+        let whole = Bytes::from([&[b'a'; 60_000], &noise[..]].concat());
+        let first = version(cluster.call(0, Request::Write(Cluster::write_of("k", Some(whole.clone())))));
+        cluster.sleep(secs(1));
+        let truncation = cluster.truncation("k", first, &whole, 60_000);
+        version(cluster.call(0, Request::Write(truncation)));
+        let (item, left) = read(cluster, 0);
+        assert!(left == whole[..60_000] && item.stored_bytes() < 1000, "{item:?}");
+    });
+}
