@@ -1,6 +1,11 @@
 //! The list of runs that make up the index. Writing it is what commits a change.
 
-use super::{folder::TableFolder, parity::Layout, records::Handle, snapshot::Run};
+use super::{
+    folder::TableFolder,
+    parity::{Layout, Stripes},
+    records::Handle,
+    snapshot::Run,
+};
 use bytes::Bytes;
 use itertools::Itertools;
 use minicbor::{CborLen, Decode, Encode};
@@ -52,11 +57,20 @@ pub struct Label {
     /// Its summary's.
     #[n(4)]
     pub checksum: u64,
+    /// Since format 4.
+    #[n(5)]
+    has_wide_stripes: Option<bool>,
 }
 
 impl Label {
+    pub fn new(age: u64, layout: Layout, root: Handle, checksum: u64) -> Self {
+        let has_wide_stripes = (layout.stripes == Stripes::Wide).then_some(true);
+        Self { age, number: layout.table, data_pages: layout.data_pages as u32, root, checksum, has_wide_stripes }
+    }
+
     pub fn layout(&self) -> Layout {
-        Layout { table: self.number, data_pages: self.data_pages as usize }
+        let stripes = if self.has_wide_stripes == Some(true) { Stripes::Wide } else { Stripes::Narrow };
+        Layout { table: self.number, data_pages: self.data_pages as usize, stripes }
     }
 }
 
@@ -120,10 +134,12 @@ mod tests {
     #[test]
     fn the_records_keep_their_bytes() {
         let root = Handle { offset_bytes: 400, len_bytes: 5 };
-        let tables = vec![Label { age: 1, number: 2, data_pages: 8, root, checksum: 6 }];
+        let label = |stripes| Label::new(1, Layout { table: 2, data_pages: 8, stripes }, root, 6);
+        let tables = vec![label(Stripes::Narrow)];
         let mut golden = Golden::default();
         golden.record(Record { format: FORMAT, runs: vec![ListedRun { floor: "k".into(), tables }] });
         golden.record(LostSpan { start: "a".into(), end: "b".into() });
+        golden.record(label(Stripes::Wide));
         insta::assert_snapshot!(golden);
     }
 }

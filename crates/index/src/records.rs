@@ -4,7 +4,7 @@
 //! is 65,535 if none does. A record is its length as a `u32`, then its bytes. Zeros follow the last. Numbers are
 //! little-endian.
 
-use super::parity::{CONTENT_BYTES, Layout, PAGE_BYTES, PAGES_PER_BLOCK};
+use super::parity::{CONTENT_BYTES, Layout, PAGE_BYTES, PAGES_PER_BLOCK, Stripes};
 use minicbor::{CborLen, Decode, Encode};
 use std::ops::Range;
 
@@ -82,8 +82,9 @@ impl Stream {
     }
 
     /// The bytes of a table's file.
-    pub fn finish(mut self, table: u64) -> (Layout, Vec<u8>) {
-        let layout = Layout { table, data_pages: (self.pages.len() / PAGE_BYTES).next_multiple_of(PAGES_PER_BLOCK) };
+    pub fn finish(mut self, table: u64, stripes: Stripes) -> (Layout, Vec<u8>) {
+        let layout =
+            Layout { table, data_pages: (self.pages.len() / PAGE_BYTES).next_multiple_of(PAGES_PER_BLOCK), stripes };
         layout.protect(&mut self.pages);
         (layout, self.pages)
     }

@@ -116,9 +116,7 @@ impl Salvage<'_> {
             Some((root, summary)) if image.lost.is_empty() => {
                 file.write_back(&image, &image.damaged);
                 gaps.see(&summary.first, &summary.last);
-                let (number, data_pages) = (layout.table, layout.data_pages as u32);
-                let label = Label { age, number, data_pages, root, checksum: summary.checksum };
-                return self.folder.open_table(label).map(Some);
+                return self.folder.open_table(Label::new(age, layout, root, summary.checksum)).map(Some);
             }
             None if image.lost.is_empty() && layout.data_pages > 0 => return Err(malformed(&file)),
             _ => {}
@@ -138,15 +136,25 @@ impl Salvage<'_> {
         Ok(self.folder.write(age, &mut entries.flatten_ok().peekable(), usize::MAX)?.map(|(table, _)| table))
     }
 
+    /// The one under which the fewest of the file's pages fail their checksums.
+    fn guess_layout(&self, age: u64, number: u64) -> Result<Layout, DiskError> {
+        let path = self.folder.table_path(age, number);
+        let len_bytes = self.folder.files.len_bytes(&path).map_err(|error| io_error(path.display(), error))?;
+        let mut tried = Vec::new();
+        for layout in Layout::of_file(number, len_bytes) {
+            let image = self.folder.open_file(age, layout)?.map(|file| file.image()).transpose()?;
+            tried.push((image.map(|image| image.damaged.len()), layout));
+        }
+        Ok(tried.into_iter().min_by_key(|(damaged, _)| *damaged).expect("every length has a layout").1)
+    }
+
     /// Stacks all the folder's tables by their ages. Some may never have been listed, and others may be gone.
     fn guess_runs(&self) -> Result<Vec<Run>, DiskError> {
         let mut runs = Vec::<Run>::new();
         for (age, number) in
             folder::list(&*self.folder.files, &self.folder.path)?.into_iter().sorted_by_key(|&name| Reverse(name))
         {
-            let path = self.folder.table_path(age, number);
-            let len_bytes = self.folder.files.len_bytes(&path).map_err(|error| io_error(path.display(), error))?;
-            let Some(table) = self.rescue(age, Layout::of_file(number, len_bytes), None, &mut Gaps::default())? else {
+            let Some(table) = self.rescue(age, self.guess_layout(age, number)?, None, &mut Gaps::default())? else {
                 continue;
             };
             match runs.last_mut().filter(|run| table.summary.last < run.tables[0].summary.first) {

@@ -5,7 +5,7 @@
 
 pub use crate::work::{Output, Work};
 use bytes::Bytes;
-use oncekv_types::{Epoch, ShortBytes};
+use oncekv_types::{Epoch, Format, ShortBytes};
 use std::{fmt, sync::Arc, time::Duration};
 
 /// Every offset and length in a job is a multiple of this.
@@ -225,6 +225,9 @@ pub trait Disk: Send + Sync {
 
     /// Has commits and merges write files of about this size at most. Quick.
     fn limit_index_tables(&self, _table_bytes: u64) {}
+
+    /// Lets the index's files have what the cluster's active format has. Quick.
+    fn set_format(&self, _active: Format) {}
 
     /// What was last set, unless the machine has been restarted since.
     fn witness(&self) -> Option<Witness>;

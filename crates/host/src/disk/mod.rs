@@ -12,7 +12,7 @@ mod requirements;
 mod stopped;
 mod witness;
 
-pub(crate) use requirements::check as check_requirements;
+pub(crate) use requirements::{check as check_requirements, check_writes_in_place};
 pub(crate) use stopped::StoppedDisk;
 pub use witness::DiskId;
 pub(crate) use {ballast::Ballast, witness::WitnessFile};
@@ -29,6 +29,7 @@ use convoy::Convoy;
 use files::Files;
 use oncekv_index::Index;
 use oncekv_storage::disk::{Changes, Disk, DiskError, Done, FileId, FileInfo, Job, JobId, Run, Tables, Usage, Witness};
+use oncekv_types::Format;
 use std::{
     fs, io,
     os::unix::fs::MetadataExt,
@@ -272,6 +273,10 @@ impl Disk for RealDisk {
 
     fn limit_index_tables(&self, table_bytes: u64) {
         self.index.limit_tables(table_bytes);
+    }
+
+    fn set_format(&self, active: Format) {
+        self.index.set_format(active);
     }
 
     fn witness(&self) -> Option<Witness> {

@@ -220,3 +220,24 @@ fn an_index_of_format_2_is_read_through_its_parity() {
     overwrite(&scratch.index_files(".table")[0], 1000, &[0; 6000]);
     assert_holds(&*scratch.open().unwrap().tables(), &model);
 }
+
+#[test]
+fn from_format_4_on_any_three_percent_of_a_table_are_mended_even_without_a_manifest() {
+    let (scratch, mut model, mut random) = (Scratch::new(), Model::new(), StdRng::seed_from_u64(1));
+    let disk = scratch.open().unwrap();
+    disk.set_format(oncekv_types::Format::FOURTH);
+    run(&disk, Job::Create { file: FileId::Journal, len_bytes: 4096 });
+    commit(&disk, (0..7000).map(|at| (key(at), Some(noise(&mut random, 999..1000)))), &mut model);
+    disk.close();
+    let table = scratch.index_files(".table").remove(0);
+    let damage = || {
+        let sectors = fs::metadata(&table).unwrap().len() as usize / 512;
+        (0..sectors * 3 / 100).for_each(|number| overwrite(&table, number * 32 * 512, &[0; 512]));
+    };
+    damage();
+    assert!(read_all(&scratch).as_ref() == Ok(&model));
+
+    damage();
+    [".a", ".b"].iter().for_each(|side| fs::remove_file(scratch.index_files(side).remove(0)).unwrap());
+    assert!(salvage(&scratch, &model).1 == model);
+}

@@ -28,6 +28,7 @@ impl Store {
 
     /// Call with the cluster's active format, whenever that may have risen.
     pub fn set_format(&mut self, active: Format) {
+        self.disk.set_format(active);
         if active >= Format::THIRD {
             self.log.allow_annexes();
         }
