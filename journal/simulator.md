@@ -260,9 +260,5 @@ the node's peers, and only the status uses it.
 
 ## Seed 53953
 
-On 3f4fc9c this is the one seed of 100,000 that fails, and it is **open**. A fault replaces three sparse files of one node with files full of zeros, which takes its
-disk to 950,758 bytes of 921,600. The node then exits at every start, as the file system is full. The harness doesn't count that as a full disk, so it reports an
-`unprovoked exit`, and never gives the room back. With that check turned off the cluster stays unhealthy, and we did not find out why the others wait for that node.
-
-No real file system goes over its size, but one could be exactly full. A start punches out dead blocks, except while it keeps blocks after damage to the index. This
-node's index had been damaged twice, so that is the likely cause. We have not confirmed it.
+On 3f4fc9c this was the one seed of 100,000 that failed: [a node with a damaged index could not start](bugs/start-with-kept-blocks-on-a-full-disk.md)
+on a disk that files of zeros had filled.

@@ -126,6 +126,7 @@ impl Folder {
         let found = read_identity(path)?;
         if found.is_none() {
             ensure_unused(path)?;
+            disk::check_writes_in_place(path)?;
             sync_folder(&path.join("..")).with_context(|| format!("cannot sync the folder that holds {shown}"))?;
         }
         let mut identity = found
@@ -135,10 +136,8 @@ impl Folder {
         let offer = disk::offered_bytes(path, identity.offered_bytes);
         identity.offered_bytes = offer.with_context(|| format!("cannot read {shown}"))?;
         let (file, has_run) = (identity_file(path), identity.charter.is_some());
-        // Then only `offered_bytes` is new, which is not worth keeping a node down for.
-        let is_optional = has_run && file.is_settled();
         match file.write(&identity.to_bytes()) {
-            Err(error) if is_optional && error.kind() == ErrorKind::StorageFull => {}
+            Err(error) if has_run && may_start_despite(&error, &file) => {}
             written => written.with_context(|| format!("cannot write to {shown}"))?,
         }
         let folder = Self::new(path, identity, _lock);
@@ -244,6 +243,12 @@ impl Folder {
     }
 }
 
+/// For a node that has run. Only `offered_bytes` is new in its identity, which is not worth keeping it down for. It mends
+/// a lost copy as it runs.
+fn may_start_despite(failed_write: &io::Error, identity: &Twin) -> bool {
+    failed_write.kind() == ErrorKind::StorageFull && identity.is_unambiguous()
+}
+
 pub fn identity_file(path: &Path) -> Twin {
     Twin::new(files::real(), path, "identity")
 }
@@ -282,4 +287,23 @@ fn ensure_unused(path: &Path) -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_file_system_stops_a_start_only_if_the_identity_is_in_doubt() {
+        let (folder, full) = (tempfile::tempdir().unwrap(), io::Error::from(ErrorKind::StorageFull));
+        let (file, copy) = (identity_file(folder.path()), folder.path().join("identity.b"));
+        file.write(b"earlier").unwrap();
+        let earlier = fs::read(&copy).unwrap();
+        file.write(b"later").unwrap();
+        assert!(may_start_despite(&full, &file) && !may_start_despite(&ErrorKind::PermissionDenied.into(), &file));
+        fs::remove_file(&copy).unwrap();
+        assert!(may_start_despite(&full, &file));
+        fs::write(&copy, earlier).unwrap();
+        assert!(!may_start_despite(&full, &file));
+    }
 }

@@ -160,6 +160,7 @@ mod tests {
             symlink("missing/folder", &twin.paths[side]).unwrap();
             assert_eq!(twin.write(b"second").unwrap_err().kind(), ErrorKind::NotFound);
             assert_eq!(twin.read().unwrap().unwrap(), b"first");
+            assert!(twin.is_unambiguous() && !twin.is_settled());
         }
     }
 }

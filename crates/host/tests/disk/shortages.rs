@@ -1,6 +1,7 @@
 //! A shortage that passes costs time, and nothing else.
 
 use super::*;
+use oncekv_storage::{Settings, Store};
 use rustix::{
     fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create},
     process::{Resource, Rlimit, getrlimit, setrlimit},
@@ -69,4 +70,15 @@ fn a_ballast_that_was_copied_without_its_blocks_gets_them_again() {
     ballast.set_len(8 << 20).unwrap();
     scratch.open().unwrap().close();
     assert!(ballast.metadata().unwrap().blocks() * 512 >= 8 << 20);
+}
+
+#[test]
+fn a_journal_gives_back_the_space_that_a_lower_capacity_does_not_count() {
+    let scratch = Scratch::new();
+    for (salt, capacity_bytes) in [(1, 8 << 30), (2, 64 << 20)] {
+        let (disk, settings) = (scratch.open().unwrap(), Settings::new(capacity_bytes));
+        Store::open(settings.clone(), disk.clone(), Epoch(salt), salt, Default::default()).unwrap();
+        assert_eq!(disk.files().unwrap()[0].backed_bytes >> 20, settings.journal_bytes >> 20);
+        disk.close();
+    }
 }

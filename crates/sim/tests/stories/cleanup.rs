@@ -1,5 +1,6 @@
 //! Space: giving it back, running out of it, and never giving back too much.
 
+mod full_starts;
 mod index_room;
 
 use crate::{fill, members, tell, version};

@@ -81,23 +81,12 @@ pub(super) struct Erasure {
     resume_at: Moment,
     progress_at: Moment,
     failure: Option<String>,
-    /// It may be longer than the ring, if the capacity has been lowered.
-    journal_file_bytes: u64,
 }
 
 impl Erasure {
-    pub fn new(journal_file_bytes: u64) -> Self {
+    pub fn new() -> Self {
         let (stage, segments, at) = (Stage::Ended, VecDeque::new(), Moment::default());
-        Self {
-            stage,
-            segments,
-            job: None,
-            after: JobId(0),
-            resume_at: at,
-            progress_at: at,
-            failure: None,
-            journal_file_bytes,
-        }
+        Self { stage, segments, job: None, after: JobId(0), resume_at: at, progress_at: at, failure: None }
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -118,8 +107,7 @@ impl Store {
     /// None may be under way. Every entry that was appended before the last of those blobs died must have been taken.
     pub fn start_erasing(&mut self) {
         assert!(!self.erasure.is_under_way(), "two erasures at once");
-        self.erasure =
-            Erasure { stage: Stage::Begun, progress_at: self.now, ..Erasure::new(self.erasure.journal_file_bytes) };
+        self.erasure = Erasure { stage: Stage::Begun, progress_at: self.now, ..Erasure::new() };
         self.await_all_jobs();
     }
 
@@ -324,7 +312,7 @@ impl Store {
     }
 
     fn overwrite_journal(&mut self, from: u64) -> Stage {
-        let file_bytes = self.erasure.journal_file_bytes.max(self.settings.journal_bytes) / BLOCK_BYTES * BLOCK_BYTES;
+        let file_bytes = self.settings.journal_bytes;
         if from >= file_bytes {
             self.start_step(Job::Compact);
             return Stage::SyncFolder;

@@ -9,7 +9,7 @@ use crate::{
     budget::Budget,
     checkpoint::Checkpoints,
     cleanup::Cleanup,
-    disk::{Disk, FileId, Job},
+    disk::{BLOCK_BYTES, Disk, FileId, Job, Region, SegmentId},
     format::Table,
     index::Index,
     items::Health,
@@ -63,6 +63,13 @@ impl Store {
         let was_used = last.replay_from.offset_bytes > 0 || (journal_bytes == 0 && last.number > 1);
         replayed.damaged |=
             witness.is_none() && (replayed.lacks_annex || (was_used && journal_bytes < last.journal_bytes));
+        let least_free_bytes = settings.index_reserve_bytes / 2;
+        if disk.usage().free_bytes < least_free_bytes {
+            let needed = [groups.held_extents(), replayed.still_needed].concat();
+            let may_hide_blobs = |id: SegmentId| !loss.is_empty() || Some(id.number) < last.kept_below;
+            reclaim_now(&*disk, &index, &needed, least_free_bytes, may_hide_blobs)?;
+            files = disk.files()?;
+        }
         if !loss.is_empty() {
             let rebuild = Rebuild { disk: &*disk, index: &mut index, loss: &loss, step_bytes: settings.memtable_bytes };
             let found = rebuild.run(&files, &groups.held_extents())?;
@@ -78,11 +85,6 @@ impl Store {
             last.kept_below = numbers.max();
         }
         let unlisted = Unlisted::load(index.view(), last.kept_below)?;
-        let least_free_bytes = settings.index_reserve_bytes / 2;
-        if disk.usage().free_bytes < least_free_bytes && loss.is_empty() && last.kept_below.is_none() {
-            reclaim_now(&*disk, &index, &[groups.held_extents(), replayed.still_needed].concat(), least_free_bytes)?;
-            files = disk.files()?;
-        }
         let space = Space::load(settings.clone(), index.view(), &files, &groups.held_extents(), last.kept_below)?;
         if replayed.damaged && !loss.is_total() {
             let batch = replayed.batch + 1;
@@ -116,7 +118,7 @@ impl Store {
             uncovered_since: None,
             checkups: Default::default(),
             frozen: None,
-            erasure: super::Erasure::new(journal_bytes),
+            erasure: super::Erasure::new(),
             lookahead: Default::default(),
             loss,
             unlisted,
@@ -125,6 +127,12 @@ impl Store {
         };
         // The new salt voids the whole journal, so what was replayed goes into a checkpoint before any batch.
         store.checkpoint_now()?;
+        // The ring is shorter than its file if the capacity has been lowered.
+        let unused_bytes = journal_bytes.saturating_sub(store.settings.journal_bytes).next_multiple_of(BLOCK_BYTES);
+        if unused_bytes > 0 {
+            let (file, offset_bytes) = (FileId::Journal, store.settings.journal_bytes);
+            store.disk.run(Job::Punch(vec![Region { file, offset_bytes, len_bytes: unused_bytes }])).into_result()?;
+        }
         store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
         store.space.tick(store.disk.usage(), store.budget.thrift());
         Ok(store)

@@ -87,3 +87,21 @@ fn a_blob_whose_item_is_lost_is_not_written_over_until_it_is_given_up() {
     rig.reopen().unwrap();
     assert!(!rig.store.keeps_unlisted() && remnants(&rig).is_empty());
 }
+
+#[test]
+fn nor_is_it_punched_out_by_a_start_on_a_full_disk() {
+    let mut rig = Rig::new(Settings::new(24 * MIB));
+    rig.put(0..20, 9000);
+    rig.checkpoint();
+    let files = rig.disk.image().files.clone();
+    let rows = rig.disk.image().rows.0.clone();
+    rig.disk.image().rows.0 = rows.into_iter().filter(|(row, _)| row[0] == b'c').collect();
+    rig.disk.image().rows.0.insert(LostSpan { start: "d".into(), ..LostSpan::all() }.key(), Bytes::new());
+    rig.disk.image().is_full = true;
+    for _ in 0..2 {
+        rig.reopen().unwrap();
+        assert!(rig.disk.image().files == files);
+        rig.store.forget_loss();
+        rig.checkpoint();
+    }
+}

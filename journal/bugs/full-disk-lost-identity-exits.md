@@ -1,0 +1,16 @@
+# A node that lacked one copy of its identity exited on a full file system
+
+**Found by** the round's opening check of storage and cleanup.
+
+**How it showed.** "cannot write to DIR: No space left on device", at each start, with the ballast unspent.
+
+**Cause.** A start writes the identity again, and forgave a full disk only if both copies were whole.
+
+**Fix.** It forgives that unless two whole copies differ, in which case writing needs no space. The running node mends the lost copy, and may
+give up its ballast for that.
+
+**Rejected.** Giving up the ballast at the start: it may be gone already.
+
+**Cost.** Without a ballast, the node runs on one copy until there is room.
+
+**Test.** `a_full_file_system_stops_a_start_only_if_the_identity_is_in_doubt`. A real full file system needs root.
