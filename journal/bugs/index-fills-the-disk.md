@@ -28,6 +28,8 @@ remove rows keep pace with merges in the other half.
   ends with a merge, whatever that has freed.
 - Refusing every delete that frees nothing. A prefix delete has to cross empty ranges, so a trickle is let through. At a fixed 500 bytes
   a second it overfilled the simulator's small disks, and now shrinks with the reserve.
+- A follower judged each message by itself, so a dozen ranges that aged at once overfilled it. Steps now share one allowance for each tick,
+  and none is taken while checkpoints fail.
 - A copy removed all the receipts that its leader no longer had in one step. That now goes by pages too.
 - A round of ageing that has waited for half a lifetime gives up. The next round would otherwise start beside it, and receipts that one had
   just marked would be removed by the other.

@@ -31,7 +31,7 @@ impl Env {
 
     /// Whether to propose an entry now that rewrites or removes so many rows. If not, ask again after a tick.
     pub fn allows_step(&mut self, range: &Descriptor, rows: usize) -> bool {
-        self.short_index_in(range).is_none_or(|short| !short.awaits_merge) && self.store.0.allows_step(rows)
+        self.short_index_in(range).is_none_or(|short| !short.awaits_merge) && self.store.allows_step(rows)
     }
 
     /// Whether a short index takes one more receipt, with names of this length, for which no other row goes.

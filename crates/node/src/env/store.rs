@@ -64,6 +64,10 @@ impl StoreHandle {
         self.0.room(bytes)
     }
 
+    pub fn allows_step(&mut self, rows: usize) -> bool {
+        self.0.allows_step(rows)
+    }
+
     pub fn record_to_replace(&mut self, key: &Key) -> Option<Result<Option<Arc<Record>>>> {
         self.0.record_to_replace(key)
     }

@@ -76,7 +76,7 @@ pub(super) fn absorb(
 ) -> Result<()> {
     let upper = replicas.get(right.id);
     let upper = upper.filter(|upper| upper.phase().is_complete() && *upper.merge() == Merge::Frozen(frozen));
-    let Some(upper_count) = upper.map(|upper| upper.count()) else {
+    let Some((upper_count, upper_aged_at)) = upper.map(|upper| (upper.count(), upper.aged_at())) else {
         replicas.await_copy(env, range);
         return Ok(());
     };
@@ -91,7 +91,7 @@ pub(super) fn absorb(
     lower.group.set_range(Descriptor { span, generation, ..old });
     lower.reshape(env.unique(), lower.count() + upper_count);
     lower.set_merge(Merge::None, env.now.moment);
-    lower.note_aged(env.now.moment);
+    lower.note_aged(upper_aged_at.max(lower.aged_at()));
     replicas.remove(env, right.id, NEVER_AGAIN);
     Ok(())
 }

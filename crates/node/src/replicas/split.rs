@@ -74,7 +74,7 @@ pub(super) fn split(
     parent.reshape(env.unique(), parent.count() - count);
     let (meter, led, replica) =
         (parent.meter.split(&right.span.start), parent.group.is_leader(), parent.group.replica());
-    let is_confirmed = parent.title() == Title::Confirmed;
+    let (is_confirmed, aged_at) = (parent.title() == Title::Confirmed, parent.aged_at());
     env.learn(&parent.group.route());
     env.learn(&Route { range: right.clone(), term: Term(0), leader: None });
     match replicas.get(id) {
@@ -98,6 +98,7 @@ pub(super) fn split(
         child.set_title(Title::Unconfirmed);
     }
     child.meter = meter;
+    child.note_aged(aged_at);
     child.changes.note_origin(range, position);
     if led && child.standing().takes_entries() {
         child.group.stand(&env.peers);

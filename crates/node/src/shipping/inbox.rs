@@ -45,7 +45,7 @@ impl Inbox {
                     break;
                 }
                 if message.range != RangeId::SYSTEM {
-                    fit_index(&env.store, entries, committed);
+                    fit_index(&mut env.store, entries, committed);
                 }
             }
             let (from, message) = self.messages.pop_front().expect("it was just looked at");
@@ -73,8 +73,9 @@ fn fit(store: &mut StoreHandle, entries: &mut Vec<Entry>, committed: u64) -> boo
     room != Room::Soon
 }
 
-/// The same for the index. A leader keeps to what its followers have room for, but not while they are away.
-fn fit_index(store: &Store, entries: &mut Vec<Entry>, committed: u64) {
+/// The same for the index. A leader keeps to what its followers have room for, but not while they are away, and
+/// it doesn't know what other leaders send them.
+fn fit_index(store: &mut StoreHandle, entries: &mut Vec<Entry>, committed: u64) {
     if store.index_is_short() {
         entries.iter_mut().take(committed as usize).for_each(|entry| entry.value = None);
     }
@@ -83,9 +84,6 @@ fn fit_index(store: &Store, entries: &mut Vec<Entry>, committed: u64) {
         let command = entry.value.is_none().then(|| Proposal::decode(&entry.command)).flatten().map(|it| it.command);
         matches!(command, Some(Command::Age { .. } | Command::DeleteSpan(_)))
     };
-    let steps = store.steps_that_fit(2 * receipts::PER_ENTRY);
-    if entries.len() > steps {
-        let first_unfit = (0..entries.len()).filter(|&at| is_step(&entries[at])).nth(steps);
-        entries.truncate(first_unfit.unwrap_or(entries.len()));
-    }
+    let first_unfit = entries.iter().position(|entry| is_step(entry) && !store.allows_step(2 * receipts::PER_ENTRY));
+    entries.truncate(first_unfit.unwrap_or(entries.len()));
 }

@@ -87,10 +87,10 @@ impl Orphans {
 
     async fn drop_span(&self, span: &Span, range: &Descriptor) -> Result<()> {
         loop {
-            while self.cx.env(|env| env.store.index_awaits_merge()) {
+            let keys = self.cx.env(|env| env.settings.step_keys * if env.store.index_is_short() { 1 } else { 4 });
+            while !self.cx.env(|env| env.store.allows_step(keys)) {
                 self.cx.tick().await;
             }
-            let keys = self.cx.env(|env| env.settings.step_keys * if env.store.index_is_short() { 1 } else { 4 });
             // Reading them off the loop first brings them into the index's cache.
             let (view, ahead) = (self.cx.env(|env| env.store.view().clone()), span.clone());
             self.cx.read_index(&view, move |view: &View| view.items(&ahead).take(keys).count()).await;

@@ -58,15 +58,8 @@ impl Store {
     /// Whether a step that rewrites or removes so many rows may begin. If not, ask again after a tick.
     pub fn allows_step(&mut self, rows: usize) -> bool {
         let figures = self.index_figures();
-        self.cleanup.squeeze.allows_step(figures, rows as u64 * STEP_ROW_BYTES)
-    }
-
-    /// How many such steps it can take together, if others have begun them. It is none only while it awaits a merge.
-    pub fn steps_that_fit(&self, rows: usize) -> usize {
-        match u64::try_from(self.index_figures().room_bytes) {
-            Ok(room_bytes) if room_bytes > 0 => (room_bytes / 2 / (rows as u64 * STEP_ROW_BYTES)).max(1) as usize,
-            _ => usize::from(!self.index_awaits_merge()),
-        }
+        // It would free nothing without a checkpoint, and make that larger.
+        !self.checkpoints.has_failed() && self.cleanup.squeeze.allows_step(figures, rows as u64 * STEP_ROW_BYTES)
     }
 
     /// Whether a short index takes a row that will expire. It takes a few, so that no kind of delete stops altogether.

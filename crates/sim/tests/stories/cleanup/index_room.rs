@@ -1,8 +1,9 @@
 //! Loads that grow the index, on disks that have no room for that.
 
-use crate::{members, tell, version};
+use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, secs};
 use oncekv_types::{Answer, Error, Limit, Request, Write};
+use std::time::Duration;
 
 const KIB: u64 = 1 << 10;
 const RESERVE_BYTES: u64 = 512 * KIB;
@@ -114,5 +115,28 @@ fn a_copy_of_receipts_stops_short_of_a_full_disk_and_ends_once_they_have_expired
         assert_room_for_checkpoints(cluster, 2);
         cluster.sleep(secs(120));
         await_put(cluster);
+    });
+}
+
+#[test]
+fn receipts_expire_on_time_though_their_range_splits_and_merges() {
+    const LIFE: Duration = secs(60);
+    let mut shape = Shape::tiny();
+    shape.settings.receipt_life = LIFE;
+    shape.settings.placement.heavy_load_bytes_per_s = 1 << 40;
+    tell(shape, |cluster| {
+        let index_bytes = |cluster: &Cluster| cluster.metrics(0).disk.index_bytes;
+        (0..100).for_each(|number| _ = keyed_delete(cluster, &format!("z/{number:0900}")).unwrap());
+        cluster.sleep(LIFE / 3);
+        fill(cluster, 0, 0..8, 10_000);
+        cluster.sleep(secs(5));
+        assert!(cluster.routes(0).len() > 2 && index_bytes(cluster) > 90_000);
+        (0..8).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
+        cluster.sleep(LIFE / 3);
+        assert_eq!(cluster.routes(0).len(), 2);
+        cluster.sleep(2 * LIFE + secs(10) - cluster.now);
+        cluster.verify().unwrap();
+        cluster.sleep(secs(1));
+        assert!(index_bytes(cluster) < 20_000, "{} bytes are left", index_bytes(cluster));
     });
 }
