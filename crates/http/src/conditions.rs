@@ -3,10 +3,7 @@
 use crate::failure::Failure;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use oncekv_types::{ByteRange, Condition, Few, Item, Version, Versions};
-use std::{
-    ops::Range,
-    time::{Duration, SystemTime},
-};
+use std::{ops::Range, time::UNIX_EPOCH};
 
 /// A condition goes into the log, so it must stay small.
 const MAX_TAGS: usize = 100;
@@ -33,7 +30,8 @@ pub fn condition(headers: &HeaderMap) -> Result<Condition, Failure> {
 /// What a get or a head asks of the value.
 pub struct ReadCondition {
     tags: Condition,
-    unmodified_since: Option<SystemTime>,
+    /// In seconds of Unix time.
+    unmodified_since: Option<u64>,
 }
 
 impl ReadCondition {
@@ -42,6 +40,7 @@ impl ReadCondition {
         // HTTP has an invalid date ignored (section 13.1.4).
         let date = headers.get(header::IF_UNMODIFIED_SINCE).and_then(|text| text.to_str().ok());
         let unmodified_since = date.and_then(|text| httpdate::parse_http_date(text).ok());
+        let unmodified_since = unmodified_since.and_then(|date| Some(date.duration_since(UNIX_EPOCH).ok()?.as_secs()));
         Ok(Self { tags: condition(headers)?, unmodified_since })
     }
 
@@ -60,10 +59,10 @@ impl ReadCondition {
 
     /// The date counts only where no `If-Match` was given.
     pub fn judge(&self, item: &Item) -> Result<StatusCode, Failure> {
-        let (current, second) = (Some(item.version), Duration::from_secs(item.modified_unix_ms / 1000));
+        let current = Some(item.version);
         let is_wanted = match &self.tags.if_match {
             Some(wanted) => wanted.matches(current),
-            None => self.unmodified_since.is_none_or(|since| SystemTime::UNIX_EPOCH + second <= since),
+            None => self.unmodified_since.is_none_or(|since| item.is_unmodified_since(since)),
         };
         match (is_wanted, self.tags.holds(current)) {
             (false, _) => Err(failed(current)),

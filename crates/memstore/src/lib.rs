@@ -5,8 +5,8 @@
 
 use oncekv_types::{
     Answer, BootId, Change, Condition, Cursor, Error, FirstWrite, Item, Key, Misfit, NameHash, NodeId, NodeInfo,
-    Outcome, Page, PageSize, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport, Unique, Value,
-    Write, node_key,
+    Outcome, Page, PageSize, Replaced, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport,
+    Unique, Value, Write, node_key,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -270,8 +270,9 @@ impl State {
             self.items.remove(&write.key);
             return Outcome::Deleted;
         };
-        let (version, modified_unix_ms) =
-            (self.unique(), modified_unix_ms.unwrap_or(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64));
+        let replaced = Replaced::of(self.items.get(&write.key).map(|(item, _)| item));
+        let now = || replaced.next_unix_ms(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+        let (version, modified_unix_ms) = (self.unique(), modified_unix_ms.unwrap_or_else(now));
         let item = Item {
             version,
             fingerprint: value.fingerprint(),

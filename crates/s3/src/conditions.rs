@@ -13,7 +13,7 @@ use crate::{
 use http::{HeaderMap, StatusCode};
 use oncekv_types::{Change, Condition, Item, Key, Outcome, Version};
 use s3s::{S3Error, S3Result, s3_error};
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 /// Each failed attempt means that another write went through and left the condition true.
 pub const ATTEMPTS: usize = 16;
@@ -92,18 +92,21 @@ impl Conditions {
 
     /// As in HTTP, a date counts only where no ETag was given.
     pub fn judge(&self, item: &Item) -> Verdict {
-        let (etag, modified) = (attributes::etag(item), attributes::time(item.modified_unix_ms));
+        let etag = attributes::etag(item);
+        let is_unmodified = |since: SystemTime| {
+            item.is_unmodified_since(since.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
+        };
         // Release 0.3.0 spelled a version with a dash for its dot.
         let is_version = |tag: &str| tag.contains('-') && tag.replace('-', ".").parse().ok() == Some(item.version);
         let is_it =
             |tag: &str| tag == "*" || tag.trim_matches('"') == etag.value() || is_version(tag.trim_matches('"'));
         let wanted = match &self.if_match {
             Some(tags) => tags.split(',').any(|tag| is_it(tag.trim())),
-            None => self.unmodified_since.is_none_or(|since| modified <= since),
+            None => self.unmodified_since.is_none_or(is_unmodified),
         };
         let known = match &self.if_none_match {
             Some(tags) => tags.split(',').any(|tag| is_it(tag.trim().trim_start_matches("W/"))),
-            None => self.modified_since.is_some_and(|since| modified <= since),
+            None => self.modified_since.is_some_and(is_unmodified),
         };
         match (wanted, known) {
             (false, _) => Verdict::Failed,

@@ -94,7 +94,7 @@ pub struct Item {
     /// The value's size, and unless there is a [`Tail`], its checksum.
     #[n(1)]
     pub fingerprint: Fingerprint,
-    /// By the clock of the leader that took the write, unless that gave a time. Nothing depends on it but `Last-Modified`.
+    /// As its leader [dated](crate::Replaced) the write, unless that gave a time. It orders nothing.
     #[n(2)]
     pub modified_unix_ms: u64,
     #[n(3)]

@@ -5,6 +5,7 @@
 
 mod buffer;
 mod cluster;
+mod dates;
 mod drain;
 mod edits;
 mod error;
@@ -30,6 +31,7 @@ mod time;
 
 pub use buffer::*;
 pub use cluster::*;
+pub use dates::*;
 pub use drain::*;
 pub use edits::*;
 pub use error::*;

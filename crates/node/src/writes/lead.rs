@@ -2,6 +2,7 @@
 
 use super::{
     admission::{Admission, Ready, WAIT_AT_MOST},
+    dates::Dates,
     editor::{Asked, Editor},
     encoder::Encoder,
     permits::Permits,
@@ -48,6 +49,7 @@ pub struct Leader {
     editor: Editor,
     pub turns: Turns,
     admission: Shared<Admission>,
+    dates: Shared<Dates>,
     pub permits: Shared<Permits>,
 }
 
@@ -62,6 +64,7 @@ impl Leader {
             editor,
             turns: Turns::default(),
             admission: Shared::default(),
+            dates: Shared::default(),
             permits: Shared::default(),
         }
     }
@@ -100,17 +103,30 @@ impl Leader {
             _ => None,
         };
         let _turn = self.turns.share(&key).await;
+        let mut dated = None;
         let (put, blob) = match change {
             Change::Put { value, attributes, modified_unix_ms, .. } => {
                 let fingerprint = value.fingerprint();
                 let Encoded { blob, form } = self.encoder.encode_if_suited(range, &key, version, value).await?;
-                let unix_ms = modified_unix_ms.unwrap_or_else(|| self.cx.env(|env| env.now.unix_ms));
+                let unix_ms = match modified_unix_ms {
+                    Some(given) => given,
+                    None => dated.insert(self.cx.env(|env| self.dates.with(|it| it.begin(env, &key, since)))?).unix_ms,
+                };
                 (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
             }
             Change::Delete | Change::Patch(_) => (None, None),
         };
         let command = WriteCommand { key, put, condition, idempotency_key, edit: None };
-        self.submit(Ready { range, term, version, command, blob, since, expiry, guarded_at }).await
+        let since = dated.as_ref().map_or(since, |dated| dated.since);
+        let outcome = self.submit(Ready { range, term, version, command, blob, since, expiry, guarded_at }).await;
+        if let Some(dated) = dated {
+            let may_be_stored = match outcome {
+                Ok(outcome) => matches!(outcome, Outcome::Stored { version: stored, .. } if stored == version),
+                Err(ref fail) => matches!(fail, Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))),
+            };
+            self.dates.with(|dates| dates.end(dated, may_be_stored));
+        }
+        outcome
     }
 
     fn spawn_rounds(self: &Arc<Self>, key: Key) {

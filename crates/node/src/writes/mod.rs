@@ -6,6 +6,7 @@
 mod admission;
 mod backlog;
 mod bases;
+mod dates;
 mod editor;
 mod encoder;
 mod flight;

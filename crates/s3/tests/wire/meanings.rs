@@ -63,8 +63,30 @@ async fn a_date_does_not_let_a_write_past_another_of_the_same_second() {
         assert_eq!(since(method, &seen).await.outcome(), "412 PreconditionFailed");
     }
     assert_eq!(server.get("/docs/a").await.body, "second");
-    let later = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(2));
-    assert_eq!(since("PUT", &later).await.outcome(), "200");
+    // A slow commit leaves the old value to be read after the new one's date.
+    for (later_s, outcome) in [(5, "412 PreconditionFailed"), (20, "200")] {
+        let later = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(later_s));
+        assert_eq!(since("PUT", &later).await.outcome(), outcome);
+    }
+}
+
+#[tokio::test]
+async fn a_date_that_was_read_holds_only_until_the_next_write() {
+    let server = Server::open().await;
+    let get = |name, date: &str| server.request("GET", "/docs/a").header(name, date).send();
+    let mut seen: Vec<String> = Vec::new();
+    for count in 0..5 {
+        server.put("/docs/a", &count.to_string()).await;
+        for date in &seen {
+            assert_eq!(get("if-modified-since", date).await.outcome(), "200");
+            assert_eq!(get("if-unmodified-since", date).await.outcome(), "412 PreconditionFailed");
+        }
+        seen.push(server.get("/docs/a").await.header("last-modified").unwrap().into());
+        // Two writes in a second can still be told apart.
+        if count < 2 {
+            assert_eq!(get("if-modified-since", &seen[count]).await.outcome(), "304");
+        }
+    }
 }
 
 #[tokio::test]

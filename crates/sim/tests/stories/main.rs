@@ -5,6 +5,7 @@
 mod catch_up;
 mod cleanup;
 mod damage;
+mod dates;
 mod deltas;
 mod discoveries;
 mod edits;

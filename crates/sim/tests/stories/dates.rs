@@ -1,0 +1,67 @@
+//! A date that a client got with one value never holds for a later one.
+
+use crate::{members, tell, version};
+use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_types::{Condition, Item, Outcome, Request, Response, Write};
+
+fn read(cluster: &mut Cluster, node: usize) -> Item {
+    match cluster.get(node, "k") {
+        Ok(Response::Found { item, .. }) => item,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn second(item: &Item) -> u64 {
+    item.modified_unix_ms / 1000
+}
+
+#[test]
+fn a_last_modified_does_not_hold_for_the_next_value_even_after_a_delete() {
+    tell(Shape::default(), |cluster| {
+        let mut seen = Vec::new();
+        for deletes in [false, true, true, false, true] {
+            if deletes {
+                cluster.delete(0, "k").unwrap();
+            }
+            version(cluster.put(1, "k", 100));
+            let item = read(cluster, 2);
+            assert!(!seen.iter().any(|&date| item.is_unmodified_since(date)), "{seen:?} {item:?}");
+            seen.push(second(&item));
+        }
+        cluster.sleep(secs(3));
+        version(cluster.put(1, "k", 100));
+        let item = read(cluster, 2);
+        assert!(item.is_unmodified_since(second(&item)));
+    });
+}
+
+#[test]
+fn puts_that_overlap_are_dated_one_after_another() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        let puts = [100, 200].map(|size| {
+            let write = cluster.write("k", Some(size));
+            cluster.submit(leader, Request::Write(write))
+        });
+        let date = |answer| match answer {
+            Ok(Response::Written(Outcome::Stored { modified_unix_ms, .. })) => modified_unix_ms / 1000,
+            other => panic!("{other:?}"),
+        };
+        let [earlier, later] = puts.map(|put| date(cluster.wait(put)));
+        let item = read(cluster, leader);
+        assert!(earlier != later && !item.is_unmodified_since(earlier.min(later)), "{earlier} {later} {item:?}");
+    });
+}
+
+#[test]
+fn a_refused_put_uses_up_no_date() {
+    tell(Shape::default(), |cluster| {
+        for _ in 0..3 {
+            let write = Write { condition: Condition::version(Default::default()), ..cluster.write("k", Some(100)) };
+            cluster.call(0, Request::Write(write)).unwrap();
+        }
+        version(cluster.put(0, "k", 100));
+        let item = read(cluster, 0);
+        assert!(item.is_unmodified_since(second(&item)) && item.is_unmodified_since(second(&item) + 1), "{item:?}");
+    });
+}

@@ -1,0 +1,60 @@
+//! How a write is dated, and what an HTTP date then proves about its key.
+//!
+//! A date has whole seconds, and a write is dated before it commits. So a client may have seen an earlier value in the very
+//! second of the present one, or some seconds after it. The milliseconds of an item's time say whether that can be.
+//!
+//! | Milliseconds | The write |
+//! |---|---|
+//! | Even | Replaced nothing |
+//! | Odd | May have replaced a value, which was dated in an earlier second |
+//! | 999 | Shares its second with a value that it replaced |
+
+use crate::Item;
+
+const SHARED_MS: u64 = 999;
+/// An acknowledged write has committed by this long after its date, even if its leader's clock was some seconds slow.
+const SETTLES_WITHIN_S: u64 = 15;
+/// A value that is dated further ahead had a wrong date, which must not pass to every later write.
+const MOST_AHEAD_S: u64 = 15 * 60;
+
+/// What a leader knows of the value that a write replaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Replaced {
+    Nothing,
+    /// If there is one, it was not written lately.
+    Unknown,
+    Dated {
+        unix_ms: u64,
+    },
+}
+
+impl Replaced {
+    pub fn of(item: Option<&Item>) -> Self {
+        item.map_or(Self::Nothing, |item| Self::Dated { unix_ms: item.modified_unix_ms })
+    }
+
+    /// The time for a write that is made now. It is less than two seconds ahead, unless the replaced one is.
+    pub fn next_unix_ms(self, now_unix_ms: u64) -> u64 {
+        let second = now_unix_ms / 1000;
+        match self {
+            Self::Nothing => now_unix_ms & !1,
+            Self::Dated { unix_ms } if unix_ms / 1000 == second => (second + 1) * 1000 + 1,
+            Self::Dated { unix_ms } if (second..second + MOST_AHEAD_S).contains(&(unix_ms / 1000)) => {
+                unix_ms / 1000 * 1000 + SHARED_MS
+            }
+            Self::Unknown | Self::Dated { .. } => second * 1000 + ((now_unix_ms % 1000) | 1).min(SHARED_MS - 2),
+        }
+    }
+}
+
+impl Item {
+    /// Whether a client has this very value, if it names a `Last-Modified` that it read, or a later time at which it read.
+    pub fn is_unmodified_since(&self, unix_s: u64) -> bool {
+        let (second, ms) = (self.modified_unix_ms / 1000, self.modified_unix_ms % 1000);
+        match unix_s.checked_sub(second) {
+            None => false,
+            Some(0) => ms != SHARED_MS,
+            Some(later_s) => ms % 2 == 0 || later_s > SETTLES_WITHIN_S,
+        }
+    }
+}
