@@ -139,7 +139,7 @@ impl Gate {
         // One reservation keeps its place in line, and all its waits together last no longer than one may.
         let (mut reservation, began) = (self.budget.reservation(Line::Reads), Instant::now());
         let mut wanted_bytes = room_bytes;
-        for _ in 0..ATTEMPTS {
+        for attempt in 0..ATTEMPTS {
             let patience = patience(wanted_bytes).max(least_patience).saturating_sub(began.elapsed());
             reservation = caller.clock.in_line(reservation.filled(wanted_bytes, patience)).await?;
             let found = read(room_bytes as u32).await?;
@@ -151,7 +151,11 @@ impl Gate {
             wanted_bytes = need.bytes;
             // A page goes a little over its room. With more room it would be longer, and go over that again.
             if !need.whole {
-                room_bytes = need.bytes;
+                // What has outgrown its own size is still growing.
+                let spare_bytes =
+                    if attempt == 0 { 0 } else { need.bytes.min(MAX_VALUE_BYTES.saturating_sub(need.bytes)) };
+                room_bytes = need.bytes + spare_bytes;
+                wanted_bytes = room_bytes;
             }
             drop(found);
             reservation.try_resize(0);

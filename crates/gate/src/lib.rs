@@ -3,6 +3,7 @@
 //! A node has one [`Gate`], so the limits hold for both front ends together.
 
 mod alarm;
+mod answer;
 mod backlog;
 mod budget;
 mod connection;
@@ -20,6 +21,7 @@ mod sending;
 mod sips;
 mod socket;
 mod spool;
+mod stall;
 mod transfers;
 mod upload;
 
@@ -29,6 +31,7 @@ pub use deadline::in_time;
 pub use download::{Download, sandbox};
 pub use gather::UploadError;
 pub use head::{BadHead, check_head};
+pub use listen::NO_SEAT;
 pub use pages::{Batch, Pages, Share, Start};
 pub use upload::Upload;
 
@@ -38,12 +41,22 @@ use rustix::process::{Resource, getrlimit};
 use seats::Seats;
 use sending::Sending;
 use spool::Spool;
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 use tokio::sync::{Semaphore, watch};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 /// The most that a request's first line and headers may take. More gets 431.
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
+
+/// What one write takes while it is under way, besides its value. A request that makes many is charged for each.
+pub const WRITE_BYTES: usize = 10 << 10;
 
 const DEFAULT_CONNECTIONS: usize = 16_384;
 /// Of the files that the process may open, these are left for the disk, the peers and the lobby.
@@ -82,6 +95,7 @@ pub struct Gate {
     /// Places for connections that keep their buffers between requests.
     warm: Semaphore,
     lobby: Arc<Semaphore>,
+    turned_away: AtomicU64,
     draining: CancellationToken,
     tasks: TaskTracker,
     /// When the node's last absence ended.
@@ -100,6 +114,7 @@ impl Gate {
             seats: Seats::new(limits.connections),
             warm: Semaphore::new(connection::WARM_CONNECTIONS),
             lobby: Arc::new(Semaphore::new(LOBBY)),
+            turned_away: AtomicU64::new(0),
             draining,
             tasks: TaskTracker::new(),
             back_at: watch::Sender::default(),
@@ -121,6 +136,11 @@ impl Gate {
 
     pub fn open_connections(&self) -> usize {
         self.seats.open_count()
+    }
+
+    /// How many have been refused for [`NO_SEAT`] since the last call. No handler sees those.
+    pub fn take_turned_away(&self) -> u64 {
+        self.turned_away.swap(0, Ordering::Relaxed)
     }
 
     pub fn body_bytes(&self) -> usize {

@@ -8,17 +8,22 @@ use crate::{
     connection::Ending,
     dating::{DatingListener, OPENED_AFTER},
     socket::Link,
+    stall::Watched,
 };
 use http::{Request, Response};
 use hyper::body::Body;
-use std::{error::Error, pin::pin, sync::Arc, time::Duration};
+use std::{
+    error::Error,
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
     sync::OwnedSemaphorePermit,
     time::{sleep, timeout},
 };
-use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tokio_util::{either::Either, sync::CancellationToken};
 
@@ -27,6 +32,8 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(10);
 /// After a stop begins, how long a quiet connection may still bring a request.
 const LAST_CALL: Duration = Duration::from_millis(500);
+/// The reason of a refusal for too many connections or requests.
+pub const NO_SEAT: &str = "connections";
 const TOO_MANY: &str = r#"{"error":"overloaded","message":"the node has too many connections; try again shortly"}"#;
 
 impl Gate {
@@ -94,9 +101,7 @@ impl Gate {
     {
         let patience = |full: Duration| if is_seated { full } else { Duration::from_secs(1) };
         let _already_closed = socket.set_nodelay(true);
-        let mut socket = TimeoutWriter::new(socket);
-        socket.set_timeout(Some(self.limits.idle));
-        let socket = pin!(socket);
+        let socket = Watched::new(socket, self.limits.idle);
         let mut stream = match tls {
             None => Either::Left(socket),
             Some(tls) => match timeout(patience(HANDSHAKE_TIME), Box::pin(TlsAcceptor::from(tls).accept(socket))).await
@@ -107,8 +112,9 @@ impl Gate {
             },
         };
         if !is_seated || self.converse(&mut stream, link, handler).await == Ending::NoSeat {
+            self.turned_away.fetch_add(1, Ordering::Relaxed);
             let head = "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\nretry-after: 1";
-            let length = TOO_MANY.len();
+            let (head, length) = (format!("{head}\r\noncekv-overload: {NO_SEAT}"), TOO_MANY.len());
             let answer =
                 format!("{head}\r\ncontent-type: application/json\r\ncontent-length: {length}\r\n\r\n{TOO_MANY}");
             let _client_left = stream.write_all(answer.as_bytes()).await;

@@ -21,6 +21,8 @@ const VALUES_SHARE: usize = 16;
 const FIRST_KEYS_SHARE: usize = 256;
 const LISTING_SHARE: usize = 64;
 const LEAST_KEYS_BYTES: usize = 128 << 10;
+/// The most that a listing asks for. A thousand long keys with all their attributes fit, unless those are very many.
+const MOST_LISTING_BYTES: usize = 16 << 20;
 /// The guess for an entry without its value. It is enough for one with a few short attributes.
 const ENTRY_BYTES: usize = 1 << 10;
 
@@ -32,7 +34,7 @@ pub struct Batch {
 
 /// A batch's share of the memory budget, for an answer that is written after the entries are gone.
 #[derive(Clone)]
-pub struct Share(Arc<Reservation>);
+pub struct Share(pub(crate) Arc<Reservation>);
 
 impl Share {
     /// Makes `bytes` keep it until they have been sent.
@@ -139,11 +141,11 @@ fn need(page: &Page, values: bool) -> Need {
 /// If the listing ran out of room, the entries that it lacks are taken to be a little larger than those that it has.
 fn listing_need(page: &Page, wanted: u32) -> Need {
     let so_far = need(page, false);
-    if page.cursor.is_none() {
+    if page.cursor.is_none() || so_far.bytes > MOST_LISTING_BYTES / 4 * 3 {
         return so_far;
     }
     let entry_bytes = so_far.bytes.div_ceil(page.entries.len().max(1));
-    Need { bytes: entry_bytes * wanted as usize / 4 * 5, whole: false }
+    Need { bytes: MOST_LISTING_BYTES.min(entry_bytes * wanted as usize / 4 * 5), whole: false }
 }
 
 /// Where a scan's pages begin.
@@ -179,13 +181,14 @@ impl Gate {
     }
 
     /// The scan's first entries, without values. It costs less than [`Gate::scan`], since it can't be continued.
+    /// Also says whether it has left some out for their size.
     pub async fn list(
         &self,
         service: &dyn Service,
         caller: &Caller,
         scan: &Scan,
         entries: u32,
-    ) -> Result<Batch, Error> {
+    ) -> Result<(Batch, bool), Error> {
         let read = |room_bytes| async move {
             match service.call(Request::List { scan: scan.clone(), entries, room_bytes: Some(room_bytes) }).await? {
                 Response::Page(page) => Ok(page),
@@ -197,7 +200,7 @@ impl Gate {
                 listing_need(page, entries)
             })
             .await?;
-        Ok(Batch { entries: page.entries, reservation })
+        Ok((Batch { entries: page.entries, reservation }, page.cursor.is_some()))
     }
 
     /// Fetches the first page, so that an answer begins only if the scan has. It gives at most `limit` entries.

@@ -1,5 +1,6 @@
 //! Builds answers.
 
+use crate::{Api, Call, failure::Failure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
 use http::{HeaderValue, StatusCode, header};
@@ -37,6 +38,23 @@ pub fn json(value: &impl Serialize) -> Reply {
     let mut line = Vec::new();
     push_json_line(&mut line, value);
     text("application/json", line)
+}
+
+impl Api {
+    /// For an answer that may be long. `make` may be called twice.
+    pub(crate) async fn counted_json<T: Serialize, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        call: &Call,
+        make: impl Fn() -> F,
+    ) -> Result<Reply, Failure> {
+        let make = || async {
+            let mut line = Vec::new();
+            push_json_line(&mut line, &make().await?);
+            Ok::<_, Failure>(Bytes::from(line))
+        };
+        let (line, share) = self.gate.counted(call.caller(), make, Bytes::len).await?;
+        Ok(text("application/json", share.into_iter().fold(line, |line, share| share.hold(line))))
+    }
 }
 
 pub fn stream(content_type: &'static str, frames: Frames) -> Reply {

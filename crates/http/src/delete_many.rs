@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use http::StatusCode;
 use oncekv_access::Role;
 use oncekv_api::{DeleteMany, MAX_DELETE_KEYS, Skipped};
-use oncekv_gate::Upload;
+use oncekv_gate::{Upload, WRITE_BYTES};
 use oncekv_types::{Answer, Change, Condition, Key, Outcome, Request, Response, Version, Versions, Write};
 use serde::de::{DeserializeOwned, IgnoredAny};
 
@@ -29,10 +29,10 @@ impl Api {
         }
         let DeleteMany { keys, versions } = parse(&bytes)?;
         let delete = |(index, name): (usize, &String)| {
+            let key = Key::user(name).map_err(|error| Failure::bad("bad_key", error))?;
             let version = versions.as_ref().map(|versions| versions[index].parse()).transpose();
             let version = version.map_err(|_| Failure::bad("bad_body", format!("{name:?} has a malformed version")))?;
             let if_match = version.map(|version: Version| Versions::OneOf(version.into()));
-            let key = Key::user(name).map_err(|error| Failure::bad("bad_key", error))?;
             call.grant.require_key(Role::ReadWrite, &key)?;
             Ok(Request::Write(Write {
                 key,
@@ -43,6 +43,7 @@ impl Api {
             }))
         };
         let deletes: Vec<_> = keys.iter().enumerate().map(delete).collect::<Result<_, Failure>>()?;
+        let _under_way = self.gate.reserve(deletes.len() * WRITE_BYTES).await?;
         let answers = join_all(deletes.into_iter().map(|request| call.service.call(request))).await;
         match answers.iter().find_map(|answer| answer.as_ref().err()) {
             None => report(keys, &answers),

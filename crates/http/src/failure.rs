@@ -9,6 +9,9 @@ use oncekv_large::{CommitError, ReceiveError};
 use oncekv_types::{Error, Limit};
 use std::{fmt::Display, io};
 
+/// A message may quote a request, and no budget counts it. This has room for a key, or the names of many nodes.
+const MAX_MESSAGE_BYTES: usize = 8 << 10;
+
 #[derive(Debug)]
 pub struct Failure {
     status: StatusCode,
@@ -19,7 +22,8 @@ pub struct Failure {
 
 impl Failure {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
-        Self { status, code, message: message.to_string(), header: None }
+        let message = message.to_string();
+        Self { status, code, message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into(), header: None }
     }
 
     pub fn bad(code: &'static str, message: impl Display) -> Self {

@@ -89,6 +89,7 @@ impl Api {
         page.figure("ready", node.as_ref().is_some_and(|node| node.ready), "1 if the node can serve");
         page.figure("connections", self.gate.open_connections() as u64, "Open connections of clients, HTTP and S3");
         page.figure("body_memory_bytes", self.gate.body_bytes() as u64, "Memory held for request and response bodies");
+        self.traffic.record_overloads(oncekv_gate::NO_SEAT, self.gate.take_turned_away());
         for collector in self.traffic.collectors() {
             page.0.register(collector).expect(VALID);
         }

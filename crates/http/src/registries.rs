@@ -14,9 +14,8 @@ use serde_json::value::RawValue;
 
 /// [`oncekv_api::Registries`], with the buckets left as text for their owner to parse.
 #[derive(Serialize, Deserialize)]
-struct Registries<'a> {
-    #[serde(borrow)]
-    buckets: &'a RawValue,
+struct Registries<Text> {
+    buckets: Text,
     access_keys: Option<SealedKeys>,
 }
 
@@ -25,7 +24,7 @@ struct Registries<'a> {
 #[serde(deny_unknown_fields)]
 struct RestoreRegistries<'a> {
     #[serde(borrow)]
-    registries: Registries<'a>,
+    registries: Registries<&'a RawValue>,
     old_admin_key: Option<String>,
     #[serde(default)]
     add_access_keys: bool,
@@ -38,8 +37,11 @@ fn require_all_keys(call: &Call, role: Role) -> Result<(), Failure> {
 impl Api {
     pub(crate) async fn export_registries(&self, call: &Call) -> Result<Reply, Failure> {
         require_all_keys(call, Role::ReadOnly)?;
-        let access_keys = self.access.export_keys().await?.map(|(count, sealed)| SealedKeys { count, sealed });
-        Ok(body::json(&Registries { buckets: &self.buckets.export().await?, access_keys }))
+        let export = async || {
+            let access_keys = self.access.export_keys().await?.map(|(count, sealed)| SealedKeys { count, sealed });
+            Ok(Registries { buckets: self.buckets.export().await?, access_keys })
+        };
+        self.counted_json(call, export).await
     }
 
     /// Sending it again changes nothing more.

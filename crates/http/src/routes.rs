@@ -2,14 +2,10 @@
 //!
 //! A route may lead to another cluster. So every answer names ours, and a request that names another is refused.
 
-use crate::{
-    Api, Call,
-    body::{self, Reply},
-    failure::Failure,
-};
+use crate::{Api, Call, body::Reply, failure::Failure};
 use http::{HeaderMap, HeaderName, StatusCode};
 use oncekv_api::{CLUSTER, RouteHint, RouteHints};
-use oncekv_types::{Error, Key, NodeId, Request, Response, Route, Space};
+use oncekv_types::{Error, Key, NodeId, Request, Response, Route, Space, Span};
 use std::collections::HashMap;
 
 impl Api {
@@ -34,11 +30,15 @@ impl Api {
     }
 
     pub(crate) async fn routes(&self, mut call: Call) -> Result<Reply, Failure> {
-        let allowed = call.grant.span();
-        let span = call.query.span()?.0.intersection(&allowed);
+        let span = call.query.span()?.0.intersection(&call.grant.span());
         call.query.finish()?;
+        self.counted_json(&call, || self.hints(&call, span.clone())).await
+    }
+
+    async fn hints(&self, call: &Call, span: Span) -> Result<RouteHints, Failure> {
+        let allowed = call.grant.span();
         if span.is_empty() {
-            return Ok(body::json(&RouteHints { routes: Vec::new(), cluster: self.cluster() }));
+            return Ok(RouteHints { routes: Vec::new(), cluster: self.cluster() });
         }
         let (routes, nodes) = match call.service.call(Request::Routes(span)).await? {
             Response::Routes { routes, nodes } => (routes, nodes),
@@ -56,6 +56,6 @@ impl Api {
                 replicas: route.range.voters().filter_map(url).collect(),
             })
         };
-        Ok(body::json(&RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: self.cluster() }))
+        Ok(RouteHints { routes: routes.iter().filter_map(hint).collect(), cluster: self.cluster() })
     }
 }

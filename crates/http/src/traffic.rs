@@ -77,7 +77,11 @@ impl Traffic {
     }
 
     pub fn record_overload(&self, reason: &str) {
-        self.overloads.with_label_values(&[reason]).inc();
+        self.record_overloads(reason, 1);
+    }
+
+    pub fn record_overloads(&self, reason: &str, count: u64) {
+        self.overloads.with_label_values(&[reason]).inc_by(count);
     }
 
     pub fn record(&self, operation: &str, status: StatusCode, time: Duration) {

@@ -91,7 +91,8 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
     }
 
     async fn next_within((body, left_bytes): (&mut Self, usize)) -> Result<Option<(Bytes, (&mut Self, usize))>, E> {
-        if left_bytes == 0 || !body.look_ahead().await? {
+        // Also after the last byte, so that a client which pauses there counts as slow, and gives up its memory.
+        if !body.look_ahead().await? || left_bytes == 0 {
             return Ok(None);
         }
         let chunk = body.ahead.split_to(body.ahead.len().min(left_bytes));

@@ -18,7 +18,7 @@ pub struct Names {
 
 #[derive(Debug, PartialEq)]
 pub struct Address {
-    /// `/BUCKET/NAME` in either style, encoded as it was sent.
+    /// `/BUCKET/NAME` in either style, encoded as it was sent, but for the slash between them.
     pub path: String,
     /// The host, if it is none that we know. The request is then taken to be in path style.
     pub unknown_host: Option<String>,
@@ -32,10 +32,10 @@ impl Names {
         let host = host.host().trim_end_matches('.').to_ascii_lowercase();
         let is = |name: &str| name.eq_ignore_ascii_case(&host);
         let domains = || self.domain.as_deref().into_iter().chain(["localhost"]);
-        let path = uri.path().to_owned();
+        let path = uri.path();
 
         if host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok() || domains().chain(self.own.as_deref()).any(is) {
-            return Ok(Address { path, unknown_host: None });
+            return Ok(Address { path: with_plain_slash(path), unknown_host: None });
         }
         if let Some(bucket) = domains().find_map(|domain| before(&host, domain)) {
             if !s3s::path::check_bucket_name(bucket) {
@@ -43,7 +43,16 @@ impl Names {
             }
             return Ok(Address { path: format!("/{bucket}{path}"), unknown_host: None });
         }
-        Ok(Address { path, unknown_host: Some(host) })
+        Ok(Address { path: with_plain_slash(path), unknown_host: Some(host) })
+    }
+}
+
+/// The library decodes a path before it looks for the bucket's end, and we must find the same one.
+fn with_plain_slash(path: &str) -> String {
+    let encoded = path.as_bytes().windows(3).position(|bytes| bytes.eq_ignore_ascii_case(b"%2F"));
+    match encoded.filter(|&at| at > 0 && !path[1..at].contains('/')) {
+        Some(at) => format!("{}/{}", &path[..at], &path[at + 3..]),
+        None => path.into(),
     }
 }
 

@@ -5,9 +5,11 @@ use crate::{
     call::{Call, Reply, span},
     catalog::MAX_BUCKETS,
     cors::Rule,
+    error::failed,
     error::{self, denied},
     list::{self, owner},
     once::is_passing,
+    store::counted_answer,
 };
 use oncekv_access::Role;
 use s3s::{S3Response, S3Result, dto::*, s3_error};
@@ -86,6 +88,15 @@ impl Call<'_> {
     }
 
     pub async fn list_buckets(&self, input: ListBucketsInput) -> Reply<ListBucketsOutput> {
+        // The list, and then its XML. A name has at most 63 bytes.
+        let size_bytes =
+            |list: &S3Result<ListBucketsOutput>| 400 * list.iter().flat_map(|it| &it.buckets).flatten().count();
+        let list = async || Ok(self.buckets_for(&input).await);
+        let (list, share) = self.store.gate.counted(&self.caller, list, size_bytes).await.map_err(failed)?;
+        Ok(counted_answer(list?, share))
+    }
+
+    async fn buckets_for(&self, input: &ListBucketsInput) -> S3Result<ListBucketsOutput> {
         let limit = list::limit(input.max_buckets, MAX_BUCKETS)?.max(1);
         let wanted = |name: &str| {
             self.may_see(name)
@@ -102,6 +113,6 @@ impl Call<'_> {
         let buckets: Vec<_> = matching.by_ref().take(limit).collect();
         let continuation_token = matching.next().and_then(|_| buckets.last()?.name.clone());
         let prefix = input.prefix.clone();
-        Ok(S3Response::new(ListBucketsOutput { buckets: Some(buckets), continuation_token, owner: owner(), prefix }))
+        Ok(ListBucketsOutput { buckets: Some(buckets), continuation_token, owner: owner(), prefix })
     }
 }

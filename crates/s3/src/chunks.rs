@@ -1,17 +1,37 @@
 //! Keeps the chunks of an `aws-chunked` body small, because the library holds each in memory whole.
 //!
 //! An unsigned chunk may be the entire object, so it is cut up as it arrives. A signed one can't be, so it has a limit.
+//! Nor can it go to the spool if its client is slow. So large ones, which no SDK sends, share a small room of their own.
 
 use bytes::Bytes;
-use futures_util::{TryStreamExt, future::ready, stream};
+use futures_util::{TryStreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use oncekv_types::MAX_VALUE_BYTES;
 use s3s::{Body, StdError};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
 
 const MAX_LINE_BYTES: usize = 256;
 /// For a body that is too large to be charged to the memory budget whole. SDKs sign 64 to 128 KiB at a time.
 const MAX_SIGNED_BYTES: u64 = 1 << 20;
+/// Up to this, a chunk is like a connection's buffers, which the limit on requests bounds.
+const UNCOUNTED_BYTES: u64 = 128 << 10;
+const ROOM_BYTES: usize = 2 * MAX_VALUE_BYTES;
+const PATIENCE: Duration = Duration::from_secs(1);
+pub const NO_ROOM: &str = "too many large signed chunks are under way";
+
+/// For all of a node's large signed chunks.
+pub struct Room(Arc<Semaphore>);
+
+impl Default for Room {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(ROOM_BYTES)))
+    }
+}
 
 enum Place {
     /// In the line that gives a chunk's size. This is what has come of it.
@@ -33,14 +53,27 @@ struct Cutter {
     /// Of the data that the body was declared to have.
     left_bytes: u64,
     max_signed_bytes: u64,
+    /// Of the signed chunks so far.
+    largest_bytes: u64,
 }
 
-pub fn keep_small(body: Body, decoded_bytes: u64) -> Body {
+pub fn keep_small(body: Body, decoded_bytes: u64, room: &Room) -> Body {
     let max_signed_bytes = if decoded_bytes <= MAX_VALUE_BYTES as u64 { decoded_bytes } else { MAX_SIGNED_BYTES };
-    let mut cutter = Cutter { place: Place::Line(Vec::new()), left_bytes: decoded_bytes, max_signed_bytes };
-    let cut = body.into_data_stream().and_then(move |bytes| ready(cutter.cut(bytes)));
+    let cutter =
+        Cutter { place: Place::Line(Vec::new()), left_bytes: decoded_bytes, max_signed_bytes, largest_bytes: 0 };
+    let start = (body.into_data_stream(), cutter, room.0.clone(), None::<OwnedSemaphorePermit>);
+    let cut = stream::try_unfold(start, async |(mut body, mut cutter, room, mut held)| {
+        let Some(bytes) = body.try_next().await? else { return Ok(None) };
+        let parts = cutter.cut(bytes)?;
+        if cutter.largest_bytes > held.as_ref().map_or(UNCOUNTED_BYTES, |held| held.num_permits() as u64) {
+            drop(held);
+            let wait = timeout(PATIENCE, room.clone().acquire_many_owned(cutter.largest_bytes as u32));
+            held = Some(wait.await.map_err(|_| NO_ROOM)??);
+        }
+        Ok::<_, StdError>(Some((parts, (body, cutter, room, held))))
+    });
     let frames = cut.map_ok(|parts| stream::iter(parts.into_iter().map(|it| Ok::<_, StdError>(Frame::data(it)))));
-    Body::http_body(StreamBody::new(frames.try_flatten()))
+    Body::http_body_unsync(StreamBody::new(frames.try_flatten()))
 }
 
 impl Cutter {
@@ -95,6 +128,9 @@ impl Cutter {
         if is_signed && size_bytes > self.max_signed_bytes {
             return Err(format!("a signed chunk may have at most {} bytes", self.max_signed_bytes).into());
         }
+        if is_signed {
+            self.largest_bytes = self.largest_bytes.max(size_bytes);
+        }
         Ok(if size_bytes == 0 { Place::Trailers } else { Place::Data { left_bytes: size_bytes, is_signed } })
     }
 }
@@ -104,7 +140,8 @@ mod tests {
     use super::*;
 
     fn cut(body: &'static str, at_a_time: usize) -> String {
-        let mut cutter = Cutter { place: Place::Line(Vec::new()), left_bytes: 5, max_signed_bytes: 4 };
+        let mut cutter =
+            Cutter { place: Place::Line(Vec::new()), left_bytes: 5, max_signed_bytes: 4, largest_bytes: 0 };
         let parts = body.as_bytes().chunks(at_a_time).map(|bytes| cutter.cut(bytes.into()));
         match parts.collect::<Result<Vec<_>, _>>() {
             Ok(parts) => String::from_utf8(parts.concat().concat()).unwrap(),

@@ -9,7 +9,7 @@ use oncekv_access::Role;
 use oncekv_types::Change;
 use s3s::{S3Response, S3Result, dto::*, s3_error};
 
-const MAX_BATCH_KEYS: usize = 1000;
+pub const MAX_BATCH_KEYS: usize = 1000;
 
 impl Call<'_> {
     pub async fn delete_object(&self, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {

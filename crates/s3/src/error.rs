@@ -74,6 +74,7 @@ pub fn bad_upload(error: ReceiveError<StdError>) -> S3Error {
             custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", "the body's SHA-256 is not the signed one")
         }
         text if text.ends_with("SignatureMismatch") => s3_error!(SignatureDoesNotMatch, "a chunk is wrongly signed"),
+        text if text.ends_with(crate::chunks::NO_ROOM) => failed(Error::Overloaded(Limit::Memory)),
         text => s3_error!(IncompleteBody, "the body is malformed or was cut short: {text}"),
     })
 }

@@ -55,6 +55,7 @@ pub struct S3 {
     access: Access,
     store: Arc<store::Store>,
     signatures: Signatures,
+    chunks: chunks::Room,
     library: S3Service,
 }
 
@@ -83,7 +84,7 @@ impl S3 {
         builder.set_auth(signature::Secrets(access.clone()));
         builder.set_access(admit::Admission { access: access.clone(), store: store.clone() });
         let signatures = Signatures::new(access.clone());
-        Arc::new(Self { names, access, store, signatures, library: builder.build() })
+        Arc::new(Self { names, access, store, signatures, chunks: chunks::Room::default(), library: builder.build() })
     }
 
     /// For backups.
@@ -162,7 +163,7 @@ impl S3 {
         if request.method() == Method::OPTIONS {
             return if invited { Ok(Response::default()) } else { Err(cors::refuse_preflight(request.headers())) };
         }
-        let request = screen::screen(request)?;
+        let request = screen::screen(request, &self.chunks)?;
         self.screen_web_pages(request.headers(), &address, invited)?;
         match self.signatures.check(request, &address).await? {
             Checked::Refused(answer) => Ok(answer),

@@ -70,7 +70,7 @@ pub fn lasts_too_long() -> S3Error {
     error::custom(StatusCode::BAD_REQUEST, "AuthorizationQueryParametersError", message)
 }
 
-pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
+pub fn screen(request: Request<Body>, room: &chunks::Room) -> S3Result<Request<Body>> {
     let (mut head, mut body) = request.into_parts();
     let content_type = text(&head.headers, "content-type").unwrap_or_default();
     if head.method == Method::POST && content_type.to_ascii_lowercase().contains("multipart/form-data") {
@@ -84,7 +84,7 @@ pub fn screen(request: Request<Body>) -> S3Result<Request<Body>> {
         return Err(use_version_4());
     }
     if let Some(decoded_bytes) = chunked_bytes(&head.headers)? {
-        body = chunks::keep_small(body, decoded_bytes);
+        body = chunks::keep_small(body, decoded_bytes, room);
     }
     lift_headers(&head.uri, &mut head.headers)?;
     if let Some(time) = text(&head.headers, "date").and_then(signing_time).filter(|_| !signature::is_v2(&head.uri)) {
@@ -207,7 +207,9 @@ mod tests {
                 true => Request::get(format!("/?X-Amz-Signature=0&X-Amz-Expires=9&X-Amz-SignedHeaders={names}")),
                 false => Request::get("/").header("authorization", format!("AWS4-HMAC-SHA256 SignedHeaders={names}")),
             };
-            screen(request.header("a", "long").body(Body::empty()).unwrap()).err().map(|error| error.code().clone())
+            screen(request.header("a", "long").body(Body::empty()).unwrap(), &chunks::Room::default())
+                .err()
+                .map(|error| error.code().clone())
         };
         for is_presigned in [false, true] {
             assert_eq!(code("a;host", is_presigned), None);

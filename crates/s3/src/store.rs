@@ -24,14 +24,19 @@ pub struct Listing {
     share: Option<Share>,
 }
 
+/// It keeps `share` until it has been sent.
+pub fn counted_answer<T>(output: T, share: Option<Share>) -> S3Response<T> {
+    let mut response = S3Response::new(output);
+    if let Some(share) = share {
+        response.extensions.insert(share);
+    }
+    response
+}
+
 impl Listing {
     /// An answer that keeps the listing's memory counted until it has been sent.
     pub fn answer<T>(&self, output: T) -> S3Response<T> {
-        let mut response = S3Response::new(output);
-        if let Some(share) = self.share.clone() {
-            response.extensions.insert(share);
-        }
-        response
+        counted_answer(output, self.share.clone())
     }
 
     pub fn items(&self) -> impl Iterator<Item = (&Key, &Item)> {
@@ -112,8 +117,9 @@ impl Store {
             return Ok(Listing { entries: Vec::new(), more: false, share: None });
         }
         let scan = Scan { span, folders };
-        let mut batch = self.gate.list(&*self.service, caller, &scan, limit as u32 + 1).await.map_err(failed)?;
-        let more = batch.entries.len() > limit;
+        let (mut batch, is_short) =
+            self.gate.list(&*self.service, caller, &scan, limit as u32 + 1).await.map_err(failed)?;
+        let more = is_short || batch.entries.len() > limit;
         batch.entries.truncate(limit);
         Ok(Listing { share: Some(batch.share()), entries: batch.entries, more })
     }

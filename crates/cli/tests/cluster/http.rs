@@ -86,7 +86,8 @@ impl Node {
     }
 
     pub fn s3(&self, key: (&str, &str), method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
-        exchange(self.s3_port(), method, &self.presign(key, method, path, headers), headers, body)
+        let path = self.presign(key, method, path, headers);
+        exchange(self.s3_port(), if method == "LIST" { "GET" } else { method }, &path, headers, body)
     }
 
     pub fn get(&self, path: &str) -> Answer {

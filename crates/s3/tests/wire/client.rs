@@ -20,6 +20,7 @@ use tokio::{
 
 pub struct Server {
     pub store: Arc<MemStore>,
+    pub gate: Arc<Gate>,
     pub s3: Arc<S3>,
     pub access: Access,
     pub admin: Option<Credentials>,
@@ -40,7 +41,8 @@ impl Server {
         };
         let s3 = S3::start(store.clone(), gate.clone(), access.clone(), Default::default(), upload_lifetime);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let server = Self { store, s3: s3.clone(), access, admin, address: listener.local_addr().unwrap() };
+        let server =
+            Self { store, gate: gate.clone(), s3: s3.clone(), access, admin, address: listener.local_addr().unwrap() };
         gate.listen(listener, None, move |request| s3.clone().handle(request));
         assert_eq!(server.request("PUT", "/docs").send().await.outcome(), "200");
         server
@@ -165,6 +167,11 @@ impl Request {
             body += &format!("{:x};chunk-signature={signature}\r\n{chunk}\r\n", chunk.len());
         }
         head.body(body)
+    }
+
+    /// For a request that has been signed already.
+    pub fn spelt(self, path: &str) -> Self {
+        Self { path: path.into(), ..self }
     }
 
     pub fn tamper(self, edit: impl Fn(&str) -> String) -> Self {

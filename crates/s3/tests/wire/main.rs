@@ -5,5 +5,6 @@ mod client;
 mod faults;
 mod guards;
 mod meanings;
+mod memory;
 mod retries;
 mod uploads;

@@ -3,25 +3,23 @@
 //! The library gets the request in path style, and without the fields that we read ourselves. It would refuse much
 //! that HTTP allows in those: `Expires: 0`, a file name outside ASCII, a list of ETags, the older forms of dates.
 
+mod xml;
+
+pub use xml::XmlBody;
+
 use crate::{
-    address::Address,
-    error::{denied, failed},
-    screen::{self, MAX_XML_BYTES},
-    signature::Signed,
-    store::Store,
-    support,
+    address::Address, delete::MAX_BATCH_KEYS, error::denied, screen, signature::Signed, store::Store, support,
 };
-use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Uri};
-use http_body_util::BodyExt;
 use oncekv_access::{Access, Role};
+use oncekv_gate::Caller;
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 use s3s::{
     Body, S3Result,
     access::{S3Access, S3AccessContext},
     s3_error,
 };
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 const LIBRARY_HEADERS: [&str; 4] = ["content-length", "range", "x-amz-checksum-type", "x-amz-mp-object-size"];
 const COPY_SOURCE: &str = "x-amz-copy-source";
@@ -31,21 +29,6 @@ const COPY_SOURCE: &str = "x-amz-copy-source";
 pub struct Sent {
     pub uri: Uri,
     pub headers: HeaderMap,
-}
-
-/// An XML body as the library read it. The library parses it, but checks none of its digests.
-#[derive(Clone, Default)]
-pub struct XmlBody(Arc<Mutex<Option<Vec<u8>>>>);
-
-impl XmlBody {
-    fn kept(&self) -> std::sync::MutexGuard<'_, Option<Vec<u8>>> {
-        self.0.lock().expect("no holder panics")
-    }
-
-    /// `None` if the operation has no such body.
-    pub fn take(&self) -> Option<Bytes> {
-        self.kept().take().map(Bytes::from)
-    }
 }
 
 pub fn for_library(request: Request<Body>, address: &Address) -> S3Result<Request<Body>> {
@@ -65,11 +48,9 @@ pub fn for_library(request: Request<Body>, address: &Address) -> S3Result<Reques
         headers.insert(HeaderName::from_static(COPY_SOURCE), source);
     }
     if head.method == http::Method::POST || !address.names_object() {
-        let xml = XmlBody::default();
-        head.extensions.insert(xml.clone());
-        body = Body::http_body(body.inspect_frame(move |frame| {
-            xml.kept().get_or_insert_default().extend(frame.data_ref().into_iter().flatten());
-        }));
+        let xml;
+        (xml, body) = XmlBody::new(body);
+        head.extensions.insert(xml);
     }
     let sent =
         Sent { uri: std::mem::replace(&mut head.uri, uri), headers: std::mem::replace(&mut head.headers, headers) };
@@ -93,15 +74,13 @@ impl S3Access for Admission {
         let Sent { uri, headers } = extensions.get().expect("it was prepared for the library");
         support::check(&operation, uri, headers)?;
 
-        // The library reads these bodies by itself, so they are charged here: as bytes, parsed, and in the answer.
         if matches!(&*operation, "CreateBucket" | "PutBucketCors" | "DeleteObjects" | "CompleteMultipartUpload") {
             grant.require(Role::ReadWrite).map_err(denied)?;
-            let declared = screen::text(headers, "content-length").and_then(|bytes| bytes.parse().ok());
-            let xml_bytes = declared.unwrap_or(MAX_XML_BYTES);
-            if xml_bytes > MAX_XML_BYTES {
-                return Err(s3_error!(MaxMessageLengthExceeded, "an XML body may have at most {MAX_XML_BYTES} bytes"));
-            }
-            let reservation = self.store.gate.reserve(4 * xml_bytes).await.map_err(failed)?;
+            let declared_bytes = screen::text(headers, "content-length").and_then(|bytes| bytes.parse().ok());
+            let most_writes = if operation == "DeleteObjects" { MAX_BATCH_KEYS } else { 0 };
+            let xml: XmlBody = extensions.get().cloned().ok_or_else(|| s3_error!(InvalidURI))?;
+            let caller: Caller = extensions.get().cloned().expect("the gate names the caller");
+            let reservation = xml.read(&self.store.gate, &caller, declared_bytes, most_writes).await?;
             extensions.insert(Arc::new(reservation));
         }
         extensions.insert(grant);

@@ -1,0 +1,87 @@
+//! Fails a write once the client has taken nothing for too long.
+//!
+//! The kernel calls a socket writable only when a third of its megabytes of buffer is free, which a slow reader may
+//! take minutes to bring about. So a write that has waited is tried unasked, and succeeds if the client has taken any.
+
+use crate::alarm::Alarm;
+use std::{
+    io::{self, ErrorKind, IoSlice},
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    time::Instant,
+};
+
+/// How many tries in a row must fail.
+const TRIES: u32 = 4;
+
+pub(crate) struct Watched {
+    socket: TcpStream,
+    idle: Duration,
+    alarm: Alarm,
+    /// `None` while the kernel calls it writable.
+    next_try: Option<Instant>,
+    failed_tries: u32,
+}
+
+impl Watched {
+    pub fn new(socket: TcpStream, idle: Duration) -> Self {
+        Self { socket, idle, alarm: Alarm::default(), next_try: None, failed_tries: 0 }
+    }
+}
+
+impl AsyncWrite for Watched {
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(written) = Pin::new(&mut self.socket).poll_write_vectored(cx, slices) {
+            (self.next_try, self.failed_tries) = (None, 0);
+            return Poll::Ready(written);
+        }
+        let pause = self.idle / TRIES;
+        loop {
+            let next_try = *self.next_try.get_or_insert_with(|| Instant::now() + pause);
+            ready!(self.alarm.poll_until(cx, next_try));
+            match rustix::io::writev(&self.socket, slices).map_err(io::Error::from) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                // The next is tried at once too, so that the buffer fills again.
+                written => {
+                    self.failed_tries = 0;
+                    return Poll::Ready(written);
+                }
+            }
+            (self.next_try, self.failed_tries) = (None, self.failed_tries + 1);
+            if self.failed_tries > TRIES {
+                return Poll::Ready(Err(ErrorKind::TimedOut.into()));
+            }
+        }
+    }
+
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
+
+impl AsyncRead for Watched {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(cx, buffer)
+    }
+}

@@ -1,0 +1,90 @@
+//! All that a request makes a node hold is counted, and a slow client gives it up.
+
+use crate::client::{Request, Server};
+use oncekv_gate::{Limits, WRITE_BYTES};
+use oncekv_types::MAX_VALUE_BYTES;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+async fn until(what: &str, holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), wait).await.expect(what);
+}
+
+fn batch(server: &Server, keys: usize) -> Request {
+    let objects: String = (0..keys).map(|number| format!("<Object><Key>{number}</Key></Object>")).collect();
+    server.request("POST", "/docs?delete=").body(format!("<Delete>{objects}</Delete>"))
+}
+
+#[tokio::test]
+async fn a_batch_is_charged_for_each_of_its_deletes() {
+    let server = Server::open().await;
+    server.store.delay(Duration::from_secs(1));
+    let deleting = tokio::spawn(batch(&server, 1000).send());
+    until("the deletes are counted", || server.gate.body_bytes() >= 1000 * WRITE_BYTES).await;
+    assert_eq!(deleting.await.unwrap().outcome(), "200");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_xml_leaves_memory_to_others() {
+    let server = Server::open().await;
+    let stalled = || batch(&server, 0).unsigned_header("content-length", 3_000_000).send();
+    let _stalled = Vec::from_iter((0..40).map(|_| tokio::spawn(stalled())));
+    until("they hold most", || server.gate.body_bytes() > Limits::default().memory_bytes / 4 * 3).await;
+    let put = server.request("PUT", "/docs/a").header("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
+    assert_eq!(put.body(vec![0; MAX_VALUE_BYTES]).send().await.outcome(), "200");
+}
+
+#[tokio::test]
+async fn xml_with_more_tags_than_any_request_needs_is_not_parsed() {
+    let server = Server::open().await;
+    let xml = format!("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", "<Part/>".repeat(200_000));
+    let completion = server.request("POST", &format!("/docs/a?uploadId={}", "0".repeat(32))).body(xml);
+    assert_eq!(completion.send().await.outcome(), "400 MaxMessageLengthExceeded");
+}
+
+#[tokio::test]
+async fn a_put_with_an_encoded_slash_after_its_bucket_is_a_put() {
+    let server = Server::open().await;
+    let put = server.request("PUT", "/docs/a").body("text").sign().0.spelt("/docs%2fa");
+    assert_eq!(
+        server.s3.operation(&http::Request::put("/docs%2Fa").header("host", "localhost").body(()).unwrap()),
+        "s3_put"
+    );
+    assert_eq!(put.send_as_it_is().await.outcome(), "200");
+    assert_eq!(server.get("/docs/a").await.body, "text");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_few_large_signed_chunks_are_under_way_at_once() {
+    let server = Server::open().await;
+    let put = || server.request("PUT", "/docs/a").signed_chunks(&[&"x".repeat(MAX_VALUE_BYTES)]);
+    let stalled = put().tamper(|body| body[..1000].into()).unsigned_header("content-length", MAX_VALUE_BYTES + 200);
+    let mut stalled = Vec::from_iter((0..3).map(|_| tokio::spawn(stalled.clone().send_as_it_is())));
+    until("one is refused", || stalled.iter().any(|put| put.is_finished())).await;
+    let refused = stalled.swap_remove(stalled.iter().position(|put| put.is_finished()).unwrap());
+    assert_eq!(refused.await.unwrap().outcome(), "503 SlowDown");
+    stalled.iter().for_each(|put| put.abort());
+    until("the others have gone", || server.gate.open_connections() == 0).await;
+    assert_eq!(put().send_as_it_is().await.outcome(), "200");
+}
+
+#[tokio::test]
+async fn a_long_list_of_buckets_needs_its_share_of_the_memory() {
+    let server = Server::open().await;
+    let buckets = (0..1000).map(|number| format!(r#""customer-{number}":{{"created_unix_ms":1}}"#));
+    let buckets =
+        serde_json::value::RawValue::from_string(format!("{{{}}}", Vec::from_iter(buckets).join(","))).unwrap();
+    server.s3.buckets().import(server.store.clone(), &buckets).await.unwrap();
+    let mut held = vec![server.gate.reserve(Limits::default().memory_bytes / 8 * 7).await.unwrap()];
+    for halvings in 0..8 {
+        held.push(server.gate.reserve((8 << 20) >> halvings).await.unwrap());
+    }
+    assert_eq!(server.get("/").await.outcome(), "503 SlowDown");
+    drop(held);
+    assert_eq!(server.get("/").await.body.matches("<Bucket>").count(), 1001);
+}
