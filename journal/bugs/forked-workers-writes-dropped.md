@@ -22,10 +22,15 @@ generator that a fork copies, so each child sent the same ids, and got the first
 | Rust | A generator in the client | no |
 | C++ | Seen to repeat after a fork | no |
 
+For the other SDKs, a put or delete with no condition reads a receipt that is named by the id and the object's attributes. A first attempt applies
+whatever it finds. A retry that finds one succeeds only if the key is already as it would leave it, and otherwise gets 504. So nothing is
+dropped, and no such retry applies twice.
+
 **Rejected.** A list of SDKs that are not to be trusted: an unknown one would lose writes. Telling a fork from a proxy's resend by the
 attempt's number or date: the two can be the same bytes.
 
-**Cost.** A retry by another SDK may apply twice, as on Amazon.
+**Cost.** One more read for each put and delete of the other SDKs. A forked call whose first attempt was refused may get 504 for an earlier
+call's receipt. Their conditional writes, their parts, and a first attempt that a proxy sends again or holds back are treated as on Amazon.
 
-**Tests.** `calls_with_one_id_are_separate_writes_unless_the_sdk_s_ids_are_unique`. The older tests of retries, and the fault tests' client,
+**Tests.** `calls_with_one_id_are_separate_writes_unless_the_sdk_s_ids_are_unique`, and the test before it. The older tests of retries, and the fault tests' client,
 now send a listed user agent.

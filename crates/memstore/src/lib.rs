@@ -204,7 +204,7 @@ impl State {
             Request::Write(write) => Ok(Response::Written(self.write_once(write))),
             Request::Get { key, value } => Ok(self.get(&key, value.then_some(u32::MAX))),
             Request::GetWithin { key, receipt: Some(text), .. } => {
-                Ok(self.receipts.get(&(key, text)).copied().map_or(Response::Absent, Response::Receipt))
+                Ok(self.receipts.get(&(key, text)).copied().map_or(Response::Done, Response::Receipt))
             }
             Request::GetWithin { key, room_bytes, .. } => Ok(self.get(&key, Some(room_bytes))),
             Request::Scan { scan, page } => {

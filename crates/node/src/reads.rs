@@ -108,7 +108,7 @@ pub async fn receipt(cx: &Cx, key: Key, idempotency_key: String) -> Served<Respo
     cx.with(|replicas, env| {
         let start = &replicas.serving(&key).ok_or_else(|| env.elsewhere(&key))?.range().span.start;
         let found = receipts::find(env.store.view(), start, &key, &idempotency_key)?;
-        Ok(found.map_or(Response::Absent, |it| Response::Receipt(FirstWrite { body: it.body, outcome: it.outcome })))
+        Ok(found.map_or(Response::Done, |it| Response::Receipt(FirstWrite { body: it.body, outcome: it.outcome })))
     })
 }
 

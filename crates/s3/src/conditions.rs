@@ -148,6 +148,9 @@ impl Call<'_> {
 
     /// Returns the time of a put. A retry gets the first answer, although the condition no longer holds.
     pub async fn write_if(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<u64> {
+        if *conditions == Conditions::default() && target.large.idempotency_key(0).is_none() {
+            return self.write_plainly(target, change).await?.ok_or_else(conflict);
+        }
         if let Some(condition) = conditions.exact() {
             return applied(self.write_object(target, 0, change, condition).await?)?.ok_or_else(precondition_failed);
         }
@@ -208,7 +211,7 @@ impl Call<'_> {
     }
 
     /// A put and the deletion of its bucket never both succeed.
-    async fn write_object(
+    pub async fn write_object(
         &self,
         target: &Target,
         round: usize,

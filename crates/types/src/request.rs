@@ -336,7 +336,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// Reads a receipt, as of now. Any answer but [`Response::Receipt`] means that none is known.
+    /// Reads a receipt, as of now. The answer is `Receipt`, or `Done` if there is none. Any other is from a node that can't tell.
     pub fn receipt(key: Key, idempotency_key: String) -> Self {
         Self::GetWithin { key, room_bytes: 0, range: None, receipt: Some(idempotency_key) }
     }

@@ -22,8 +22,8 @@ use futures_channel::oneshot::Sender;
 use oncekv_codec::{Digests, Encoded};
 use oncekv_replication::{EditCommand, Effect, Put, WriteCommand};
 use oncekv_types::{
-    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Moment, Patch, RangeId, Term, Value, Version,
-    Versions, is_derived,
+    Claim, ClusterTime, Condition, Error, Form, Item, Key, Misfit, Moment, Patch, RangeId, Replaced, Term, Value,
+    Version, Versions, is_derived,
 };
 use std::sync::Arc;
 
@@ -142,13 +142,17 @@ impl Editor {
                 return Ok(Plan { from, effect: Effect::Put, folded: Some(folded) });
             }
         }
-        let extension = item.extension(edits.bytes().clone(), size_bytes as u32, self.cx.env(|env| env.now.unix_ms));
+        let extension = item.extension(edits.bytes().clone(), size_bytes as u32, self.date_after(item));
         if has_more {
             draft.item = Some(item.extended(asked.version, &extension));
         } else {
             draft.is_closed = true;
         }
         plain(Effect::Extend(extension))
+    }
+
+    fn date_after(&self, item: &Item) -> u64 {
+        Replaced::of(Some(item)).next_unix_ms(self.cx.env(|env| env.now.unix_ms))
     }
 
     /// A repeat does nothing, so the round's later edits must not build on it. One that names a version fails its
@@ -232,7 +236,7 @@ impl Editor {
         }
         let mut attributes = item.attributes.clone();
         attributes.retain(|name, _| !is_derived(name));
-        Ok((Put { fingerprint, unix_ms: self.cx.env(|env| env.now.unix_ms), attributes, form }, blob))
+        Ok((Put { fingerprint, unix_ms: self.date_after(item), attributes, form }, blob))
     }
 }
 

@@ -9,11 +9,32 @@ async fn outcome(request: &Request) -> String {
     request.clone().send().await.outcome()
 }
 
+/// From an SDK whose ids may repeat.
+fn attempt(server: &Server, method: &'static str, number: u32) -> Request {
+    let request = server.request(method, "/docs/a").call("same").unsigned_header("user-agent", "aws-sdk-java/2.31.0");
+    request.header("amz-sdk-request", format!("attempt={number}; max=4"))
+}
+
+#[tokio::test]
+async fn a_retry_under_an_id_that_may_repeat_neither_applies_twice_nor_claims_another_call_s_success() {
+    let server = Server::open().await;
+    for (method, body, answer) in [("PUT", "first", "200"), ("DELETE", "", "204")] {
+        let attempt = |number| attempt(&server, method, number).body(body);
+        assert_eq!([outcome(&attempt(1)).await, outcome(&attempt(2)).await], [answer; 2]);
+        server.put("/docs/a", "later").await;
+        assert_eq!(outcome(&attempt(3)).await, "504 InternalError");
+        assert_eq!(server.get("/docs/a").await.body, "later");
+    }
+    // Its first attempt never arrived.
+    assert_eq!(outcome(&attempt(&server, "PUT", 2).body("other")).await, "200");
+    assert_eq!(server.get("/docs/a").await.body, "other");
+}
+
 #[tokio::test]
 async fn calls_with_one_id_are_separate_writes_unless_the_sdk_s_ids_are_unique() {
     let server = Server::open().await;
     for agent in ["aws-sdk-cpp/1.11.587 ua/2.1", "aws-sdk-java/2.31.0", "aws-sdk-rust/1.3.0", "other"] {
-        let forked = |method| server.request(method, "/docs/a").call("same").unsigned_header("user-agent", agent);
+        let forked = |method| attempt(&server, method, 1).unsigned_header("user-agent", agent);
         for body in ["running", "done", "running"] {
             assert_eq!(outcome(&forked("PUT").body(body)).await, "200");
             assert_eq!(server.get("/docs/a").await.body, body);

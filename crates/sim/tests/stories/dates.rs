@@ -1,7 +1,7 @@
 //! A date that a client got with one value never holds for a later one.
 
 use crate::{members, tell, version};
-use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{Condition, Item, Outcome, Request, Response, Write};
 
 fn read(cluster: &mut Cluster, node: usize) -> Item {
@@ -24,6 +24,14 @@ fn a_last_modified_does_not_hold_for_the_next_value_even_after_a_delete() {
                 cluster.delete(0, "k").unwrap();
             }
             version(cluster.put(1, "k", 100));
+            let item = read(cluster, 2);
+            assert!(!seen.iter().any(|&date| item.is_unmodified_since(date)), "{seen:?} {item:?}");
+            seen.push(second(&item));
+        }
+        for _ in 0..3 {
+            cluster.sleep(ms(700));
+            let append = cluster.append("k", 10);
+            version(cluster.call(0, Request::Write(append)));
             let item = read(cluster, 2);
             assert!(!seen.iter().any(|&date| item.is_unmodified_since(date)), "{seen:?} {item:?}");
             seen.push(second(&item));

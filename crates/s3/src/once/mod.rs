@@ -1,5 +1,7 @@
 //! Makes a call's retries take effect once, and never takes two calls for one.
 
+mod shared_ids;
+
 use crate::{
     call::{Call, is_from},
     conditions::{ATTEMPTS, applied},

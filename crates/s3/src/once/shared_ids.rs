@@ -1,0 +1,58 @@
+//! Retries from an SDK that may give separate calls one invocation id. A receipt under such an id may be another call's.
+//!
+//! So a first attempt always applies. A retry that finds a receipt neither applies nor takes that for its own: it succeeds only
+//! if the key already is as it would leave it, and otherwise its outcome is unknown.
+
+use super::Target;
+use crate::{
+    call::Call,
+    conditions::applied,
+    digests::md5_hex,
+    error::{custom, failed},
+};
+use http::StatusCode;
+use oncekv_types::{Change, Condition, Outcome, Request, Response};
+use s3s::S3Result;
+
+impl Call<'_> {
+    /// For a write with no condition and no idempotency key. Returns the time of a put.
+    pub async fn write_plainly(&self, target: &Target, change: Change) -> S3Result<Option<u64>> {
+        let mut named = None;
+        if let Some((id, is_retry)) = self.attempt() {
+            let name = name(id, &change);
+            match self.store.service.call(Request::receipt(target.key.clone(), name.clone())).await.map_err(failed)? {
+                // A call that gets in between is the same write, at a moment at which this one may take effect too.
+                Response::Done => named = Some(self.target(target.key.clone(), Some(name))),
+                Response::Receipt(first) if is_retry => return self.if_still_so(target, first.outcome).await,
+                _ => {}
+            }
+        }
+        applied(self.write_object(named.as_ref().unwrap_or(target), 0, change, Condition::default()).await?)
+    }
+
+    /// The invocation id, and whether the SDK has tried before.
+    fn attempt(&self) -> Option<(&str, bool)> {
+        let number = self.header("amz-sdk-request")?.split(';').find_map(|it| it.trim().strip_prefix("attempt="))?;
+        Some((self.header("amz-sdk-invocation-id")?, number.parse::<u32>().ok()? > 1))
+    }
+
+    async fn if_still_so(&self, target: &Target, first: Outcome) -> S3Result<Option<u64>> {
+        let written = if let Outcome::Stored { version, .. } = first { Some(version) } else { None };
+        if self.store.head(&target.key).await?.map(|item| item.version) == written {
+            return applied(first);
+        }
+        let message = "an earlier attempt may have been applied, and the object has changed since";
+        Err(custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message))
+    }
+}
+
+/// Only writes that leave the same object share a name. Its ETag is among the attributes.
+fn name(id: &str, change: &Change) -> String {
+    let attributes = match change {
+        Change::Put { attributes, .. } => {
+            attributes.iter().filter(|(name, _)| !oncekv_large::is_reserved(name)).collect()
+        }
+        _ => Vec::new(),
+    };
+    md5_hex(serde_json::to_string(&(id, attributes)).expect("they are only text").as_bytes())
+}
