@@ -11,6 +11,9 @@ It took two writes in one second, a commit of some seconds, or a leader with a s
 sharing that one's. A date within 15 s after a replacing write proves nothing. The marks are in the milliseconds, so they need no format,
 and a backup keeps them. The leader remembers the keys that it has just dated, for puts that overlap or follow a delete.
 
+Pongs now carry the time of day, and a leader whose clock is over 2 s behind most of those it knows, or a minute ahead, uses theirs.
+A cluster of one node, or one where most clocks are wrong, has no better time to go by.
+
 **Rejected.** Adding a second to every write: a busy key's date would run away. Never trusting an equal date: downloads that resume with
 `If-Unmodified-Since` would always fail. Having reads wait for dated writes: a follower doesn't know their keys. The cluster's time: one
 fast clock moves it for good.

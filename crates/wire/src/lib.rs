@@ -56,6 +56,9 @@ pub struct Vitals {
     pub leaving: bool,
     #[n(7)]
     pub short_index: Option<ShortIndex>,
+    /// Its time of day.
+    #[n(8)]
+    pub unix_ms: Option<u64>,
 }
 
 /// A node's index has so little room left that nothing lasting may be added to it.

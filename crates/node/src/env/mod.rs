@@ -7,6 +7,7 @@ mod peers;
 mod roll;
 mod routes;
 mod store;
+mod time_of_day;
 mod waiters;
 mod waits;
 
@@ -23,6 +24,7 @@ use roll::Roll;
 use routes::Routes;
 use std::sync::Arc;
 pub use store::{Custody, StoreHandle};
+use time_of_day::TimeOfDay;
 use waiters::Waiters;
 use waits::Waits;
 
@@ -41,6 +43,7 @@ pub struct Env {
     pub waits: Waits,
     pub formats: FormatKeeper,
     unstored_formats: Option<Formats>,
+    time_of_day: TimeOfDay,
     last_unique: Unique,
     calls_to_self: Vec<(Unique, Op)>,
 }
@@ -74,6 +77,7 @@ impl Env {
             waits: Waits::default(),
             formats,
             unstored_formats,
+            time_of_day: TimeOfDay::default(),
             last_unique,
             calls_to_self,
         };
@@ -88,6 +92,13 @@ impl Env {
             self.store.request_checkpoint();
         }
         self.peers.set_time(self.clock.time());
+        self.peers.set_time_of_day(now.unix_ms);
+        self.time_of_day.compare(now, &self.peers);
+    }
+
+    /// For dating a write.
+    pub fn agreed_unix_ms(&self) -> u64 {
+        self.time_of_day.unix_ms(self.now.unix_ms)
     }
 
     /// Call it before anything else that the peer's message says is acted on.

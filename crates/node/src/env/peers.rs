@@ -125,6 +125,10 @@ impl Peers {
         self.time = Some(time);
     }
 
+    pub(super) fn set_time_of_day(&mut self, unix_ms: u64) {
+        self.own.unix_ms = Some(unix_ms);
+    }
+
     pub fn begin_stop(&mut self) {
         self.own.stopping = true;
     }

@@ -30,7 +30,7 @@ pub struct Dated {
 
 impl Dates {
     pub fn begin(&mut self, env: &mut Env, key: &Key, since: Moment) -> Result<Dated> {
-        let (now_unix_ms, name) = (env.now.unix_ms, checksum(key.raw()));
+        let (now_unix_ms, name) = (env.agreed_unix_ms(), checksum(key.raw()));
         let second = now_unix_ms / 1000;
         if std::mem::replace(&mut self.tidied_at_unix_s, second) != second {
             self.recent.retain(|_, it| it.under_way > 0 || (second..=second + 1).contains(&(it.unix_ms / 1000)));

@@ -73,3 +73,22 @@ fn a_refused_put_uses_up_no_date() {
         assert!(item.is_unmodified_since(second(&item)) && item.is_unmodified_since(second(&item) + 1), "{item:?}");
     });
 }
+
+#[test]
+fn a_leader_whose_clock_is_wrong_dates_writes_by_the_others() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        version(cluster.put(leader, "k", 100));
+        for (skew_ms, is_one_down) in [(-120_000, false), (86_400_000, false), (-120_000, true)] {
+            let before = second(&read(cluster, leader));
+            cluster.machines[leader].wall_skew_ms = skew_ms;
+            if is_one_down {
+                cluster.kill(follower);
+            }
+            cluster.sleep(secs(30));
+            version(cluster.put(leader, "k", 100));
+            let passed_s = second(&read(cluster, leader)).wrapping_sub(before);
+            assert!((29..=32).contains(&passed_s), "{passed_s} with {skew_ms}");
+        }
+    });
+}
