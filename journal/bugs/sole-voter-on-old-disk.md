@@ -17,7 +17,7 @@ lead to proves the disk old, and the range then waits for `recover`.
 | Leave out the nodes that were given up | All stories passed unchanged, but the copy served behind a cut |
 | Only stop ticking the replica | A learner's answer ends the doubt with no tick. So the rule is in `Trust` |
 
-**Cost.** A single node serves 2 s later after a reboot. After a reboot, a cluster on one host waits for all its disks. A survivor that reboots before its
+**Cost.** A single node serves 2 s later after a reboot, besides the 2 s for which its host waits for callers. After a reboot, a cluster on one host waits for all its disks. A survivor that reboots before its
 ranges have a second voter waits until the lost nodes start empty, or for another `recover`, which loses nothing more. No rule can spare it, since it sees just what
 its old copy sees behind a cut.
 

@@ -22,6 +22,7 @@ Every random run asserts that neither ever happens within the fault model.
 |---|---|
 | Drop the replica unless it has an able leader | That counts nodes that are up, not replicas. And a majority between two leaders would go |
 | Stop at once on the proof | The fellow then has no majority for its own proof, and drops its replicas. It may be the one with the latest writes of another range |
+| Leave the folder just as it is | It has a lasting note of the recovery by then. Started again by themselves, the two told each other of it, and dropped their replicas. The first story missed that, as a recovery picks up stray keys; real processes showed it. The note is now removed before the stop |
 | Compare any entries, not only committed ones | A deposed leader's entries may conflict with commits in one history, and a false alarm stops a node for good |
 | Give silent voters the 10 s too | After every `recover` beside a dead node, a second survivor would be in the way for that long |
 

@@ -111,10 +111,11 @@ impl Core {
                 env.hear_time(time);
                 env.peers.on_ping(from, id, env.clock.leapt_to());
             }),
-            Message::Pong { id, vitals, time, leapt_to } => self.cx.with(|replicas, env| {
+            Message::Pong { id, vitals, time, leapt_to, absences } => self.cx.with(|replicas, env| {
                 env.clock.hear_answer(leapt_to);
                 env.hear_time(time);
                 env.peers.on_pong(from, id, vitals);
+                env.peers.hear_absences(&absences.unwrap_or_default());
                 self.services.metrics.time(|watch| watch.on_pong(env.now.moment, from, id.serial));
                 self.spread_peer_news(replicas, env);
             }),
@@ -243,13 +244,13 @@ impl Core {
         let mut effects = Vec::new();
         self.cx.with(|replicas, env| {
             env.save_peers();
+            effects.extend(contest::take_verdict(replicas, env)?.map(Effect::Forked));
             if env.store.wants_checkpoint() {
                 env.save_clock();
                 replicas.start_checkpoint(env);
             }
             effects.extend(env.store.flush(env.now.moment)?.into_iter().map(|(id, job)| Effect::Disk { id, job }));
             effects.extend(env.drain_effects());
-            effects.extend(contest::take_verdict(replicas, env.now.moment).map(Effect::Forked));
             Result::Ok(())
         })?;
         self.requests.drain_replies(&mut effects);

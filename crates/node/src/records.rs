@@ -107,6 +107,10 @@ pub fn save_recovered(store: &mut Store, range: &Descriptor) {
     store.shelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation.0)), range);
 }
 
+pub fn remove_recovered(store: &mut Store, range: &Descriptor) {
+    store.unshelve(Shelf::Node, &Tag::Recovered.key(range.id.0.wrapping_add(range.generation.0)));
+}
+
 pub fn load_passed_over(view: &View) -> Result<Vec<Descriptor>> {
     Tag::PassedOver.load(view)
 }

@@ -44,7 +44,7 @@ impl Group {
         }
     }
 
-    /// The next change of members, if one is due and can be made. `is_absent` says that a node has been silent for
+    /// The next change of members, if one is due and can be made. `is_absent` says that a node has been silent or stalled for
     /// long enough to be suspended, and `is_gone` that it is given up for dead.
     pub fn next_step(
         &self,

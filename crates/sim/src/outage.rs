@@ -29,8 +29,7 @@ impl Cluster {
                 _ => self.machines[lost].stalled_until = self.now + secs(3600),
             }
             self.require_service(lost);
-            // A node whose disk has stalled still answers pings.
-            if how < 4 && self.dice.chance(60) {
+            if self.dice.chance(60) {
                 self.reboot_beside(lost);
                 self.require_service(lost);
             }

@@ -13,7 +13,7 @@ pub use frame::*;
 pub use group::*;
 pub use incarnation::*;
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{BootId, Change, ClusterTime, Epoch, Request, Response, Route, ScanEntry, Unique, Value};
+use oncekv_types::{BootId, Change, ClusterTime, Epoch, NodeId, Request, Response, Route, ScanEntry, Unique, Value};
 
 /// Each pair of nodes has one ordered connection for each lane, each way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
@@ -90,6 +90,9 @@ pub enum Message {
         /// Where the sender's time last leapt to.
         #[n(3)]
         leapt_to: Option<ClusterTime>,
+        /// The peers that the sender has found silent or stalled, each with the ticks for which it has been.
+        #[n(5)]
+        absences: Option<Vec<(NodeId, u64)>>,
     },
     #[n(2)]
     Group(#[n(0)] GroupMessage),

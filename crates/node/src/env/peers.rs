@@ -31,6 +31,10 @@ struct Peer {
     ping_at: u64,
     /// The tick of the last ping that it answered, or at which pings began.
     answered: u64,
+    /// The same, for the last that it answered with a working disk. A peer's word may move it to before the first tick.
+    able_at: i64,
+    /// Whether it has done so since pings began.
+    has_been_able: bool,
     /// Pongs to earlier pings than this are stale.
     least_serial: u64,
 }
@@ -186,6 +190,32 @@ impl Peers {
         self.silent_ticks(node) > time.div_duration_f64(TICK) as u64
     }
 
+    /// Whether it has been silent or stalled for that long.
+    pub fn is_absent_for(&self, node: NodeId, time: Duration) -> bool {
+        self.absent_ticks(node) > time.div_duration_f64(TICK) as u64
+    }
+
+    fn absent_ticks(&self, node: NodeId) -> u64 {
+        self.all.get(&node).filter(|_| !self.is_able(node)).map_or(0, |peer| (self.tick as i64 - peer.able_at) as u64)
+    }
+
+    /// Those that it pings and has found absent, each with its ticks.
+    fn absences(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        let watched = self.all.iter().filter(|(_, peer)| self.tick < peer.watched_until);
+        let unable = watched.filter(|(_, peer)| !peer.up || peer.vitals.stalled);
+        unable.map(|(&node, _)| (node, self.absent_ticks(node))).filter(|&(_, ticks)| ticks >= DOWN_AFTER_TICKS)
+    }
+
+    /// A node that was absent when pings began may have been so for longer. Or each restart here would put off its suspension.
+    pub fn hear_absences(&mut self, theirs: &[(NodeId, u64)]) {
+        for &(node, ticks) in theirs {
+            let is_absent = self.absent_ticks(node) >= DOWN_AFTER_TICKS;
+            if let Some(peer) = self.all.get_mut(&node).filter(|peer| is_absent && !peer.has_been_able) {
+                peer.able_at = peer.able_at.min(self.tick as i64 - ticks as i64);
+            }
+        }
+    }
+
     /// Whether it is silent, and an operator wants its replicas rebuilt without the usual wait.
     pub fn is_given_up(&self, node: NodeId) -> bool {
         self.given_up.contains(&node) && self.silent_ticks(node) > 0
@@ -243,7 +273,7 @@ impl Peers {
     pub fn watch(&mut self, node: NodeId) {
         let Some(peer) = self.all.get_mut(&node) else { return };
         if std::mem::replace(&mut peer.watched_until, self.tick + WATCH_TICKS) <= self.tick {
-            peer.answered = self.tick;
+            (peer.answered, peer.able_at, peer.has_been_able) = (self.tick, self.tick as i64, false);
             self.ping(node);
         }
     }
@@ -290,7 +320,8 @@ impl Peers {
     }
 
     pub fn on_ping(&mut self, from: NodeId, id: Unique, leapt_to: Option<ClusterTime>) {
-        self.send(from, Message::Pong { id, vitals: self.own, time: self.time, leapt_to });
+        let absences = Some(Vec::from_iter(self.absences())).filter(|it| !it.is_empty());
+        self.send(from, Message::Pong { id, vitals: self.own, time: self.time, leapt_to, absences });
     }
 
     pub fn on_pong(&mut self, from: NodeId, id: Unique, vitals: Vitals) {
@@ -301,6 +332,9 @@ impl Peers {
         }
         let old = std::mem::replace(&mut peer.vitals, vitals);
         (peer.answered, peer.least_serial) = (id.serial, id.serial + 1);
+        if !vitals.stalled {
+            (peer.able_at, peer.has_been_able) = (id.serial as i64, true);
+        }
         if old.boot != vitals.boot && old.boot != BootId::default() {
             self.lose(from);
             self.news.push((from, PeerNews::Restarted));

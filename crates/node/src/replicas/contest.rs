@@ -13,7 +13,8 @@ use super::{
     standing::Title,
     table::{Notice, Replicas},
 };
-use crate::env::Env;
+use crate::{env::Env, records};
+use oncekv_placement::rescue::era;
 use oncekv_storage::Result;
 use oncekv_types::{Descriptor, Moment, Position, RangeId, ReplicaId, Route, Term};
 use oncekv_wire::Message;
@@ -25,6 +26,8 @@ const STOP_AFTER: Duration = Duration::from_secs(2);
 /// A proof of two histories. From then on the node drops no replica, and joins no range.
 pub(super) struct Fork {
     stop_at: Moment,
+    /// It stops only once this one is durable.
+    checkpoint: u64,
     /// Until it has been given out.
     reason: Option<String>,
 }
@@ -85,14 +88,30 @@ pub(super) fn on_divergence(replicas: &mut Replicas, env: &Env, range: RangeId) 
 }
 
 fn note_fork(replicas: &mut Replicas, range: RangeId, cause: &str, stop_at: Moment) {
-    let reason =
-        format!("range {range} has two histories: {cause}. This folder has one of them, and has been left as it is");
+    let reason = format!("range {range} has two histories: {cause}. This folder has the data of one");
     tracing::error!("{reason}");
-    let fork = replicas.fork.get_or_insert(Fork { stop_at, reason: Some(reason) });
+    let fork = replicas.fork.get_or_insert(Fork { stop_at, checkpoint: 0, reason: Some(reason) });
     fork.stop_at = fork.stop_at.min(stop_at);
 }
 
 /// Why the node must stop for good, once it must.
-pub fn take_verdict(replicas: &mut Replicas, now: Moment) -> Option<String> {
-    replicas.fork.as_mut().filter(|fork| now >= fork.stop_at)?.reason.take()
+pub fn take_verdict(replicas: &mut Replicas, env: &mut Env) -> Result<Option<String>> {
+    if replicas.fork.as_ref().is_none_or(|fork| env.now.moment < fork.stop_at) {
+        return Ok(None);
+    }
+    let has_forgotten = forget_recoveries(replicas, env)?;
+    let fork = replicas.fork.as_mut().expect("it was just found");
+    if has_forgotten {
+        fork.checkpoint = env.store.request_checkpoint();
+    }
+    Ok(fork.reason.take_if(|_| env.store.checkpointed() >= fork.checkpoint))
+}
+
+/// Drops the notes that ranges here have been given up. An operator who starts this side again, to get at its writes,
+/// would otherwise have its nodes tell each other so. Returns whether there were any.
+fn forget_recoveries(replicas: &Replicas, env: &mut Env) -> Result<bool> {
+    let mut notes = records::load_recovered(env.store.view())?;
+    notes.retain(|note| replicas.owners_within(&note.span).any(|own| era(own.generation) < era(note.generation)));
+    notes.iter().for_each(|note| records::remove_recovered(env.store.writable(replicas.custody), note));
+    Ok(!notes.is_empty())
 }

@@ -34,7 +34,7 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
     }
     let replica = replicas.get(range).expect("it leads");
     let peers = &env.peers;
-    let is_absent = |node| peers.is_silent_for(node, env.settings.suspend_after);
+    let is_absent = |node| peers.is_absent_for(node, env.settings.suspend_after);
     let is_gone = |node| {
         peers.is_given_up(node)
             || peers.is_silent_for(node, env.settings.repair_after)
@@ -152,8 +152,10 @@ pub fn propose_splits(replicas: &mut Replicas, env: &mut Env, range: RangeId, cu
     let Some(replica) = replicas.get(range).filter(|own| range != RangeId::SYSTEM && may_reshape(own, env)) else {
         return;
     };
-    // A member that is stopping may reboot before it hears of the split, and would then doubt the new range.
-    if replica.range().nodes().any(|node| env.peers.vitals(node).is_some_and(|vitals| vitals.stopping)) {
+    // A member that is stopping may reboot before it hears of the split, and would then doubt the new range. So would
+    // one that has parked beside a stalled disk, and is away.
+    let is_stopping = |node| env.peers.vitals(node).is_some_and(|vitals| vitals.stopping);
+    if replica.range().nodes().any(is_stopping) || !replica.range().has_quorum(|node| env.peers.is_able(node)) {
         return;
     }
     if receipts::affordable_copies(env.store.view(), &replica.range().span.start) < cuts.len() {

@@ -192,13 +192,13 @@ impl Group {
         self.inquire(around);
     }
 
-    /// The voter that it should park with in a clean stop, if another has crashed. Parking spares it the wait for that
+    /// The voter that it should park with in a clean stop, if another has crashed or stalled. Parking spares it the wait for that
     /// one after a reboot. In return it has to hear from the trustee after any restart.
     ///
     /// `is_stopping` says that a node has begun a clean stop of its own, or has finished one.
     pub fn trustee(&self, around: &impl Surroundings, is_stopping: impl Fn(NodeId) -> bool) -> Option<ReplicaId> {
         let range = self.range();
-        let has_crashed = |node| !around.is_up(node) && !is_stopping(node);
+        let has_crashed = |node| node != self.node() && !around.is_able(node) && !is_stopping(node);
         if !self.raft.votes() || !self.whole || self.is_in_doubt() || !range.voters().any(has_crashed) {
             return None;
         }

@@ -241,3 +241,36 @@ fn a_node_that_returns_just_as_it_is_being_suspended_keeps_its_replicas() {
         assert_eq!(route(cluster, &Key::user("k").unwrap()).range.members, before.members);
     });
 }
+
+#[test]
+fn a_reboot_does_not_wait_for_a_disk_that_has_stalled() {
+    for (stalled_for, is_clean) in [(secs(60), false), (secs(5), true)] {
+        tell(Shape::default(), |cluster| {
+            let [a, b, c] = members(cluster, "k");
+            cluster.machines[c].stalled_until = cluster.now + secs(600);
+            time_to_write(cluster, a, "k");
+            cluster.sleep(stalled_for);
+            if is_clean {
+                stop(cluster, b);
+            }
+            reboot(cluster, b);
+            assert!(time_to_write(cluster, b, "k") < secs(4));
+        });
+    }
+}
+
+#[test]
+fn restarts_of_the_others_do_not_put_off_a_suspension() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        cluster.kill(c);
+        for node in [a, b] {
+            cluster.sleep(secs(20));
+            cluster.kill(node);
+            cluster.start(node);
+        }
+        cluster.sleep(secs(20));
+        reboot(cluster, b);
+        assert!(time_to_write(cluster, b, "k") < secs(4));
+    });
+}

@@ -555,3 +555,24 @@ fn a_range_that_was_given_up_serves_nothing_though_a_later_split_displaces_its_h
         lost.iter().for_each(|&node| cluster.start(node));
     });
 }
+
+/// The new range would begin after the replica had parked, and so wait for the stalled node.
+#[test]
+fn no_split_is_proposed_while_a_member_reboots_beside_a_stalled_disk() {
+    tell(Shape::default(), |cluster| {
+        let whole = prepare(cluster);
+        let [leader, one, other] = members(cluster, LOW);
+        let coordinator = members_of(cluster, &Key::default())[0];
+        let (stalled, rebooted) = if one == coordinator { (other, one) } else { (one, other) };
+        cluster.machines[stalled].stalled_until = cluster.now + secs(600);
+        version(cluster.put(leader, LOW, 100));
+        cluster.sleep(secs(5));
+        cluster.stop(rebooted);
+        cluster.script.orders = Some(vec![halve(&whole)]);
+        cluster.sleep(secs(6));
+        cluster.cut_power(rebooted);
+        cluster.start(rebooted);
+        cluster.sleep(secs(3));
+        assert!(time_to_write(cluster, leader, HIGH) < secs(4));
+    });
+}

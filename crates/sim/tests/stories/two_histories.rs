@@ -18,9 +18,12 @@ fn tell_unchecked(story: impl Fn(&mut Cluster)) {
 /// What an operator does to get at a history that has stopped: its folders run where the other can't reach them.
 fn read_apart(cluster: &mut Cluster, stopped: &[usize], key: &str) -> Version {
     cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.sleep(rescue::WAIT);
     stopped.iter().for_each(|&node| cluster.resurrect(node));
     cluster.sleep(rescue::WAIT);
-    for rescue in cluster.preview_recovery_at(stopped[0]).unwrap() {
+    let plan = cluster.plan_recovery(stopped[0]).unwrap();
+    assert!(plan.too_few.is_none() && plan.rescues.iter().all(|it| it.kept.is_some()), "{plan:?}");
+    for rescue in plan.rescues {
         assert_eq!(cluster.call(stopped[0], rescue.request()), Ok(Response::Done));
     }
     version(cluster.get(stopped[0], key))

@@ -26,7 +26,7 @@ fn envelopes() {
     let vitals = Vitals { boot, epoch, spare_bytes: 3, stalled: true, stopping: true, ..Vitals::default() };
     golden.variants([
         Message::Ping { id, time: None },
-        Message::Pong { id, vitals, time: None, leapt_to: None },
+        Message::Pong { id, vitals, time: None, leapt_to: None, absences: None },
         Message::Group(GroupMessage {
             range: RangeId(1),
             from: ReplicaId(2),
@@ -158,6 +158,14 @@ fn replies() {
 }
 
 #[test]
+fn absences() {
+    let (id, vitals, absences) = (Default::default(), Vitals::default(), Some(vec![(oncekv_types::NodeId(2), 30)]));
+    let mut golden = Golden::default();
+    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, absences });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn expiries_and_guards() {
     use oncekv_types::{Change, ClusterTime, DeleteSpan, Guard, Unique};
     let (id, time) = (Unique::default(), Some(ClusterTime(300)));
@@ -168,6 +176,7 @@ fn expiries_and_guards() {
         vitals: Vitals::default(),
         time,
         leapt_to: time,
+        absences: None,
     });
     golden.record(Change::Put { value: value(), attributes: attributes(), modified_unix_ms: None, guard });
     golden.record(DeleteSpan { span: span(), idempotency_key: "i".into(), permit: None, expiry: time });
