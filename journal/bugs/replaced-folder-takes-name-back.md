@@ -27,4 +27,7 @@ start on a bare mount point. Giving a folder a new rank when it is let in again:
 **The cost.** One more short connection when a peer is first heard from, or has restarted. A written-off folder needs an operator
 before it runs again. Two copies of one folder, or two folders from before 0.4.0, still go by uptime, but the loser stays out.
 
+**What is left.** A predecessor that has never met its successor, and starts while that one is down, is let in. It counts as an old disk, so two at
+once are beyond the fault model.
+
 **Tests.** `crates/host/tests/cluster/names.rs`, and `the_later_folder_keeps_a_name_whichever_process_is_younger_or_was_accepted`.

@@ -76,11 +76,22 @@ fn an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten() {
     });
 }
 
-/// Releases 0.1.0 and 0.2.0 only deleted its record.
 #[test]
 fn a_forget_that_left_no_mark_reaches_a_node_that_missed_it() {
+    forget_without_a_mark(&["n0", "n1", "n2"]);
+}
+
+/// An open bug: see `journal/bugs/forgotten-node-comes-back.md`.
+#[test]
+#[should_panic(expected = "it is listed again")]
+fn so_does_that_of_a_founder() {
+    forget_without_a_mark(&["n0", "n1", "n2", "n3"]);
+}
+
+/// Releases 0.1.0 and 0.2.0 only deleted its record.
+fn forget_without_a_mark(founders: &[&str]) {
     let mut shape = Shape::tiny();
-    shape.settings.founders = Some(["n0", "n1", "n2"].map(NodeId::of).into());
+    shape.settings.founders = Some(founders.iter().map(|name| NodeId::of(name)).collect());
     tell(shape, |cluster| {
         join(cluster, FolderId(7));
         drain_and_destroy(cluster);
@@ -94,7 +105,7 @@ fn a_forget_that_left_no_mark_reaches_a_node_that_missed_it() {
         (1..3).for_each(|node| cluster.kill(node));
         (0..3).for_each(|node| cluster.start(node));
         cluster.sleep(secs(30));
-        assert_eq!(cluster.wait_until_healthy().nodes.len(), 3);
+        assert_eq!(cluster.wait_until_healthy().nodes.len(), 3, "it is listed again");
 
         cold_start(cluster, |_| {});
         assert_eq!(version(cluster.get(0, "k")), written);
