@@ -21,6 +21,8 @@ pub(crate) struct Process {
     /// When its clock read zero, and how fast that runs.
     started: Duration,
     pace_permille: u32,
+    /// How far it has leapt ahead.
+    leapt: Duration,
     paused_until: Duration,
     paused_for: Duration,
     inbox: Vec<Event>,
@@ -42,6 +44,7 @@ impl Process {
             boot,
             started,
             pace_permille,
+            leapt: Duration::ZERO,
             paused_until: Duration::ZERO,
             paused_for: Duration::ZERO,
             inbox: Vec::new(),
@@ -79,6 +82,12 @@ impl Cluster {
         if clock_stops {
             process.started += longer;
         }
+    }
+
+    /// Has its monotonic clock leap ahead, as after a resume that counts the sleep wrongly.
+    pub fn leap_clock(&mut self, node: usize, time: Duration) {
+        tracing::info!("the clock of n{node} leaps {time:?}");
+        self.machines[node].process.iter_mut().for_each(|process| process.leapt += time);
     }
 
     pub(crate) fn tell(&mut self, life: Life, event: Event) {
@@ -119,7 +128,7 @@ impl Cluster {
     fn turn(&mut self, life: Life) -> Result<Vec<Effect>, DiskError> {
         let machine = &self.machines[life.node];
         let process = machine.process.as_ref().expect("it was just woken");
-        let now = machine.clocks(self.now, (self.now - process.started) * process.pace_permille / 1000);
+        let now = machine.clocks(self.now, (self.now - process.started) * process.pace_permille / 1000 + process.leapt);
         let process = self.process(life).expect("it was just woken");
         process.waking = false;
         for event in std::mem::take(&mut process.inbox) {

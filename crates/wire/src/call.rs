@@ -116,6 +116,9 @@ pub enum Op {
         source: Unique,
         #[cbor(n(1), with = "format::bytes")]
         from: Bytes,
+        /// Asks for only those that were made after `since`, as the source's [`Outline`] has offered.
+        #[n(2)]
+        new_only: Option<bool>,
     },
     /// `Client(Done)`. To the leader of a range that its lower neighbour wants to absorb.
     #[n(13)]
@@ -298,6 +301,19 @@ pub struct Receipt {
     /// For a step in deleting a span.
     #[n(3)]
     pub step: Option<Step>,
+    /// Only a forced recovery reads it, since releases before 0.4.0 keep none.
+    #[n(4)]
+    pub origin: Option<Origin>,
+}
+
+/// The entry that made a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct Origin {
+    #[n(0)]
+    pub as_of: AsOf,
+    /// It was replayed on an index that had lost rows, so its first outcome may have been another.
+    #[n(1)]
+    pub is_guess: bool,
 }
 
 /// What a replica needs to know beside the keys that were written.
@@ -311,6 +327,9 @@ pub struct Outline {
     pub tally: Tally,
     #[n(2)]
     pub is_estimated: bool,
+    /// If true, no receipt has changed or gone, and the source can list only the new ones.
+    #[n(3)]
+    pub has_new_receipts_only: Option<bool>,
 }
 
 /// A node has the right item for each of some keys, unless an entry after this one has written the key.

@@ -6,7 +6,7 @@
 use crate::records;
 use oncekv_placement::rescue::era;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Descriptor, Key};
+use oncekv_types::{Descriptor, Key, Span};
 
 pub struct LastingRoutes {
     /// For each key that has been through a recovery, the first descriptor of each era that this node heard of.
@@ -59,6 +59,11 @@ impl LastingRoutes {
     /// A descriptor which shows that the key's range of that era has been given up.
     pub fn recovered_since(&self, key: &Key, old_era: u64) -> Option<&Descriptor> {
         self.recovered.iter().find(|range| era(range.generation) > old_era && range.span.contains(key))
+    }
+
+    /// Those of recoveries that took in any of these keys.
+    pub fn recovered_within(&self, span: &Span) -> impl Iterator<Item = &Descriptor> {
+        self.recovered.iter().filter(move |range| range.span.overlaps(span))
     }
 
     /// Once it is durable, so are the recoveries that this node has heard of.

@@ -5,8 +5,9 @@
 //! changes, so after a crash it compares again and keeps what it had already fetched.
 //!
 //! If the leader knows which keys were written after the last entry that was applied to them here, only those are compared.
+//! Likewise for receipts, of which a busy range has millions.
 
-use super::repair::ValueRepair;
+use super::{repair::ValueRepair, snapshots::page_of_items};
 use crate::{
     cx::Cx,
     env::Env,
@@ -95,11 +96,12 @@ impl CatchUp {
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());
         let copy = Copy { target, leader, source, span, is_partial: Shared::default() };
+        let new_only = changes_only.as_ref().is_some_and(|outline| outline.has_new_receipts_only == Some(true));
         let count = match changes_only {
             Some(outline) => self.copy_changes(&copy, outline).await?,
             None => self.copy_items(&copy, &copy.span).await?,
         };
-        self.copy_receipts(&copy).await?;
+        self.copy_receipts(&copy, new_only).await?;
         if copy.is_partial.with(|is_partial| *is_partial) {
             tracing::warn!(%range, "the index has no room for a copy of this range; delete keys, or add space");
             self.cx.sleep(REST_AFTER_NO_ROOM).await;
@@ -135,7 +137,7 @@ impl CatchUp {
         let limit = self.cx.env(|env| 4 * env.settings.step_keys);
         while let Some(start) = from {
             let op = Op::ListItems { source: copy.source, from: start.clone(), end: Some(part.end.clone()) };
-            let Reply::Items { mut items, next, .. } = self.cx.ask(copy.leader, op).await? else {
+            let Reply::Items { mut items, next, .. } = self.repair.ask(copy.leader, op, 0).await? else {
                 return Err(Fail::Lost);
             };
             for (key, item) in &items {
@@ -162,7 +164,9 @@ impl CatchUp {
         let mut from = Some(copy.span.start.clone());
         while let Some(start) = from {
             let op = Op::ListItems { source: copy.source, from: start, end: None };
-            let Reply::Changes { changes, next } = self.cx.ask(copy.leader, op).await? else { return Err(Fail::Lost) };
+            let Reply::Changes { changes, next } = self.repair.ask(copy.leader, op, 0).await? else {
+                return Err(Fail::Lost);
+            };
             changes.iter().for_each(|(key, _)| self.note_listed(key));
             self.cx.warm(changes.iter().map(|(key, _)| key)).await?;
             self.adopt(copy, changes).await?;
@@ -211,22 +215,27 @@ impl CatchUp {
         self.listed_bytes.with(|bytes| *bytes += (key.raw().len() + size_of::<Item>()) as u64);
     }
 
-    async fn copy_receipts(&self, copy: &Copy) -> Served<()> {
+    async fn copy_receipts(&self, copy: &Copy, new_only: bool) -> Served<()> {
         let mut from = Some(Bytes::new());
         while let Some(start) = from {
-            let op = Op::ListReceipts { source: copy.source, from: start.clone() };
-            let Reply::Receipts { mut receipts, mut next } = self.cx.ask(copy.leader, op).await? else {
+            let op = Op::ListReceipts { source: copy.source, from: start.clone(), new_only: new_only.then_some(true) };
+            let Reply::Receipts { mut receipts, mut next } = self.repair.ask(copy.leader, op, 0).await? else {
                 return Err(Fail::Lost);
             };
             // This node may have far more than were listed, and each that it removes takes room at first.
             let own = |env: &mut Env| page(within(env.store.view(), &copy.span, &start), 4 * env.settings.step_keys);
-            if let Some(end) = self.cx.env(own)?.1.filter(|end| next.as_ref().is_none_or(|next| end < next)) {
+            if !new_only
+                && let Some(end) = self.cx.env(own)?.1.filter(|end| next.as_ref().is_none_or(|next| end < next))
+            {
                 receipts.retain(|(key, _)| *key < end);
                 next = Some(end);
             }
             let adds_row = |view: &View, (key, _): &(Bytes, _)| Ok(records::receipt(view, key)?.is_none());
             let receipts = self.those_that_fit(copy, receipts, adds_row).await?;
-            self.cx.with(|replicas, env| copy.target.adopt_receipts(replicas, env, &start, receipts, next.as_ref()))?;
+            self.cx.with(|replicas, env| match new_only {
+                true => copy.target.add_receipts(replicas, env, receipts),
+                false => copy.target.adopt_receipts(replicas, env, &start, receipts, next.as_ref()),
+            })?;
             from = next;
         }
         Ok(())
@@ -236,7 +245,7 @@ impl CatchUp {
 /// Compares up to `limit` of this node's keys with those `listed`, and moves the span's start and the list past them.
 /// A key whose value is missing here counts as different.
 fn compare(view: &View, span: &mut Span, listed: &mut Vec<(Key, Item)>, limit: usize) -> Result<Vec<Difference>> {
-    let (mut own, next) = page(view.items(span), limit)?;
+    let (mut own, next) = page_of_items(view.items(span), limit, |record| Some(&record.item))?;
     span.start = next.unwrap_or(span.end.clone());
     own.reverse();
     let mut differences = Vec::new();

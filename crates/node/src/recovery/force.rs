@@ -1,6 +1,6 @@
 //! Serves an operator who makes one surviving replica the whole of its range.
 
-use super::{ValueRepair, catch_up::await_synced, repair::Stored};
+use super::{ValueRepair, catch_up::await_synced, repair::Stored, snapshots::page_of_items};
 use crate::{
     cx::Cx,
     records::page,
@@ -17,7 +17,11 @@ use oncekv_types::{
     Descriptor, Error, Format, Generation, NodeId, Position, RangeId, ReplicaState, Response, Route, Span,
 };
 use oncekv_wire::{Message, Op, Refusal, Reply};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// Less than the preview's probe of a range has waited.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -83,21 +87,8 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     while cx.now() < deadline && cx.with(|replicas, _| replicas::force::is_in_the_way(replicas, &lost)) {
         cx.tick().await;
     }
-    let survivor = cx.with(|replicas, env| {
-        // A leader may have survived without its majority.
-        let replica = replicas.get(lost.id)?;
-        Some((
-            replica.shape(),
-            replica.group().has_able_leader(&env.peers) && replica.stuck_for(env.now.moment) < STUCK_AFTER,
-        ))
-    });
-    match survivor {
-        Some((_, true)) => return Err(Error::Unavailable.into()),
-        Some((shape, false)) => await_synced(cx, lost.id, shape).await?,
-        None => {}
-    }
-    let roll_call = others.iter().map(|&node| cx.call(node, Op::LaterRoutes(Vec::new()), cx.now() + FIND_WITHIN));
-    survive(try_join_all(roll_call).await)?.ok_or(Error::Unavailable)?;
+    await_stuck(cx, lost.id).await?;
+    let latest = latest_generation(cx, &lost, &others).await?;
     // With no replica to go on from, any node may have the keys: as orphans, or in a copy from before a split.
     let has_log =
         cx.with(|replicas, _| replicas.get(lost.id).is_some_and(|it| it.group().last() != Position::default()));
@@ -116,7 +107,8 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
             break;
         }
     }
-    let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost, &mut remains))?;
+    borrow_missing(cx, repair, &lost, &others, &mut remains).await?;
+    let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost, latest, &mut remains))?;
     if let Some(survivors) = &survivors {
         cx.env(|env| env.give_up_all_but(survivors));
     }
@@ -127,6 +119,73 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
         cx.with(|replicas, _| replicas.get(range).map(|own| own.group().route())).ok_or(Error::OutcomeUnknown)?;
     try_join_all(others.iter().map(|&node| tell(cx, node, &route))).await?;
     Ok(if survivors.is_some() { remains.report() } else { Response::Done })
+}
+
+/// Fails if the range serves after all. Otherwise waits until its replica here, if any, has synced its records.
+async fn await_stuck(cx: &Cx, range: RangeId) -> Served<()> {
+    let survivor = cx.with(|replicas, env| {
+        // A leader may have survived without its majority.
+        let replica = replicas.get(range)?;
+        Some((
+            replica.shape(),
+            replica.group().has_able_leader(&env.peers) && replica.stuck_for(env.now.moment) < STUCK_AFTER,
+        ))
+    });
+    match survivor {
+        Some((_, true)) => Err(Error::Unavailable.into()),
+        Some((shape, false)) => await_synced(cx, range, shape).await,
+        None => Ok(()),
+    }
+}
+
+/// Routes don't outlive a restart, so the lost range may be known only as it was before an earlier recovery. The new one
+/// must be of a later era than that made. This fails unless every survivor answers.
+async fn latest_generation(cx: &Cx, lost: &Descriptor, others: &[NodeId]) -> Served<Generation> {
+    let (mut latest, mut starts) = (lost.generation, vec![lost.span.start.clone()]);
+    cx.env(|env| {
+        let routes = env.routes.overlapping(&lost.span).map(|route| &route.range);
+        for range in env.lasting_routes.recovered_within(&lost.span).chain(routes) {
+            latest = latest.max(range.generation);
+            starts
+                .extend([&range.span.start, &range.span.end].into_iter().filter(|it| lost.span.contains(it)).cloned());
+        }
+    });
+    // An answer shows one later era, and there may have been several.
+    loop {
+        let op = Op::LaterRoutes(starts.iter().map(|start| (start.clone(), latest)).collect());
+        let calls = others.iter().map(|&node| cx.call(node, op.clone(), cx.now() + FIND_WITHIN));
+        let replies = survive(try_join_all(calls).await)?.ok_or(Error::Unavailable)?;
+        let routes = replies.into_iter().flat_map(|reply| if let Reply::Routes(it) = reply { it } else { Vec::new() });
+        match routes.map(|route| route.range.generation).max() {
+            Some(later) if later > latest => latest = later,
+            _ => return Ok(latest),
+        }
+    }
+}
+
+/// Asks every survivor for each blob that is missing here, so that no key is given up whose value one of them has. The
+/// range must be refounded with no `await` in between.
+async fn borrow_missing(
+    cx: &Cx,
+    repair: &ValueRepair,
+    lost: &Descriptor,
+    others: &[NodeId],
+    remains: &mut Remains,
+) -> Served<()> {
+    let mut asked = BTreeSet::new();
+    loop {
+        let mut missing = cx.env(|env| replicas::force::missing_blobs(env, lost))?;
+        missing.retain(|blob| asked.insert(blob.version));
+        if missing.is_empty() {
+            return Ok(());
+        }
+        for &node in others {
+            missing.retain(|blob| !remains.elsewhere.contains(&blob.version));
+            let lent = survive(repair.borrow(node, missing.clone()).await)?.ok_or(Error::Unavailable)?;
+            remains.elsewhere.extend(lent);
+        }
+        await_stuck(cx, lost.id).await?;
+    }
 }
 
 /// Waits until the node has a durable note of the new range. It would otherwise tell a lost node that returns that it
@@ -148,10 +207,17 @@ async fn tell(cx: &Cx, node: NodeId, route: &Route) -> Served<()> {
 /// Incomplete copies may each lack different keys. This takes from a member's whatever is missing or older here.
 async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, remains: &mut Remains) -> Served<Stored> {
     let still_wanted = || cx.with(|replicas, _| (!has_complete_copy(replicas, span)).then_some(()).ok_or(Fail::Lost));
+    let mut from = (cx.env(|env| env.formats.active()) >= Format::THIRD).then(Bytes::new);
+    while let Some(start) = from {
+        let op = Op::ListRemainingReceipts { span: span.clone(), from: start };
+        let Reply::Receipts { receipts, next } = repair.ask(member, op, 0).await? else { return Err(Fail::Lost) };
+        remains.set_receipts_aside(receipts);
+        from = next;
+    }
     let mut from = Some(span.start.clone());
     while let Some(start) = from {
         let Reply::Items { items, next, as_of, unreadable } =
-            cx.ask(member, Op::ListRemains(span.from(&start))).await?
+            repair.ask(member, Op::ListRemains(span.from(&start)), 0).await?
         else {
             return Err(Fail::Lost);
         };
@@ -167,13 +233,7 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
         }
         from = next;
     }
-    let mut from = (cx.env(|env| env.formats.active()) >= Format::THIRD).then(Bytes::new);
-    while let Some(start) = from {
-        let op = Op::ListRemainingReceipts { span: span.clone(), from: start };
-        let Reply::Receipts { receipts, next } = cx.ask(member, op).await? else { return Err(Fail::Lost) };
-        remains.set_receipts_aside(receipts);
-        from = next;
-    }
+    remains.end_copy();
     Ok(Stored::All)
 }
 
@@ -188,7 +248,9 @@ pub async fn list_remaining_receipts(cx: &Cx, span: Span, from: Bytes) -> Served
 /// Serves [`Op::ListRemains`].
 pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
     let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
-    let (records, next) = cx.read_index(&view, move |view: &View| page(view.items(&span), limit)).await?;
+    let (records, next) = cx
+        .read_index(&view, move |view: &View| page_of_items(view.items(&span), limit, |record| Some(&record.item)))
+        .await?;
     let (unreadable, intact): (Vec<_>, Vec<_>) = records.into_iter().partition(|(_, record)| record.needs_repair());
     let unreadable = unreadable.into_iter().map(|(key, record)| (key, record.item, record.as_of)).collect();
     let (items, as_of) = intact.into_iter().map(|(key, record)| ((key, record.item), record.as_of)).unzip();

@@ -9,12 +9,17 @@ use crate::{
     task::{Fail, Served, Shared, survive},
 };
 use oncekv_replication::Surroundings;
-use oncekv_storage::{Duty, Located, Room};
-use oncekv_types::{Generation, Key, Moment, NodeId, Span, Value, Version};
+use oncekv_storage::{Duty, Located, Room, Store};
+use oncekv_types::{Generation, Key, Moment, NodeId, RangeId, Span, Value, Version};
 use oncekv_wire::{Op, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const FORMER_MEMBERS_LEND_FOR: Duration = Duration::from_secs(30);
+/// For an answer of no great size, from a peer that has not been late. One that is seen to be down is not waited for.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// The pace that is first allowed for. Several copies may share one link.
+const LEAST_BYTES_PER_S: u64 = 256 << 10;
+const MOST_DOUBLINGS: u32 = 8;
 
 pub struct ValueRepair {
     cx: Cx,
@@ -32,6 +37,8 @@ pub(super) enum Stored {
 struct State {
     /// Nodes that keep values of ranges that they have left, and until when to ask them too for a missing one.
     former_members: BTreeMap<NodeId, Moment>,
+    /// How often the time for each peer's answers has been doubled.
+    doublings: BTreeMap<NodeId, u32>,
     fetched_bytes: u64,
 }
 
@@ -70,11 +77,12 @@ impl ValueRepair {
     /// Serves [`Op::Fetch`].
     pub async fn lend(&self, wanted: Vec<(Key, Version)>) -> Served<Reply> {
         self.cx.unless_stalled(self.cx.warm(wanted.iter().map(|(key, _)| key))).await??;
-        let (held, reading) = self.cx.env(|env| -> Served<_> {
+        let (held, reading) = self.cx.with(|replicas, env| -> Served<_> {
             let (mut held, mut located) = (Vec::new(), Vec::new());
             for (key, version) in &wanted {
                 let current = env.store.view().item(key)?.and_then(|record| record.locate_version(key, *version));
-                let found = current.or_else(|| env.store.locate_spare(key, *version));
+                let unapplied = || locate_unapplied(&env.store, replicas.owner(key)?.range().id, key, *version);
+                let found = current.or_else(|| env.store.locate_spare(key, *version)).or_else(unapplied);
                 held.push(found.is_some());
                 located.extend(found);
             }
@@ -102,8 +110,29 @@ impl ValueRepair {
     pub(super) async fn copy(
         &self,
         from: NodeId,
+        wanted: Vec<Located>,
+        still_wanted: impl Fn() -> Served<()>,
+    ) -> Served<Stored> {
+        self.copy_noting(from, wanted, still_wanted, |_| {}).await
+    }
+
+    /// The same, from a node that may be no member. Returns the blobs that it has, whether or not they found room.
+    pub(super) async fn borrow(&self, from: NodeId, wanted: Vec<Located>) -> Served<Vec<Version>> {
+        let mut lent = Vec::new();
+        self.copy_noting(from, wanted, || Ok(()), |version| lent.push(version)).await?;
+        if !lent.is_empty() {
+            let until = self.cx.now() + FORMER_MEMBERS_LEND_FOR;
+            self.state.with(|state| state.former_members.insert(from, until));
+        }
+        Ok(lent)
+    }
+
+    async fn copy_noting(
+        &self,
+        from: NodeId,
         mut wanted: Vec<Located>,
         still_wanted: impl Fn() -> Served<()>,
+        mut note_arrival: impl FnMut(Version),
     ) -> Served<Stored> {
         let mut stored = Stored::All;
         while !wanted.is_empty() {
@@ -116,6 +145,8 @@ impl ValueRepair {
             let mut values = vec![None; chunk.len()];
             let copied = async {
                 self.fetch(from, &chunk, &mut values).await?;
+                let arrived = chunk.iter().zip(&values).filter(|(_, value)| value.is_some());
+                arrived.for_each(|(blob, _)| note_arrival(blob.version));
                 self.store(chunk, values).await
             };
             let copied = copied.await;
@@ -154,11 +185,30 @@ impl ValueRepair {
         })
     }
 
+    /// A call whose answer has about `bytes` of values. A late answer is thrown away, and takes the link all the same. So
+    /// each time that one is late the peer gets twice as long, and it gets less again once it is well in time.
+    pub(super) async fn ask(&self, node: NodeId, op: Op, bytes: u64) -> Served<Reply> {
+        let doublings = self.state.with(|state| state.doublings.get(&node).copied().unwrap_or(0));
+        let allowed = (PATIENCE + Duration::from_secs(bytes / LEAST_BYTES_PER_S)) * (1 << doublings);
+        let began = self.cx.now();
+        let reply = self.cx.call(node, op, began + allowed).await;
+        let took = self.cx.now() - began;
+        let next = match &reply {
+            Err(_) if took >= allowed => MOST_DOUBLINGS.min(doublings + 1),
+            // A short answer says nothing of the link.
+            Ok(_) if took < allowed / 8 && bytes >= LEAST_BYTES_PER_S => doublings.saturating_sub(1),
+            _ => return reply,
+        };
+        self.state.with(|state| state.doublings.insert(node, next));
+        reply
+    }
+
     /// Fills the gaps in `values` from one node.
     async fn fetch(&self, node: NodeId, wanted: &[Located], values: &mut [Option<Value>]) -> Served<()> {
         let mut gaps: Vec<_> = wanted.iter().zip(values).filter(|(_, value)| value.is_none()).collect();
         let op = Op::Fetch(gaps.iter().map(|(located, _)| (located.key.clone(), located.version)).collect());
-        let Reply::Values(fetched) = self.cx.ask(node, op).await? else { return Err(Fail::Lost) };
+        let bytes = gaps.iter().map(|(located, _)| u64::from(located.fingerprint.size_bytes)).sum();
+        let Reply::Values(fetched) = self.ask(node, op, bytes).await? else { return Err(Fail::Lost) };
         for ((located, slot), value) in gaps.iter_mut().zip(fetched) {
             **slot = value.filter(|value| value.fingerprint() == located.fingerprint);
             match slot {
@@ -204,6 +254,13 @@ impl ValueRepair {
         }
         Ok(Stored::All)
     }
+}
+
+/// An incomplete replica applies no entries, so its log may have the last copy of a value.
+fn locate_unapplied(store: &Store, range: RangeId, key: &Key, version: Version) -> Option<Located> {
+    let mut entries = store.groups().get(&range)?.entries.iter();
+    let entry = entries.find(|entry| entry.value.as_ref().is_some_and(|value| value.version == version))?;
+    store.locate_entry(range, entry.position.index, key, version)
 }
 
 /// Some values of one range that wait for repair, from `from` on. Moves `from` past them.

@@ -5,19 +5,21 @@
 
 use crate::{
     cx::Cx,
-    records::page,
-    replicas::receipts,
+    records::{self, Page, page},
+    replicas::receipts::{self, NewReceipts},
     task::{Fail, Served, Shared},
 };
 use bytes::Bytes;
-use oncekv_storage::View;
-use oncekv_types::{Key, LogIndex, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
+use oncekv_storage::{Result, View};
+use oncekv_types::{Item, Key, LogIndex, Moment, NodeId, RangeId, ReplicaId, Span, Unique};
 use oncekv_wire::{Basis, Outline, Reply};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const IDLE_AT_MOST: Duration = Duration::from_secs(60);
 /// After the last page, for the follower to make its copy durable and ask for entries.
 const AFTERWARDS: Duration = Duration::from_secs(5);
+/// What the attributes and tails of one page may take in memory, but for the last item's. A node has a few pages of each copy at a time.
+const PAGE_BYTES: usize = 2 << 20;
 
 struct Snapshot {
     range: RangeId,
@@ -31,6 +33,7 @@ struct Snapshot {
     view: View,
     /// In order. If so, only these are listed.
     missed: Option<Arc<[Key]>>,
+    new_receipts: Option<Arc<NewReceipts>>,
 }
 
 pub struct Snapshots {
@@ -80,6 +83,7 @@ impl Snapshots {
                 span: state.range.span.clone(),
                 view: env.store.view().clone(),
                 missed: None,
+                new_receipts: None,
             };
             // A repeat of this message takes another snapshot, so each has a name that only its own answer carries.
             let id = env.unique();
@@ -94,13 +98,15 @@ impl Snapshots {
             Some(missed) => self.cx.compute(move || missed.within(&span)).await,
             None => None,
         };
-        let (missed, deleted) = missed
-            .filter(|(_, deleted)| deleted.len() <= most_spans)
-            .map(|(keys, deleted)| (Arc::from(keys), deleted))
-            .unzip();
-        let changes_only =
-            deleted.map(|deleted| Outline { deleted, tally: count.tally(), is_estimated: count.estimated });
-        self.open.with(|open| open.get_mut(&source).map(|snapshot| snapshot.missed = missed)).ok_or(Fail::Lost)?;
+        let changes_only = self.open.with(|open| {
+            let snapshot = open.get_mut(&source).ok_or(Fail::Lost)?;
+            Served::Ok(missed.filter(|missed| missed.deleted.len() <= most_spans).map(|missed| {
+                (snapshot.missed, snapshot.new_receipts) = (Some(missed.keys.into()), missed.receipts.map(Arc::new));
+                let has_new_receipts_only = snapshot.new_receipts.is_some().then_some(true);
+                let (tally, is_estimated) = (count.tally(), count.estimated);
+                Outline { deleted: missed.deleted, tally, is_estimated, has_new_receipts_only }
+            }))
+        })?;
         Ok(Reply::Source { source, state, changes_only })
     }
 
@@ -120,19 +126,32 @@ impl Snapshots {
             Some(keys) => {
                 let rest = &keys[keys.partition_point(|key| *key < from)..];
                 let look_up = |key: &Key| Ok((key.clone(), view.item(key)?.map(|record| record.item)));
-                page(rest.iter().map(look_up), limit).map(|(changes, next)| Reply::Changes { changes, next })
+                page_of_items(rest.iter().map(look_up), limit, Option::as_ref)
+                    .map(|(changes, next)| Reply::Changes { changes, next })
             }
             None => {
                 let items = view.items(&span.from(&from)).map(|row| row.map(|(key, record)| (key, record.item)));
-                page(items, limit).map(|(items, next)| Reply::Items { items, next, as_of: None, unreadable: None })
+                page_of_items(items, limit, |item| Some(item)).map(|(items, next)| Reply::Items {
+                    items,
+                    next,
+                    as_of: None,
+                    unreadable: None,
+                })
             }
         };
         Ok(self.cx.unless_stalled(self.cx.read_index(&view, list)).await??)
     }
 
-    pub async fn list_receipts(&self, id: Unique, from: Bytes) -> Served<Reply> {
+    pub async fn list_receipts(&self, id: Unique, from: Bytes, new_only: bool) -> Served<Reply> {
         let (view, span, limit) = self.use_snapshot(id)?;
-        let list = move |view: &View| page(receipts::within(view, &span, &from), limit);
+        let new = self.open.with(|open| open.get(&id)?.new_receipts.clone()).filter(|_| new_only);
+        let list = move |view: &View| match new {
+            Some(new) => {
+                let look_up = |name: Bytes| Ok(records::receipt(view, &name)?.map(|receipt| (name, receipt)));
+                page(new.filed_from(&from).map(look_up).filter_map(Result::transpose), limit)
+            }
+            None => page(receipts::within(view, &span, &from), limit),
+        };
         let (receipts, next) = self.cx.unless_stalled(self.cx.read_index(&view, list)).await??;
         if next.is_none() {
             let expires = self.cx.now() + AFTERWARDS;
@@ -151,4 +170,22 @@ impl Snapshots {
             Ok((snapshot.view.clone(), snapshot.span.clone(), limit))
         })
     }
+}
+
+/// As [`page`], but it also ends by the size of the items, which attributes and tails can make hundreds of times larger.
+pub(super) fn page_of_items<V>(
+    rows: impl Iterator<Item = Result<(Key, V)>>,
+    limit: usize,
+    item_of: impl Fn(&V) -> Option<&Item>,
+) -> Result<Page<Key, V>> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    for row in rows {
+        let (key, value) = row?;
+        if taken.len() >= limit || bytes >= PAGE_BYTES {
+            return Ok((taken, Some(key)));
+        }
+        bytes += item_of(&value).map_or(0, |item| item.attribute_memory_bytes() + item.tail_bytes());
+        taken.push((key, value));
+    }
+    Ok((taken, None))
 }

@@ -9,9 +9,9 @@ use super::{
 };
 use crate::{env::Env, records};
 use oncekv_replication::{Command, EditCommand, Effect, Proposal, Put, SpanDeletion, WriteCommand};
-use oncekv_storage::{Place, Result, Store};
+use oncekv_storage::{Place, Result, Shelf, Store};
 use oncekv_types::{AsOf, Condition, Descriptor, Form, Item, Outcome, Position, RangeId, Step, Version};
-use oncekv_wire::{Merge, Receipt};
+use oncekv_wire::{Merge, Origin, Receipt};
 
 pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
     let custody = replicas.custody;
@@ -49,16 +49,18 @@ pub(super) fn apply(
     let custody = replicas.custody;
     let replica = replicas.at(range);
     let current = |generation| !replica.is_frozen() && generation == replica.range().generation;
+    // A forced recovery applies entries that the group has not taken.
+    let as_of = AsOf { index: position.index, ..replica.as_of() };
     match command {
         Command::Write(write) if !replica.is_frozen() && replica.range().span.contains(&write.key) => {
-            return apply_write(replicas, env, range, id, write, place);
+            return apply_write(replicas, env, range, as_of, id, write, place);
         }
         Command::Write(_) => {
             env.store.writable(custody).discard(place);
             return Ok(Fate::Void);
         }
         Command::DeleteSpan(deletion) if !replica.is_frozen() && replica.range().span.covers(&deletion.step) => {
-            return delete_span(replica, env.store.writable(custody), deletion).map(Fate::Stepped);
+            return delete_span(replica, env.store.writable(custody), as_of, deletion).map(Fate::Stepped);
         }
         Command::Anonymize(names)
             if !replica.is_frozen() && names.iter().all(|name| replica.range().span.contains(&name.key)) =>
@@ -97,6 +99,7 @@ fn apply_write(
     replicas: &mut Replicas,
     env: &mut Env,
     range: RangeId,
+    as_of: AsOf,
     version: Version,
     write: WriteCommand,
     place: Place,
@@ -114,7 +117,7 @@ fn apply_write(
     replica.meter.note_write(&key, stored_bytes.unwrap_or(0));
     let old = store.replaced_by_entry(&key)?;
     let old_item = old.as_ref().map(|old| &old.item);
-    // A verdict on a row that may be lost or outdated must not outrank another replica's, and gets no receipt.
+    // A verdict on a row that may be lost or outdated must not outrank another replica's.
     let is_guess = (condition != Condition::default() || edit.is_some()) && store.loss().touches_item(&key);
     let outcome = match decide(old_item, version, &condition, put, edit) {
         Decision::Void => {
@@ -129,7 +132,7 @@ fn apply_write(
             let stored = Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms };
             replica.count_mut().replace(&key, old_item, Some(&item));
             let as_of = match &old {
-                _ if !is_guess => Some(replica.as_of()),
+                _ if !is_guess => Some(as_of),
                 Some(old) => old.as_of,
                 None => Some(AsOf::default()),
             };
@@ -146,8 +149,13 @@ fn apply_write(
             Outcome::Deleted
         }
     };
-    if let Some(text) = idempotency_key.filter(|_| !is_guess) {
-        records::save_receipt(store, &receipts::key(&key, &text), &Receipt { body, outcome, aged: false, step: None });
+    // A guess that took effect must not do so again. One that was refused can be judged anew.
+    if let Some(text) = idempotency_key.filter(|_| !is_guess || receipts::took_effect(&outcome)) {
+        let receipt_key = receipts::key(&key, &text);
+        let may_be_repeat = !store.loss().is_empty()
+            && store.loss().touches_shelf(Shelf::Receipts, &receipt_key, &[&receipt_key[..], &[0]].concat());
+        let origin = Some(Origin { as_of, is_guess: is_guess || may_be_repeat });
+        records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false, step: None, origin });
     }
     Ok(Fate::Written(outcome))
 }
@@ -192,7 +200,7 @@ fn decide(
     Decision::Store(Item { version, fingerprint, modified_unix_ms: unix_ms, attributes, form, tail: None })
 }
 
-fn delete_span(replica: &mut Replica, store: &mut Store, deletion: SpanDeletion) -> Result<Step> {
+fn delete_span(replica: &mut Replica, store: &mut Store, as_of: AsOf, deletion: SpanDeletion) -> Result<Step> {
     let (owner, text) = (&deletion.step.start, &deletion.idempotency_key);
     if let Some(first) = receipts::find(store.view(), &replica.range().span.start, owner, text)?.and_then(|it| it.step)
     {
@@ -206,7 +214,8 @@ fn delete_span(replica: &mut Replica, store: &mut Store, deletion: SpanDeletion)
         store.delete(&key, &record);
         step.keys += 1;
     }
-    let receipt = Receipt { body: None, outcome: Outcome::Deleted, aged: false, step: Some(step.clone()) };
+    let origin = Some(Origin { as_of, is_guess: false });
+    let receipt = Receipt { body: None, outcome: Outcome::Deleted, aged: false, step: Some(step.clone()), origin };
     records::save_receipt(store, &receipt_key, &receipt);
     Ok(step)
 }

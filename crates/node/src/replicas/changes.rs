@@ -6,12 +6,17 @@
 //! A member that has applied an entry of this log has the right item for each key that no later entry writes. The one
 //! exception is a merge, which brings in keys that another log wrote, so no record reaches back across one. A range
 //! that split off goes on from its parent's log, so a member that missed the split is told of the keys of both.
+//!
+//! It remembers the receipts that those entries made too, back to the last entry that changed or removed any. They take
+//! more memory than keys, so the oldest go first.
 
+use super::receipts::NewReceipts;
 use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 use oncekv_replication::{Command, Group, Proposal, SpanDeletion, Surroundings};
 use oncekv_types::{Key, LogIndex, Position, RangeId, Span};
 use oncekv_wire::Basis;
+use std::sync::Arc;
 
 /// What a key takes in the map, beyond its bytes.
 const KEY_OVERHEAD_BYTES: u64 = 100;
@@ -30,12 +35,40 @@ struct Written {
     keys: OrdMap<Key, LogIndex>,
     /// The spans that it may have deleted, each with its entry's index.
     deleted: Vector<(Span, LogIndex)>,
+    /// All that the entries after `receipts_after` may have made, in order.
+    receipts: Vector<MadeReceipt>,
+    receipts_after: LogIndex,
+    /// Without the receipts.
     bytes: u64,
+    receipt_bytes: u64,
+}
+
+#[derive(Clone)]
+struct MadeReceipt {
+    key: Key,
+    idempotency_key: Arc<str>,
+    index: LogIndex,
+}
+
+impl MadeReceipt {
+    /// A long key's bytes are shared with [`Written::keys`].
+    fn bytes(&self) -> u64 {
+        (size_of::<Self>() + 2 * size_of::<usize>() + self.idempotency_key.len()) as u64
+    }
 }
 
 impl Written {
     fn after(position: Position) -> Self {
-        Self { terms: vec![position], last: position, keys: OrdMap::new(), deleted: Vector::new(), bytes: 0 }
+        Self {
+            terms: vec![position],
+            last: position,
+            keys: OrdMap::new(),
+            deleted: Vector::new(),
+            receipts: Vector::new(),
+            receipts_after: position.index,
+            bytes: 0,
+            receipt_bytes: 0,
+        }
     }
 
     /// Takes the entry after its last.
@@ -45,28 +78,44 @@ impl Written {
         }
         match Proposal::decode(command).map(|proposal| proposal.command) {
             Some(Command::Write(write)) => {
-                let bytes = KEY_OVERHEAD_BYTES + write.key.raw().len() as u64;
-                self.bytes += self.keys.insert(write.key, position.index).map_or(bytes, |_| 0);
+                let key = self.note_key(write.key, position.index);
+                write.idempotency_key.into_iter().for_each(|text| self.note_receipt(key.clone(), text));
             }
-            Some(Command::DeleteSpan(SpanDeletion { found, .. })) => {
+            Some(Command::DeleteSpan(SpanDeletion { found, step, idempotency_key })) => {
+                self.bytes += step.start.raw().len() as u64;
+                self.note_receipt(step.start, idempotency_key);
                 self.bytes += 2 * KEY_OVERHEAD_BYTES + (found.start.raw().len() + found.end.raw().len()) as u64;
                 self.deleted.push_back((found, position.index));
             }
             Some(Command::Absorb { .. }) => *self = Self::after(position),
-            // No wildcard, since a new command that changes items must not be passed over.
+            Some(Command::Age { .. } | Command::Anonymize(_) | Command::Split { .. }) => {
+                (self.receipts, self.receipts_after, self.receipt_bytes) = (Vector::new(), position.index, 0);
+            }
+            // No wildcard, since a new command that changes items or receipts must not be passed over.
             Some(
                 Command::Barrier
-                | Command::Age { .. }
-                | Command::Anonymize(_)
                 | Command::Check(_)
                 | Command::Reconfigure { .. }
-                | Command::Split { .. }
                 | Command::Intend { .. }
                 | Command::Freeze { .. }
                 | Command::Abandon { .. },
             )
             | None => {}
         }
+    }
+
+    /// Returns the key as it is kept.
+    fn note_key(&mut self, key: Key, index: LogIndex) -> Key {
+        let key = self.keys.get_key_value(&key).map_or(key, |(kept, _)| kept.clone());
+        let bytes = KEY_OVERHEAD_BYTES + key.raw().len() as u64;
+        self.bytes += self.keys.insert(key.clone(), index).map_or(bytes, |_| 0);
+        key
+    }
+
+    fn note_receipt(&mut self, key: Key, idempotency_key: String) {
+        let made = MadeReceipt { key, idempotency_key: idempotency_key.into(), index: self.last.index };
+        self.receipt_bytes += made.bytes();
+        self.receipts.push_back(made);
     }
 
     /// Whether this very entry is in the stretch, or just before it.
@@ -90,7 +139,20 @@ pub struct Changes {
 
 impl Changes {
     pub fn bytes(&self) -> u64 {
-        self.written.as_ref().map_or(0, |written| written.bytes)
+        self.written.as_ref().map_or(0, |written| written.bytes + written.receipt_bytes)
+    }
+
+    pub(super) fn receipt_bytes(&self) -> u64 {
+        self.written.as_ref().map_or(0, |written| written.receipt_bytes)
+    }
+
+    /// Forgets the oldest receipts, until `keep_bytes` of them are left.
+    pub(super) fn forget_receipts(&mut self, keep_bytes: u64) {
+        let Some(written) = &mut self.written else { return };
+        while written.receipt_bytes > keep_bytes {
+            let oldest = written.receipts.pop_front().expect("some receipt has those bytes");
+            (written.receipts_after, written.receipt_bytes) = (oldest.index, written.receipt_bytes - oldest.bytes());
+        }
     }
 
     pub(super) fn note_origin(&mut self, parent: RangeId, split: Position) {
@@ -180,9 +242,10 @@ impl Missed {
         }
     }
 
-    /// The keys written, in order, and the spans deleted. `None` if a merge is among the entries. It takes a while.
-    pub fn within(self, span: &Span) -> Option<(Vec<Key>, Vec<Span>)> {
-        let (mut keys, mut spans) = (Vec::new(), Vec::new());
+    /// `None` if a merge is among the entries. It takes a while.
+    pub fn within(self, span: &Span) -> Option<Listing> {
+        let (mut keys, mut spans, mut receipts) = (Vec::new(), Vec::new(), None);
+        let is_one_log = self.0.len() == 1;
         for Stretch { since, mut written, kept } in self.0 {
             kept.iter().for_each(|(position, command)| written.add(*position, command));
             if !written.includes(since) {
@@ -192,11 +255,24 @@ impl Missed {
             keys.extend(missed.map(|(key, _)| key.clone()));
             let deleted = written.deleted.iter().filter(|(_, index)| *index > since.index);
             spans.extend(deleted.map(|(deleted, _)| deleted.intersection(span)).filter(|part| !part.is_empty()));
+            if is_one_log && written.receipts_after <= since.index {
+                let made = written.receipts.into_iter().filter(|it| span.contains(&it.key) && it.index > since.index);
+                receipts = Some(NewReceipts::new(made.map(|it| (it.key, it.idempotency_key)).collect()));
+            }
         }
         keys.sort();
         keys.dedup();
-        Some((keys, spans))
+        Some(Listing { keys, deleted: spans, receipts })
     }
+}
+
+/// What a member has missed of a span.
+pub struct Listing {
+    /// Those written, in order.
+    pub keys: Vec<Key>,
+    pub deleted: Vec<Span>,
+    /// `None` if others may have changed too.
+    pub receipts: Option<NewReceipts>,
 }
 
 /// All that one log has applied after an entry.
@@ -235,7 +311,8 @@ mod tests {
         };
         let kept = (11..).zip(entries.chars()).map(entry).collect();
         let span = Span { start: Key::from_raw(b"a"), end: Key::from_raw(b"z") };
-        let (keys, _) = Missed(vec![Stretch { since, written: Written::after(at(1, 10)), kept }]).within(&span)?;
+        let Listing { keys, .. } =
+            Missed(vec![Stretch { since, written: Written::after(at(1, 10)), kept }]).within(&span)?;
         Some(keys.iter().map(|key| key.raw()[0] as char).collect())
     }
 

@@ -49,6 +49,12 @@ impl Target {
         Ok(needed)
     }
 
+    pub fn add_receipts(&self, replicas: &Replicas, env: &mut Env, listed: Vec<(Bytes, Receipt)>) -> Served<()> {
+        self.span(replicas)?;
+        listed.iter().for_each(|(key, it)| records::save_receipt(env.store.writable(replicas.custody), key, it));
+        Ok(())
+    }
+
     /// Makes its receipts from `from` to before `next` those listed.
     pub fn adopt_receipts(
         &self,

@@ -3,7 +3,7 @@
 use super::{
     apply,
     count::Count,
-    remains::Remains,
+    remains::{Remains, precedes},
     replica::Phase,
     settle, spares,
     table::{NEVER_AGAIN, Replicas},
@@ -12,9 +12,10 @@ use super::{
 use crate::{env::Env, task::Served};
 use oncekv_placement::rescue::LEAP;
 use oncekv_replication::{Command, Proposal};
-use oncekv_storage::Result;
+use oncekv_storage::{Located, Result};
 use oncekv_types::{
-    Descriptor, Error, LogIndex, Member, Outcome, Position, RangeId, ReplicaId, Role, Setback, Span, Term,
+    AsOf, Blob, Descriptor, Error, Generation, LogIndex, Member, Outcome, Position, RangeId, ReplicaId, Role, Setback,
+    Span, Term,
 };
 use oncekv_wire::{Merge, RangeState};
 use rand::RngExt;
@@ -30,7 +31,15 @@ pub fn has_complete_copy(replicas: &Replicas, span: &Span) -> bool {
 
 /// Makes a new range with the lost one's span, and whatever keys this node has there. Nothing that the lost members
 /// say, should they return, concerns it. It is durable once it is live.
-pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor, remains: &mut Remains) -> Served<RangeId> {
+///
+/// `latest` is the latest generation that any survivor knows these keys to have had.
+pub fn refound(
+    replicas: &mut Replicas,
+    env: &mut Env,
+    lost: &Descriptor,
+    latest: Generation,
+    remains: &mut Remains,
+) -> Served<RangeId> {
     let outdated = |other: &Descriptor| other.generation > lost.generation;
     if replicas.owners_within(&lost.span).any(outdated) || is_in_the_way(replicas, lost) {
         return Err(Error::Unavailable.into());
@@ -38,7 +47,7 @@ pub fn refound(replicas: &mut Replicas, env: &mut Env, lost: &Descriptor, remain
     if !has_complete_copy(replicas, &lost.span) {
         remains.adopt_unreadable(replicas, env)?;
     }
-    let (mut generation, mut term, mut last_index) = (lost.generation, Term(1), LogIndex(0));
+    let (mut generation, mut term, mut last_index) = (latest, Term(1), LogIndex(0));
     if let Some(replica) = replicas.get_mut(lost.id) {
         // Any entry that it holds may have been acknowledged, even if it has since been elected itself.
         replica.group.resign();
@@ -90,12 +99,13 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
         let place = env.store.writable(replicas.custody).take_entry(range, position.index);
         let is_wanted = match proposal.as_ref().map(|proposal| (proposal.id, &proposal.command)) {
             Some((version, Command::Write(write))) => {
-                let as_of = env.store.view().item(&write.key)?.and_then(|record| record.as_of);
-                // These entries may raise the generation. From this one on, the indexes are all of this log.
-                if as_of.is_none_or(|as_of| as_of.generation < generation || as_of.index < position.index) {
-                    !remains.is_repeat(write, version)
+                let (store, entry) = (env.store.writable(replicas.custody), AsOf { generation, index: position.index });
+                let as_of = store.view().item(&write.key)?.and_then(|record| record.as_of);
+                if as_of.is_none_or(|as_of| precedes(as_of, entry)) {
+                    remains.drop_expired(store, write, entry)?;
+                    !remains.did_nothing(write, version, entry)
                 } else {
-                    remains.pass_over(env.store.writable(replicas.custody), write);
+                    remains.pass_over(store, write);
                     false
                 }
             }
@@ -121,14 +131,37 @@ fn apply_last_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, rem
     Ok(())
 }
 
-/// The surviving members have had time to lend what they have. Waiting on would keep the range degraded for good.
+/// The blobs that the range's keys and its log's last writes lack here, in key order.
+pub fn missing_blobs(env: &Env, lost: &Descriptor) -> Result<Vec<Located>> {
+    let mut missing = Vec::new();
+    for key in env.store.needing_repair(&lost.span, usize::MAX)? {
+        let record = env.store.view().item(&key)?.expect("it waits for repair");
+        missing.extend(record.locate_missing(&key));
+    }
+    let entries = env.store.groups().get(&lost.id).into_iter().flat_map(|log| &log.entries);
+    for proposal in entries.filter(|entry| entry.value.is_none()).filter_map(|entry| Proposal::decode(&entry.command)) {
+        if let Command::Write(write) = proposal.command
+            && let Some(put) = write.put
+        {
+            let fingerprint = put.form.stored().unwrap_or(put.fingerprint);
+            missing.push(Located::absent(&write.key, Blob { version: proposal.id, fingerprint }));
+        }
+    }
+    missing.sort_by(|a, b| a.key.cmp(&b.key));
+    Ok(missing)
+}
+
+/// Every survivor has been asked for these. Waiting on would keep the range degraded for good. One that a survivor has,
+/// and that found no room here, stays missing: that node keeps and lends it until the range's voters have it.
 fn give_up_missing_values(replicas: &mut Replicas, env: &mut Env, span: &Span, remains: &mut Remains) -> Served<()> {
     spares::reuse(replicas, env)?;
     let store = env.store.writable(replicas.custody);
     for key in store.needing_repair(span, usize::MAX)? {
         let record = store.view().item(&key)?.expect("it waits for repair");
-        store.delete(&key, &record);
-        remains.note(key, Setback::Removed);
+        if !record.locate_missing(&key).all(|blob| remains.elsewhere.contains(&blob.version)) {
+            store.delete(&key, &record);
+            remains.note(key, Setback::Removed);
+        }
     }
     Ok(())
 }

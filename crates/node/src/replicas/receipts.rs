@@ -1,7 +1,7 @@
 //! Receipts: the first outcome under each idempotency key, filed under the user's key so that they follow its range.
 //!
-//! They expire without any wall clock. A leader that has seen no ageing for a whole lifetime, by its own monotonic
-//! clock, proposes a round. It removes the receipts that the last round marked, and marks the rest.
+//! They expire without any wall clock. A leader that has seen no ageing for a whole lifetime, of the time in which
+//! it ran, proposes a round. It removes the receipts that the last round marked, and marks the rest.
 //!
 //! A purge makes those that name deleted keys *anonymous*. Such a receipt is filed under its range's first key, by a digest
 //! that only a repeat of its request can give. Nobody knows which key it is for, so a split gives it to both halves.
@@ -11,8 +11,9 @@ use bytes::Bytes;
 use oncekv_codec::sha256;
 use oncekv_replication::ReceiptName;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Key, Span};
+use oncekv_types::{Key, Outcome, Span};
 use oncekv_wire::Receipt;
+use std::sync::Arc;
 
 /// Part of the log's meaning: every replica must take the same number.
 pub const PER_ENTRY: usize = 1000;
@@ -33,6 +34,10 @@ fn filed_under(key: &Key, rest: &[u8]) -> Vec<u8> {
 
 pub(super) fn key(key: &Key, idempotency_key: &str) -> Vec<u8> {
     filed_under(key, idempotency_key.as_bytes())
+}
+
+pub(super) fn took_effect(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Stored { .. } | Outcome::Deleted)
 }
 
 /// `None` if it is anonymous.
@@ -108,6 +113,11 @@ pub(super) fn bounds(span: &Span) -> (Vec<u8>, Vec<u8>) {
     (escape(&span.start), escape(&span.end))
 }
 
+/// Those that are filed under the key.
+pub(super) fn of<'a>(view: &'a View, key: &Key) -> impl Iterator<Item = Result<(Bytes, Receipt)>> + use<'a> {
+    records::receipts(view, &escape(key), &escape(&key.successor()))
+}
+
 /// The span's receipts, from the receipt key `from` on.
 pub fn within<'a>(
     view: &'a View,
@@ -116,6 +126,23 @@ pub fn within<'a>(
 ) -> impl Iterator<Item = Result<(Bytes, Receipt)>> + use<'a> {
     let (start, end) = bounds(span);
     records::receipts(view, from.max(&start), &end)
+}
+
+/// The names of the receipts that some entries may have made, in the order in which they are filed.
+pub struct NewReceipts(Vec<(Key, Arc<str>)>);
+
+impl NewReceipts {
+    pub(super) fn new(mut names: Vec<(Key, Arc<str>)>) -> Self {
+        names.sort();
+        names.dedup();
+        Self(names)
+    }
+
+    /// Their receipt keys, from this one on.
+    pub fn filed_from(&self, from: &[u8]) -> impl Iterator<Item = Bytes> {
+        let filed = |(owner, text): &(Key, Arc<str>)| key(owner, text);
+        self.0[self.0.partition_point(|name| *filed(name) < *from)..].iter().map(move |name| filed(name).into())
+    }
 }
 
 /// One step of a round. Returns where the next begins.
@@ -146,7 +173,7 @@ mod tests {
     fn an_anonymous_receipt_keeps_its_bytes_and_has_no_name() {
         let (start, named) = (Key::user("a").unwrap(), key(&Key::user("ada").unwrap(), "once"));
         let step = Some(oncekv_types::Step { keys: 1, next: Key::user("b").unwrap() });
-        let receipt = Receipt { body: None, outcome: oncekv_types::Outcome::Deleted, aged: false, step };
+        let receipt = Receipt { body: None, outcome: Outcome::Deleted, aged: false, step, origin: None };
         let (anonymous, masked) = (anonymous_key(&start, &named), mask(receipt.clone(), &named));
         assert_eq!((name(&anonymous), mask(masked.clone(), &named)), (None, receipt));
         insta::assert_snapshot!(format!("{anonymous:02x?}\n{:02x?}", masked.step.unwrap().next.raw()));

@@ -2,6 +2,8 @@
 //!
 //! Each key gets its latest item whose blobs some copy has. Edits leave a key's blobs as they are, so the item may come
 //! from one copy, and the blobs from another.
+//!
+//! A receipt that is a *guess* (see [`Origin`]) goes with the row that it made, and gives way to any copy's certain one.
 
 use super::{receipts, table::Replicas};
 use crate::{env::Env, records};
@@ -9,8 +11,8 @@ use bytes::Bytes;
 use oncekv_replication::WriteCommand;
 use oncekv_storage::{Located, Place, Record, Result, Store};
 use oncekv_types::{AsOf, Item, Key, Outcome, Response, Setback, Setbacks, Span, Version};
-use oncekv_wire::Receipt;
-use std::collections::BTreeMap;
+use oncekv_wire::{Origin, Receipt};
+use std::collections::{BTreeMap, BTreeSet};
 
 const MOST_NAMED: usize = 1000;
 
@@ -21,8 +23,13 @@ pub struct Remains {
     pass: Pass,
     /// Other copies' rows for which those lack a blob.
     unreadable: Vec<Row>,
-    /// Other copies' receipts. They wait, since one would keep its own write from applying, if the log here still has that.
+    /// Other copies' certain receipts. They wait, since one would keep its own write from applying, if the log here
+    /// still has that.
     receipts: BTreeMap<Bytes, Receipt>,
+    /// The guesses of the copy that is being merged.
+    guesses: BTreeMap<Key, BTreeMap<Bytes, Receipt>>,
+    /// Blobs that are missing here, and that another survivor has.
+    pub elsewhere: BTreeSet<Version>,
     setbacks: BTreeMap<Key, Setback>,
 }
 
@@ -56,6 +63,7 @@ impl Remains {
             let is_kept = match &own {
                 None => false,
                 Some(own) if self.is_older(&key, own, &item, as_of) => false,
+                Some(own) if own.item.version != item.version && self.is_refuted(store, &key, own)? => false,
                 Some(own) if !own.needs_repair() || has_blobs_of(&item, &own.item) => true,
                 Some(_) if self.pass != Pass::Second => {
                     self.pass = Pass::FirstOfTwo;
@@ -69,6 +77,7 @@ impl Remains {
                 }
             };
             if !is_kept {
+                self.exchange_guesses(store, &key, as_of)?;
                 store.put(&key, own.as_ref(), item, as_of, Place::default());
             }
             needed.extend(store.view().item(&key)?.iter().flat_map(|record| record.locate_missing(&key)));
@@ -85,18 +94,60 @@ impl Remains {
         self.unreadable.extend(unreadable);
     }
 
-    /// Only those of writes that took effect. Of two under one name, one has expired, so it keeps the later.
+    /// Takes all of another copy's receipts, before its rows.
     pub fn set_receipts_aside(&mut self, receipts: Vec<(Bytes, Receipt)>) {
-        let time = |receipt: &Receipt| match receipt.outcome {
-            Outcome::Stored { modified_unix_ms, .. } => Some(modified_unix_ms),
-            Outcome::Deleted => Some(0),
-            _ => None,
-        };
-        for (key, receipt) in receipts {
-            if time(&receipt) > self.receipts.get(&key).and_then(time) {
-                self.receipts.insert(key, receipt);
+        for (name, receipt) in receipts {
+            if is_guess(&receipt) {
+                self.guesses.entry(receipts::owner(&name)).or_default().insert(name, receipt);
+            // A refusal from a release before 0.4.0 may be a guess.
+            } else if (receipt.origin.is_some() || receipts::took_effect(&receipt.outcome))
+                && self.receipts.get(&name).is_none_or(|other| outranks(&receipt, other))
+            {
+                self.receipts.insert(name, receipt);
             }
         }
+    }
+
+    /// Call it after the last of a copy's rows.
+    pub fn end_copy(&mut self) {
+        self.guesses.clear();
+    }
+
+    /// The certain receipt that shows a guess here to be wrong.
+    fn refutation(&self, name: &Bytes, own: &Receipt) -> Option<&Receipt> {
+        let differs = |other: &&Receipt| other.outcome != own.outcome || made_at(other) < made_at(own);
+        self.receipts.get(name).filter(|other| is_guess(own) && other.body == own.body).filter(differs)
+    }
+
+    /// Whether a wrong guess made the row.
+    fn is_refuted(&self, store: &Store, key: &Key, own: &Record) -> Result<bool> {
+        for row in receipts::of(store.view(), key) {
+            let (name, receipt) = row?;
+            if made(&receipt, Some(own)) && self.refutation(&name, &receipt).is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Another copy's row is about to replace the key's, and so to undo the guesses that are later than it.
+    fn exchange_guesses(&mut self, store: &mut Store, key: &Key, as_of: Option<AsOf>) -> Result<()> {
+        let (view, theirs) = (store.view().clone(), self.guesses.remove(key).unwrap_or_default());
+        for row in receipts::of(&view, key) {
+            let (name, own) = row?;
+            if is_guess(&own) && as_of < made_at(&own) && !theirs.contains_key(&name) {
+                records::remove_receipt(store, &name);
+                if self.receipts.get(&name).and_then(made_at) != made_at(&own) {
+                    self.note(key.clone(), Setback::Older);
+                }
+            }
+        }
+        for (name, guess) in theirs {
+            if records::receipt(&view, &name)?.is_none_or(|own| outranks(&guess, &own)) {
+                records::save_receipt(store, &name, &guess);
+            }
+        }
+        Ok(())
     }
 
     fn receipt_for(&self, write: &WriteCommand) -> Option<(&Bytes, &Receipt)> {
@@ -104,31 +155,58 @@ impl Remains {
         self.receipts.get_key_value(&key[..]).filter(|(_, receipt)| receipt.body == write.body())
     }
 
-    /// Whether another copy's receipt shows that the log's entry of this `version` repeats another. The receipt may have
-    /// expired long ago, so the key is then named.
-    pub(super) fn is_repeat(&mut self, write: &WriteCommand, version: Version) -> bool {
-        let outcome = self.receipt_for(write).map(|(_, receipt)| &receipt.outcome);
-        let is_repeat = matches!(outcome, Some(&Outcome::Stored { version: first, .. }) if first != version);
+    /// Whether another copy's receipt shows that the log's entry did nothing: it was refused, or it repeats another. That
+    /// other's receipt may have expired long ago, so the key is then named.
+    pub(super) fn did_nothing(&mut self, write: &WriteCommand, version: Version, entry: AsOf) -> bool {
+        let Some((_, receipt)) = self.receipt_for(write) else { return false };
+        let is_repeat = match (made_at(receipt), receipt.outcome) {
+            (Some(made_at), outcome) if !precedes(made_at, entry) => {
+                return made_at.index == entry.index && !receipts::took_effect(&outcome);
+            }
+            (Some(_), _) => true,
+            (None, outcome) => matches!(outcome, Outcome::Stored { version: first, .. } if first != version),
+        };
         if is_repeat {
             self.note(write.key.clone(), Setback::Older);
         }
         is_repeat
     }
 
-    /// For an entry that the merged row is later than. A delete's receipt has no version to know its repeats by.
+    /// For an entry that is about to apply. If it made another copy's receipt, an earlier one here has expired.
+    pub(super) fn drop_expired(&self, store: &mut Store, write: &WriteCommand, entry: AsOf) -> Result<()> {
+        let is_entrys = |receipt: &Receipt| made_at(receipt).is_some_and(|at| at.index == entry.index);
+        if let Some((name, receipt)) = self.receipt_for(write).filter(|(_, receipt)| is_entrys(receipt))
+            && let Some(own) = records::receipt(store.view(), name)?
+            && made_at(&own).map_or(own.outcome != receipt.outcome, |at| precedes(at, entry))
+        {
+            records::remove_receipt(store, name);
+        }
+        Ok(())
+    }
+
+    /// For an entry that the merged row is later than. A delete's receipt from a release before 0.4.0 has nothing to know
+    /// its repeats by.
     pub(super) fn pass_over(&self, store: &mut Store, write: &WriteCommand) {
-        if let Some((key, receipt)) = self.receipt_for(write).filter(|(_, it)| it.outcome == Outcome::Deleted) {
-            records::save_receipt(store, key, receipt);
+        let is_bare = |receipt: &Receipt| receipt.outcome == Outcome::Deleted && receipt.origin.is_none();
+        if let Some((name, receipt)) = self.receipt_for(write).filter(|(_, receipt)| is_bare(receipt)) {
+            records::save_receipt(store, name, receipt);
         }
     }
 
-    /// Takes those that this copy lacks. Call it once the log's last writes have been applied.
-    pub(super) fn adopt_receipts(&self, store: &mut Store) -> Result<()> {
-        for (key, receipt) in &self.receipts {
-            if records::receipt(store.view(), key)?.is_none() {
-                records::save_receipt(store, key, receipt);
+    /// Takes those that outrank this copy's. Call it once the log's last writes have been applied.
+    pub(super) fn adopt_receipts(&mut self, store: &mut Store) -> Result<()> {
+        let mut wrong = Vec::new();
+        for (name, receipt) in &self.receipts {
+            let own = records::receipt(store.view(), name)?;
+            if let Some(own) = own.as_ref().filter(|own| self.refutation(name, own).is_some()) {
+                let key = receipts::owner(name);
+                wrong.extend(made(own, store.view().item(&key)?.as_ref()).then_some(key));
+            }
+            if own.is_none_or(|own| outranks(receipt, &own)) {
+                records::save_receipt(store, name, receipt);
             }
         }
+        wrong.into_iter().for_each(|key| self.note(key, Setback::Older));
         Ok(())
     }
 
@@ -178,28 +256,89 @@ fn has_blobs_of(item: &Item, other: &Item) -> bool {
     other.blobs().all(|needed| item.blobs().any(|blob| blob == needed))
 }
 
+/// Whether the point is before an entry of the log that is being applied. Those entries may raise the generation, but from
+/// the entry's on, the indexes are all of this log.
+pub(super) fn precedes(point: AsOf, entry: AsOf) -> bool {
+    point.generation < entry.generation || point.index < entry.index
+}
+
+fn made_at(receipt: &Receipt) -> Option<AsOf> {
+    receipt.origin.map(|origin| origin.as_of)
+}
+
+fn is_guess(receipt: &Receipt) -> bool {
+    matches!(receipt.origin, Some(Origin { is_guess: true, .. }))
+}
+
+/// Whether the key is as the receipt's write left it.
+fn made(receipt: &Receipt, row: Option<&Record>) -> bool {
+    match (receipt.outcome, row) {
+        (Outcome::Stored { version, .. }, Some(row)) => row.item.version == version,
+        (outcome, None) => outcome == Outcome::Deleted,
+        _ => false,
+    }
+}
+
+/// Of two receipts under one name, one is a guess at the other, or else the earlier has expired.
+fn outranks(receipt: &Receipt, other: &Receipt) -> bool {
+    let time = |receipt: &Receipt| match receipt.outcome {
+        Outcome::Stored { modified_unix_ms, .. } => Some(modified_unix_ms),
+        _ => None,
+    };
+    match made_at(receipt).zip(made_at(other)) {
+        _ if receipt.body == other.body && is_guess(receipt) != is_guess(other) => is_guess(other),
+        Some((made_at, other)) => made_at > other,
+        // Releases before 0.4.0 noted only a put's time of day.
+        None => time(receipt).zip(time(other)).map_or(receipt.origin.is_some(), |(time, other)| time > other),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use oncekv_replication::Put;
-    use oncekv_types::{BootId, Space, Unique, Value};
+    use oncekv_types::{BootId, Generation, LogIndex, Space, Unique, Value};
+
+    fn write(body: Option<&'static str>) -> WriteCommand {
+        let put = body.map(|body| {
+            let fingerprint = Value::new(body.into()).fingerprint();
+            Put { fingerprint, unix_ms: 0, attributes: Default::default(), form: Default::default() }
+        });
+        let (key, idempotency_key) = (Key::new(Space::User, "k"), Some("once".into()));
+        WriteCommand { key, put, condition: Default::default(), idempotency_key, edit: None }
+    }
+
+    fn at(index: u64) -> AsOf {
+        AsOf { generation: Generation(1), index: LogIndex(index) }
+    }
+
+    fn with_receipt(write: &WriteCommand, outcome: Outcome, as_of: Option<AsOf>) -> Remains {
+        let origin = as_of.map(|as_of| Origin { as_of, is_guess: false });
+        let receipt = Receipt { body: write.body(), outcome, aged: false, step: None, origin };
+        let mut remains = Remains::default();
+        remains.set_receipts_aside(vec![(receipts::key(&write.key, "once").into(), receipt)]);
+        remains
+    }
 
     #[test]
     fn a_receipt_holds_back_neither_its_own_entry_nor_another_body() {
-        let put = |body: &'static str| {
-            let fingerprint = Value::new(body.into()).fingerprint();
-            let put = Some(Put { fingerprint, unix_ms: 0, attributes: Default::default(), form: Default::default() });
-            let (key, idempotency_key) = (Key::new(Space::User, "k"), Some("once".into()));
-            WriteCommand { key, put, condition: Default::default(), idempotency_key, edit: None }
-        };
         let [first, second] = [1, 2].map(|serial| Unique { boot: BootId(1), serial });
-        let (write, outcome) = (put("body"), Outcome::Stored { version: first, modified_unix_ms: 0 });
-        let receipt = Receipt { body: write.body(), outcome, aged: false, step: None };
-        let mut remains = Remains::default();
-        remains.set_receipts_aside(vec![(receipts::key(&write.key, "once").into(), receipt)]);
+        let (put, outcome) = (write(Some("body")), Outcome::Stored { version: first, modified_unix_ms: 0 });
+        for as_of in [None, Some(at(5))] {
+            let mut remains = with_receipt(&put, outcome, as_of);
+            assert!(!remains.did_nothing(&put, first, at(5)));
+            assert!(!remains.did_nothing(&write(Some("other")), second, at(6)));
+            assert!(remains.setbacks.is_empty());
+            assert!(remains.did_nothing(&put, second, at(6)) && remains.setbacks.contains_key(&put.key));
+        }
+    }
 
-        assert!(!remains.is_repeat(&write, first) && !remains.is_repeat(&put("other"), second));
-        assert!(remains.setbacks.is_empty());
-        assert!(remains.is_repeat(&write, second) && remains.setbacks.contains_key(&write.key));
+    #[test]
+    fn a_receipt_holds_back_a_later_delete_and_an_entry_that_was_refused() {
+        let (delete, version) = (write(None), Unique::default());
+        let mut remains = with_receipt(&delete, Outcome::Deleted, Some(at(5)));
+        assert_eq!([4, 5, 6].map(|index| remains.did_nothing(&delete, version, at(index))), [false, false, true]);
+        let mut remains = with_receipt(&delete, Outcome::ConditionFailed { current: None }, Some(at(5)));
+        assert_eq!([4, 5, 6].map(|index| remains.did_nothing(&delete, version, at(index))), [false, true, true]);
     }
 }

@@ -6,11 +6,15 @@ use super::{
     steer,
     table::{Notice, Replicas},
 };
-use crate::env::Env;
+use crate::{TICK, env::Env};
 use oncekv_replication::{Surroundings, Ticked};
 use oncekv_storage::Result;
-use oncekv_types::{LogIndex, RangeId};
-use std::collections::BTreeSet;
+use oncekv_types::{LogIndex, Moment, RangeId};
+use std::{collections::BTreeSet, time::Duration};
+
+/// Of a longer time between two ticks, the rest doesn't count towards a receipt's age. It may be a pause, or a leap of a
+/// wrong clock.
+const LONGEST_TICK: Duration = TICK.saturating_mul(5);
 
 /// What a tick has seen, for the node's metrics.
 #[derive(Clone, Copy, Default)]
@@ -23,6 +27,7 @@ pub struct Elections {
 pub struct Ticker {
     /// The state of the routes in which no replica was obsolete.
     routes_checked: Option<u64>,
+    last_tick: Moment,
 }
 
 impl Ticker {
@@ -38,6 +43,7 @@ impl Ticker {
             self.routes_checked = changes.filter(|_| !membership::remove_obsolete(replicas, env));
         }
         let (now, each_second) = (env.now.moment, env.peers.tick().is_multiple_of(10));
+        let unproven = (now - std::mem::replace(&mut self.last_tick, now)).saturating_sub(LONGEST_TICK);
         let may_stand = !env.peers.own().stopping && !env.peers.own().stalled;
         let (mut elections, mut retained_bytes, mut has_surge) = (Elections::default(), 0, false);
         let (mut led, mut busy, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
@@ -50,6 +56,7 @@ impl Ticker {
             elections.failovers += replica.group.take_failovers();
             replica.watchers.expire(now);
             replica.note_progress(now, false);
+            replica.note_aged(now.min(replica.aged_at() + unproven));
             has_surge |= replica.meter.tick() && replica.group.is_leader();
             if each_second {
                 if !replica.group.is_leader() {
@@ -96,6 +103,10 @@ fn trim_logs(replicas: &mut Replicas, env: &Env, total_bytes: u64, needed_after:
         let index = needed_after(replica.range().id).unwrap_or(LogIndex::MAX);
         replica.changes.trim(&mut replica.group, &env.peers, index, keep_bytes);
     }
+    let key_bytes = replicas.iter().map(|it| it.changes.bytes() - it.changes.receipt_bytes()).sum();
+    let receipt_bytes = replicas.iter().map(|replica| replica.changes.receipt_bytes()).collect();
+    let keep_bytes = fair_share(receipt_bytes, env.settings.changed_keys_bytes.saturating_sub(key_bytes));
+    replicas.iter_mut().for_each(|replica| replica.changes.forget_receipts(keep_bytes));
     while replicas.iter().map(|replica| replica.changes.bytes()).sum::<u64>() > env.settings.changed_keys_bytes {
         let largest = replicas.iter_mut().max_by_key(|replica| replica.changes.bytes());
         largest.expect("some replica has those bytes").changes.forget();

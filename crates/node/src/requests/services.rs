@@ -161,7 +161,9 @@ impl Services {
             Op::ListItems { source, from, end } => self.snapshots.list_items(source, from, end).await,
             Op::ListRemains(span) => recovery::list_remains(&self.cx, span).await,
             Op::ListRemainingReceipts { span, from } => recovery::list_remaining_receipts(&self.cx, span, from).await,
-            Op::ListReceipts { source, from } => self.snapshots.list_receipts(source, from).await,
+            Op::ListReceipts { source, from, new_only } => {
+                self.snapshots.list_receipts(source, from, new_only == Some(true)).await
+            }
             Op::Freeze { range, generation } => {
                 self.cx.with(|replicas, env| steer::freeze(replicas, env, range, generation));
                 Ok(DONE)

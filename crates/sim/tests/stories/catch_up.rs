@@ -3,8 +3,13 @@
 use crate::{failovers, fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{DeleteSpan, Key, Request, Space, Span, Write};
+use oncekv_types::{Change, DeleteSpan, Key, Request, Response, Space, Span, Write};
 use oncekv_wire::{Body, GroupMessage, Message, Reply};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+};
 
 #[test]
 fn a_follower_that_missed_one_percent_is_sent_little_more_than_that() {
@@ -276,4 +281,94 @@ fn a_follower_that_missed_the_deletion_of_a_span_drops_its_keys() {
         cluster.verify().unwrap();
         delete(cluster, leader, "");
     });
+}
+
+#[test]
+fn a_value_that_takes_long_on_the_link_arrives() {
+    for (size_bytes, bytes_per_s, within) in [(3 << 20, 160_000, secs(30)), (1 << 20, 30_000, secs(150))] {
+        tell(Shape::default(), |cluster| {
+            let [leader, follower, other] = members(cluster, "k");
+            version(cluster.put(leader, "k", size_bytes));
+            cluster.sleep(secs(5));
+            cluster.swap_disk(follower, None);
+            [leader, other].into_iter().for_each(|from| cluster.conditions(from, follower).bytes_per_s = bytes_per_s);
+            cluster.start(follower);
+            let has_it = |cluster: &Cluster| cluster.metrics(follower).catch_up_bytes_total >= size_bytes as u64;
+            assert!(cluster.run_until(within, has_it));
+        });
+    }
+}
+
+#[test]
+fn a_page_of_items_ends_by_their_size_too() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        for number in 0..60 {
+            // The history's check has no attributes, and leaves such keys out.
+            let mut write =
+                Write { key: Key::new(Space::Internal, &Load::key(number)), ..cluster.write("", Some(100)) };
+            let Change::Put { attributes, .. } = &mut write.change else { unreachable!() };
+            *attributes = (0..1500).map(|name| (name.to_string(), String::new())).collect();
+            version(cluster.call(leader, Request::Write(write)));
+        }
+        let largest = Rc::new(Cell::new(0));
+        let seen = largest.clone();
+        cluster.script.alter = Some(Box::new(move |_, message| {
+            if let Message::Return { result: Ok(Reply::Items { items, .. }), .. } = message {
+                seen.set(seen.get().max(items.iter().map(|(_, item)| item.attribute_memory_bytes()).sum()));
+            }
+        }));
+        cluster.swap_disk(follower, None);
+        bring_back(cluster, follower);
+        assert!((1..3 << 20).contains(&largest.get()), "a page took {} bytes", largest.get());
+        let span = Span::prefix(Key::new(Space::Internal, ""));
+        let delete = DeleteSpan { span, idempotency_key: "all".into(), permit: None, expiry: None };
+        cluster.call(leader, Request::DeleteSpan(delete)).unwrap();
+    });
+}
+
+/// The follower misses the second of two rounds, and with `ages` the end of the first one's receipts.
+#[test]
+fn a_follower_is_sent_only_the_receipts_that_it_missed_unless_some_have_aged() {
+    for ages in [false, true] {
+        let mut shape = short_log();
+        shape.settings.receipt_life = secs(if ages { 40 } else { 335 });
+        tell(shape, |cluster| {
+            let [leader, follower, _] = members(cluster, "k");
+            let round = |cluster: &mut Cluster, name: &str| {
+                let put = |number| {
+                    let idempotency_key = Some(format!("{name}{number}"));
+                    let write = Request::Write(Write { idempotency_key, ..cluster.write("k", Some(100)) });
+                    (version(cluster.call(leader, write.clone())), write)
+                };
+                Vec::from_iter((0..50).map(put))
+            };
+            let first = round(cluster, "a");
+            cluster.sleep(secs(11));
+            cluster.kill(follower);
+            cluster.sleep(secs(if ages { 80 } else { 2 }));
+            let second = round(cluster, "b");
+            (0..20).for_each(|_| fill(cluster, leader, 90..100, 100));
+            cluster.sleep(secs(1));
+            let listed = Rc::new(RefCell::new(BTreeSet::new()));
+            let seen = listed.clone();
+            cluster.script.alter = Some(Box::new(move |_, message| {
+                if let Message::Return { result: Ok(Reply::Receipts { receipts, .. }), .. } = message {
+                    seen.borrow_mut().extend(receipts.iter().map(|(name, _)| name.clone()));
+                }
+            }));
+            bring_back(cluster, follower);
+            // After its restart it may not know that its last entry had committed.
+            assert!(matches!(listed.borrow().len(), 50 | 51), "{listed:?}");
+            let mut has_receipt = |name: &str| {
+                let request = Request::receipt(Key::user("k").unwrap(), name.into());
+                matches!(cluster.call(follower, request), Ok(Response::Receipt(_)))
+            };
+            assert_eq!(["a7", "b7"].map(&mut has_receipt), [!ages, true]);
+            for (stored, write) in second.into_iter().chain(first.into_iter().filter(|_| !ages)) {
+                assert_eq!(version(cluster.call(leader, write)), stored);
+            }
+            cluster.verify().unwrap();
+        });
+    }
 }

@@ -578,3 +578,59 @@ fn a_later_route_in_the_same_answer_hides_no_recovery() {
         }
     });
 }
+
+#[test]
+fn a_value_that_the_kept_copy_has_no_room_for_stays_with_the_survivor_that_has_it() {
+    let mut shape = Shape::default();
+    shape.settings.repair_after = secs(600);
+    tell(shape, |cluster| {
+        cluster.kill(0);
+        cluster.sleep(secs(3));
+        time_to_write(cluster, 1, "k");
+        fill(cluster, 1, 0..24, 200_000);
+        let roomy = cluster.machines[0].settings.storage.clone();
+        cluster.machines[0].settings.storage.log_reserve_bytes = 4 * roomy.capacity_bytes;
+        cluster.start(0);
+        cluster.sleep(secs(20));
+        assert!(cluster.metrics(0).disk.missing_values > 0, "it had room");
+        cluster.destroy(2);
+        cluster.cut_power(1);
+        cluster.start(1);
+        cluster.sleep(secs(10));
+        for mut rescue in cluster.preview_recovery_at(0).unwrap() {
+            rescue.node = "n0".into();
+            assert_eq!(cluster.call(0, rescue.request()), Ok(Response::Done));
+        }
+        cluster.sleep(secs(60));
+        (0..24).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+        cluster.machines[0].settings.storage = roomy;
+        restart(cluster, 0);
+        cluster.take_over(2);
+    });
+}
+
+/// The spare n0 has no replica, and after a restart no route either.
+#[test]
+fn a_second_recovery_begins_a_later_era_than_the_first() {
+    tell(Shape { nodes: 4, ..Shape::default() }, |cluster| {
+        cluster.set_draining(0, true);
+        cluster.eventually("not drained", |cluster| {
+            (cluster.wait_until_healthy().nodes[0].replicas == 0).then_some(()).ok_or("n0 has replicas".into())
+        });
+        cluster.sleep(secs(5));
+        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+        cluster.sleep(rescue::WAIT);
+        for rescue in cluster.preview_recovery_at(3).unwrap() {
+            assert_eq!(cluster.call(3, rescue.request()), Ok(Response::Done));
+        }
+        cluster.destroy(3);
+        restart(cluster, 0);
+        cluster.sleep(rescue::WAIT);
+        for rescue in cluster.preview_recovery_at(0).unwrap() {
+            assert_eq!(cluster.call(0, rescue.request()), Ok(Response::Done));
+        }
+        let eras = Vec::from_iter(cluster.routes(0).iter().map(|route| rescue::era(route.range.generation)));
+        assert_eq!(eras, [2, 2]);
+        (1..4).for_each(|node| cluster.take_over(node));
+    });
+}

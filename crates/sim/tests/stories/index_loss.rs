@@ -4,7 +4,9 @@ use crate::{fill, members, tell, time_to_write, version};
 use bytes::Bytes;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::{Job, LostSpan};
-use oncekv_types::{Error, Key, LogIndex, Position, Request, Response, Setback, Setbacks, Space, Version, Write};
+use oncekv_types::{
+    Condition, Error, Key, LogIndex, Outcome, Position, Request, Response, Setback, Setbacks, Space, Version, Write,
+};
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::ops::Range;
 
@@ -121,23 +123,26 @@ fn a_merge_on_a_full_disk_takes_the_room_of_the_values_whose_rows_were_lost() {
 
 #[test]
 fn a_merge_without_room_for_what_the_others_have_is_refused_and_loses_nothing() {
-    tell(small_disks(), |cluster| {
-        let keys = fill_the_disks(cluster);
+    let mut shape = small_disks();
+    shape.settings.repair_after = secs(600);
+    tell(shape, |cluster| {
+        // Node 0 misses the puts, and comes back with a disk that can't hold them.
+        cluster.kill(0);
+        time_to_write(cluster, 1, &Load::key(0));
+        let keys = (0..).take_while(|&number| cluster.put(1, &Load::key(number), 30_000).is_ok()).count();
+        cluster.machines[0].settings.storage.capacity_bytes /= 2;
         lose_a_third_each(cluster, keys);
-        let reserve_bytes = cluster.shape.settings.storage.log_reserve_bytes;
-        let restart_with_reserve = |cluster: &mut Cluster, reserve_bytes| {
-            for node in cluster.nodes() {
-                cluster.kill(node);
-                cluster.machines[node].settings.storage.log_reserve_bytes = reserve_bytes;
-                cluster.start(node);
-            }
-            cluster.sleep(secs(10));
+        let merge_on_n0 = |cluster: &mut Cluster| {
+            let mut rescue = cluster.preview_recovery().unwrap().into_iter().find(|rescue| rescue.merged).unwrap();
+            rescue.node = "n0".into();
+            cluster.call(0, rescue.request())
         };
-        restart_with_reserve(cluster, 8 << 20);
-        let rescues = cluster.preview_recovery().unwrap();
-        assert_eq!(cluster.call(0, rescues[0].request()), Err(Error::NoSpace));
-        restart_with_reserve(cluster, reserve_bytes);
-        recover(cluster);
+        assert_eq!(merge_on_n0(cluster), Err(Error::NoSpace));
+        cluster.kill(0);
+        cluster.machines[0].settings.storage.capacity_bytes *= 4;
+        cluster.start(0);
+        cluster.sleep(secs(10));
+        assert_eq!(merge_on_n0(cluster), Ok(Response::Done));
         (0..keys).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
     });
 }
@@ -451,4 +456,101 @@ fn a_merge_keeps_the_receipts_that_only_other_copies_have() {
         assert_eq!(version(cluster.call(0, Request::Write(write))), first);
         assert_eq!(version(cluster.get(0, "k")), second);
     });
+}
+
+fn keyed(write: Write) -> Request {
+    Request::Write(Write { idempotency_key: Some("once".into()), ..write })
+}
+
+fn all_receipts() -> LostSpan {
+    LostSpan { start: "r".into(), end: "s".into() }
+}
+
+#[test]
+fn a_conditional_write_that_was_replayed_beside_lost_rows_keeps_its_receipt() {
+    tell(Shape { nodes: 1, founders: 1, ..Shape::tiny() }, |cluster| {
+        load(cluster);
+        let key = format!("{}/log", Load::key(0));
+        let write = keyed(Write { condition: Condition::absent(), ..cluster.write(&key, Some(3000)) });
+        let first = version(cluster.call(0, write.clone()));
+        let span = items(0..1);
+        ruin(cluster, 0, LostSpan { start: [&span.start[..], b"!"].concat().into(), ..span });
+        cluster.sleep(secs(5));
+        recover(cluster);
+        assert_eq!(version(cluster.call(0, write)), first);
+    });
+}
+
+/// Node 2 has the old row of a key that the others lost, and then take to be absent.
+#[test]
+fn a_wrong_guess_gives_way_to_the_refusal_that_another_copy_has() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        cluster.sleep(secs(40));
+        let key = Load::key(1);
+        let (before, write) = (version(cluster.get(0, &key)), cluster.write(&key, Some(3000)));
+        let write = keyed(Write { condition: Condition::absent(), ..write });
+        let refusal = cluster.call(0, write.clone());
+        cluster.sleep(secs(2));
+        lose_and_merge_on_n0(cluster, [items(0..8), items(8..16), items(16..24)]);
+        assert_eq!(version(cluster.get(0, &key)), before);
+        cluster.delete(0, &key).unwrap();
+        assert_eq!(cluster.call(0, write), refusal);
+    });
+}
+
+fn lose_and_merge_on_n0(cluster: &mut Cluster, losses: [LostSpan; 3]) {
+    for (node, lost) in losses.into_iter().enumerate() {
+        cluster.kill(node);
+        cluster.machines[node].media().lose_rows(lost);
+    }
+    cluster.nodes().for_each(|node| cluster.start(node));
+    cluster.sleep(secs(10));
+    for mut rescue in cluster.preview_recovery().unwrap() {
+        rescue.node = "n0".into();
+        cluster.call(0, rescue.request()).unwrap();
+    }
+}
+
+/// The repeat is the last entry, which a restart either replays or leaves to the recovery.
+#[test]
+fn a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        let delete = keyed(cluster.write("k", None));
+        cluster.call(0, delete.clone()).unwrap();
+        let later = version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(3));
+        cluster.eventually("not verified", Cluster::verify);
+        cluster.sleep(secs(40));
+        cluster.call(0, delete).unwrap();
+        cluster.sleep(ms(50));
+        lose_and_merge_on_n0(cluster, [all_receipts(), items(8..16), items(16..24)]);
+        assert_eq!(version(cluster.get(0, "k")), later);
+    });
+}
+
+#[test]
+fn a_merge_keeps_the_later_of_two_receipts_under_one_name() {
+    let mut shape = uncached();
+    (shape.settings.receipt_life, shape.settings.repair_after) = (secs(100), secs(600));
+    // The history's check takes an idempotency key to be used only once.
+    for seed in 0..4 {
+        let cluster = &mut Cluster::new(seed, shape.clone());
+        cluster.wait_until_healthy();
+        load(cluster);
+        let put = keyed(cluster.write("k", Some(9000)));
+        version(cluster.call(0, put));
+        cluster.sleep(secs(40));
+        cluster.kill(0);
+        cluster.sleep(secs(250));
+        let delete = keyed(cluster.write("k", None));
+        let deleted = cluster.call(1, delete.clone());
+        assert_eq!(deleted, Ok(Response::Written(Outcome::Deleted)));
+        let later = version(cluster.put(1, "k", 9000));
+        cluster.sleep(secs(40));
+        lose_and_merge_on_n0(cluster, [items(0..8), items(8..16), items(16..24)]);
+        assert_eq!(cluster.call(0, delete), deleted);
+        assert_eq!(version(cluster.get(0, "k")), later);
+    }
 }

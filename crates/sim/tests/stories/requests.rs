@@ -200,3 +200,16 @@ fn a_leader_that_is_full_of_large_puts_refuses_no_small_one() {
         });
     }
 }
+
+#[test]
+fn leaps_of_a_leader_s_clock_end_no_receipt() {
+    tell(Shape { nodes: 1, founders: 1, ..Shape::default() }, |cluster| {
+        let write = Request::Write(Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(100)) });
+        let first = version(cluster.call(0, write.clone()));
+        for _ in 0..2 {
+            cluster.leap_clock(0, secs(360));
+            cluster.sleep(secs(20));
+        }
+        assert_eq!(version(cluster.call(0, write)), first);
+    });
+}

@@ -47,6 +47,11 @@ impl Slot {
 }
 
 impl Located {
+    /// A blob that is not on this disk.
+    pub fn absent(key: &Key, blob: Blob) -> Self {
+        Self::new(key, (blob, &Slot::new(Place::default(), 0)))
+    }
+
     fn new(key: &Key, (Blob { version, fingerprint }, slot): (Blob, &Slot)) -> Self {
         Self { key: key.clone(), version, fingerprint, slot: slot.clone() }
     }

@@ -102,7 +102,7 @@ fn calls() {
             since: Some(Basis { range, applied: POSITION }),
         },
         Op::ListItems { source: id, from: key(), end: Some(key()) },
-        Op::ListReceipts { source: id, from: "r".into() },
+        Op::ListReceipts { source: id, from: "r".into(), new_only: None },
         Op::Freeze { range, generation },
         Op::Report(report()),
         Op::ReportNow,
@@ -120,7 +120,7 @@ fn replies() {
     let mut golden = Golden::default();
     let (replica, commit) = (ReplicaId(1), Some(POSITION));
     let state = RangeState { range: descriptor(), applied: POSITION, merge: Merge::None };
-    let receipt = Receipt { body: Some(FINGERPRINT), outcome: Outcome::Deleted, aged: true, step: None };
+    let receipt = Receipt { body: Some(FINGERPRINT), outcome: Outcome::Deleted, aged: true, step: None, origin: None };
     golden.record(Receipt { step: Some(oncekv_types::Step { keys: 1, next: key() }), ..receipt.clone() });
     golden.variants([
         Reply::Client(Response::Done),
@@ -143,7 +143,12 @@ fn replies() {
         Reply::Source {
             source: UNIQUE,
             state: state.into(),
-            changes_only: Some(Outline { deleted: vec![span()], tally: crate::requests::TALLY, is_estimated: true }),
+            changes_only: Some(Outline {
+                deleted: vec![span()],
+                tally: crate::requests::TALLY,
+                is_estimated: true,
+                has_new_receipts_only: None,
+            }),
         },
         Reply::Changes { changes: vec![(key(), Some(item())), (key(), None)], next: Some(key()) },
         Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None, unreadable: None },
