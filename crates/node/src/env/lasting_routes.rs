@@ -6,10 +6,10 @@
 use crate::records;
 use oncekv_placement::rescue::era;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Descriptor, Key, Span};
+use oncekv_types::{Descriptor, Key, RouteTable, Span};
 
 pub struct LastingRoutes {
-    /// For each key that has been through a recovery, the first descriptor of each era that this node heard of.
+    /// For each key that has been through a recovery, a descriptor of the latest era that this node has heard of.
     recovered: Vec<Descriptor>,
     /// The checkpoint that has them all.
     checkpoint: u64,
@@ -32,6 +32,22 @@ impl LastingRoutes {
         }
         let is_outdated = |old: &mut Descriptor| old.generation < range.generation && old.span.overlaps(&range.span);
         self.passed_over.extract_if(.., is_outdated).for_each(|old| records::remove_passed_over(store, old.id));
+    }
+
+    /// Replaces each recovery's descriptor with the later ones that now have all its keys. They show as much, and its
+    /// bounds may name keys that have since been deleted.
+    pub(super) fn renew(&mut self, store: &mut Store, routes: &RouteTable) {
+        for old in std::mem::take(&mut self.recovered) {
+            let heirs = Vec::from_iter(routes.overlapping(&old.span).map(|route| &route.range));
+            let end = heirs.iter().try_fold(&old.span.start, |next, heir| {
+                (heir.span.contains(next) && heir.generation >= old.generation).then_some(&heir.span.end)
+            });
+            records::remove_recovered(store, &old);
+            self.recovered.extend(if end >= Some(&old.span.end) { heirs } else { vec![&old] }.into_iter().cloned());
+        }
+        self.recovered.sort_by_key(|range| (range.id, range.generation));
+        self.recovered.dedup();
+        self.recovered.iter().for_each(|range| records::save_recovered(store, range));
     }
 
     /// It is durable with the checkpoint that ends the copy.

@@ -133,6 +133,11 @@ impl Env {
         }
     }
 
+    /// See [`LastingRoutes::renew`].
+    pub fn renew_lasting_routes(&mut self) {
+        self.lasting_routes.renew(&mut self.store.0, &self.routes);
+    }
+
     /// It may walk all routes.
     pub fn update_roll(&mut self) {
         self.roll.update(&mut self.store.0, &self.routes, &mut self.peers, self.formats.active());

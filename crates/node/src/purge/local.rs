@@ -82,7 +82,10 @@ impl Purges {
             return Ok(PurgeProgress::Failed(reason.into()));
         }
         let leaves_names = must_leave_names(&self.cx).await?;
-        self.cx.env(|env| env.store.start_erasing());
+        self.cx.env(|env| {
+            env.renew_lasting_routes();
+            env.store.start_erasing();
+        });
         loop {
             match self.cx.env(|env| env.store.erasing()) {
                 Erasing::UnderWay(doing) => self.show(PurgeProgress::UnderWay(doing.into())),

@@ -340,3 +340,24 @@ fn a_follower_that_misses_the_delete_of_a_span_does_not_keep_its_keys() {
         cluster.verify().unwrap();
     });
 }
+
+#[test]
+fn the_bounds_that_ranges_had_at_a_recovery_go_once_they_have_merged() {
+    tell(Shape::tiny(), |cluster| {
+        let keys = Vec::from_iter((0..24).map(|number| format!("secret-folder/{number:02}")));
+        keys.iter().for_each(|key| _ = version(cluster.put(0, key, 9000)));
+        cluster.sleep(secs(5));
+        assert!(cluster.wait_until_healthy().ranges > 2);
+        [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+        cluster.sleep(secs(5));
+        cluster.recover_and_accept();
+        cluster.wait_until_healthy();
+        keys.iter().for_each(|key| _ = cluster.delete(0, key).unwrap());
+        cluster.eventually("not merged", |cluster| {
+            (cluster.wait_until_healthy().ranges == 2).then_some(()).ok_or("there are more ranges".into())
+        });
+        cluster.sleep(secs(5));
+        purge(cluster);
+        assert_eq!(holders(cluster, b"secret-folder"), [0; 0]);
+    });
+}
