@@ -27,12 +27,12 @@ pub struct NodeInfo {
     pub zone: String,
     /// `None` from a release before 0.4.0, or if one has passed this on.
     #[n(5)]
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folder: Option<FolderTag>,
 }
 
 /// Tells apart the folders that have run under one name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct FolderTag {
     #[n(0)]
     pub id: FolderId,
@@ -41,12 +41,14 @@ pub struct FolderTag {
 }
 
 /// Drawn at random when a folder is first used. A copy of the folder has it too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen)]
 #[cbor(transparent)]
 pub struct FolderId(#[n(0)] pub u64);
 
 /// Higher for a folder that joined later. Zero until it has joined, and if it did so in a release before 0.4.0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode, CborLen,
+)]
 #[cbor(transparent)]
 pub struct Rank(#[n(0)] pub u64);
 

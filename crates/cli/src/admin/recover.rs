@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use oncekv_client::Error;
 use oncekv_placement::rescue::{self, Rescue, TooFew};
-use oncekv_types::{Answer, Key, RangeId, Request, Response, Setback, Setbacks, Space, Span, Tally, checksum};
+use oncekv_types::{Answer, Format, Key, RangeId, Request, Response, Setback, Setbacks, Space, Span, Tally, checksum};
 use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -57,7 +57,7 @@ impl Options {
             return nothing();
         }
         warn("Asking each node and range whether it serves. One that does not takes a while to say so.");
-        let plan = Plan::make(cluster).await?;
+        let plan = Plan::make(cluster, status.formats().active).await?;
         if plan.steps.is_empty() {
             return nothing();
         }
@@ -71,7 +71,7 @@ impl Options {
         ));
         tokio::time::sleep(rescue::WAIT).await;
         ensure!(
-            code == Plan::make(cluster).await?.code(),
+            code == Plan::make(cluster, status.formats().active).await?.code(),
             "the cluster has changed meanwhile; preview `oncekv recover` again"
         );
         let (mut setbacks, mut more_in_logs) = (Vec::new(), BTreeMap::<_, u64>::new());
@@ -106,8 +106,14 @@ impl Options {
 }
 
 impl Plan {
-    async fn make(cluster: &Cluster) -> Result<Self> {
+    async fn make(cluster: &Cluster, format: Format) -> Result<Self> {
         let plan = rescue::plan(async |requests| ask(cluster, requests).await).await.map_err(anyhow::Error::msg)?;
+        let heedless = plan.heedless(format).join(", ");
+        ensure!(
+            heedless.is_empty() || plan.rescues.is_empty(),
+            "the upgrade is not finished, so {heedless} may run release 0.2.0, and would then come back and serve stale \
+             values. Erase their folders, start them under the same names, and preview `oncekv recover` again"
+        );
         if let Some(TooFew { to_replace, lost }) = plan.too_few.filter(|_| !plan.rescues.is_empty()) {
             bail!(
                 "too few nodes are left: the lost ones could come back and serve their old ranges without them. Erase \
