@@ -29,6 +29,7 @@ mod support;
 mod write;
 
 pub use address::Names;
+pub use multipart::object_in_bound;
 
 use address::Address;
 use bytes::Bytes;

@@ -1,6 +1,10 @@
 //! The client commands.
 
-use crate::harness::Cluster;
+use crate::{
+    harness::Cluster,
+    relay::{Relay, Verdict},
+};
+use serde_json::json;
 use std::{fs, os::unix::fs::symlink};
 
 #[test]
@@ -130,4 +134,26 @@ fn completions_know_the_commands() {
     for shell in ["bash", "zsh", "fish"] {
         assert!(Cluster::unstarted().run(&format!("completions {shell}")).text().contains("can-stop"));
     }
+}
+
+#[test]
+fn verify_fails_for_a_large_value_that_has_lost_pieces() {
+    let cluster = Cluster::start("--nodes 1");
+    cluster.node(1).put("film", vec![7; 17 << 20]);
+    let relay = Relay::to(cluster.port);
+    let verify = || cluster.run(&format!("verify --prefix f --endpoint {}", relay.url));
+    assert!(verify().text().starts_with("OK"));
+
+    let audit_gets = |status, body: serde_json::Value| {
+        relay.set(
+            move |line| if line.contains("/audit") { Verdict::Answer(status, body.clone()) } else { Verdict::Pass },
+        );
+    };
+    audit_gets(200, json!({ "broken": [b"\x02film"] }));
+    let failed = verify();
+    assert!(!failed.ok && String::from_utf8_lossy(&failed.out).contains("\"film\": this large value has lost pieces"));
+
+    audit_gets(404, json!({ "error": "no_such_path", "message": "no such path" }));
+    let beside_an_old_node = verify();
+    assert!(beside_an_old_node.ok && beside_an_old_node.err.contains("earlier release"));
 }

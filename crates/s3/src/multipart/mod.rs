@@ -87,6 +87,13 @@ impl Upload {
     }
 }
 
+/// As much of an object's name as a range's bound has that lies among the keys of uploads and parts.
+pub fn object_in_bound(bound: &Key) -> Option<String> {
+    let name = bound.is_in(Space::Internal).then(|| bound.name())?;
+    let upload = name.strip_prefix(RECORDS).or(name.strip_prefix(PARTS))?;
+    Some(upload.rsplit_once('\0').map_or(upload, |(object, _id)| object).into())
+}
+
 /// An id begins with the time.
 fn begun_unix_ms(record: &Key) -> u64 {
     let name = record.name();

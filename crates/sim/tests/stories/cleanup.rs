@@ -2,6 +2,7 @@
 
 mod full_starts;
 mod index_room;
+mod keep_alives;
 
 use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
