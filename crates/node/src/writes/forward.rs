@@ -20,7 +20,8 @@ use oncekv_types::{
 use oncekv_wire::{Op, Refusal};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// How many messages' worth of puts may always be on their way to one leader.
+/// How many messages' worth of puts may be on their way to one leader, however little it has answered. Behind a slow
+/// link they would take seconds, so there it is as few as one.
 const FORWARDED_MESSAGES: u64 = 6;
 /// But all nodes together get no more than this many. What waits here follows its range, and costs a busy leader nothing.
 const FORWARDED_BY_ALL: u64 = 32;
@@ -130,7 +131,10 @@ impl Forwarder {
         let (message_bytes, peers) =
             self.cx.env(|env| (env.settings.message_bytes, env.peers.iter().size_hint().0 as u64));
         let least_bytes = (FORWARDED_MESSAGES * message_bytes).min(FORWARDED_BY_ALL * message_bytes / peers.max(1));
-        self.flights.with(|flights| flights.get(&leader).is_some_and(|flight| flight.is_full(least_bytes)))
+        let is_full = |flight: &Flight| {
+            flight.is_full(flight.prompt_bytes().map_or(least_bytes, |bytes| bytes.max(message_bytes).min(least_bytes)))
+        };
+        self.flights.with(|flights| flights.get(&leader).is_some_and(is_full))
     }
 
     /// It fails with `Elsewhere` only if the attempt will never apply.
@@ -155,7 +159,8 @@ impl Forwarder {
         if self.is_jammed(leader) {
             self.cx.env(|env| env.waiters.on_news());
         }
-        self.flights.with(|flights| flights.get_mut(&leader).map(|flight| flight.end(version)));
+        let now = self.cx.now();
+        self.flights.with(|flights| flights.get_mut(&leader).map(|flight| flight.end_timed(version, now)));
         let fate = match (result.and_then(response), seen_here) {
             (Err(Fail::Lost | Fail::Refused(Refusal::Failed(Error::OutcomeUnknown))), Some(fate)) => fate.await.ok(),
             (result, _) => {
