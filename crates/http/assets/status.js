@@ -67,7 +67,10 @@ function verdict(status) {
   if (status.nodes.some((node) => node.up && node.metrics.front_ends.certificate_seconds_left < 0)) {
     return "Degraded: a certificate has expired";
   }
+  const apart = status.nodes.find((node) => node.up && node.metrics.apart_from);
+  if (apart) return `Degraded: ${apart.name} can't reach ${apart.metrics.apart_from.join(", ")}, though other nodes can`;
   if (status.ranges_at_risk) return `Degraded: ${of(status.ranges_at_risk)} lack a replica; all accept writes`;
+  if (status.ranges_in_too_few_zones) return `Degraded: the loss of one zone would stop ${of(status.ranges_in_too_few_zones)}`;
   return "Degraded: all ranges accept writes, but not every replica is known to be caught up";
 }
 

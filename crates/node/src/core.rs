@@ -47,6 +47,10 @@ impl Core {
         if let Some(genesis) = start.genesis {
             open::found(&mut replicas, &mut env, &genesis)?;
         }
+        // No other node's time shows how far a sole voter's receipts have aged.
+        if replicas.iter().any(|replica| replica.range().has_quorum(|node| node == env.id)) {
+            env.clock.settle();
+        }
         let cx = Cx::new(replicas, env, spawned);
         let (services, orphans) = (Arc::new(Services::new(cx.clone())), Arc::new(Orphans::new(cx.clone())));
         cx.spawn(recovery::ask_about_leaderless_forever(cx.clone()));
@@ -107,14 +111,17 @@ impl Core {
 
     fn on_message(&self, from: NodeId, message: Message) -> Result<()> {
         match message {
-            Message::Ping { id, time } => self.cx.env(|env| {
-                env.hear_time(time);
-                env.peers.on_ping(from, id, env.clock.leapt_to());
+            Message::Ping { id, time, missed } => self.cx.env(|env| {
+                if env.hear_ping_time(time) {
+                    env.peers.on_ping(from, id, env.clock.leapt_to(), missed.unwrap_or_default());
+                }
             }),
-            Message::Pong { id, vitals, time, leapt_to, absences } => self.cx.with(|replicas, env| {
-                env.clock.hear_answer(leapt_to);
-                env.hear_time(time);
+            Message::Pong { id, vitals, time, leapt_to, reached, absences } => self.cx.with(|replicas, env| {
+                if !env.hear_pong_time(from, id, time, leapt_to) {
+                    return;
+                }
                 env.peers.on_pong(from, id, vitals);
+                env.peers.on_reached_by_peer(reached.unwrap_or_default());
                 env.peers.hear_absences(&absences.unwrap_or_default());
                 self.services.metrics.time(|watch| watch.on_pong(env.now.moment, from, id.serial));
                 self.spread_peer_news(replicas, env);

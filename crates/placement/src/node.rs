@@ -145,6 +145,17 @@ impl Node {
         !disk.full && disk.available_bytes >= self.receiving.bytes + bytes + disk.capacity_bytes / spare_parts
     }
 
+    /// How many nodes it can't reach, though others can.
+    pub fn broken_links(&self) -> usize {
+        self.metrics.apart_from.as_ref().map_or(0, Vec::len)
+    }
+
+    /// Whether either says that it can't reach the other.
+    pub fn is_apart_from(&self, other: &Node) -> bool {
+        let misses = |a: &Node, b: &Node| a.metrics.apart_from.iter().flatten().any(|name| NodeId::of(name) == b.id);
+        misses(self, other) || misses(other, self)
+    }
+
     /// Whether it has several times its share of the load, as the first nodes of a new cluster do.
     pub fn is_swamped(&self) -> bool {
         self.fair_load > 0.0 && self.holds.load as f64 > SWAMPED * self.fair_load

@@ -49,6 +49,8 @@ struct Census<'a> {
     /// In the order of their ids.
     rows: Vec<Row<'a>>,
     voters_wanted: usize,
+    /// Whether the nodes that are to stay, up or down, are in enough zones for each replica to have its own.
+    has_zones: bool,
     /// Whether every range so far has a leader.
     all_led: bool,
     /// The keys that can't be read, and the nodes that they wait for.
@@ -120,8 +122,10 @@ impl<'a> Census<'a> {
     fn new(now: Moment, mut rows: Vec<Row<'a>>) -> Self {
         rows.sort_by_key(|row| row.node.id);
         let hosts = rows.iter().map(|row| &row.status.host).collect::<BTreeSet<_>>().len();
+        let zones = rows.iter().filter(|row| !row.status.draining).map(|row| &row.status.zone);
+        let has_zones = zones.collect::<BTreeSet<_>>().len() >= REPLICAS;
         let status = ClusterStatus { complete: true, ..ClusterStatus::default() };
-        Self { now, status, rows, voters_wanted: hosts.min(REPLICAS), all_led: true, outages: Vec::new() }
+        Self { now, status, rows, voters_wanted: hosts.min(REPLICAS), has_zones, all_led: true, outages: Vec::new() }
     }
 
     fn replica(&self, range: &Range, id: NodeId) -> Option<Replica> {
@@ -158,11 +162,23 @@ impl<'a> Census<'a> {
         let row = |node| of(node).map(|replica| &self.rows[replica.row]);
         let can_sync = |node| row(node).is_some_and(|row| row.status.up && !row.node.metrics.disk.stalled);
         let takes_puts = descriptor.voters().filter_map(row).all(Row::takes_puts) && descriptor.has_quorum(can_sync);
+        let zone = |node| row(node).map(|row| &row.status.zone);
+        let shares_zone = |voter| descriptor.voters().any(|node| node != voter && zone(node) == zone(voter));
+        let is_zone_vital = |voter| shares_zone(voter) && !descriptor.has_quorum(|node| zone(node) != zone(voter));
+        if self.has_zones && descriptor.voters().any(is_zone_vital) {
+            *self.status.ranges_in_too_few_zones.get_or_insert(0) += 1;
+        }
 
         // The cluster's own records are not the users' data.
         let tally = if range.id() == RangeId::SYSTEM { Tally::default() } else { range.tally };
         let is_leaving = |node| row(node).is_some_and(|row| row.node.metrics.front_ends.leaving == Some(true));
         let staying = Vec::from_iter(descriptor.nodes().filter(|&node| is_confirmed(node) && !is_leaving(node)));
+        let are_apart = |a, b| row(a).zip(row(b)).is_some_and(|(a, b)| a.node.is_apart_from(b.node));
+        let leads_without = |leader, gone| {
+            descriptor.has_quorum(|node| node != gone && staying.contains(&node) && !are_apart(leader, node))
+        };
+        let spare = |&gone: &NodeId| staying.iter().any(|&leader| leader != gone && leads_without(leader, gone));
+        let spare = Vec::from_iter(descriptor.nodes().filter(spare));
         let needs_everyone = !serves || !descriptor.has_quorum(is_confirmed);
         for replica in &replicas {
             let Row { status, in_flux: node_in_flux, .. } = &mut self.rows[replica.row];
@@ -171,7 +187,7 @@ impl<'a> Census<'a> {
             status.live_bytes += tally.bytes;
             status.stored_bytes += tally.stored_bytes;
             status.leaders += u64::from(led && range.route.leader == Some(replica.node));
-            let spared = led && descriptor.has_quorum(|node| node != replica.node && staying.contains(&node));
+            let spared = led && spare.contains(&replica.node);
             status.safe_to_stop &= !needs_everyone && (spared || !replica.confirmed);
         }
         self.all_led &= led || in_flux;
@@ -223,8 +239,10 @@ impl<'a> Census<'a> {
         let all_whole = self.rows.iter().all(|row| row.is_whole(self.now));
         status.nodes = self.rows.into_iter().map(|row| row.status).collect();
         let puts_taken = status.ranges_refusing_puts == 0 && !status.has_just_refused_puts();
+        let is_exposed = status.has_broken_link() || status.ranges_in_too_few_zones.is_some();
+        let is_well = self.all_led && puts_taken && all_whole && !is_exposed && !status.has_expired_certificate();
         status.health = match (status.ranges_unavailable, status.ranges_at_risk) {
-            (0, 0) if self.all_led && puts_taken && all_whole && !status.has_expired_certificate() => Health::Healthy,
+            (0, 0) if is_well => Health::Healthy,
             (0, _) => Health::Degraded,
             _ => Health::Unavailable,
         };

@@ -118,6 +118,40 @@ fn no_other_node_may_stop_while_one_has_been_told_to() {
 }
 
 #[test]
+fn the_node_between_two_that_are_apart_may_not_stop() {
+    let mut story = Story::new(3);
+    story.metrics[1].apart_from = Some(vec!["n2".into()]);
+    story.second(&[0, 1, 2]);
+    assert_eq!((story.status().health, story.safe_to_stop()), (Health::Degraded, vec![false, true, true]));
+}
+
+#[test]
+fn a_repair_goes_to_a_node_that_the_members_can_reach() {
+    for (member, apart, target) in [(0, 3, 4), (0, 4, 3), (1, 3, 4), (1, 4, 3)] {
+        let mut story = Story::new(5);
+        story.metrics[member].apart_from = Some(vec![info(apart).name]);
+        story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..everything() });
+        let order = (0..15).find_map(|_| story.second(&[0, 1, 3, 4]).pop());
+        assert!(matches!(order, Some(Order::Move { add: Some((to, _)), .. }) if to == id(target)), "{order:?}");
+    }
+}
+
+#[test]
+fn a_cluster_of_three_zones_is_healthy_only_if_it_can_lose_any() {
+    for (zones, health) in [("abca", Health::Healthy), ("abac", Health::Degraded), ("abab", Health::Healthy)] {
+        let mut story = Story::new(4);
+        let infos =
+            Vec::from_iter(zones.chars().enumerate().map(|(node, it)| NodeInfo { zone: it.into(), ..info(node) }));
+        story.reporters = infos.into_iter().map(|info| Reporter::new(info, BootId(1), Epoch(7))).collect();
+        story.reporters[0].set_range(everything());
+        story.second(&[1, 2, 3, 0]);
+        assert_eq!(story.status().health, health, "{zones}");
+        // The third zone is no less needed for being down.
+        assert_eq!(story.coordinator.status(story.now, &[id(3)], &|_| None).health, health, "{zones}");
+    }
+}
+
+#[test]
 fn a_node_that_returns_empty_is_not_healthy_even_before_its_leader_notices() {
     let mut story = Story::new(4);
     story.second(&[0, 1, 2, 3]);

@@ -159,6 +159,9 @@ pub struct ClusterStatus {
     /// What the live bytes come to after compression.
     #[n(15)]
     pub stored_bytes: u64,
+    /// Ranges that the loss of one zone would stop, though the cluster has three. Absent if there are none.
+    #[n(16)]
+    pub ranges_in_too_few_zones: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -249,6 +252,9 @@ pub struct NodeMetrics {
     /// Whether damage has taken keys from its index, and its ranges are not known to be whole again. Release 0.2.0 doesn't say.
     #[n(16)]
     pub has_lost_keys: Option<bool>,
+    /// The nodes that it can't reach, though others can. Absent if there are none.
+    #[n(17)]
+    pub apart_from: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -311,6 +317,11 @@ impl ClusterStatus {
     pub fn has_expired_certificate(&self) -> bool {
         let has_expired = |node: &NodeStatus| node.metrics.front_ends.certificate_seconds_left.is_some_and(|it| it < 0);
         self.nodes.iter().any(|node| node.up && has_expired(node))
+    }
+
+    /// Whether two nodes that are up can't reach each other.
+    pub fn has_broken_link(&self) -> bool {
+        self.nodes.iter().any(|node| node.up && node.metrics.apart_from.is_some())
     }
 
     /// Whether a node has answered a put with 507 in the last few seconds.

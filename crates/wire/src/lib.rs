@@ -59,6 +59,9 @@ pub struct Vitals {
     /// Its time of day.
     #[n(8)]
     pub unix_ms: Option<u64>,
+    /// How many nodes it can't reach, though a peer can. `None` for none.
+    #[n(9)]
+    pub broken_links: Option<u16>,
 }
 
 /// A node's index has so little room left that nothing lasting may be added to it.
@@ -78,6 +81,9 @@ pub enum Message {
         id: Unique,
         #[n(1)]
         time: Option<ClusterTime>,
+        /// The nodes that the sender needs, and pings in vain.
+        #[n(2)]
+        missed: Option<Vec<NodeId>>,
     },
     #[n(1)]
     Pong {
@@ -90,6 +96,9 @@ pub enum Message {
         /// Where the sender's time last leapt to.
         #[n(3)]
         leapt_to: Option<ClusterTime>,
+        /// The nodes that answer the sender, of those that miss the receiver or are missed by it.
+        #[n(4)]
+        reached: Option<Vec<NodeId>>,
         /// The peers that the sender has found silent or stalled, each with the ticks for which it has been.
         #[n(5)]
         absences: Option<Vec<(NodeId, u64)>>,

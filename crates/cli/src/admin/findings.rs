@@ -33,6 +33,11 @@ impl Findings {
         }
         findings.nodes(status);
         findings.repair(status);
+        if let Some(ranges) = status.ranges_in_too_few_zones {
+            let problem = format!("The loss of one zone would stop {}", counted(ranges, "range"));
+            let step = "stop no zone until they have spread, which needs a node with room in each of three zones";
+            findings.add(problem, Some(step.into()));
+        }
         if status.health == Health::Unavailable {
             let step = if status.nodes.iter().all(|node| node.up && has_lost_keys(node)) {
                 "preview `oncekv recover`; no index is intact, so keys that all of them lack won't return by themselves"
@@ -58,7 +63,7 @@ impl Findings {
     fn nodes(&mut self, status: &ClusterStatus) {
         let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.up);
         self.each(&down, |node| unreachable(node, status.health));
-        for trouble in [stalled, slow, damaged, short_of_space, certificate] {
+        for trouble in [apart, stalled, slow, damaged, short_of_space, certificate] {
             self.each(&up, trouble);
         }
         self.each(&up, |node| draining(status, node));
@@ -137,6 +142,11 @@ fn unreachable(node: &NodeStatus, health: Health) -> Finding {
         _ => "",
     };
     Some((format!("{name} unreachable{since}{cause}"), Some(step)))
+}
+
+fn apart(NodeStatus { name, metrics, .. }: &NodeStatus) -> Finding {
+    let others = metrics.apart_from.as_ref()?.join(", ");
+    Some((format!("{name} can't reach {others}, though other nodes can"), Some("mend the network between them".into())))
 }
 
 fn suspect_disk(name: &str) -> Option<String> {

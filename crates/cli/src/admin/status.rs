@@ -37,6 +37,7 @@ fn is_unexplained(status: &ClusterStatus) -> bool {
     status.health != Health::Healthy
         && status.ranges_at_risk + status.ranges_refusing_puts == 0
         && !status.has_just_refused_puts()
+        && status.ranges_in_too_few_zones.is_none()
         && status.nodes.iter().all(|node| node.up)
 }
 
@@ -70,6 +71,10 @@ fn verdict(status: &ClusterStatus) -> String {
         (Health::Degraded, _, refusing @ 1..) => format!("DEGRADED: {refusing} of {ranges} refuse puts{short}"),
         _ if status.has_just_refused_puts() => format!("DEGRADED: {ranges}; large puts find no space{short}"),
         _ if status.has_expired_certificate() => format!("DEGRADED: {ranges}; a certificate has expired{short}"),
+        _ if status.has_broken_link() => format!("DEGRADED: {ranges}; a link between nodes is broken{short}"),
+        (Health::Degraded, 0, 0) if status.ranges_in_too_few_zones.is_some() => {
+            format!("DEGRADED: {ranges}; all accept writes, but not all are spread over three zones")
+        }
         (Health::Degraded, 0, 0) => {
             format!("DEGRADED: {ranges}; all accept writes, but not every replica is known to be caught up")
         }

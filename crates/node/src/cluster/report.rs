@@ -126,9 +126,10 @@ impl Reports {
         self.cx.with(|replicas, env| {
             self.state.with(|State { reporter, .. }| {
                 for replica in replicas.iter() {
-                    // A leader that can't reach a majority leads nothing. Nor does one that can't commit.
+                    // A leader that can't reach a majority leads nothing. Nor does one that can't commit, or whose merge is stuck.
                     let commits = replica.stuck_for(env.now.moment) < ANSWER_WITHIN;
-                    match replica.group().is_leader() && replica.group().has_working_quorum(&env.peers) && commits {
+                    let serves = commits && !steer::is_frozen_for(replica, env, ANSWER_WITHIN);
+                    match replica.group().is_leader() && replica.group().has_working_quorum(&env.peers) && serves {
                         true => reporter.set_range(describe(replica, env)),
                         false => reporter.drop_range(replica.range().id),
                     }

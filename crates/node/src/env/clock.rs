@@ -2,12 +2,13 @@
 //!
 //! It runs with this node's monotonic clock, and leaps ahead to any later time that a peer gives in a ping or a pong. So
 //! it has gone at least as far as the clocks that age receipts, even on a machine whose own clock stood still. A wrong
-//! clock can make it leap for nothing, which costs some refusals.
+//! clock can make it leap for nothing, which costs some refusals. It goes back only at a start: see [`Trial`].
 //!
 //! Invariant: by the time that it has leapt, [`Clock::back_at`] has moved too.
 
+use super::trial::Trial;
 use crate::Now;
-use oncekv_types::{ClusterTime, Moment};
+use oncekv_types::{ClusterTime, Moment, NodeId};
 use std::time::Duration;
 
 /// A longer gap between two turns is an absence. So are leaps that add up to more.
@@ -18,6 +19,8 @@ const DRIFT_DIVISOR: u32 = 8;
 const CHANGE_LASTS: Duration = Duration::from_secs(15);
 /// A smaller change of the lead waits for the next checkpoint.
 const LEAST_LEAP_MS: u64 = 1000;
+/// For this long after an absence, a pong that seems fresh may have waited through it.
+const PONGS_MAY_BE_OLD: Duration = Duration::from_secs(2);
 
 pub struct Clock {
     time: Duration,
@@ -33,6 +36,9 @@ pub struct Clock {
     has_heard: bool,
     /// See [`Self::take_first_leap`].
     first_leap: Duration,
+    /// `None` once its time is settled.
+    trial: Option<Trial>,
+    set_back: Duration,
 }
 
 impl Clock {
@@ -50,6 +56,8 @@ impl Clock {
             last_lead_ms: saved_lead_ms,
             has_heard: false,
             first_leap: Duration::ZERO,
+            trial: Some(Trial::default()),
+            set_back: Duration::ZERO,
         };
         clock.advance(now.moment);
         clock
@@ -63,6 +71,50 @@ impl Clock {
         if passed > LONGEST_STEP {
             self.note_absence();
         }
+        self.trial.take_if(|trial| trial.has_lapsed(moment));
+    }
+
+    /// It keeps the time that it has.
+    pub fn settle(&mut self) {
+        self.trial = None;
+    }
+
+    /// It settles within seconds from now, even if no peer answers.
+    pub fn settle_soon(&mut self) {
+        self.trial.iter_mut().for_each(|trial| trial.hurry(self.moment));
+    }
+
+    /// Until it is, no change may leave the node, since its expiry may be far too late.
+    pub fn is_settled(&self) -> bool {
+        self.trial.is_none()
+    }
+
+    /// Whether a peer that gives this time must not be heeded yet. Any other settles it.
+    pub(super) fn disputes(&mut self, time: Option<ClusterTime>) -> bool {
+        let is_far_behind = time.is_some_and(|time| self.lag_of(time) > LONGEST_STEP);
+        match &mut self.trial {
+            Some(trial) if is_far_behind => trial.hurry(self.moment),
+            _ => self.settle(),
+        }
+        !self.is_settled()
+    }
+
+    /// For a time that it disputes, in the answer to a recent ping.
+    pub(super) fn hear_disputed(&mut self, from: NodeId, time: ClusterTime, peers: impl Iterator<Item = NodeId>) {
+        let lag = self.lag_of(time);
+        let is_fresh = self.back_at == Moment::default() || self.moment - self.back_at > PONGS_MAY_BE_OLD;
+        let trial = self.trial.as_mut().filter(|_| is_fresh);
+        let Some(ahead) = trial.and_then(|trial| trial.note_lag(from, lag, peers)) else { return };
+        tracing::warn!(?ahead, "this machine's clock is ahead of all other nodes'; taking their time");
+        (self.time, self.set_back, self.unshared) = (self.time - ahead, ahead, None);
+        // So wrong a clock can't show that the node was not away.
+        (self.has_heard, self.first_leap) = (true, ahead);
+        self.note_absence();
+        self.settle();
+    }
+
+    fn lag_of(&self, time: ClusterTime) -> Duration {
+        self.time.saturating_sub(Duration::from_millis(time.0))
     }
 
     pub fn hear(&mut self, time: ClusterTime) {
@@ -82,8 +134,10 @@ impl Clock {
 
     /// Takes a pong's word of where its sender last leapt to. If that was to this node's time, this node was ahead of the
     /// others, and so could have stood still without falling behind.
-    pub fn hear_answer(&mut self, leapt_to: Option<ClusterTime>) {
-        if self.unshared.take().is_some_and(|own| leapt_to >= Some(own)) {
+    pub fn hear_answer(&mut self, time: Option<ClusterTime>, leapt_to: Option<ClusterTime>) {
+        // The ping may have given no time.
+        let shared = self.unshared.take_if(|own| time.is_none_or(|time| time >= *own));
+        if shared.is_some_and(|own| leapt_to >= Some(own)) {
             self.note_absence();
         }
     }
@@ -107,6 +161,16 @@ impl Clock {
 
     pub fn time(&self) -> ClusterTime {
         ClusterTime(self.time.as_millis() as u64)
+    }
+
+    /// What it tells its peers.
+    pub(super) fn settled_time(&self) -> Option<ClusterTime> {
+        self.is_settled().then(|| self.time())
+    }
+
+    /// The time, had it not gone back. So it can be compared with a time from before it was settled.
+    pub fn rising_time(&self) -> ClusterTime {
+        ClusterTime((self.time + self.set_back).as_millis() as u64)
     }
 
     /// When its last absence ended. A request that may have been sent before then could be of any age.
@@ -170,8 +234,31 @@ mod tests {
     fn a_node_that_started_ahead_of_the_others_may_have_been_away() {
         for (peer_leapt_to, back_at) in [(None, at(0)), (Some(500), at(0)), (Some(900_100), at(1))] {
             let mut clock = Clock::new(Now { moment: at(1), unix_ms: 900_000 }, 0);
-            clock.hear_answer(peer_leapt_to.map(ClusterTime));
+            clock.hear_answer(Some(ClusterTime(400)), None);
+            clock.hear_answer(Some(ClusterTime(900_200)), peer_leapt_to.map(ClusterTime));
             assert_eq!(clock.back_at(), back_at);
+        }
+    }
+
+    /// Of a node that starts at 900 s, and has two peers. Each pong is a peer's name and its time in seconds.
+    fn time_after(pongs: &[(&str, Option<u64>)]) -> ClusterTime {
+        let mut clock = Clock::new(Now { moment: at(0), unix_ms: 900_000 }, 0);
+        for &(name, seconds) in pongs {
+            let time = seconds.map(|seconds| ClusterTime(seconds * 1000));
+            if clock.disputes(time) {
+                clock.hear_disputed(NodeId::of(name), time.unwrap(), ["a", "b"].into_iter().map(NodeId::of));
+            }
+        }
+        clock.advance(at(3));
+        assert!(clock.is_settled() && clock.rising_time() == ClusterTime(903_000));
+        clock.time()
+    }
+
+    #[test]
+    fn a_start_goes_back_only_if_every_peer_is_far_behind_and_only_to_the_latest() {
+        assert_eq!(time_after(&[("a", Some(500)), ("b", Some(100))]), ClusterTime(503_000));
+        for other in [("a", Some(100)), ("b", None), ("b", Some(895))] {
+            assert_eq!(time_after(&[("a", Some(100)), other]), ClusterTime(903_000));
         }
     }
 

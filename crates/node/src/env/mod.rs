@@ -3,11 +3,13 @@
 mod clock;
 mod index_room;
 mod lasting_routes;
+mod links;
 mod peers;
 mod roll;
 mod routes;
 mod store;
 mod time_of_day;
+mod trial;
 mod waiters;
 mod waits;
 
@@ -91,7 +93,7 @@ impl Env {
         if self.clock.has_lead_leapt(now.unix_ms) {
             self.store.request_checkpoint();
         }
-        self.peers.set_time(self.clock.time());
+        self.peers.set_time(self.clock.settled_time());
         self.peers.set_time_of_day(now.unix_ms);
         self.time_of_day.compare(now, &self.peers);
     }
@@ -101,12 +103,34 @@ impl Env {
         self.time_of_day.unix_ms(self.now.unix_ms)
     }
 
-    /// Call it before anything else that the peer's message says is acted on.
-    pub fn hear_time(&mut self, time: Option<ClusterTime>) {
+    /// Call it before anything else that the ping says is acted on. Returns whether it may be.
+    pub fn hear_ping_time(&mut self, time: Option<ClusterTime>) -> bool {
+        if self.clock.disputes(time) {
+            let all = Vec::from_iter(self.peers.iter().map(|(node, _)| node));
+            all.into_iter().for_each(|node| self.peers.watch(node));
+            return false;
+        }
         if let Some(time) = time {
             self.clock.hear(time);
         }
-        self.peers.set_time(self.clock.time());
+        self.peers.set_time(self.clock.settled_time());
+        true
+    }
+
+    /// The same for the answer to the ping `id`.
+    pub fn hear_pong_time(
+        &mut self,
+        from: NodeId,
+        id: Unique,
+        time: Option<ClusterTime>,
+        leapt_to: Option<ClusterTime>,
+    ) -> bool {
+        if !self.clock.disputes(time) {
+            self.clock.hear_answer(time, leapt_to);
+        } else if let Some(time) = time.filter(|_| self.peers.is_recent(id)) {
+            self.clock.hear_disputed(from, time, self.peers.iter().map(|(node, _)| node));
+        }
+        self.hear_ping_time(time)
     }
 
     /// For a checkpoint that is about to start.

@@ -3,6 +3,7 @@
 //! A peer is up while it answers pings, which proves the link in both directions. Only peers that share a range or
 //! a request with this node are pinged. Time is counted in ticks, so a node that was paused doesn't blame its peers.
 
+use super::links::Links;
 use crate::{Effect, TICK};
 use oncekv_replication::Surroundings;
 use oncekv_types::{BootId, ClusterTime, Epoch, NodeId, NodeInfo, Unique};
@@ -28,6 +29,8 @@ struct Peer {
     vitals: Vitals,
     up: bool,
     watched_until: u64,
+    /// Beyond this, it is pinged only for another node's sake.
+    needed_until: u64,
     ping_at: u64,
     /// The tick of the last ping that it answered, or at which pings began.
     answered: u64,
@@ -60,6 +63,7 @@ pub struct Peers {
     /// Rises while entries wait for the disk.
     pressure: u8,
     all: BTreeMap<NodeId, Peer>,
+    links: Links,
     /// Dead nodes that an operator is draining, as placement last said.
     given_up: Vec<NodeId>,
     /// Likewise: see [`oncekv_types::Update`].
@@ -111,6 +115,7 @@ impl Peers {
             left_by: None,
             pressure: 0,
             all,
+            links: Links::default(),
             given_up: Vec::new(),
             slow: Vec::new(),
             outpaced: Vec::new(),
@@ -125,8 +130,8 @@ impl Peers {
         &self.own
     }
 
-    pub(super) fn set_time(&mut self, time: ClusterTime) {
-        self.time = Some(time);
+    pub(super) fn set_time(&mut self, time: Option<ClusterTime>) {
+        self.time = time;
     }
 
     pub(super) fn set_time_of_day(&mut self, unix_ms: u64) {
@@ -272,6 +277,13 @@ impl Peers {
     /// Has the node pinged, starting now if it wasn't being.
     pub fn watch(&mut self, node: NodeId) {
         let Some(peer) = self.all.get_mut(&node) else { return };
+        peer.needed_until = self.tick + WATCH_TICKS;
+        self.probe(node);
+    }
+
+    /// Its silence is not passed on, or the nodes would keep each other pinging a dead one for ever.
+    fn probe(&mut self, node: NodeId) {
+        let Some(peer) = self.all.get_mut(&node) else { return };
         if std::mem::replace(&mut peer.watched_until, self.tick + WATCH_TICKS) <= self.tick {
             (peer.answered, peer.able_at, peer.has_been_able) = (self.tick, self.tick as i64, false);
             self.ping(node);
@@ -282,7 +294,9 @@ impl Peers {
         let now = self.tick;
         let peer = self.all.get_mut(&node).expect("only known peers are pinged");
         peer.ping_at = now + if peer.up { PING_TICKS } else { 1 + (now - peer.answered).min(40) / 20 };
-        self.send(node, Message::Ping { id: Unique { boot: self.own.boot, serial: now }, time: self.time });
+        let is_missed = |peer: &Peer| !peer.up && now < peer.needed_until && now - peer.answered >= DOWN_AFTER_TICKS;
+        let missed = if_any(self.all.iter().filter(|(_, peer)| is_missed(peer)).map(|(&node, _)| node));
+        self.send(node, Message::Ping { id: Unique { boot: self.own.boot, serial: now }, time: self.time, missed });
     }
 
     pub fn set_short_index(&mut self, short_index: Option<ShortIndex>) {
@@ -294,7 +308,9 @@ impl Peers {
         self.tick += 1;
         // It takes several ticks either way, so one short stall of a busy disk doesn't count.
         self.pressure = if entries_wait { (self.pressure + 4).min(20) } else { self.pressure.saturating_sub(1) };
-        self.own = Vitals { stalled, spare_bytes, backlogged: self.pressure > 8, ..self.own };
+        self.links.on_tick(self.tick);
+        let broken_links = Some(self.links.broken().count() as u16).filter(|&count| count > 0);
+        self.own = Vitals { stalled, spare_bytes, backlogged: self.pressure > 8, broken_links, ..self.own };
         let now = self.tick;
         let watched = self.all.iter().filter(|(_, peer)| peer.up || now < peer.watched_until);
         let watched: Vec<_> =
@@ -319,17 +335,44 @@ impl Peers {
         }
     }
 
-    pub fn on_ping(&mut self, from: NodeId, id: Unique, leapt_to: Option<ClusterTime>) {
-        let absences = Some(Vec::from_iter(self.absences())).filter(|it| !it.is_empty());
-        self.send(from, Message::Pong { id, vitals: self.own, time: self.time, leapt_to, absences });
+    pub fn on_ping(&mut self, from: NodeId, id: Unique, leapt_to: Option<ClusterTime>, missed: Vec<NodeId>) {
+        missed.iter().for_each(|&node| self.probe(node));
+        self.links.note_missed(from, missed, self.tick);
+        let reached = if_any(self.links.apart_from(from).filter(|&node| node != self.me && self.is_up(node)));
+        let absences = if_any(self.absences());
+        self.send(from, Message::Pong { id, vitals: self.own, time: self.time, leapt_to, reached, absences });
+    }
+
+    /// A peer's word that these answer it. One that is silent here stays watched, until the link is mended.
+    pub fn on_reached_by_peer(&mut self, nodes: Vec<NodeId>) {
+        for node in nodes {
+            self.watch(node);
+            if self.knows(node) && !self.is_up(node) {
+                self.links.note_reached_by_other(node, self.tick);
+            }
+        }
+    }
+
+    /// How many nodes it can't reach, though others can. It may be this node.
+    pub fn broken_links(&self, node: NodeId) -> u16 {
+        self.vitals(node).and_then(|vitals| vitals.broken_links).unwrap_or_default()
+    }
+
+    /// The names of the nodes that this one can't reach, though others can.
+    pub fn apart_from(&self) -> Option<Vec<String>> {
+        if_any(self.links.broken().filter_map(|node| Some(self.info(node)?.name.clone())))
+    }
+
+    /// Whether this process sent that ping, and so lately that its pong counts.
+    pub fn is_recent(&self, ping: Unique) -> bool {
+        ping.boot == self.own.boot && self.tick.saturating_sub(ping.serial) < DOWN_AFTER_TICKS
     }
 
     pub fn on_pong(&mut self, from: NodeId, id: Unique, vitals: Vitals) {
-        let Some(peer) = self.all.get_mut(&from) else { return };
-        let too_old = id.serial < peer.least_serial || self.tick.saturating_sub(id.serial) >= DOWN_AFTER_TICKS;
-        if id.boot != self.own.boot || too_old {
+        let is_recent = self.is_recent(id);
+        let Some(peer) = self.all.get_mut(&from).filter(|peer| is_recent && id.serial >= peer.least_serial) else {
             return;
-        }
+        };
         let old = std::mem::replace(&mut peer.vitals, vitals);
         (peer.answered, peer.least_serial) = (id.serial, id.serial + 1);
         if !vitals.stalled {
@@ -343,6 +386,7 @@ impl Peers {
         if !std::mem::replace(&mut peer.up, true) {
             tracing::debug!(peer = peer.info.name, "a peer is up");
             self.news.push((from, PeerNews::Up));
+            self.links.note_up(from);
             self.unsaved.extend(peer.rival.is_some().then_some(from));
         }
         if old.epoch != vitals.epoch {
@@ -380,6 +424,10 @@ impl Peers {
     pub fn drain_effects(&mut self) -> impl Iterator<Item = Effect> {
         self.effects.drain(..)
     }
+}
+
+fn if_any<T>(items: impl Iterator<Item = T>) -> Option<Vec<T>> {
+    Some(Vec::from_iter(items)).filter(|items| !items.is_empty())
 }
 
 #[cfg(test)]

@@ -108,7 +108,7 @@ async fn run_round(cx: &Cx, round: Round) -> Served<bool> {
     let answers = &Answers { answered, informants, introduced };
     let settle = |range| async move {
         let was_away_briefly =
-            matches!(round, Round::First { long_from } if cx.env(|env| env.clock.time()) < long_from);
+            matches!(round, Round::First { long_from } if cx.env(|env| env.clock.rising_time()) < long_from);
         let exists = was_away_briefly || still_exists(cx, range, answers).await?;
         // Otherwise the answers may be from before another absence.
         let confirmed = exists && cx.now() - began < LONG_ABSENCE;

@@ -21,6 +21,10 @@ const LEARNER_PATIENCE: Duration = Duration::from_secs(20);
 /// Long enough for a leader with a damaged entry to ask the others for their logs, and for one of them to be elected.
 const DAMAGED_ASIDE_TICKS: u64 = 50;
 
+/// A hand-over that fails holds up the range's writes for a second, so one that is not ordered is tried only this often.
+const YIELD_EVERY_TICKS: u64 = 25;
+const MERGE_STUCK_AFTER: Duration = Duration::from_secs(2);
+
 /// Call each tick, for a range that this node leads.
 pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
     let (replica, now) = (replicas.at(range), env.now.moment);
@@ -52,6 +56,33 @@ pub(super) fn steer(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
     if let Some(order) = replicas.at(range).standing_order(now) {
         carry_out(replicas, env, order);
     }
+    if env.peers.tick().is_multiple_of(YIELD_EVERY_TICKS) {
+        yield_to_better(replicas, env, range);
+    }
+}
+
+/// Hands over to a member that more nodes can reach, or that can finish a merge. Placement may be out of reach too.
+fn yield_to_better(replicas: &mut Replicas, env: &Env, range: RangeId) {
+    let (replica, peers) = (replicas.at(range), &env.peers);
+    let own = peers.broken_links(env.id);
+    let merger = better_merger(replica, env).filter(|&node| is_as_reachable(env, node));
+    let to = successor_among(replica, env, |node| peers.broken_links(node) < own || Some(node) == merger);
+    if let Some(to) = to.filter(|_| replica.may_steer(env.now.moment)) {
+        replica.group.hand_over(to, peers);
+        replicas.touch(range);
+    }
+}
+
+/// The upper range's leader, if a merge has long waited for this node to hear of the freeze. That one has heard.
+fn better_merger(lower: &Replica, env: &Env) -> Option<NodeId> {
+    let Merge::Absorbing(right) = lower.merge() else { return None };
+    let is_stuck = env.now.moment - lower.merge_changed_at() >= MERGE_STUCK_AFTER;
+    env.routes.find(&right.span.start)?.leader.filter(|_| is_stuck)
+}
+
+/// Whether a merge has kept it from serving for that long.
+pub fn is_frozen_for(replica: &Replica, env: &Env, time: Duration) -> bool {
+    matches!(replica.merge(), Merge::Frozen(_)) && env.now.moment - replica.merge_changed_at() >= time
 }
 
 /// For entries that don't commit, though a majority can be reached. Returns true if it has stopped leading.
@@ -127,9 +158,17 @@ pub fn park(replicas: &mut Replicas, env: &Env, is_time: bool) -> bool {
     unfinished
 }
 
-/// The member that would best take over from this node.
+/// The member that would best take over from this node. One with more broken links would only hand back.
 pub fn successor(replica: &Replica, env: &Env) -> Option<NodeId> {
-    let stays = |node| env.peers.vitals(node).is_some_and(|vitals| !vitals.stopping);
+    successor_among(replica, env, |node| env.peers.own().stopping || is_as_reachable(env, node))
+}
+
+fn is_as_reachable(env: &Env, node: NodeId) -> bool {
+    env.peers.broken_links(node) <= env.peers.broken_links(env.id)
+}
+
+fn successor_among(replica: &Replica, env: &Env, suits: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+    let stays = |node| suits(node) && env.peers.vitals(node).is_some_and(|vitals| !vitals.stopping);
     let prompt = replica.group.successor(&env.peers, |node| stays(node) && env.peers.is_prompt(node));
     prompt.or_else(|| replica.group.successor(&env.peers, stays))
 }
@@ -215,7 +254,7 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
     let is_busy = |vitals: &Vitals| vitals.backlogged || is_owed_entries;
     let may_lead = |vitals: &Vitals| !vitals.stopping && (!is_busy(vitals) || !env.peers.is_prompt(env.id));
     match order {
-        Order::Lead { to, .. } if env.peers.vitals(to).is_some_and(may_lead) => {
+        Order::Lead { to, .. } if env.peers.vitals(to).is_some_and(may_lead) && is_as_reachable(env, to) => {
             replica.group.hand_over(to, &env.peers);
             replicas.touch(range);
         }

@@ -41,12 +41,17 @@ impl Requests {
             return self.state.with(|state| state.replies.push(Effect::Reply { id, answer: Err(Error::Unavailable) }));
         }
         // Read here, as the node may learn of an absence before the task first runs.
-        let expiry = cx.env(|env| env.clock.expiry());
+        let (expiry, is_settled) = cx.env(|env| (env.clock.expiry(), env.clock.is_settled()));
         let late = request.if_unanswered();
         self.state.with(|state| state.open.insert(id, (cx.now() + ANSWER_WITHIN, late)));
         let this = self.clone();
         cx.spawn(async move {
-            let answer = match this.services.route(request, expiry).await {
+            let must_refuse = !is_settled && request.may_change() && !this.keeps_its_time(sent_after).await;
+            let served = match must_refuse {
+                true => Err(Error::Unavailable.into()),
+                false => this.services.route(request, expiry).await,
+            };
+            let answer = match served {
                 Ok(response) => Ok(response),
                 Err(Fail::Refused(Refusal::Failed(error))) => Err(error),
                 Err(Fail::Refused(Refusal::Elsewhere(_))) => Err(Error::Unavailable),
@@ -56,6 +61,16 @@ impl Requests {
             this.state.with(|state| state.replies.extend(state.open.remove(&id).map(|_| Effect::Reply { id, answer })));
             Ok(())
         });
+    }
+
+    /// Waits for the clock of a node that has just started to settle, and says whether it did so without a jump.
+    async fn keeps_its_time(&self, since: Moment) -> bool {
+        let cx = &self.services.cx;
+        cx.env(|env| env.clock.settle_soon());
+        while !cx.env(|env| env.clock.is_settled()) {
+            cx.news().await;
+        }
+        cx.env(|env| env.clock.back_at() <= since)
     }
 
     pub fn on_call(self: &Arc<Self>, from: NodeId, id: Unique, op: Op) {

@@ -27,7 +27,8 @@ impl Planner<'_> {
     }
 
     fn may_lead(&self, node: &Node) -> bool {
-        node.recovered && !node.pace.is_slow() && node.is_fit(self.now, self.settings)
+        let is_as_reachable = node.broken_links() <= self.node(self.leader).broken_links();
+        node.recovered && !node.pace.is_slow() && node.is_fit(self.now, self.settings) && is_as_reachable
     }
 
     fn must_leave(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Chooses the node that gets a new replica, and paces the copies.
 //!
-//! No choice puts two replicas on a host, or one on a node that is unfit or short of room.
+//! No choice puts two replicas on a host, or one on a node that is unfit, short of room, or out of the leader's reach.
 
 use super::Planner;
 use crate::{
@@ -30,6 +30,8 @@ pub enum Haste {
 struct Rank {
     /// Only a repair with nowhere else to go uses a node that is being emptied.
     draining: bool,
+    /// It can't reach a member that stays.
+    apart: bool,
     zone_clashes: usize,
     slow: bool,
     /// What a patient copy would rather wait than accept.
@@ -66,9 +68,10 @@ impl Planner<'_> {
 
     pub(super) fn could_hold(&self, node: &Node, range: &Range, haste: Haste) -> bool {
         let (spare_parts, able) = if haste == Haste::Urgent {
-            (REPAIR_SPARE_PARTS, true)
+            (REPAIR_SPARE_PARTS, !node.is_apart_from(self.node(self.leader)))
         } else {
-            (MOVE_SPARE_PARTS, node.recovered && node.is_fit(self.now, self.settings))
+            let is_apart = range.footprint.homes.iter().any(|&home| node.is_apart_from(self.node(home)));
+            (MOVE_SPARE_PARTS, node.recovered && node.is_fit(self.now, self.settings) && !is_apart)
         };
         // Values are padded to whole blocks. A node that this would fill would only have to shed the range again.
         let padding_bytes =
@@ -117,6 +120,7 @@ impl Planner<'_> {
             let surplus_peers = self.surplus_peers(&stayers, slot);
             let rank = Rank {
                 draining: node.draining,
+                apart: stayers.iter().any(|stayer| stayer.is_apart_from(node)),
                 zone_clashes: stayers.iter().filter(|stayer| stayer.zone == node.zone).count(),
                 slow: !patient && node.pace.is_slow(),
                 overfills: patient && node.excess_bytes() > 0.0,

@@ -172,3 +172,37 @@ fn a_node_with_a_stale_route_sends_no_write_to_one_that_is_leaving() {
         (cluster.script.censor, cluster.script.orders) = (None, None);
     });
 }
+
+#[test]
+fn a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes() {
+    tell(Shape::default(), |cluster| {
+        cluster.kill(2);
+        cluster.machines[2].wall_skew_ms = 3_600_000;
+        let back_at = |cluster: &Cluster| [0, 1].map(|node| cluster.back_at(node));
+        let before = back_at(cluster);
+        cluster.start(2);
+        let early = Request::Write(cluster.write("k", Some(100)));
+        assert_eq!(cluster.call(2, early), Err(Error::Unavailable), "it would not have expired for an hour");
+        cluster.wait_until_healthy();
+        assert_eq!(back_at(cluster), before);
+        cluster.nodes().for_each(|node| _ = version(cluster.put(node, "k", 100)));
+    });
+}
+
+#[test]
+fn puts_that_are_forwarded_over_a_slow_link_soon_stop_queueing_on_it() {
+    tell(Shape::default(), |cluster| {
+        cluster.sleep(secs(3));
+        let [leader, follower, _] = members(cluster, "k");
+        // Each put takes 0.8 s.
+        cluster.conditions(follower, leader).bytes_per_s = 2_500_000;
+        let mut flood = || {
+            let (began, writes) = (cluster.now, Vec::from_iter((0..12).map(|_| cluster.write("k", Some(2_000_000)))));
+            let sent = Vec::from_iter(writes.into_iter().map(|write| cluster.submit(follower, Request::Write(write))));
+            assert!(sent.into_iter().filter(|&id| cluster.wait(id).is_ok()).count() >= 4);
+            cluster.now - began
+        };
+        let slowest = flood().max(flood());
+        assert!(slowest < secs(5), "an answer took {slowest:?}");
+    });
+}

@@ -25,8 +25,8 @@ fn envelopes() {
     let (boot, epoch) = (BootId(1), Epoch(2));
     let vitals = Vitals { boot, epoch, spare_bytes: 3, stalled: true, stopping: true, ..Vitals::default() };
     golden.variants([
-        Message::Ping { id, time: None },
-        Message::Pong { id, vitals, time: None, leapt_to: None, absences: None },
+        Message::Ping { id, time: None, missed: None },
+        Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences: None },
         Message::Group(GroupMessage {
             range: RangeId(1),
             from: ReplicaId(2),
@@ -166,7 +166,7 @@ fn replies() {
 fn absences() {
     let (id, vitals, absences) = (Default::default(), Vitals::default(), Some(vec![(oncekv_types::NodeId(2), 30)]));
     let mut golden = Golden::default();
-    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, absences });
+    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: None, absences });
     insta::assert_snapshot!(golden);
 }
 
@@ -176,11 +176,12 @@ fn expiries_and_guards() {
     let (id, time) = (Unique::default(), Some(ClusterTime(300)));
     let guard = Some(Box::new(Guard { key: key(), fingerprint: value().fingerprint() }));
     let mut golden = Golden::default();
-    golden.record(Message::Ping { id, time }).record(Message::Pong {
+    golden.record(Message::Ping { id, time, missed: None }).record(Message::Pong {
         id,
         vitals: Vitals::default(),
         time,
         leapt_to: time,
+        reached: None,
         absences: None,
     });
     golden.record(Change::Put { value: value(), attributes: attributes(), modified_unix_ms: None, guard });
@@ -196,6 +197,15 @@ fn expiries_and_guards() {
         waited_ms: 5,
         expiry: time,
     });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn broken_links() {
+    let (id, nodes) = (oncekv_types::Unique::default(), Some(vec![oncekv_types::NodeId(7)]));
+    let (mut golden, vitals) = (Golden::default(), Vitals { broken_links: Some(1), ..Vitals::default() });
+    golden.record(Message::Ping { id, time: None, missed: nodes.clone() });
+    golden.record(Message::Pong { id, vitals, time: None, leapt_to: None, reached: nodes, absences: None });
     insta::assert_snapshot!(golden);
 }
 

@@ -12,6 +12,7 @@ pub fn metrics() -> NodeMetrics {
         client_bytes_total: None,
         waited_us_total: None,
         has_lost_keys: None,
+        apart_from: None,
         ready: true,
         backlogged: false,
         replicas: 1,
@@ -69,6 +70,7 @@ pub fn status() -> ClusterStatus {
     };
     ClusterStatus {
         stored_bytes: 78,
+        ranges_in_too_few_zones: None,
         health: Health::Degraded,
         complete: true,
         ranges: 1,
@@ -154,6 +156,14 @@ fn orders_and_verdicts() {
     ]);
     golden.variants([Health::Healthy, Health::Degraded, Health::Unavailable]);
     golden.variants([Affected::ClusterRecords, Affected::Pieces, Affected::Keys]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn broken_links_and_shared_zones() {
+    let mut golden = Golden::default();
+    golden.record(NodeMetrics { apart_from: Some(vec!["n2".into()]), ..NodeMetrics::default() });
+    golden.record(ClusterStatus { ranges_in_too_few_zones: Some(3), ..ClusterStatus::default() });
     insta::assert_snapshot!(golden);
 }
 

@@ -1,0 +1,116 @@
+//! Two nodes can't reach each other, while all others reach both.
+
+use crate::{fill, members, members_of, route, tell, version};
+use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
+use oncekv_types::{Error, Health, Key, Order, Request, Response, Space};
+use oncekv_wire::{Message, Op};
+
+const KEYS: usize = 64;
+
+fn part(cluster: &mut Cluster, one: usize, other: usize) {
+    cluster.set_cut(one, other, Some(Cut::Drop));
+    cluster.set_cut(other, one, Some(Cut::Drop));
+}
+
+#[test]
+fn every_node_goes_on_serving_every_key_and_the_status_names_the_link() {
+    for nodes in [3, 5] {
+        tell(Shape { nodes, founders: nodes, ..Shape::tiny() }, |cluster| {
+            fill(cluster, 0, 0..KEYS, 8000);
+            cluster.sleep(secs(20));
+            let [one, other, _] = members_of(cluster, &Key::default());
+            part(cluster, one, other);
+            cluster.sleep(secs(10));
+            for _ in 0..4 {
+                for node in cluster.nodes() {
+                    assert_eq!(cluster.scan_all(node).map(|entries| entries.len()), Ok(KEYS));
+                    (0..KEYS).step_by(4).for_each(|key| _ = version(cluster.put(node, &Load::key(key), 8000)));
+                }
+                cluster.sleep(secs(15));
+            }
+            let status = cluster.status(one).unwrap();
+            assert_eq!((status.health, status.ranges_unavailable), (Health::Degraded, 0));
+            assert_eq!(status.nodes[one].metrics.apart_from, Some(vec![format!("n{other}")]));
+        });
+    }
+}
+
+#[test]
+fn a_node_that_dies_and_returns_is_no_broken_link() {
+    tell(Shape::default(), |cluster| {
+        for change in [Cluster::kill, Cluster::start] {
+            change(cluster, 2);
+            let has_broken_link = |cluster: &Cluster| (0..2).any(|node| cluster.metrics(node).apart_from.is_some());
+            assert!(!cluster.run_until(secs(10), has_broken_link));
+        }
+    });
+}
+
+#[test]
+fn a_repair_ends_though_the_leader_cannot_reach_the_emptiest_node() {
+    tell(Shape { nodes: 4, founders: 4, ..Shape::tiny() }, |cluster| {
+        fill(cluster, 0, 0..KEYS, 8000);
+        cluster.sleep(secs(20));
+        let [hub, ..] = members_of(cluster, &Key::default());
+        let [one, other, dead] = [1, 2, 3].map(|step| (hub + step) % 4);
+        part(cluster, one, other);
+        cluster.sleep(secs(10));
+        cluster.kill(dead);
+        cluster.sleep(secs(60));
+        let (dead, hub) = (cluster.id(dead), cluster.id(hub));
+        for route in cluster.routes(cluster.number(hub)).iter().filter(|route| route.range.member(hub).is_some()) {
+            assert!(route.range.voters().filter(|&node| node != dead).count() == 3, "{route:?}");
+        }
+    });
+}
+
+/// Splits the users' range, has another node lead the upper half, and returns both leaders and the order to merge.
+fn two_halves(cluster: &mut Cluster) -> (usize, usize, Order) {
+    let of = |cluster: &mut Cluster, number| route(cluster, &Key::new(Space::User, &Load::key(number))).range;
+    cluster.script.orders = Some(Vec::new());
+    fill(cluster, 0, 0..8, 3000);
+    let whole = of(cluster, 0);
+    cluster.script.orders = Some(vec![Order::Halve { range: whole.id, generation: whole.generation }]);
+    cluster.sleep(secs(5));
+    let ([lower, upper, _], left, right) = (members(cluster, &Load::key(0)), of(cluster, 0), of(cluster, 7));
+    cluster.script.orders = Some(vec![Order::Lead { range: right.id, to: cluster.id(upper) }]);
+    cluster.sleep(secs(5));
+    assert_eq!(members(cluster, &Load::key(7))[0], upper);
+    (lower, upper, Order::Merge { range: left.id, generation: left.generation, right })
+}
+
+#[test]
+fn a_merge_ends_though_the_lower_leader_never_hears_of_the_freeze() {
+    tell(Shape::default(), |cluster| {
+        let (lower, upper, merge) = two_halves(cluster);
+        let Order::Merge { right, .. } = merge.clone() else { unreachable!() };
+        cluster.script.censor = Some(Box::new(move |from, to, message| {
+            (from, to) == (upper, lower) && matches!(message, Message::Group(it) if it.range == right.id)
+        }));
+        cluster.script.orders = Some(vec![merge]);
+        cluster.sleep(secs(10));
+        version(cluster.get(upper, &Load::key(7)));
+        assert_eq!(cluster.routes(upper).len(), 2);
+        cluster.script = Default::default();
+    });
+}
+
+#[test]
+fn a_range_that_stays_frozen_is_called_unavailable() {
+    tell(Shape::default(), |cluster| {
+        let (_, upper, merge) = two_halves(cluster);
+        let (left, frozen) = (merge.range(), std::cell::Cell::new(false));
+        cluster.script.censor = Some(Box::new(move |_, _, message| {
+            frozen.set(frozen.get() || matches!(message, Message::Call { op: Op::Freeze { .. }, .. }));
+            frozen.get() && matches!(message, Message::Group(it) if it.range == left)
+        }));
+        cluster.script.orders = Some(vec![merge]);
+        cluster.sleep(secs(15) + ms(500));
+        assert_eq!(cluster.get(upper, &Load::key(7)), Err(Error::Unavailable));
+        let Ok(Response::Status(status)) = cluster.call(upper, Request::Status) else { panic!("no status") };
+        assert!(
+            status.unavailable.iter().any(|outage| outage.end.is_none() && outage.of == oncekv_types::Affected::Keys)
+        );
+        cluster.script = Default::default();
+    });
+}

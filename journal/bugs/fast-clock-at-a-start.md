@@ -1,0 +1,23 @@
+# A node that started with a fast clock failed other nodes' writes
+
+**Found by** reading, before release 0.3.0. The round's opening check of replication showed it.
+
+**How it showed.** One node restarted with its time of day an hour ahead. The other two refused puts on their open connections, and broke off an upload.
+
+**The cause.** Cluster time is the latest that any node gives. A node that leaps must assume that it was frozen, and that what waits for it is old.
+
+**The fix.** A process gives no time until it has heard a peer's. If that is over 10 s behind, it asks all the nodes that it knows, and heeds none for
+up to 3 s. If all are behind, it takes the latest of their times, and counts itself as having been away. Writes that it took meanwhile are refused, since they
+would expire an hour late. A sole voter never goes back.
+
+**What was rejected.** Taking the first running peer's time, or a majority's. That peer may be the one that was frozen, with a write that is older than
+its receipt. Only the word of every node shows that no receipt has aged since.
+
+**A wrong turn.** At first a write waited until a peer had been heard. A lone survivor then refused `recover`.
+
+**What is left.** If another node is down or starts at the same moment, the fast clock still wins, and those writes get 503 once. From the running node
+that can't be told from its own freeze, so refusing is the only safe answer.
+
+**The cost.** A start with a fast clock beside a dead node takes 3 s longer. So does the first write to a node that has heard no peer since its start.
+
+**Tests.** `a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes`, `a_start_goes_back_only_if_every_peer_is_far_behind_and_only_to_the_latest`.
