@@ -175,7 +175,10 @@ impl Leader {
     /// Gives the key's value a new blob that needs no base, unless its version has changed.
     pub async fn rewrite(&self, key: &Key, item: Item, value: Value) -> Served<Outcome> {
         let fingerprint = value.fingerprint();
-        let Encoded { blob, form } = self.cx.compute(move || oncekv_codec::compress(&value)).await;
+        let Encoded { blob, form } = match self.cx.env(|env| env.settings.compression.suits(key, &value)) {
+            true => self.cx.compute(move || oncekv_codec::compress(&value)).await,
+            false => Encoded { blob: value, form: Form::Plain },
+        };
         let led = self.cx.with(|replicas, _| replicas.owner(key).map(|it| (it.range().id, it.group().term())));
         let (range, term) = led.ok_or_else(|| self.cx.elsewhere(key))?;
         let version = self.cx.env(|env| env.unique());

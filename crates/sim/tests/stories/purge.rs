@@ -361,3 +361,36 @@ fn the_bounds_that_ranges_had_at_a_recovery_go_once_they_have_merged() {
         assert_eq!(holders(cluster, b"secret-folder"), [0; 0]);
     });
 }
+
+#[test]
+fn the_scrub_keeps_no_deleted_name() {
+    let mut shape = Shape::default();
+    shape.settings.storage.scrub_bytes_per_s = 1000;
+    tell(shape, |cluster| {
+        let keys = Vec::from_iter((0..8).map(|number| format!("secret-folder/{number}")));
+        keys.iter().for_each(|key| _ = version(cluster.put(0, key, 200_000)));
+        // Each scrub begins again, and gets no further than the first of them.
+        reboot_all(cluster);
+        cluster.wait_until_healthy();
+        cluster.sleep(secs(10));
+        keys.iter().for_each(|key| _ = cluster.delete(0, key).unwrap());
+        purge(cluster);
+        assert_eq!(holders(cluster, b"secret-folder"), [0; 0]);
+    });
+}
+
+#[test]
+fn a_rewrite_compresses_no_key_that_is_excepted() {
+    tell(Shape::default(), |cluster| {
+        for new_bytes in [Some(40_000), None] {
+            let save = cluster.save_draft("k", new_bytes);
+            version(cluster.call(0, Request::Write(save)));
+        }
+        cluster.machines.iter_mut().for_each(|machine| machine.settings.compression.except = vec!["k".into()]);
+        reboot_all(cluster);
+        cluster.wait_until_healthy();
+        purge(cluster);
+        let Ok(Response::Found { item, .. }) = cluster.get(0, "k") else { panic!("it is absent") };
+        assert!(matches!(item.form, Form::Rewritten { compressed: false, .. }), "{item:?}");
+    });
+}

@@ -26,6 +26,7 @@ use crate::{
     budget::Budget,
     checkpoint::Checkpoints,
     index::Index,
+    index::View,
     jobs::{Chore, Jobs},
     model::Located,
     space::{Demand, Space, Target},
@@ -95,6 +96,11 @@ impl Cleanup {
 
     pub fn rewritten_bytes_total(&self) -> u64 {
         self.rewritten_bytes_total
+    }
+
+    /// For an erasure, before its checkpoint.
+    pub fn forget_deleted_keys(&mut self, view: &View) -> Result<()> {
+        self.scrub.pass_deleted_keys(view)
     }
 
     /// Since when a put has waited for the file that is being made.

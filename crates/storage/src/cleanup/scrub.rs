@@ -8,10 +8,11 @@ use crate::{
     Result,
     budget::User,
     disk::Output,
+    index::View,
     jobs::{Chore, Task},
     model::Located,
 };
-use oncekv_types::{Key, Moment};
+use oncekv_types::{Key, Moment, Span};
 
 pub struct Scrub {
     next: Key,
@@ -29,6 +30,13 @@ impl Scrub {
     /// It is kept across restarts, so that the last keys get their turn too.
     pub fn next_key(&self) -> &Key {
         &self.next
+    }
+
+    /// Moves on to a key that exists, so that no checkpoint has a deleted one's name. It may wait for the disk.
+    pub(super) fn pass_deleted_keys(&mut self, view: &View) -> Result<()> {
+        let first = view.items(&Span::all().from(&self.next)).next().transpose()?;
+        self.next = first.map_or_else(Key::default, |(key, _)| key);
+        Ok(())
     }
 
     pub fn bytes_total(&self) -> u64 {

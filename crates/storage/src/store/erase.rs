@@ -153,6 +153,7 @@ impl Store {
             Stage::Moved(left) => self.locate(move || Ok(left)),
             Stage::Unpin(newest) => self.unpin_through(newest),
             Stage::Sift => {
+                self.cleanup.forget_deleted_keys(self.index.view())?;
                 self.garbage.sift(self.now, true, &self.settings, &mut self.jobs);
                 self.await_all_jobs();
                 Stage::Checkpoint(None)
