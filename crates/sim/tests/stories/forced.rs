@@ -1,9 +1,9 @@
 //! Losses beyond the promises, and the recovery that an operator forces.
 
-use crate::{fill, members, tell, time_to_write, version};
+use crate::{fill, members, route, tell, time_to_write, version};
 use oncekv_placement::rescue::{self, Rescue};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Descriptor, Error, Format, Key, RangeId, Request, Response, Route, Span, Term};
+use oncekv_types::{Descriptor, Epoch, Error, Format, Key, Order, RangeId, Request, Response, Route, Span, Term};
 use oncekv_wire::{Message, Reply};
 
 /// Leaves node 0 with two empty companions, and returns the preview.
@@ -606,6 +606,41 @@ fn a_value_that_the_kept_copy_has_no_room_for_stays_with_the_survivor_that_has_i
         cluster.machines[0].settings.storage = roomy;
         restart(cluster, 0);
         cluster.take_over(2);
+    });
+}
+
+#[test]
+fn so_does_one_that_a_full_learner_has_no_room_for() {
+    let mut shape = Shape { nodes: 4, ..Shape::default() };
+    shape.settings.repair_after = secs(600);
+    tell(shape, |cluster| {
+        cluster.script.orders = Some(Vec::new());
+        let [survivor, lost @ ..] = members(cluster, "k");
+        let learner = cluster.nodes().find(|node| *node != survivor && !lost.contains(node)).unwrap();
+        fill(cluster, survivor, 0..24, 200_000);
+        let roomy = cluster.machines[learner].settings.storage.clone();
+        cluster.machines[learner].settings.storage.log_reserve_bytes = 4 * roomy.capacity_bytes;
+        restart(cluster, learner);
+        cluster.sleep(secs(2));
+        let key = Key::user("k").unwrap();
+        let Descriptor { id: range, generation, .. } = route(cluster, &key).range;
+        let (add, remove) = (Some((cluster.id(learner), Epoch::default())), Some(cluster.id(lost[0])));
+        cluster.script.orders = Some(vec![Order::Move { range, generation, add, remove }]);
+        assert!(cluster.run_until(secs(10), |cluster| cluster.metrics(learner).disk.missing_values > 0));
+        lost.into_iter().for_each(|node| cluster.destroy(node));
+        cluster.sleep(secs(10));
+        cluster.script.orders = None;
+        for mut rescue in cluster.preview_recovery_at(survivor).unwrap() {
+            if rescue.range.id == range {
+                assert!(rescue.range.is_learner(cluster.id(learner)));
+                rescue.node = format!("n{learner}");
+            }
+            assert_eq!(cluster.call(survivor, rescue.request()), Ok(Response::Done));
+        }
+        (0..24).for_each(|number| _ = version(cluster.get(learner, &Load::key(number))));
+        cluster.machines[learner].settings.storage = roomy;
+        restart(cluster, learner);
+        lost.into_iter().for_each(|node| cluster.take_over(node));
     });
 }
 

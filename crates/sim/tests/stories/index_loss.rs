@@ -481,7 +481,15 @@ fn a_conditional_write_that_was_replayed_beside_lost_rows_keeps_its_receipt() {
     });
 }
 
-/// Node 2 has the old row of a key that the others lost, and then take to be absent.
+/// A restart then replays the last entry, where it would otherwise leave it to the recovery.
+fn have_the_commit_noted(cluster: &mut Cluster) {
+    for _ in 0..2 {
+        cluster.sleep(secs(1));
+        version(cluster.put(0, "other", 100));
+    }
+}
+
+/// Node 0 loses the key's row, and so takes it to be absent.
 #[test]
 fn a_wrong_guess_gives_way_to_the_refusal_that_another_copy_has() {
     tell(uncached(), |cluster| {
@@ -491,7 +499,7 @@ fn a_wrong_guess_gives_way_to_the_refusal_that_another_copy_has() {
         let (before, write) = (version(cluster.get(0, &key)), cluster.write(&key, Some(3000)));
         let write = keyed(Write { condition: Condition::absent(), ..write });
         let refusal = cluster.call(0, write.clone());
-        cluster.sleep(secs(2));
+        have_the_commit_noted(cluster);
         lose_and_merge_on_n0(cluster, [items(0..8), items(8..16), items(16..24)]);
         assert_eq!(version(cluster.get(0, &key)), before);
         cluster.delete(0, &key).unwrap();
@@ -512,21 +520,43 @@ fn lose_and_merge_on_n0(cluster: &mut Cluster, losses: [LostSpan; 3]) {
     }
 }
 
-/// The repeat is the last entry, which a restart either replays or leaves to the recovery.
 #[test]
 fn a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have() {
+    for is_replayed in [false, true] {
+        tell(uncached(), |cluster| {
+            load(cluster);
+            let delete = keyed(cluster.write("k", None));
+            cluster.call(0, delete.clone()).unwrap();
+            let later = version(cluster.put(0, "k", 9000));
+            cluster.sleep(secs(3));
+            cluster.eventually("not verified", Cluster::verify);
+            cluster.sleep(secs(40));
+            cluster.call(0, delete).unwrap();
+            cluster.sleep(ms(50));
+            if is_replayed {
+                have_the_commit_noted(cluster);
+            }
+            lose_and_merge_on_n0(cluster, [all_receipts(), items(8..16), items(16..24)]);
+            assert_eq!(version(cluster.get(0, "k")), later);
+        });
+    }
+}
+
+#[test]
+fn nor_a_repeated_put_that_a_restart_has_replayed_without_its_receipt() {
     tell(uncached(), |cluster| {
         load(cluster);
-        let delete = keyed(cluster.write("k", None));
-        cluster.call(0, delete.clone()).unwrap();
+        let put = keyed(cluster.write("k", Some(3000)));
+        let first = version(cluster.call(0, put.clone()));
         let later = version(cluster.put(0, "k", 9000));
         cluster.sleep(secs(3));
         cluster.eventually("not verified", Cluster::verify);
         cluster.sleep(secs(40));
-        cluster.call(0, delete).unwrap();
-        cluster.sleep(ms(50));
+        cluster.call(0, put.clone()).unwrap();
+        have_the_commit_noted(cluster);
         lose_and_merge_on_n0(cluster, [all_receipts(), items(8..16), items(16..24)]);
         assert_eq!(version(cluster.get(0, "k")), later);
+        assert_eq!(version(cluster.call(0, put)), first);
     });
 }
 
