@@ -127,7 +127,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
         let deadline = Instant::now() + PATIENCE;
         let _turn =
             timeout_at(deadline, self.changing.lock()).await.map_err(|_| Error::Overloaded(Limit::Contention))?;
-        let mut number = 0;
+        let (mut number, mut unused) = (0, 0);
         loop {
             let table = self.fresh().await?;
             // Another attempt that is applied after this look changes the table, so the write below can't follow it.
@@ -140,6 +140,9 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
                 None => vouchers::first(&*self.service).await?,
                 kept => kept,
             };
+            // A replica of release 0.3.0 shows no receipts.
+            number = number.max(unused);
+            unused = number + 1;
             let numbered = idempotency_key.map(|text| numbered(text, number));
             if self.replace(through, &table.raw, &records, vouchers, numbered).await? {
                 // The change stands even if this read fails. The background refresh then picks it up.
