@@ -72,6 +72,7 @@ impl From<Command> for today::Command {
                 edit: None,
                 condition: condition.into(),
                 idempotency_key,
+                digest: None,
             }),
             Command::Barrier => Self::Barrier,
             Command::Split { generation, at, right, epochs } => Self::Split {

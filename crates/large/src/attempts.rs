@@ -6,7 +6,7 @@
 //! Invariant: no receipt that stood while a body was arriving has come and gone unseen.
 
 use crate::{Large, ReceiveError, calls::Store};
-use oncekv_types::{Error, FirstWrite, Key, Outcome, Request, Response, Write};
+use oncekv_types::{Change, Error, FirstWrite, Key, Outcome, Request, Response, Write};
 use std::{
     sync::{Arc, OnceLock},
     time::Duration,
@@ -23,6 +23,8 @@ pub(crate) struct Attempts {
     key: Key,
     idempotency_keys: Vec<String>,
     decided: OnceLock<FirstWrite>,
+    /// Of a body that is in pieces.
+    digest: OnceLock<u64>,
 }
 
 impl Attempts {
@@ -45,8 +47,9 @@ impl Large {
     /// For a request that writes `key` under the first of these idempotency keys, and goes on to the next whenever its
     /// condition fails.
     pub fn keyed(self, key: &Key, idempotency_keys: Vec<String>) -> Self {
-        let attempts = (!idempotency_keys.is_empty())
-            .then(|| Arc::new(Attempts { key: key.clone(), idempotency_keys, decided: OnceLock::new() }));
+        let attempts = (!idempotency_keys.is_empty()).then(|| {
+            Arc::new(Attempts { key: key.clone(), idempotency_keys, decided: OnceLock::new(), digest: OnceLock::new() })
+        });
         Self { attempts, ..self }
     }
 
@@ -61,14 +64,22 @@ impl Large {
     }
 
     /// The request's own write must go this way. A body that turned out to be a repeat has not been stored.
-    pub async fn write(&self, write: Write) -> Result<Outcome, Error> {
+    pub async fn write(&self, mut write: Write) -> Result<Outcome, Error> {
+        let digest = self.attempts.as_ref().and_then(|attempts| attempts.digest.get().copied());
+        if let Change::Put { guard: Some(guard), .. } = &mut write.change {
+            guard.digest = digest;
+        }
         if let Some(first) = self.decided() {
-            return Ok(first.answer_to(&write.change));
+            return Ok(first.answer_for(write.change.fingerprint(), digest.or_else(|| write.change.digest())));
         }
         match self.store.service().call(Request::Write(write)).await? {
             Response::Written(outcome) => Ok(outcome),
             other => panic!("a write was answered with {other:?}"),
         }
+    }
+
+    pub(crate) fn note_digest(&self, digest: u64) {
+        self.attempts.iter().for_each(|attempts| _ = attempts.digest.set(digest));
     }
 
     pub(crate) fn decided(&self) -> Option<&FirstWrite> {

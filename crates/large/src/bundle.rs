@@ -117,7 +117,8 @@ impl Pieces {
 
         let began = Instant::now();
         let (record, sealed) = store.seal(bundle).await?;
-        let guard = Guard { key: bundle.record(), fingerprint: record.in_phase(Phase::Sealed).fingerprint() };
+        let guard =
+            Guard { key: bundle.record(), fingerprint: record.in_phase(Phase::Sealed).fingerprint(), digest: None };
         let mut writing = pin!(write(value, attributes, Some(Box::new(guard))));
         // The time is read before each step, because a timer may fire late in a process that was paused.
         let result = poll_fn(|cx| match began.elapsed() < SEAL_LASTS {

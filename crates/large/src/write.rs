@@ -11,6 +11,7 @@ use oncekv_gate::{Reservation, UploadError};
 use oncekv_types::{Condition, Error, Key, MAX_VALUE_BYTES, Value, format};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
+use xxhash_rust::xxh3::Xxh3Default;
 
 /// Enough to keep the disks busy during a round of syncs.
 const BYTES_AT_ONCE: usize = 16 * PIECE_BYTES;
@@ -28,6 +29,8 @@ struct RunWriter<'a> {
     id: u64,
     size_bytes: u64,
     checksum: crc_fast::Digest,
+    /// Of all its runs, for a receipt.
+    digest: Box<Xxh3Default>,
     /// Each gives what it has added to `under_way_bytes`.
     under_way: JoinSet<Result<usize, Error>>,
     under_way_bytes: usize,
@@ -36,7 +39,16 @@ struct RunWriter<'a> {
 impl<'a> RunWriter<'a> {
     fn new(large: &'a Large, bundle: Option<BundleId>, id: u64) -> Self {
         let checksum = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
-        Self { large, bundle, id, size_bytes: 0, checksum, under_way: JoinSet::new(), under_way_bytes: 0 }
+        Self {
+            large,
+            bundle,
+            id,
+            size_bytes: 0,
+            checksum,
+            digest: Box::default(),
+            under_way: JoinSet::new(),
+            under_way_bytes: 0,
+        }
     }
 
     /// Only the last call may bring less than whole pieces. `reservation` is kept until they are stored.
@@ -46,6 +58,7 @@ impl<'a> RunWriter<'a> {
             let piece = Value::new(bytes.split_to(bytes.len().min(PIECE_BYTES)));
             let number = self.size_bytes / PIECE_BYTES as u64;
             self.checksum.update(piece.bytes());
+            self.digest.update(piece.bytes());
             self.size_bytes += piece.size_bytes();
             if let Some(bundle) = self.bundle.filter(|_| self.large.decided().is_none()) {
                 let key = bundle.piece(self.id, number);
@@ -203,6 +216,7 @@ impl Large {
         let mut writer = RunWriter::new(self, draft.as_ref().map(Draft::bundle), ONLY_RUN);
         writer.push(first, reservation).await?;
         let digest = writer.push_rest(&mut body, digest).await?;
+        self.note_digest(writer.digest.digest());
         Ok((self.staged(draft, Manifest { runs: vec![writer.finish().await?] }), digest))
     }
 
@@ -232,6 +246,7 @@ impl Large {
         if body.has_more().await? {
             return Err(UploadError::WrongLength.into());
         }
+        self.note_digest(writer.digest.digest());
         Ok((self.staged(draft, Manifest { runs }), digest))
     }
 

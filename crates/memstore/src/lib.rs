@@ -249,12 +249,12 @@ impl State {
 
     fn write_once(&mut self, write: Write) -> Outcome {
         let Some(text) = write.idempotency_key.clone() else { return self.write(write) };
-        let (name, body) = ((write.key.clone(), text), write.change.fingerprint());
+        let (name, body, digest) = ((write.key.clone(), text), write.change.fingerprint(), write.change.digest());
         if let Some(first) = self.receipts.get(&name) {
-            return first.answer_to(&write.change);
+            return first.answer_for(body, digest);
         }
         let outcome = self.write(write);
-        self.receipts.insert(name, FirstWrite { body, outcome });
+        self.receipts.insert(name, FirstWrite { body, outcome, digest });
         outcome
     }
 

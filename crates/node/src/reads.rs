@@ -15,7 +15,7 @@ use crate::{
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use oncekv_replication::{Surroundings, confirmed_commit};
 use oncekv_storage::Located;
-use oncekv_types::{ByteRange, Error, FirstWrite, Item, Key, NodeId, RangeId, Response, Span, Value};
+use oncekv_types::{ByteRange, Error, Item, Key, NodeId, RangeId, Response, Span, Value};
 use oncekv_wire::{Op, ReadState, Refusal, Reply};
 
 /// This node's part in confirming a read.
@@ -108,7 +108,7 @@ pub async fn receipt(cx: &Cx, key: Key, idempotency_key: String) -> Served<Respo
     cx.with(|replicas, env| {
         let start = &replicas.serving(&key).ok_or_else(|| env.elsewhere(&key))?.range().span.start;
         let found = receipts::find(env.store.view(), start, &key, &idempotency_key)?;
-        Ok(found.map_or(Response::Done, |it| Response::Receipt(FirstWrite { body: it.body, outcome: it.outcome })))
+        Ok(found.map_or(Response::Done, |it| Response::Receipt(it.first_write())))
     })
 }
 

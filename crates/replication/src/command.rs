@@ -118,6 +118,9 @@ pub struct WriteCommand {
     pub idempotency_key: Option<String>,
     #[cbor(n(4), decode_with = "format::strict")]
     pub edit: Option<EditCommand>,
+    /// Format 4. Of its client's body, for its receipt.
+    #[n(5)]
+    pub digest: Option<u64>,
 }
 
 impl WriteCommand {

@@ -17,7 +17,7 @@ fn put(form: Form) -> Option<Put> {
 fn commands() {
     let (mut golden, generation) = (Golden::default(), Generation(1));
     let write = |put, condition, idempotency_key| {
-        Command::Write(WriteCommand { key: key(), put, condition, idempotency_key, edit: None })
+        Command::Write(WriteCommand { key: key(), put, condition, idempotency_key, edit: None, digest: None })
     };
     golden.variants([
         Command::Reconfigure { generation, members: vec![MEMBER] },
@@ -87,6 +87,7 @@ fn edits() {
         condition: condition(),
         idempotency_key: None,
         edit: Some(edit),
+        digest: None,
     });
     golden.variants([
         Effect::Nothing,
@@ -95,5 +96,13 @@ fn edits() {
         Effect::Extend(extension(vec!["d".into()])),
         Effect::Put,
     ]);
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn a_write_with_a_digest() {
+    let (condition, idempotency_key) = (Condition::default(), Some("i".into()));
+    let mut golden = Golden::default();
+    golden.record(WriteCommand { key: key(), put: None, condition, idempotency_key, edit: None, digest: Some(7) });
     insta::assert_snapshot!(golden);
 }

@@ -52,7 +52,7 @@ pub fn race_a_guard(cluster: &mut Cluster, node: usize) {
     let key = Key::new(Space::User, &name);
     let seal = cluster.write(SEAL, Some(20));
     let Change::Put { value, .. } = &seal.change else { unreachable!("it has a size") };
-    let sealed = Guard { key: seal.key.clone(), fingerprint: value.fingerprint() };
+    let sealed = Guard { key: seal.key.clone(), fingerprint: value.fingerprint(), digest: None };
     if cluster.call(node, Request::Write(seal)).is_err() {
         return;
     }

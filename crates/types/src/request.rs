@@ -40,6 +40,14 @@ impl Change {
         }
     }
 
+    /// Tells apart bodies that have one fingerprint, as all records of one size do that end with their own CRC.
+    pub fn digest(&self) -> Option<u64> {
+        match self {
+            Self::Put { guard: Some(guard), .. } => guard.digest,
+            _ => self.body().map(|body| xxhash_rust::xxh3::xxh3_64(body.bytes())),
+        }
+    }
+
     /// What a receipt keeps of its body. A patch's differs from that of a put of the same bytes.
     pub fn fingerprint(&self) -> Option<crate::Fingerprint> {
         let sent = self.body()?.fingerprint();
@@ -55,6 +63,9 @@ pub struct Guard {
     pub key: Key,
     #[n(1)]
     pub fingerprint: crate::Fingerprint,
+    /// The put's [`Change::digest`], since its value is only a manifest of the bytes that its client sent.
+    #[n(2)]
+    pub digest: Option<u64>,
 }
 
 /// What must be true of the key, in commit order, for a write to take effect. The default is nothing.
@@ -157,12 +168,20 @@ pub struct FirstWrite {
     pub body: Option<crate::Fingerprint>,
     #[n(1)]
     pub outcome: Outcome,
+    /// As [`Change::digest`] gives it. There is none before format 4.
+    #[n(2)]
+    pub digest: Option<u64>,
 }
 
 impl FirstWrite {
     /// What a later write under that key gets.
     pub fn answer_to(&self, change: &Change) -> Outcome {
-        if self.body == change.fingerprint() { self.outcome } else { Outcome::IdempotencyMismatch }
+        self.answer_for(change.fingerprint(), change.digest())
+    }
+
+    pub fn answer_for(&self, body: Option<crate::Fingerprint>, digest: Option<u64>) -> Outcome {
+        let is_same = self.body == body && self.digest.zip(digest).is_none_or(|(first, later)| first == later);
+        if is_same { self.outcome } else { Outcome::IdempotencyMismatch }
     }
 }
 

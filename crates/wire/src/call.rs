@@ -304,6 +304,15 @@ pub struct Receipt {
     /// Only a forced recovery reads it, since releases before 0.4.0 keep none.
     #[n(4)]
     pub origin: Option<Origin>,
+    /// Format 4.
+    #[n(5)]
+    pub digest: Option<u64>,
+}
+
+impl Receipt {
+    pub fn first_write(&self) -> oncekv_types::FirstWrite {
+        oncekv_types::FirstWrite { body: self.body, outcome: self.outcome, digest: self.digest }
+    }
 }
 
 /// The entry that made a receipt.

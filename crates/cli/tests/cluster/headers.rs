@@ -119,3 +119,13 @@ fn a_delete_of_many_keys_takes_effect_once_and_names_those_it_skipped() {
     assert_eq!(delete(1, &once, json!({ "keys": ["d"] })).status, 422);
     assert_eq!(delete(1, &once, json!({ "keys": ["d", "e"] })).json(), json!({ "skipped": ["d"] }));
 }
+
+#[test]
+fn a_body_with_the_same_checksum_is_no_repeat() {
+    let cluster = Cluster::start("--nodes 1");
+    let put = |text: &[u8]| {
+        let sealed = [text, &oncekv_types::checksum(text).to_le_bytes()].concat();
+        cluster.node(1).send("PUT", &kv("k"), &[("Idempotency-Key", "once")], &sealed).status
+    };
+    assert_eq!([put(b"balance: 100"), put(b"balance: 250"), put(b"balance: 100")], [200, 422, 200]);
+}

@@ -78,3 +78,15 @@ async fn a_large_repeat_needs_no_room() {
     assert_eq!(put(&node, &value, 0).await, Ok(first));
     assert_eq!(put(&node, &bytes(2, SIZE), 0).await, Ok(Outcome::IdempotencyMismatch));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_body_with_the_same_checksum_is_no_repeat() {
+    let sealed = |seed| {
+        let data = bytes(seed, SIZE);
+        Bytes::from([&data[..], &oncekv_types::checksum(&data).to_le_bytes()].concat())
+    };
+    let (node, first, other) = (Process::alone(), sealed(1), sealed(2));
+    assert_eq!(oncekv_types::checksum(&first), oncekv_types::checksum(&other));
+    let stored = put(&node, &first, 0).await;
+    assert_eq!([put(&node, &other, 0).await, put(&node, &first, 0).await], [Ok(Outcome::IdempotencyMismatch), stored]);
+}

@@ -105,14 +105,14 @@ fn apply_write(
     place: Place,
 ) -> Result<Fate> {
     let (body, stored_bytes) = (write.body(), write.stored_bytes());
-    let WriteCommand { key, put, condition, idempotency_key, edit } = write;
+    let WriteCommand { key, put, condition, idempotency_key, edit, digest } = write;
     let store = env.store.writable(replicas.custody);
     let replica = replicas.at(range);
     if let Some(text) = &idempotency_key
         && let Some(first) = receipts::find(store.view(), &replica.range().span.start, &key, text)?
     {
         store.discard(place);
-        return Ok(Fate::Written(if first.body == body { first.outcome } else { Outcome::IdempotencyMismatch }));
+        return Ok(Fate::Written(first.first_write().answer_for(body, digest)));
     }
     replica.meter.note_write(&key, stored_bytes.unwrap_or(0));
     let old = store.replaced_by_entry(&key)?;
@@ -155,7 +155,7 @@ fn apply_write(
         let may_be_repeat = !store.loss().is_empty()
             && store.loss().touches_shelf(Shelf::Receipts, &receipt_key, &[&receipt_key[..], &[0]].concat());
         let origin = Some(Origin { as_of, is_guess: is_guess || may_be_repeat });
-        records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false, step: None, origin });
+        records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false, step: None, origin, digest });
     }
     Ok(Fate::Written(outcome))
 }
@@ -215,7 +215,8 @@ fn delete_span(replica: &mut Replica, store: &mut Store, as_of: AsOf, deletion: 
         step.keys += 1;
     }
     let origin = Some(Origin { as_of, is_guess: false });
-    let receipt = Receipt { body: None, outcome: Outcome::Deleted, aged: false, step: Some(step.clone()), origin };
+    let receipt =
+        Receipt { body: None, outcome: Outcome::Deleted, aged: false, step: Some(step.clone()), origin, digest: None };
     records::save_receipt(store, &receipt_key, &receipt);
     Ok(step)
 }

@@ -303,6 +303,7 @@ mod tests {
                 put: None,
                 condition: Condition::default(),
                 idempotency_key: None,
+                digest: None,
             }),
         };
         let entry = |(index, name)| {

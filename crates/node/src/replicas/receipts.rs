@@ -173,7 +173,7 @@ mod tests {
     fn an_anonymous_receipt_keeps_its_bytes_and_has_no_name() {
         let (start, named) = (Key::user("a").unwrap(), key(&Key::user("ada").unwrap(), "once"));
         let step = Some(oncekv_types::Step { keys: 1, next: Key::user("b").unwrap() });
-        let receipt = Receipt { body: None, outcome: Outcome::Deleted, aged: false, step, origin: None };
+        let receipt = Receipt { body: None, outcome: Outcome::Deleted, aged: false, step, origin: None, digest: None };
         let (anonymous, masked) = (anonymous_key(&start, &named), mask(receipt.clone(), &named));
         assert_eq!((name(&anonymous), mask(masked.clone(), &named)), (None, receipt));
         insta::assert_snapshot!(format!("{anonymous:02x?}\n{:02x?}", masked.step.unwrap().next.raw()));

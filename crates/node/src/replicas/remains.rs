@@ -305,7 +305,7 @@ mod tests {
             Put { fingerprint, unix_ms: 0, attributes: Default::default(), form: Default::default() }
         });
         let (key, idempotency_key) = (Key::new(Space::User, "k"), Some("once".into()));
-        WriteCommand { key, put, condition: Default::default(), idempotency_key, edit: None }
+        WriteCommand { key, put, condition: Default::default(), idempotency_key, edit: None, digest: None }
     }
 
     fn at(index: u64) -> AsOf {
@@ -314,7 +314,7 @@ mod tests {
 
     fn with_receipt(write: &WriteCommand, outcome: Outcome, as_of: Option<AsOf>) -> Remains {
         let origin = as_of.map(|as_of| Origin { as_of, is_guess: false });
-        let receipt = Receipt { body: write.body(), outcome, aged: false, step: None, origin };
+        let receipt = Receipt { body: write.body(), outcome, aged: false, step: None, origin, digest: None };
         let mut remains = Remains::default();
         remains.set_receipts_aside(vec![(receipts::key(&write.key, "once").into(), receipt)]);
         remains

@@ -43,6 +43,7 @@ pub struct Asked {
     pub patch: Patch,
     pub condition: Condition,
     pub idempotency_key: Option<String>,
+    pub digest: Option<u64>,
     pub since: Moment,
     pub expiry: Option<ClusterTime>,
     pub fate: Sender<Fate>,
@@ -75,10 +76,10 @@ pub struct Plan {
 impl Plan {
     /// The write to propose, and who waits to hear of it.
     pub fn into_write(self, key: &Key, asked: Asked) -> (Ready, Sender<Fate>) {
-        let Asked { range, term, version, patch, condition, idempotency_key, since, expiry, fate } = asked;
+        let Asked { range, term, version, patch, condition, idempotency_key, digest, since, expiry, fate } = asked;
         let edit = EditCommand { body: patch.edits.fingerprint(), from: self.from, effect: self.effect };
         let (put, blob) = self.folded.unzip();
-        let command = WriteCommand { key: key.clone(), put, condition, idempotency_key, edit: Some(edit) };
+        let command = WriteCommand { key: key.clone(), put, condition, idempotency_key, edit: Some(edit), digest };
         (Ready { range, term, version, command, blob, since, expiry, guarded_at: None }, fate)
     }
 }

@@ -22,8 +22,8 @@ use futures_channel::oneshot;
 use oncekv_codec::Encoded;
 use oncekv_replication::{Put, WriteCommand};
 use oncekv_types::{
-    Blob, Change, ClusterTime, Condition, Error, Form, Guard, Item, Key, Limit, Moment, Outcome, RangeId, Term, Value,
-    Version, Write,
+    Blob, Change, ClusterTime, Condition, Error, Form, Format, Guard, Item, Key, Limit, Moment, Outcome, RangeId, Term,
+    Value, Version, Write,
 };
 use oncekv_wire::Refusal;
 use std::{sync::Arc, time::Duration};
@@ -86,9 +86,11 @@ impl Leader {
         // A write keeps its place in line from one try to the next, but still gets some time here.
         let waited = Duration::from_millis(waited_ms.into()).min(WAIT_AT_MOST / 2);
         let since = Moment(self.cx.now().0.saturating_sub(waited));
+        let keeps_digest = idempotency_key.is_some() && self.cx.env(|env| env.formats.active() >= Format::FOURTH);
+        let digest = if keeps_digest { change.digest() } else { None };
         if let Change::Patch(patch) = change {
             let (fate, told) = oneshot::channel();
-            let edit = Asked { range, term, version, patch, condition, idempotency_key, since, expiry, fate };
+            let edit = Asked { range, term, version, patch, condition, idempotency_key, digest, since, expiry, fate };
             if self.turns.turns_away(&edit, self.cx.env(|env| env.settings.waiting_bytes) / 2) {
                 return Err(Error::Overloaded(Limit::Contention).into());
             }
@@ -116,7 +118,7 @@ impl Leader {
             }
             Change::Delete | Change::Patch(_) => (None, None),
         };
-        let command = WriteCommand { key, put, condition, idempotency_key, edit: None };
+        let command = WriteCommand { key, put, condition, idempotency_key, edit: None, digest };
         let since = dated.as_ref().map_or(since, |dated| dated.since);
         let outcome = self.submit(Ready { range, term, version, command, blob, since, expiry, guarded_at }).await;
         if let Some(dated) = dated {
@@ -186,7 +188,14 @@ impl Leader {
             Form::Rewritten { blob: Blob { version, fingerprint: blob.fingerprint() }, compressed: !form.is_plain() };
         let put = Put { fingerprint, unix_ms: item.modified_unix_ms, attributes: item.attributes, form };
         let condition = Condition::version(item.version);
-        let command = WriteCommand { key: key.clone(), put: Some(put), condition, idempotency_key: None, edit: None };
+        let command = WriteCommand {
+            key: key.clone(),
+            put: Some(put),
+            condition,
+            idempotency_key: None,
+            edit: None,
+            digest: None,
+        };
         let since = self.cx.now();
         let expiry = Some(self.cx.env(|env| env.clock.expiry()));
         self.submit(Ready { range, term, version, command, blob: Some(blob), since, expiry, guarded_at: None }).await

@@ -120,7 +120,14 @@ fn replies() {
     let mut golden = Golden::default();
     let (replica, commit) = (ReplicaId(1), Some(POSITION));
     let state = RangeState { range: descriptor(), applied: POSITION, merge: Merge::None };
-    let receipt = Receipt { body: Some(FINGERPRINT), outcome: Outcome::Deleted, aged: true, step: None, origin: None };
+    let receipt = Receipt {
+        body: Some(FINGERPRINT),
+        outcome: Outcome::Deleted,
+        aged: true,
+        step: None,
+        origin: None,
+        digest: None,
+    };
     golden.record(Receipt { step: Some(oncekv_types::Step { keys: 1, next: key() }), ..receipt.clone() });
     golden.variants([
         Reply::Client(Response::Done),
@@ -174,7 +181,7 @@ fn absences() {
 fn expiries_and_guards() {
     use oncekv_types::{Change, ClusterTime, DeleteSpan, Guard, Unique};
     let (id, time) = (Unique::default(), Some(ClusterTime(300)));
-    let guard = Some(Box::new(Guard { key: key(), fingerprint: value().fingerprint() }));
+    let guard = Some(Box::new(Guard { key: key(), fingerprint: value().fingerprint(), digest: None }));
     let mut golden = Golden::default();
     golden.record(Message::Ping { id, time, missed: None }).record(Message::Pong {
         id,
@@ -236,5 +243,16 @@ fn remains_with_when_they_were_current() {
 fn vitals_of_a_short_index() {
     let mut golden = Golden::default();
     golden.record(Vitals { short_index: Some(oncekv_wire::ShortIndex { awaits_merge: true }), ..Vitals::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn digests_and_the_time_of_day() {
+    let (outcome, digest) = (oncekv_types::Outcome::Deleted, Some(7));
+    let receipt = Receipt { body: None, outcome, aged: false, step: None, origin: None, digest };
+    let mut golden = Golden::default();
+    golden.record(receipt.first_write()).record(receipt);
+    golden.record(oncekv_types::Guard { key: key(), fingerprint: FINGERPRINT, digest });
+    golden.record(Vitals { unix_ms: Some(5), ..Vitals::default() });
     insta::assert_snapshot!(golden);
 }

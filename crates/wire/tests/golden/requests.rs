@@ -149,7 +149,11 @@ fn answers() {
         Response::Step(Step { keys: 1, next: key() }),
         Response::Purge(PurgeProgress::Finished),
         Response::Setbacks(oncekv_types::Setbacks { keys: vec![(key(), oncekv_types::Setback::Older)], more: 2 }),
-        Response::Receipt(oncekv_types::FirstWrite { body: Some(FINGERPRINT), outcome: Outcome::Deleted }),
+        Response::Receipt(oncekv_types::FirstWrite {
+            body: Some(FINGERPRINT),
+            outcome: Outcome::Deleted,
+            digest: None,
+        }),
     ]);
     golden.variants([PurgeProgress::UnderWay("u".into()), PurgeProgress::Finished, PurgeProgress::Failed("f".into())]);
     golden.variants([
