@@ -163,7 +163,7 @@ def folder(nodes: Nodes, sources: list[bytes], count: int) -> None:
         step("cp -r down", "cp", "-r", f"kv:{prefix}", "files")
         assert {file.name: file.read_bytes() for file in Path("files").iterdir()} == files
         step("rm -r", "rm", "-r", prefix, figure="deleted")
-        timed(f"{name}, purge", lambda: nodes.run("purge"))
+        timed(f"{name}, purge", lambda: nodes.run("purge", "--accept-bounds"))
     shutil.rmtree("files")
     os.remove("folder.tar")
 

@@ -8,7 +8,7 @@ read back whole, and its upload was listed as open. An abort, or the sweep a day
 **Cause.** The bundle's record had gone back to `Open`, while the manifest's range had lost nothing. Three places deleted an open bundle with no
 look at its key, since "it has never been a value". Release 0.2.0's collector had still looked.
 
-**Fix.** All three go through `end_open`, which looks at the key, and settles the bundle if it is the value there. A plain put takes the same way.
+**Fix.** All three go through `end_open`, which looks at the key, and settles the bundle if it is the value there. A plain put whose survivor had missed only its seal lost its pieces too, with no abort.
 The reverse case is mended too: a manifest that comes back finds its record's wait over and its last readers fixed, so the collector restarts that wait.
 
 **What stays open.** If the record is lost altogether and every piece survives, nothing names the key, and the pieces are deleted. That takes a range

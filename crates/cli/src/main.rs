@@ -61,7 +61,7 @@ enum Command {
     /// Have every replica read its values, and compare them
     Verify(admin::verify::Options),
     /// Erase every deleted or overwritten value from the files of all nodes
-    Purge,
+    Purge(admin::purge::Options),
     /// Drain, forget or check a node
     #[command(subcommand)]
     Node(admin::node::Command),
@@ -95,7 +95,7 @@ async fn run(Arguments { command, client }: Arguments) -> Result<()> {
         Command::CheckBackup(options) => options.run(client.json, client.ca).await,
         Command::Status(options) => options.run(&client.connect()?).await,
         Command::Verify(options) => options.run(&client.connect()?).await,
-        Command::Purge => admin::purge::run(&client.connect()?).await,
+        Command::Purge(options) => admin::purge::run(options, &client.connect()?).await,
         Command::Node(command) => command.run(&client.connect()?).await,
         Command::FinishUpgrade(options) => options.run(&client.connect()?).await,
         Command::Recover(options) => options.run(&client.connect()?).await,

@@ -1,6 +1,7 @@
 //! The commands for operators.
 
 mod audit;
+mod bounds;
 mod findings;
 pub mod keys;
 pub mod node;

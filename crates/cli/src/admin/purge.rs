@@ -1,23 +1,31 @@
 //! `purge`. It succeeds only if every node has erased all that was deleted or overwritten before it began.
 
-use super::{Map, describe};
+use super::{Map, bounds, describe};
 use crate::{
     connect::Cluster,
     output::{counted, progress, say},
 };
 use anyhow::{Result, bail, ensure};
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::future::join_all;
 use indicatif::ProgressBar;
 use oncekv_client::Method;
 use oncekv_placement::purge::{self, Carrier, Nodes, Outcome, Problem};
-use oncekv_types::{NodeStatus, PurgeProgress, Request, Response, Space, Span};
+use oncekv_types::{NodeStatus, PurgeProgress, Request, Response, Span};
 use serde::Serialize;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 /// Enough to sit out an election, or a node's restart.
 const ATTEMPTS: usize = 5;
+/// A range may split at a key that has just been deleted, since its traffic was there. Another pass waits for that to merge.
+const PASSES: usize = 3;
 const PAUSE: Duration = Duration::from_secs(1);
-const LOOKUPS_AT_ONCE: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Succeed though range bounds still have the beginnings of deleted keys' names, and don't wait for them to merge
+    #[arg(long)]
+    accept_bounds: bool,
+}
 
 #[derive(Default, Serialize)]
 struct Report {
@@ -29,12 +37,13 @@ struct Report {
     unreachable: Vec<String>,
     problems: Vec<String>,
     /// A range begins with as much of a key's name as tells it from the key before. No live key begins with these.
-    bounds_left: Vec<String>,
+    bounds_left: BTreeSet<String>,
 }
 
-pub async fn run(cluster: &Cluster) -> Result<()> {
-    let mut carrier = OverHttp { cluster, bar: progress("{spinner} {elapsed}: {msg}") };
-    let outcome = purge::run(&mut carrier, rand::random()).await;
+pub async fn run(Options { accept_bounds }: Options, cluster: &Cluster) -> Result<()> {
+    let bar = progress("{spinner} {elapsed}: {msg}");
+    let mut carrier = OverHttp { cluster, bar, accept_bounds, bounds_left: Ok(BTreeSet::new()) };
+    let outcome = carrier.passes().await;
     carrier.bar.finish_and_clear();
     let Outcome { rewritten, purged, problems } = outcome.map_err(anyhow::Error::msg)?;
     let mut report = Report { rewritten, purged, ..Report::default() };
@@ -53,11 +62,18 @@ pub async fn run(cluster: &Cluster) -> Result<()> {
         });
     }
 
-    report.bounds_left = bounds_left(cluster).await;
-    let note = report.bounds_left.first().map(|first| {
+    match carrier.bounds_left {
+        Ok(bounds) => report.bounds_left = bounds,
+        Err(error) => report.problems.push(format!("the ranges' bounds were not checked: {error:#}")),
+    }
+    let mut note = report.bounds_left.first().map(|first| {
         let bounds = counted(report.bounds_left.len() as u64, "range bound");
         format!("Left: the beginnings of deleted keys' names in {bounds}, such as {first:?}. `--json` lists all")
     });
+    let refused = note.take_if(|_| !accept_bounds);
+    report
+        .problems
+        .extend(refused.map(|note| format!("{note}. Purge again once they have merged, or give --accept-bounds")));
 
     report.ok = report.problems.is_empty();
     let purged = counted(report.purged.len() as u64, "node");
@@ -71,18 +87,6 @@ pub async fn run(cluster: &Cluster) -> Result<()> {
     ensure!(report.unreachable.is_empty(), "could not reach {}", report.unreachable.join(", "));
     ensure!(report.ok, "some of what was deleted may remain");
     Ok(())
-}
-
-/// One that can't be looked up counts as left.
-async fn bounds_left(cluster: &Cluster) -> Vec<String> {
-    let routes = Map::fetch(cluster, Span::all()).await.map(|map| map.routes).unwrap_or_default();
-    let starts = routes.into_iter().map(|route| route.range.span.start).filter(|start| start.is_in(Space::User));
-    let if_left = async |bound: String| {
-        let has_key = async { anyhow::Ok(cluster.client.scan(&bound).limit(1).await?.next().await?.is_some()) };
-        (!has_key.await.unwrap_or(false)).then_some(bound)
-    };
-    let bounds = starts.map(|start| start.name().into_owned()).filter(|bound| !bound.is_empty());
-    stream::iter(bounds).map(if_left).buffered(LOOKUPS_AT_ONCE).filter_map(async |left| left).collect().await
 }
 
 /// Every call of a purge may be repeated. One that is refused for good, as for a lack of rights, is not.
@@ -111,6 +115,32 @@ async fn collect_pieces(cluster: &Cluster, bar: &ProgressBar) -> Result<()> {
 struct OverHttp<'a> {
     cluster: &'a Cluster,
     bar: ProgressBar,
+    accept_bounds: bool,
+    /// Noted before the nodes erase too, since one that merges meanwhile may stay in their files.
+    bounds_left: Result<BTreeSet<String>>,
+}
+
+impl OverHttp<'_> {
+    async fn passes(&mut self) -> Result<Outcome, String> {
+        let (mut passes, mut rewritten) = (0, 0);
+        loop {
+            let outcome = purge::run(self, rand::random()).await?;
+            (passes, rewritten) = (passes + 1, rewritten + outcome.rewritten);
+            let mut are_all_new = false;
+            if let Ok(before) = &mut self.bounds_left {
+                match patiently(async || bounds::of_deleted_keys(self.cluster).await).await {
+                    Ok(after) => {
+                        are_all_new = before.is_empty() && !after.is_empty();
+                        before.extend(after);
+                    }
+                    Err(error) => self.bounds_left = Err(error),
+                }
+            }
+            if !are_all_new || self.accept_bounds || !outcome.problems.is_empty() || passes == PASSES {
+                return Ok(Outcome { rewritten, ..outcome });
+            }
+        }
+    }
 }
 
 fn in_words(error: impl Into<anyhow::Error>) -> String {
@@ -119,7 +149,14 @@ fn in_words(error: impl Into<anyhow::Error>) -> String {
 
 impl Carrier for OverHttp<'_> {
     async fn collect_pieces(&mut self) -> Result<(), String> {
-        patiently(async || collect_pieces(self.cluster, &self.bar).await).await.map_err(in_words)
+        let collected = patiently(async || collect_pieces(self.cluster, &self.bar).await).await.map_err(in_words);
+        // Only now are the ranges of dead pieces and parts empty.
+        if !self.accept_bounds {
+            self.bar.set_message("waiting for emptied ranges to merge");
+            let _or_they_are_listed = bounds::await_merges(self.cluster).await;
+        }
+        self.bounds_left = patiently(async || bounds::of_deleted_keys(self.cluster).await).await;
+        collected
     }
 
     async fn spans(&mut self) -> Result<(Vec<Span>, usize), String> {

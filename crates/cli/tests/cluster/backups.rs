@@ -454,7 +454,7 @@ fn a_backup_to_a_file_outlives_a_purge() {
         thread::sleep(Duration::from_millis(1));
     }
     kill_process(Pid::from_child(&backup), Signal::STOP).unwrap();
-    let steps = ["rm secret", "purge"].map(|line| cluster.run(line));
+    let steps = ["rm secret", "purge --accept-bounds"].map(|line| cluster.run(line));
     kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
     assert!(steps.iter().all(|ran| ran.ok));
     assert_eq!(succeeded(backup)["keys"], 200);

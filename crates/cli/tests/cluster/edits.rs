@@ -133,7 +133,7 @@ fn purge_erases_what_edits_removed_from_a_value_and_from_its_tail() {
     assert!(holders(&in_value) >= 2 && holders(in_tail.as_bytes()) >= 2);
     let before = node.get(&kv("k"));
 
-    cluster.run("purge").text();
+    cluster.run("purge --accept-bounds").text();
     assert_eq!([&in_value, in_tail.as_bytes()].map(holders), [0, 0]);
     let after = cluster.node(2).get(&kv("k"));
     assert!(after.body == [&value[..100], &value[132..]].concat() && after.header("etag") == before.header("etag"));

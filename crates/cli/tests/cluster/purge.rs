@@ -88,7 +88,7 @@ fn purge_leaves_no_dead_value_in_any_file_and_names_the_nodes_that_are_down() {
     let found = holders(&cluster, &marks);
     assert!(found.iter().all(|(_, nodes)| nodes.len() >= 2), "{found:?}");
 
-    let report = cluster.run("purge --json").json();
+    let report = cluster.run("purge --accept-bounds --json").json();
     assert_eq!((&report["purged"], &report["rewritten"]), (&json!(["n1", "n2", "n3"]), &json!(1)));
     let found = holders(&cluster, &marks);
     assert!(found.iter().all(|(_, nodes)| nodes.is_empty()), "{found:?}");
@@ -98,7 +98,7 @@ fn purge_leaves_no_dead_value_in_any_file_and_names_the_nodes_that_are_down() {
     cluster.run("verify").text();
 
     cluster.kill(3);
-    cluster.run("purge").fails_with("could not reach n3");
+    cluster.run("purge --accept-bounds").fails_with("could not reach n3");
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn purge_erases_the_names_of_deleted_keys_and_their_writes_still_take_effect_onc
     let marks = names.each_ref().map(|(how, key)| (how.clone(), key.as_bytes()[key.len() - MARK_BYTES..].to_vec()));
     assert!(holders(&cluster, &marks).iter().all(|(_, nodes)| nodes.len() >= 2));
 
-    cluster.run("purge").text();
+    cluster.run("purge --accept-bounds").text();
     let found = holders(&cluster, &marks);
     assert!(found.iter().all(|(_, nodes)| nodes.is_empty()), "{found:?}");
     assert_eq!(names.each_ref().map(|(_, key)| put(key).header("etag").to_owned()), versions);
@@ -120,7 +120,7 @@ fn purge_erases_the_names_of_deleted_keys_and_their_writes_still_take_effect_onc
 }
 
 #[test]
-fn purge_names_the_range_bounds_that_only_deleted_keys_began_with() {
+fn purge_fails_for_the_range_bounds_that_only_deleted_keys_began_with() {
     let cluster = Cluster::start("--nodes 1 --set range.max_size=1MiB");
     let bounds = || {
         let routes = cluster.node(1).get("/v1/routes").json()["routes"].take();
@@ -131,8 +131,11 @@ fn purge_names_the_range_bounds_that_only_deleted_keys_began_with() {
     until("it has split", || bounds() == ["z"]);
     assert_eq!(cluster.run("purge --json").json()["bounds_left"], json!([]));
     cluster.run("rm zoe").text();
-    let left = cluster.run("purge --json").json()["bounds_left"].take();
-    assert!(left == json!(["z"]) || bounds().is_empty(), "{left}");
+    // The other range is too large to take this one in.
+    let refused = cluster.run("purge");
+    refused.fails_with("may remain");
+    assert!(refused.out.starts_with(b"INCOMPLETE"));
+    assert_eq!(cluster.run("purge --accept-bounds --json").json()["bounds_left"], json!(["z"]));
 }
 
 #[test]
@@ -150,7 +153,7 @@ fn purge_erases_the_pieces_of_a_put_whose_node_was_killed() {
 
     cluster.node(2).put("film", &value);
     assert_eq!(cluster.node(2).send("DELETE", &kv("film"), &[], b"").status, 204);
-    cluster.run("purge").text();
+    cluster.run("purge --accept-bounds").text();
     assert_eq!(holders(&cluster, &marks)[0].1, BTreeSet::new());
 }
 
