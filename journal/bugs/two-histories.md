@@ -16,6 +16,9 @@ noticed, and the side that would be overwritten stops:
   own generation answers, or none elects a leader in 10 s, it goes as before.
 - A replica whose leader calls an entry committed that conflicts with its own commits is written off at once.
 
+No node can tell a peer that is cut off from a dead one, but the operator's command often can. So `recover` now asks each node that it would give up directly, at its address for clients,
+and refuses if that very node of that cluster answers.
+
 Every random run asserts that neither ever happens within the fault model.
 
 | Other option | Verdict |
@@ -28,7 +31,7 @@ Every random run asserts that neither ever happens within the fault model.
 
 **Cost.** An obsolete replica stays for one more round trip. A follower compares one position for each append. Nodes that were given up while they ran must now be erased, where they used to rejoin.
 
-**Tests.** The stories in `two_histories.rs`.
+**Tests.** The stories in `two_histories.rs`, and the first trial of the scenario `given-up`.
 
 ## What stays open
 
@@ -36,7 +39,7 @@ In each of these, both sides serve for as long as they are apart. Each is a pair
 
 | Fault | Why no rule can close it | When the two meet |
 |---|---|---|
-| `recover` gives up two nodes that are only cut off | The two see what they would if the third had died, and must serve. The third sees what it would if they had been destroyed, and `recover` must work. A lease would have the pair stop whenever a third is dead for a minute | The pair stops with its data |
+| `recover` gives up two nodes that are only cut off, from the command too | The two see what they would if the third had died, and must serve. The third sees what it would if they had been destroyed, and `recover` must work. A lease would have the pair stop whenever a third is dead for a minute | The pair stops with its data |
 | `recover` runs on a folder that was forgotten | It sees the same whether the others were destroyed or forgot it. They see the same whether it died or was recovered, and must start without a forgotten node | The others refuse that folder. If its route reaches them all the same, they stop with their data |
 | A machine goes back to a snapshot with its memory | It and a lagging peer see what they would if it had only hung since the snapshot, and the third had died. Only doubt after every pause and restart would help, and then two of three never serve after one | The third stops with the writes |
 

@@ -6,9 +6,9 @@ use oncekv_access::Credentials;
 use oncekv_client::{Client, Error, Method};
 use oncekv_types::{Request, Response};
 use serde::Serialize;
-use std::{fmt::Display, fs, path::PathBuf};
+use std::{fmt::Display, fs, path::PathBuf, time::Duration};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Options of client commands", next_display_order = 100)]
 pub struct Options {
     /// Any node; several may be given, with commas
@@ -36,6 +36,7 @@ pub struct Cluster {
     /// The file that `--ca` names.
     pub ca: Option<PathBuf>,
     pub json: bool,
+    options: Options,
 }
 
 impl Options {
@@ -50,11 +51,16 @@ impl Options {
         if let Some(path) = &self.ca {
             builder = builder.ca_pem(fs::read(path).context(path.display().to_string())?);
         }
-        Ok(Cluster { client: builder.build()?, ca: self.ca.clone(), json: self.json })
+        Ok(Cluster { client: builder.build()?, ca: self.ca.clone(), json: self.json, options: self.clone() })
     }
 }
 
 impl Cluster {
+    /// Whatever answers at that URL, with the same credentials.
+    pub fn at(&self, url: &str, timeout: Duration) -> Result<Self> {
+        Options { endpoint: vec![url.into()], timeout: timeout.into(), ..self.options.clone() }.connect()
+    }
+
     /// Prints a result, for programs or for people.
     pub fn report(&self, json: impl Serialize, text: impl Display) -> Result<()> {
         if self.json { output::say(serde_json::to_string(&json)?) } else { output::say(text) }

@@ -3,6 +3,8 @@
 //! It touches only ranges that were just seen to refuse service, and only if it is given the code of a preview that
 //! still holds, before and after a wait that makes the lost nodes' absence a long one.
 
+mod cut_off;
+
 use super::describe;
 use crate::{
     connect::Cluster,
@@ -108,6 +110,9 @@ impl Options {
 impl Plan {
     async fn make(cluster: &Cluster, format: Format) -> Result<Self> {
         let plan = rescue::plan(async |requests| ask(cluster, requests).await).await.map_err(anyhow::Error::msg)?;
+        if !plan.rescues.is_empty() {
+            cut_off::ensure_stopped(cluster, &plan.unreachable).await?;
+        }
         let heedless = plan.heedless(format).join(", ");
         ensure!(
             heedless.is_empty() || plan.rescues.is_empty(),

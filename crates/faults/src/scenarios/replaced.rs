@@ -6,7 +6,7 @@ use crate::{
     cluster::{Shape, files},
     trial::Trial,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use std::{thread, time::Duration};
 
 /// B is the one that is replaced.
@@ -53,8 +53,25 @@ pub fn replaced_disk(bench: &Bench, empty: bool) -> Result<()> {
     })
 }
 
+/// A has lost its links to B and C, which go on serving. The operator's command still reaches all three.
+fn only_cut_off(bench: &Bench) -> Result<()> {
+    bench.trial(Shape::small(3), |trial| {
+        trial.client.at(A).must_write_all(&documents())?;
+        trial.mend()?;
+        for node in [B, C] {
+            trial.cluster.network.cut(A, node);
+            trial.cluster.network.cut(node, A);
+        }
+        trial.wait(Duration::from_secs(4))?;
+        let refusal = trial.recover().err().context("nodes that were serving have been given up")?;
+        ensure!(refusal.to_string().contains("can't reach n2, n3, but this command can"), refusal);
+        Ok(())
+    })
+}
+
 /// B and C are given up, and later start again on their disks. They are a majority of the old ranges.
 pub fn given_up(bench: &Bench) -> Result<()> {
+    only_cut_off(bench)?;
     bench.trial(Shape::small(3), |trial| {
         trial.client.must_write_all(&documents())?;
         trial.mend()?;

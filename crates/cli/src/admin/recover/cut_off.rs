@@ -1,0 +1,50 @@
+//! Keeps `recover` from giving up nodes that are only cut off from their peers.
+//!
+//! No node can tell those from dead ones. This command may reach them all the same, at their addresses for clients.
+
+use crate::connect::Cluster;
+use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
+use oncekv_api::RouteHints;
+use oncekv_client::Method;
+use oncekv_types::{NodeInfo, Request, Response, Span};
+use std::time::Duration;
+use tokio::time::timeout;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// `unreachable` are the names of those that the asked node gets no answer from.
+pub async fn ensure_stopped(cluster: &Cluster, unreachable: &[String]) -> Result<()> {
+    let (id, nodes) = (cluster_id(cluster).await?, known_nodes(cluster).await?);
+    let probe = async |node: &NodeInfo| {
+        let there = cluster.at(&node.http_url, PATIENCE)?;
+        // Its address may have gone to another cluster or another node.
+        ensure!(
+            cluster_id(&there).await? == id && known_nodes(&there).await?.pop().is_some_and(|it| it.name == node.name)
+        );
+        Ok(node.name.clone())
+    };
+    let lost = nodes.iter().filter(|node| unreachable.contains(&node.name));
+    let answers = join_all(lost.map(|node| timeout(PATIENCE, probe(node)))).await;
+    let mut running = Vec::from_iter(answers.into_iter().flatten().flatten());
+    running.sort();
+    ensure!(
+        running.is_empty(),
+        "the asked node can't reach {}, but this command can. Nodes that are only cut off may still serve, and would go \
+         on doing so. Mend the network, which loses nothing; or stop them, and preview `oncekv recover` again",
+        running.join(", ")
+    );
+    Ok(())
+}
+
+async fn cluster_id(cluster: &Cluster) -> Result<Option<String>> {
+    Ok(cluster.client.call_json::<RouteHints>(Method::GET, "/v1/routes?prefix=0", None::<&()>).await?.cluster)
+}
+
+/// The node that answers comes last.
+async fn known_nodes(cluster: &Cluster) -> Result<Vec<NodeInfo>> {
+    match cluster.maintain(Request::Routes(Span::system())).await? {
+        Response::Routes { nodes, .. } => Ok(nodes),
+        other => bail!("asked for routes, and got {other:?}"),
+    }
+}
