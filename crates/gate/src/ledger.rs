@@ -99,6 +99,11 @@ impl Ledger {
         self.in_turn_limit_bytes().saturating_sub(self.next().map_or(0, |(.., bytes)| bytes))
     }
 
+    /// The same, if all the reads that wait are to fit.
+    pub fn bytes_beside_reads(&self) -> usize {
+        self.in_turn_limit_bytes().saturating_sub(self.lines[Line::Reads as usize].values().map(|it| it.bytes).sum())
+    }
+
     /// Fails only for a reservation that grows, and would have to wait.
     pub fn try_resize(&mut self, line: Line, ticket: Ticket, bytes: usize) -> bool {
         if bytes > self.held_bytes(ticket) {

@@ -81,7 +81,7 @@ impl Link {
     }
 
     /// If not, the task is woken when it should.
-    fn should_spool(&self, cx: &Context<'_>) -> bool {
+    pub fn should_spool(&self, cx: &Context<'_>) -> bool {
         self.writer.register(cx.waker());
         self.spools_until.lock().expect("nothing panics under this lock").is_some_and(|end| Instant::now() < end)
     }

@@ -1,7 +1,7 @@
 //! Where slow clients' bodies wait while memory is short: files with no name, which vanish when they are closed.
 //!
 //! They are never synced, and most are gone before the kernel would write them out. Together they take no more than
-//! a fixed limit, nor more than they leave free. Downloads leave half of that to uploads, which can't wait in memory.
+//! they leave free, and on a large disk far less. Downloads leave half of that to uploads, which can't wait in memory.
 
 use bytes::{BufMut, Bytes};
 use oncekv_types::ValueBuffer;
@@ -17,8 +17,14 @@ use std::{
 };
 use tokio::sync::Semaphore;
 
+/// They may take this much, or this share of the free space if that is more.
 const LIMIT_BYTES: u64 = 2 << 30;
+const FREE_SHARE: u64 = 4;
 const THREADS: usize = 4;
+
+fn limit_bytes(free_bytes: u64) -> u64 {
+    LIMIT_BYTES.max(free_bytes / FREE_SHARE).min(free_bytes)
+}
 
 pub(crate) struct Spool {
     folder: PathBuf,
@@ -67,7 +73,7 @@ impl Spooled {
     /// Claims more room, unless all claims would then be over this share of the limit.
     fn claim(&mut self, bytes: usize, share: u64) -> bool {
         let free_bytes = rustix::fs::statvfs(&self.spool.folder).map_or(0, |space| space.f_bavail * space.f_frsize);
-        let add = |all: u64| Some(all + bytes as u64).filter(|&all| all <= LIMIT_BYTES.min(free_bytes) / share);
+        let add = |all: u64| Some(all + bytes as u64).filter(|&all| all <= limit_bytes(free_bytes) / share);
         let has_room = self.spool.claimed_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok();
         self.claimed_bytes += if has_room { bytes } else { 0 };
         has_room
@@ -116,5 +122,17 @@ impl Spooled {
 impl Drop for Spooled {
     fn drop(&mut self) {
         self.spool.claimed_bytes.fetch_sub(self.claimed_bytes as u64, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use oncekv_types::MAX_VALUE_BYTES;
+
+    #[test]
+    fn a_large_disk_has_room_for_a_download_in_every_seat_and_a_small_one_is_not_filled() {
+        assert!(limit_bytes(512 << 30) / 2 >= 4096 * MAX_VALUE_BYTES as u64);
+        assert_eq!([limit_bytes(5 << 30), limit_bytes(1 << 30)], [2 << 30, 1 << 30]);
     }
 }

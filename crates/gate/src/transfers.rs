@@ -85,6 +85,8 @@ impl Transfers {
             return;
         }
         self.last_look = Some(now);
+        // A download loses nothing by giving way. Each in a long line takes a second to find out, so it needs all the room.
+        let allowed_downloads_bytes = allowed_bytes.min(ledger.bytes_beside_reads());
         for (&ticket, transfer) in &self.all {
             if now - transfer.since >= LOOK_AGAIN {
                 ledger.set_queued(ticket, false);
@@ -93,7 +95,7 @@ impl Transfers {
             if transfer.is_slow(now, bytes) {
                 self.last_slow = Some(now);
                 slow_bytes += bytes;
-                if slow_bytes > allowed_bytes {
+                if slow_bytes > if transfer.cut_off.is_some() { allowed_bytes } else { allowed_downloads_bytes } {
                     transfer.give_way(now);
                     ledger.favour_newest();
                 }

@@ -213,3 +213,19 @@ async fn a_read_that_is_late_because_it_stood_in_line_is_refused_as_overload() {
     assert_eq!(outcome(2, 8).await, Some(Error::Overloaded(Limit::Memory)));
     assert_eq!(outcome(0, 10).await, Some(Error::Unavailable));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_download_gives_way_to_a_long_line_but_not_to_a_short_one() {
+    for (waiters, gives_way) in [(1, false), (20, true)] {
+        let (budget, caller, mut line) = (budget(), Caller::default(), JoinSet::new());
+        let mut download = budget.reserve(Line::Reads, 16 * MIB).await.unwrap();
+        download.begin_transfer(&caller, None);
+        let _others = budget.reserve(Line::Reads, 96 * MIB).await.unwrap();
+        for _ in 0..waiters {
+            let budget = budget.clone();
+            line.spawn(async move { budget.reserve(Line::Reads, 16 * MIB).await });
+        }
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(caller.link.should_spool(&std::task::Context::from_waker(std::task::Waker::noop())), gives_way);
+    }
+}
