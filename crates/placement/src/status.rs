@@ -241,7 +241,7 @@ impl<'a> Census<'a> {
         let puts_taken = status.ranges_refusing_puts == 0 && !status.has_just_refused_puts();
         let is_exposed = status.has_broken_link() || status.ranges_in_too_few_zones.is_some();
         let is_well = self.all_led && puts_taken && all_whole && !is_exposed && !status.has_expired_certificate();
-        status.health = match (status.ranges_unavailable, status.ranges_at_risk) {
+        status.health = match (status.ranges_unavailable + status.unreadable_values(), status.ranges_at_risk) {
             (0, 0) if is_well => Health::Healthy,
             (0, _) => Health::Degraded,
             _ => Health::Unavailable,

@@ -107,7 +107,7 @@ pub enum Health {
     #[default]
     #[n(1)]
     Degraded,
-    /// Some range has no leader, or no majority.
+    /// Some range has no leader or no majority, or some value has no intact copy.
     #[n(2)]
     Unavailable,
 }
@@ -255,6 +255,9 @@ pub struct NodeMetrics {
     /// The nodes that it can't reach, though others can. Absent if there are none.
     #[n(17)]
     pub apart_from: Option<Vec<String>>,
+    /// Values in the ranges that it leads, of which it can get no intact copy. Absent if there are none.
+    #[n(18)]
+    pub unreadable_values: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -317,6 +320,11 @@ impl ClusterStatus {
     pub fn has_expired_certificate(&self) -> bool {
         let has_expired = |node: &NodeStatus| node.metrics.front_ends.certificate_seconds_left.is_some_and(|it| it < 0);
         self.nodes.iter().any(|node| node.up && has_expired(node))
+    }
+
+    /// How many values are known to have no intact copy on the nodes that are up.
+    pub fn unreadable_values(&self) -> u64 {
+        self.nodes.iter().filter(|node| node.up).filter_map(|node| node.metrics.unreadable_values).sum()
     }
 
     /// Whether two nodes that are up can't reach each other.

@@ -38,7 +38,11 @@ impl Findings {
             let step = "stop no zone until they have spread, which needs a node with room in each of three zones";
             findings.add(problem, Some(step.into()));
         }
-        if status.health == Health::Unavailable {
+        if let values @ 1.. = status.unreadable_values() {
+            let step = "`oncekv verify` names their ranges; unless a node that is down has them, put those keys again";
+            findings.add(format!("No intact copy of {} can be reached", counted(values, "value")), Some(step.into()));
+        }
+        if status.ranges_unavailable > 0 {
             let step = if status.nodes.iter().all(|node| node.up && has_lost_keys(node)) {
                 "preview `oncekv recover`; no index is intact, so keys that all of them lack won't return by themselves"
             } else {
@@ -85,7 +89,7 @@ impl Findings {
 
     fn repair(&mut self, status: &ClusterStatus) {
         let hosts = status.nodes.iter().map(|node| &node.host).collect::<BTreeSet<_>>().len();
-        if status.complete && status.health != Health::Unavailable && hosts < REPLICAS {
+        if status.complete && status.ranges_unavailable == 0 && hosts < REPLICAS {
             let problem = format!("Only {} for a range's {REPLICAS} replicas", counted(hosts as u64, "host"));
             self.add(problem, Some("add nodes on other hosts".into()));
         }

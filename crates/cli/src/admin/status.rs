@@ -65,6 +65,12 @@ fn verdict(status: &ClusterStatus) -> String {
     };
     match (status.health, status.ranges_at_risk, status.ranges_refusing_puts) {
         (Health::Healthy, ..) => format!("HEALTHY: {ranges}, each with a leader and all its replicas"),
+        (Health::Unavailable, ..) if status.ranges_unavailable == 0 => {
+            format!(
+                "UNAVAILABLE: {ranges} serve, but {} can't be read{short}",
+                counted(status.unreadable_values(), "value")
+            )
+        }
         (Health::Unavailable, ..) => {
             format!("UNAVAILABLE: {} of {ranges} refuse reads and writes{short}", status.ranges_unavailable)
         }
@@ -202,6 +208,16 @@ mod tests {
         assert_eq!(row(&node)[9], "-");
         node.metrics.catch_up_bytes_total = 100_000_000;
         assert_eq!(row(&node)[9], "1.03");
+    }
+
+    #[test]
+    fn a_value_with_no_copy_is_no_reason_to_recover() {
+        let mut status = ClusterStatus { health: Health::Unavailable, ..healthy() };
+        status.nodes[0].metrics.unreadable_values = Some(2);
+        let text = render(&status);
+        assert!(
+            text.starts_with("UNAVAILABLE: 12 ranges serve, but 2 values can't be read") && !text.contains("recover")
+        );
     }
 
     #[test]

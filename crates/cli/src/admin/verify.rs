@@ -14,8 +14,7 @@ use crate::{
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
 use oncekv_types::{
-    CheckProgress, ClusterStatus, Descriptor, Health, Key, NodeId, RangeId, Request, Response, Route, Space, Span,
-    Unique,
+    CheckProgress, ClusterStatus, Descriptor, Key, NodeId, RangeId, Request, Response, Route, Space, Span, Unique,
 };
 use serde::Serialize;
 use std::{
@@ -68,7 +67,7 @@ struct Check {
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
         let status = settled(cluster, SETTLING_TIME, would_fail).await?;
-        let hopeless = status.health == Health::Unavailable && self.prefix.is_none();
+        let hopeless = status.ranges_unavailable > 0 && self.prefix.is_none();
         ensure!(
             !hopeless,
             "some ranges have no majority, so they can't be checked; see `oncekv status`, or give --prefix"
@@ -118,7 +117,7 @@ impl Options {
 
 /// An election, or a node that has only just started, is no reason to fail.
 fn would_fail(status: &ClusterStatus) -> bool {
-    status.health == Health::Unavailable || status.nodes.iter().any(|node| !node.up && node.replicas > 0)
+    status.ranges_unavailable > 0 || status.nodes.iter().any(|node| !node.up && node.replicas > 0)
 }
 
 /// A node makes sure that it could restart whenever it takes part in a check. These spans have one key at most, and

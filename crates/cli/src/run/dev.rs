@@ -147,7 +147,7 @@ async fn until_ready(configs: &[Config]) -> Result<()> {
         if let Ok(status) = first.status().await {
             let all_up = status.nodes.iter().filter(|node| node.up).count() >= configs.len();
             let at_its_best = all_up && (status.health == Health::Healthy || configs.len() < oncekv_types::REPLICAS);
-            if status.complete && status.health != Health::Unavailable && (at_its_best || began.elapsed() > GRACE) {
+            if status.complete && status.ranges_unavailable == 0 && (at_its_best || began.elapsed() > GRACE) {
                 return Ok(());
             }
         }

@@ -78,6 +78,7 @@ impl Metrics {
                 delays: Some(self.stopwatch.with(|watch| watch.read(open_batch))),
                 client_bytes_total: Some(replicas.client_bytes()),
                 has_lost_keys: Some(env.store.keeps_unlisted()),
+                unreadable_values: Some(self.repair.unreadable_values()).filter(|&count| count > 0),
                 apart_from: env.peers.apart_from(),
                 disk: env.store.metrics(),
             }

@@ -40,6 +40,8 @@ struct State {
     /// How often the time for each peer's answers has been doubled.
     doublings: BTreeMap<NodeId, u32>,
     fetched_bytes: u64,
+    /// In each of the last two rounds.
+    unfound: [u64; 2],
 }
 
 impl ValueRepair {
@@ -161,20 +163,33 @@ impl ValueRepair {
     pub async fn repair_forever(self: Arc<Self>) -> Served<()> {
         loop {
             self.cx.sleep(Duration::from_millis(500)).await;
-            let mut from = Key::default();
+            let (mut from, mut unfound) = (Key::default(), 0);
             while let Some(mut wanted) = self.cx.with(|replicas, env| next_to_repair(replicas, env, &mut from))? {
                 if !wanted.is_empty() {
                     let chunk = self.next_chunk(&mut wanted);
                     from = wanted.first().map_or(from, |rest| rest.key.clone());
                     let values = self.read_or_fetch(chunk.clone()).await?;
                     let found_any = values.iter().any(Option::is_some);
+                    // What a follower lacks may only have been overwritten.
+                    if self
+                        .cx
+                        .with(|replicas, _| replicas.owner(&chunk[0].key).is_some_and(|it| it.group().is_leader()))
+                    {
+                        unfound += values.iter().filter(|value| value.is_none()).count() as u64;
+                    }
                     self.store(chunk, values).await?;
                     if !found_any {
                         self.cx.tick().await;
                     }
                 }
             }
+            self.state.with(|state| state.unfound = [state.unfound[1], unfound]);
         }
+    }
+
+    /// How many values of the ranges that it leads no node has given it, in two rounds of repair running.
+    pub fn unreadable_values(&self) -> u64 {
+        self.state.with(|state| state.unfound[0].min(state.unfound[1]))
     }
 
     fn lenders(&self, key: &Key) -> Vec<NodeId> {

@@ -35,6 +35,21 @@ fn a_value_with_no_intact_copy_is_an_error_and_can_be_overwritten() {
 }
 
 #[test]
+fn the_status_is_unavailable_while_a_value_has_no_intact_copy() {
+    tell(uncached(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        let [leader, ..] = members(cluster, "k");
+        spoil(cluster, 0, "k", &[0, 1, 2]);
+        assert_eq!(cluster.get(leader, "k"), Err(Error::Unreadable));
+        cluster.sleep(secs(3));
+        let status = cluster.status(0).unwrap();
+        assert_eq!((status.health, status.unreadable_values()), (oncekv_types::Health::Unavailable, 1));
+        version(cluster.put(2, "k", 9000));
+    });
+}
+
+#[test]
 fn the_scrub_finds_and_repairs_damage_that_nobody_reads() {
     tell(uncached(), |cluster| {
         fill(cluster, 0, 0..30, 300_000);

@@ -13,6 +13,7 @@ pub fn metrics() -> NodeMetrics {
         waited_us_total: None,
         has_lost_keys: None,
         apart_from: None,
+        unreadable_values: None,
         ready: true,
         backlogged: false,
         replicas: 1,
@@ -164,6 +165,13 @@ fn broken_links_and_shared_zones() {
     let mut golden = Golden::default();
     golden.record(NodeMetrics { apart_from: Some(vec!["n2".into()]), ..NodeMetrics::default() });
     golden.record(ClusterStatus { ranges_in_too_few_zones: Some(3), ..ClusterStatus::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn unreadable_values() {
+    let mut golden = Golden::default();
+    golden.record(NodeMetrics { unreadable_values: Some(3), ..NodeMetrics::default() });
     insta::assert_snapshot!(golden);
 }
 
