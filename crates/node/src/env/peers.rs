@@ -40,6 +40,8 @@ struct Peer {
     has_been_able: bool,
     /// Pongs to earlier pings than this are stale.
     least_serial: u64,
+    /// What is to be sent to it waits for this node's disk.
+    awaits_read: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,6 +177,14 @@ impl Peers {
 
     pub fn set_given_up(&mut self, nodes: Vec<NodeId>) {
         self.given_up = nodes;
+    }
+
+    pub fn set_awaits_read(&mut self, node: NodeId, awaits_read: bool) {
+        self.all.entry(node).and_modify(|peer| peer.awaits_read = awaits_read);
+    }
+
+    pub fn awaits_read(&self, node: NodeId) -> bool {
+        self.all.get(&node).is_some_and(|peer| peer.awaits_read)
     }
 
     pub fn set_slow(&mut self, slow: Vec<NodeId>, outpaced: Vec<NodeId>) {

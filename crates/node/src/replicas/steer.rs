@@ -227,10 +227,11 @@ pub fn obey(replicas: &mut Replicas, env: &mut Env, order: Order) {
     }
 }
 
-/// Whether it is far behind in a range that is led here. All ranges' entries take one line to it.
+/// Whether it is far behind in a range that is led here, or an entry for it is being read from the disk. All ranges'
+/// entries take one line to it.
 fn is_owed_entries(replicas: &Replicas, env: &Env, node: NodeId) -> bool {
     let mut led = replicas.iter().filter(|it| it.group().is_leader() && it.range().voters().any(|voter| voter == node));
-    led.any(|replica| replica.group().is_far_behind(node, &env.peers))
+    env.peers.awaits_read(node) || led.any(|replica| replica.group().is_far_behind(node, &env.peers))
 }
 
 /// Does nothing if it has been carried out already.

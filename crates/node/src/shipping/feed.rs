@@ -89,7 +89,10 @@ impl Feed {
                 }
             }
             let open_bytes = self.sent_bytes + self.loading.iter().map(|parcel| parcel.bytes).sum::<u64>();
-            let Some(mut parcel) = self.waiting.pop_front_if(|_| open_bytes < window_bytes) else { return Ok(()) };
+            let Some(mut parcel) = self.waiting.pop_front_if(|_| open_bytes < window_bytes) else {
+                env.peers.set_awaits_read(to, !self.loading.is_empty());
+                return Ok(());
+            };
             if !matches!(parcel.message.body, Body::Append { .. }) {
                 self.heartbeats.remove(&parcel.message.range);
             }
