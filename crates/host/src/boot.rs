@@ -207,7 +207,14 @@ impl Site {
             let stored = self.folder.formats();
             let formats = *heard.wait_for(|formats| *formats != stored).await?;
             let site = self.clone();
-            spawn_blocking(move || site.folder.store_formats(formats)).await??;
+            match spawn_blocking(move || site.folder.store_formats(formats)).await? {
+                Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::StorageFull) => {
+                    tracing::warn!("the file system has no room to store the cluster's format; trying again");
+                    sleep(REOPEN_AFTER).await;
+                    continue;
+                }
+                stored => stored?,
+            }
             tracing::info!(required = %formats.required, active = %formats.active, "the cluster's format has risen");
             inbox.post(Event::FormatsStored(formats));
         }

@@ -195,7 +195,7 @@ impl CatchUp {
         if copy.target.range == RangeId::SYSTEM {
             return Ok(changes);
         }
-        while self.cx.env(|env| env.store.index_awaits_merge() || env.store.room_in_index() == Room::Soon) {
+        while self.cx.env(|env| env.store.room_in_index() == Room::Soon || !env.store.allows_step(changes.len())) {
             self.cx.tick().await;
         }
         let Some(view) = self.cx.env(|env| env.store.index_is_short().then(|| env.store.view().clone())) else {
