@@ -29,7 +29,7 @@ pub fn inspect(path: &Path, progress: impl Fn(u64)) -> Result<FolderReport> {
     if folder.identity.charter.is_some() {
         let mut run = || {
             RealDisk::inspect_index(path)?.into_iter().for_each(|fault| found.note_fault(fault));
-            found.run(&StoppedDisk::open(path)?, |so_far| progress(so_far.live_bytes))
+            found.run(&StoppedDisk::open(path, folder.identity.disk)?, |so_far| progress(so_far.live_bytes))
         };
         match run() {
             Err(damage @ (DiskError::IndexDamaged(_) | DiskError::Unreadable(_))) => found.note_fault(damage),
@@ -47,8 +47,8 @@ struct SavedPiece<'a> {
 
 /// Copies into a new folder what is left of the values whose rows the index has lost, and returns how many pieces.
 pub fn save_remnants(path: &Path, to: &Path) -> Result<u64> {
-    let _folder = Folder::visit(path)?;
-    let disk = StoppedDisk::open(path)?;
+    let folder = Folder::visit(path)?;
+    let disk = StoppedDisk::open(path, folder.identity.disk)?;
     DirBuilder::new().mode(0o700).create(to).with_context(|| format!("cannot make {}", to.display()))?;
     let mut list = BufWriter::new(File::create_new(to.join("keys.jsonl"))?);
     let mut pieces = 0;

@@ -7,7 +7,7 @@ use crate::{
     disk::{Disk, DiskError, FileId, Job},
     format::{self, Table, rows::ExtentRow},
     index::{Index, View},
-    log::replay::find_batches,
+    log::{replay::find_batches, seal},
     model::{Checkpoint, Extent, Record, Site},
     read::{assemble, cut},
 };
@@ -72,12 +72,15 @@ impl Inspection {
         let journal_bytes = journal.first().map_or(0, |info| info.len_bytes);
         if journal_bytes < last.journal_bytes {
             self.note_fault(format_args!("the journal has {journal_bytes} of its {} bytes", last.journal_bytes));
+        } else if seal::is_broken(disk, last)? {
+            self.note_fault("the end of the journal has been overwritten");
         }
         let found = find_batches(disk, last, &disk.files()?)?.batches;
         let expected = last.replay_from.batch + 1..;
         self.batches_since = expected.take_while(|number| found.contains_key(number)).count() as u64;
         let lost = last.replay_from.batch + self.batches_since + 1;
-        if found.values().any(|batch| batch.synced >= lost) {
+        let witness = disk.witness().filter(|witness| (witness.epoch, witness.checkpoint) == (last.epoch, last.number));
+        if found.values().map(|batch| batch.synced).chain(witness.map(|it| it.batch)).any(|synced| synced >= lost) {
             self.note_fault(format_args!("batch {lost} of the journal is damaged"));
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! A stopped node's disk, which can only be read.
 
-use super::{INDEX, files::Files};
+use super::{DiskId, INDEX, WitnessFile, files::Files};
 use crate::files::real;
 use oncekv_index::Index;
 use oncekv_storage::disk::{Disk, DiskError, Done, FileInfo, Job, Tables, Usage, Witness};
@@ -9,13 +9,15 @@ use std::{path::Path, sync::Arc};
 const CACHE_BYTES: u64 = 128 << 20;
 
 pub(crate) struct StoppedDisk {
+    id: DiskId,
     files: Files,
     tables: Arc<dyn Tables>,
 }
 
 impl StoppedDisk {
-    pub fn open(folder: &Path) -> Result<Self, DiskError> {
+    pub fn open(folder: &Path, id: DiskId) -> Result<Self, DiskError> {
         Ok(Self {
+            id,
             files: Files::new(folder, false)?,
             tables: Index::read_only(real(), &folder.join(INDEX), CACHE_BYTES)?,
         })
@@ -45,7 +47,7 @@ impl Disk for StoppedDisk {
     }
 
     fn witness(&self) -> Option<Witness> {
-        None
+        WitnessFile::peek(self.id)
     }
 
     fn set_witness(&self, _: Option<Witness>) -> Result<(), DiskError> {

@@ -27,6 +27,7 @@ use std::{
 
 /// The two clocks are not read at the same instant.
 const LEAST_STEP_MS: u64 = 1000;
+const FLAGS: i32 = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).bits() as i32;
 
 /// Drawn at random when a folder is first used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -40,9 +41,12 @@ pub struct WitnessFile {
     warning: Once,
 }
 
+fn path_of(disk: DiskId) -> PathBuf {
+    format!("/dev/shm/oncekv-{:032x}", disk.0).into()
+}
+
 fn claim(path: &Path) -> io::Result<File> {
-    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
-    let file = File::options().read(true).write(true).create(true).mode(0o600).custom_flags(flags).open(path)?;
+    let file = File::options().read(true).write(true).create(true).mode(0o600).custom_flags(FLAGS).open(path)?;
     if file.metadata()?.uid() != geteuid().as_raw() {
         return Err(io::Error::other("it belongs to another user"));
     }
@@ -52,7 +56,13 @@ fn claim(path: &Path) -> io::Result<File> {
 
 impl WitnessFile {
     pub fn open(disk: DiskId) -> Self {
-        Self::at(format!("/dev/shm/oncekv-{:032x}", disk.0).into())
+        Self::at(path_of(disk))
+    }
+
+    /// For any user, and it leaves nothing behind that could keep a node from its witness.
+    pub fn peek(disk: DiskId) -> Option<Witness> {
+        let file = File::options().read(true).custom_flags(FLAGS).open(path_of(disk)).ok();
+        Self { file: file.into(), path: path_of(disk), warning: Once::new() }.get()
     }
 
     fn at(path: PathBuf) -> Self {

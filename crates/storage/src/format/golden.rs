@@ -53,6 +53,7 @@ fn entries() -> Vec<Entry> {
 
 fn checkpoint() -> Checkpoint {
     Checkpoint {
+        is_sealed: false,
         lost_batches: false,
         kept_below: None,
         annexes: Vec::new(),
@@ -131,6 +132,17 @@ fn a_header_keeps_the_hash_of_its_blobs() {
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
     insta::assert_snapshot!(line("header", &header));
+}
+
+#[test]
+fn a_checkpoint_says_that_the_journal_is_sealed() {
+    let checkpoint = Checkpoint { is_sealed: true, ..checkpoint() };
+    insta::assert_snapshot!(row(
+        "checkpoint",
+        &checkpoint,
+        encode(&CheckpointRow::from(&checkpoint)),
+        rows::checkpoint
+    ));
 }
 
 #[test]

@@ -201,6 +201,9 @@ pub struct CheckpointRow {
     /// Since format 3.
     #[n(11)]
     annexes: Option<Vec<u64>>,
+    /// A release that doesn't know it writes over the seal, but only after a checkpoint of its own.
+    #[n(12)]
+    is_sealed: Option<bool>,
 }
 
 impl From<&Checkpoint> for CheckpointRow {
@@ -217,6 +220,7 @@ impl From<&Checkpoint> for CheckpointRow {
             scrub_from: checkpoint.scrub_from.clone(),
             lost_batches: checkpoint.lost_batches.then_some(true),
             kept_below: checkpoint.kept_below,
+            is_sealed: checkpoint.is_sealed.then_some(true),
             annexes: (!checkpoint.annexes.is_empty())
                 .then(|| checkpoint.annexes.iter().copied().map(place::segment_code).collect()),
         }
@@ -237,6 +241,7 @@ pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
         replay_from: JournalPoint { batch: row.replay_after_batch, offset_bytes: row.replay_offset_bytes },
         missing_values: row.missing_values,
         scrub_from: row.scrub_from,
+        is_sealed: row.is_sealed.unwrap_or_default(),
         lost_batches: row.lost_batches.unwrap_or_default(),
         kept_below: row.kept_below,
         annexes: row.annexes.into_iter().flatten().map(segment).collect::<Result<_>>()?,

@@ -12,6 +12,7 @@ mod journal;
 mod layout;
 mod queue;
 pub(crate) mod replay;
+pub(crate) mod seal;
 
 pub use crate::model::{Batch, Entry, GroupLog, Note, Placed};
 use crate::{

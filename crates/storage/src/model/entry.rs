@@ -122,4 +122,6 @@ pub struct Checkpoint {
     pub kept_below: Option<u32>,
     /// Those of the batches that were under way when it began.
     pub annexes: Vec<SegmentId>,
+    /// The journal's seal had been synced.
+    pub is_sealed: bool,
 }

@@ -18,6 +18,7 @@ use crate::{
     garbage::PinId,
     index::Live,
     jobs::Task,
+    log::seal,
     model::Located,
     read::{Found, Reading, Source},
     room::Room,
@@ -313,12 +314,12 @@ impl Store {
     }
 
     fn overwrite_journal(&mut self, from: u64) -> Stage {
-        let file_bytes = self.settings.journal_bytes;
-        if from >= file_bytes {
+        let ring_bytes = seal::ring_bytes(self.settings.journal_bytes);
+        if from >= ring_bytes {
             self.start_step(Job::Compact);
             return Stage::SyncFolder;
         }
-        let to = file_bytes.min(from + JOURNAL_STEP_BYTES);
+        let to = ring_bytes.min(from + JOURNAL_STEP_BYTES);
         let blocks = (from..to).step_by(BLOCK_BYTES as usize);
         let unneeded = Vec::from_iter(blocks.filter(|&at| !self.log.journal().needs(at)));
         let runs = unneeded.chunk_by(|at, next| at + BLOCK_BYTES == *next).map(|run| {

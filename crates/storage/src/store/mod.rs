@@ -74,6 +74,7 @@ pub struct Store {
     loss: Loss,
     unlisted: Unlisted,
     lost_batches: bool,
+    is_sealed: bool,
 }
 
 impl Store {
@@ -270,6 +271,7 @@ impl Store {
             lost_batches: self.lost_batches,
             kept_below: self.unlisted.kept_below(),
             annexes,
+            is_sealed: self.is_sealed,
         };
         self.space.save(&mut self.index);
         self.index.insert(Table::Checkpoint, &[], &CheckpointRow::from(&checkpoint));

@@ -16,6 +16,7 @@ use crate::{
     log::{
         Groups, Journal, Log,
         replay::{Replayed, replay},
+        seal,
     },
     read::Reads,
     salvage::{Loss, Rebuild},
@@ -58,11 +59,12 @@ impl Store {
         } else {
             replay(&*disk, &last, &files, witnessed, &mut groups)?
         };
-        // With no witness, nothing else shows what a journal that is cut short, or a missing annex, had held. A journal
-        // that a checkpoint has seen in use had its full length.
+        // With no witness, nothing else shows what a journal that is zeroed or cut short, or a missing annex, had held.
+        // One from before there were seals had its full length if a checkpoint has seen it in use.
+        let has_broken_seal = seal::is_broken(&*disk, &last)?;
         let was_used = last.replay_from.offset_bytes > 0 || (journal_bytes == 0 && last.number > 1);
-        replayed.damaged |=
-            witness.is_none() && (replayed.lacks_annex || (was_used && journal_bytes < last.journal_bytes));
+        replayed.damaged |= witness.is_none()
+            && (has_broken_seal || replayed.lacks_annex || (was_used && journal_bytes < last.journal_bytes));
         let least_free_bytes = settings.index_reserve_bytes / 2;
         if disk.usage().free_bytes < least_free_bytes {
             let needed = [groups.held_extents(), replayed.still_needed].concat();
@@ -111,9 +113,14 @@ impl Store {
             reads: Reads::new(settings.cache_bytes),
             rewrites: Default::default(),
             health: Health::new(last.missing_values),
-            log: Log::new(settings.clone(), groups, Journal::new(settings.journal_bytes, salt, replayed.batch)),
+            log: Log::new(
+                settings.clone(),
+                groups,
+                Journal::new(seal::ring_bytes(settings.journal_bytes), salt, replayed.batch),
+            ),
             cleanup: Cleanup::new(last.scrub_from.clone()),
             lost_batches: last.lost_batches || replayed.damaged,
+            is_sealed: last.is_sealed && !has_broken_seal && last.journal_bytes == settings.journal_bytes,
             checkpoints: Checkpoints::new(last),
             uncovered_since: None,
             checkups: Default::default(),
@@ -134,6 +141,11 @@ impl Store {
             store.disk.run(Job::Punch(vec![Region { file, offset_bytes, len_bytes: unused_bytes }])).into_result()?;
         }
         store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
+        if !store.is_sealed {
+            store.disk.run(seal::write(store.settings.journal_bytes)).into_result()?;
+            store.is_sealed = true;
+            store.checkpoints.request();
+        }
         store.space.tick(store.disk.usage(), store.budget.thrift());
         Ok(store)
     }

@@ -87,7 +87,9 @@ fn a_header_is_found_wherever_it_lies_in_a_long_annex() {
         rig.store.set_format(Format::THIRD);
         assert!(rig.put([BATCHES * PUTS], blocks_before * 4096));
         (0..BATCHES).for_each(|batch| save(&mut rig, batch));
-        assert!(journal(&rig)[5 * 4096..].iter().all(|&byte| byte == 0), "later headers should lie in the annex");
+        let journal = journal(&rig);
+        let unused = &journal[5 * 4096..journal.len() - 4096];
+        assert!(unused.iter().all(|&byte| byte == 0), "later headers should lie in the annex");
         assert_eq!(replayed_batches(&mut rig), BATCHES);
         assert!(!rig.store.has_lost_batches());
     }

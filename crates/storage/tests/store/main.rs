@@ -7,5 +7,6 @@ mod opening;
 mod priming;
 mod rig;
 mod salvage;
+mod seal;
 mod small;
 mod space;

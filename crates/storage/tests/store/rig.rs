@@ -66,7 +66,9 @@ impl Disk for Memory {
             Job::Read(regions) => {
                 let read = regions.iter().map(|region| {
                     let file = files.get(&region.file).ok_or(DiskError::Unreadable("it is gone".into()))?;
-                    Ok(Bytes::copy_from_slice(&file[region.offset_bytes as usize..][..region.len_bytes as usize]))
+                    let bytes =
+                        file.get(region.offset_bytes as usize..(region.offset_bytes + region.len_bytes) as usize);
+                    bytes.map(Bytes::copy_from_slice).ok_or(DiskError::Unreadable("it is short".into()))
                 });
                 return Done::Read(read.collect());
             }

@@ -1,0 +1,71 @@
+//! Damage to the journal that leaves no broken header behind.
+
+use crate::rig::{MIB, Rig};
+use oncekv_storage::{Inspection, Settings, disk::FileId};
+
+/// The journal has all of its puts.
+fn with_puts() -> Rig {
+    let mut rig = Rig::new(Settings::new(64 * MIB));
+    rig.settle();
+    (0..20).for_each(|number| assert!(rig.put([number], 5000)));
+    rig
+}
+
+fn damage(rig: &Rig, change: impl FnOnce(&mut Vec<u8>)) {
+    change(rig.disk.image().files.get_mut(&FileId::Journal).unwrap());
+}
+
+fn faults(rig: &Rig) -> u64 {
+    let mut inspection = Inspection::default();
+    inspection.run(&*rig.disk, |_| {}).unwrap();
+    inspection.faults
+}
+
+/// Returns whether the store knows that it has lost batches.
+fn reboot(rig: &mut Rig) -> bool {
+    rig.disk.image().witness = None;
+    rig.reopen().unwrap();
+    rig.store.has_lost_batches()
+}
+
+#[test]
+fn zeros_and_cuts_show_with_no_witness() {
+    let changes: [fn(&mut Vec<u8>); 3] = [|all| all.fill(0), |all| all[40_960..].fill(0), |all| all.truncate(40_960)];
+    for change in changes {
+        let mut rig = with_puts();
+        damage(&rig, change);
+        rig.disk.image().witness = None;
+        assert!(faults(&rig) > 0 && reboot(&mut rig));
+    }
+}
+
+#[test]
+fn an_inspection_misses_no_batch_that_the_witness_knows() {
+    let rig = with_puts();
+    assert_eq!(faults(&rig), 0);
+    damage(&rig, |all| all[40_960..MIB as usize].fill(0));
+    assert_eq!(faults(&rig), 1);
+}
+
+#[test]
+fn a_running_store_seals_its_journal_again_once_it_needs_none_of_it() {
+    let mut rig = with_puts();
+    damage(&rig, |all| all.fill(0));
+    (0..150).for_each(|_| rig.tick());
+    assert!(!reboot(&mut rig));
+    rig.assert_all_readable();
+    assert_eq!(rig.store.view().keys(&oncekv_types::Span::all()).count(), 20);
+}
+
+#[test]
+fn neither_a_purge_nor_another_length_breaks_the_seal() {
+    let mut rig = with_puts();
+    rig.store.start_erasing();
+    (0..20).for_each(|_| rig.tick());
+    assert_eq!(rig.store.erasing(), oncekv_storage::Erasing::Finished);
+    for journal_bytes in [4 * MIB, 2 * MIB, 3 * MIB, 3 * MIB] {
+        rig.settings.journal_bytes = journal_bytes;
+        assert!(!reboot(&mut rig));
+        rig.settle();
+    }
+}
