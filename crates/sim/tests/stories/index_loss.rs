@@ -481,11 +481,12 @@ fn a_conditional_write_that_was_replayed_beside_lost_rows_keeps_its_receipt() {
     });
 }
 
-/// A restart then replays the last entry, where it would otherwise leave it to the recovery.
+/// A restart then replays the last entry, where it would otherwise leave it to the recovery. No block may die meanwhile,
+/// as that brings on a checkpoint.
 fn have_the_commit_noted(cluster: &mut Cluster) {
-    for _ in 0..2 {
-        cluster.sleep(secs(1));
-        version(cluster.put(0, "other", 100));
+    for key in ["one", "other"] {
+        cluster.sleep(ms(50));
+        version(cluster.put(0, key, 100));
     }
 }
 
@@ -496,7 +497,7 @@ fn a_wrong_guess_gives_way_to_the_refusal_that_another_copy_has() {
         load(cluster);
         cluster.sleep(secs(40));
         let key = Load::key(1);
-        let (before, write) = (version(cluster.get(0, &key)), cluster.write(&key, Some(3000)));
+        let (before, write) = (version(cluster.get(0, &key)), cluster.write(&key, Some(100)));
         let write = keyed(Write { condition: Condition::absent(), ..write });
         let refusal = cluster.call(0, write.clone());
         have_the_commit_noted(cluster);
@@ -546,7 +547,7 @@ fn a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have() {
 fn nor_a_repeated_put_that_a_restart_has_replayed_without_its_receipt() {
     tell(uncached(), |cluster| {
         load(cluster);
-        let put = keyed(cluster.write("k", Some(3000)));
+        let put = keyed(cluster.write("k", Some(100)));
         let first = version(cluster.call(0, put.clone()));
         let later = version(cluster.put(0, "k", 9000));
         cluster.sleep(secs(3));
