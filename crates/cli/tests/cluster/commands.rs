@@ -119,12 +119,16 @@ fn verify_of_a_prefix_has_the_nodes_outside_it_checked_too() {
         let nodes = status["nodes"].as_array().unwrap();
         status["ranges_moving"] == 0 && nodes.iter().all(|node| node["replicas"].as_u64() > Some(1))
     });
-    let routes = cluster.node(1).get("/v1/routes?prefix=none/").json();
-    let holders = routes["routes"][0]["replicas"].to_string();
-    let outside = (1..=4).find(|node| !holders.contains(&format!(":{}", cluster.port + node - 1))).unwrap();
+    let routes = cluster.node(1).get("/v1/routes").json();
+    let has = |route: &serde_json::Value, node: u16| {
+        route["replicas"].to_string().contains(&format!(":{}", cluster.port + node - 1))
+    };
+    // The commands ask n1, so that must not be the one outside.
+    let route = routes["routes"].as_array().unwrap().iter().find(|route| has(route, 1)).unwrap();
+    let outside = (2..=4).find(|&node| !has(route, node)).unwrap();
     cluster.kill(outside);
     cluster.until_status("it is missed", |status| status["health"] == "degraded" && status["complete"] == true);
-    let verify = cluster.run("verify --prefix none/");
+    let verify = cluster.run(&format!("verify --prefix {}!", route["start"].as_str().unwrap_or_default()));
     let said = String::from_utf8_lossy(&verify.out);
     assert!(!verify.ok && said.contains(&format!("n{outside} was not checked")), "{said}");
 }
