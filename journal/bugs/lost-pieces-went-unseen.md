@@ -16,3 +16,4 @@ also within a value, since one of 1 TiB has a million pieces. `verify` audits wh
 release can't do that, and the command says so.
 
 **Tests.** `an_audit_finds_a_value_that_lacks_any_piece_however_many_steps_it_takes`, `verify_fails_for_a_large_value_that_has_lost_pieces`.
+The test of `recover` in `cli/tests/cluster/dev.rs` requires its walk to end.

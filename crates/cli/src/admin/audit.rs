@@ -1,6 +1,9 @@
 //! Looks for large values that lack pieces, for `verify` and `recover`.
 
+use super::Map;
 use crate::connect::Cluster;
+use anyhow::ensure;
+use futures_util::{StreamExt, stream};
 use oncekv_client::{Error, Method};
 use oncekv_large::{Audit, AuditStep};
 use oncekv_types::{Key, Space, Span};
@@ -9,6 +12,7 @@ use std::time::Duration;
 /// Enough to sit out an election, or a node's restart.
 const ATTEMPTS: usize = 6;
 const PAUSE: Duration = Duration::from_secs(1);
+const RANGES_AT_ONCE: usize = 16;
 
 pub const LOST_PIECES: &str = "this large value has lost pieces, and can't be read; put it again, or delete it";
 
@@ -31,4 +35,19 @@ pub async fn find_broken(cluster: &Cluster, span: &Span, broken: &mut Vec<Key>) 
         }
     }
     Ok(true)
+}
+
+/// Walks all keys, until a range fails.
+pub async fn find_all_broken(cluster: &Cluster, mut found: impl FnMut(Key)) -> anyhow::Result<()> {
+    let spans = Map::fetch(cluster, Span::all()).await?.pieces(&Span::all());
+    let look = async |span| {
+        let mut broken = Vec::new();
+        (find_broken(cluster, &span, &mut broken).await, broken)
+    };
+    let mut looks = stream::iter(spans).map(look).buffer_unordered(RANGES_AT_ONCE);
+    while let Some((could_look, broken)) = looks.next().await {
+        broken.into_iter().for_each(&mut found);
+        ensure!(could_look?, "the asked node is of an earlier release");
+    }
+    Ok(())
 }

@@ -5,7 +5,10 @@
 
 mod cut_off;
 
-use super::describe;
+use super::{
+    audit::{LOST_PIECES, find_all_broken},
+    describe,
+};
 use crate::{
     connect::Cluster,
     output::{bytes, counted, say, warn},
@@ -94,9 +97,10 @@ impl Options {
                 *more_in_logs.entry(&step.node).or_default() += more;
             }
         }
+        let broken = broken_large_values(cluster).await;
         let recovered = counted(plan.steps.len() as u64, "range");
         cluster.report(
-            json!({ "recovered": plan, "setbacks": setbacks, "more_setbacks_in_logs": more_in_logs }),
+            json!({ "recovered": plan, "setbacks": setbacks, "more_setbacks_in_logs": more_in_logs, "broken_large_values": broken }),
             format_args!("Recovered {recovered}, each with one replica for now"),
         )?;
         if !cluster.json {
@@ -163,6 +167,10 @@ impl Plan {
         lines.push(
             "Acknowledged writes that a kept copy lacks will be lost for good, and deleted keys may return.".into(),
         );
+        lines.push(
+            "Keys of other ranges may lose their large values, whose pieces lie anywhere. They are named afterwards."
+                .into(),
+        );
         if self.steps.iter().any(|step| step.merged) {
             lines.push(
                 "A key that every damaged index has lost will be absent, or have an older value. The lost values are \
@@ -195,6 +203,20 @@ impl Plan {
         lines.push(format!("To go ahead: oncekv recover --accept-data-loss {}", self.code()));
         lines.join("\n")
     }
+}
+
+/// Also names them at once. `None` if not all could be looked at.
+async fn broken_large_values(cluster: &Cluster) -> Option<Vec<String>> {
+    warn(
+        "Looking for large values that have lost pieces. It is safe to interrupt this: `oncekv verify` does the same.",
+    );
+    let mut broken = Vec::new();
+    let looked = find_all_broken(cluster, |key| {
+        warn(format_args!("{}: {LOST_PIECES}", name(&key)));
+        broken.push(name(&key));
+    });
+    let looked = looked.await.inspect_err(|error| warn(format_args!("Not all large values were checked: {error:#}")));
+    looked.ok().map(|()| broken)
 }
 
 /// The store's own keys, such as pieces of large values, have their space in front.

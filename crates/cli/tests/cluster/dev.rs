@@ -130,7 +130,8 @@ fn recovery_needs_its_code_and_keeps_what_is_left() {
     cluster.run("recover --timeout 1s --accept-data-loss yes").fails_with("not the code");
     assert_eq!(cluster.node(1).get(&kv("k")).status, 503);
 
-    cluster.run(&format!("recover --timeout 1s --accept-data-loss {}", preview["code"].as_str().unwrap())).text();
+    let accept = format!("recover --timeout 1s --json --accept-data-loss {}", preview["code"].as_str().unwrap());
+    assert_eq!(cluster.run(&accept).json()["broken_large_values"], serde_json::json!([]));
     assert_eq!(cluster.node(1).get(&kv("k")).header("etag"), etag);
     cluster.node(1).put("later", "");
     let _replacements = [2, 3].map(|node| Served::start(&cluster, node));
