@@ -22,7 +22,9 @@ pub(super) fn next_command(
     generation: Generation,
     right: &Descriptor,
 ) -> Option<Command> {
-    let route = env.routes.find(&right.span.start)?;
+    // This is asked again and again, and what can't commit would only pile up in the log.
+    let lower = replicas.iter().find(|lower| lower.range().span.end == right.span.start)?;
+    let route = env.routes.find(&right.span.start).filter(|_| lower.group().has_working_quorum(&env.peers))?;
     // A frozen range's generation never changes, so one that has changed was not frozen, and now can't be.
     if route.range.generation > right.generation {
         return Some(Command::Abandon { generation });

@@ -20,8 +20,10 @@ pub async fn age_receipts(cx: Cx, range: RangeId, generation: Generation, term: 
                 let is_current = |replica: &&Replica| replica.group().term() == term && env.now.moment < deadline;
                 let replica = replicas.get(range).filter(is_current).ok_or(Fail::Lost)?;
                 receipts::within(env.store.view(), &replica.range().span, &from).next().ok_or(Fail::Lost)??;
+                // Steps that can't commit would pile up in the log, and followers take only a few at a time.
+                let can_commit = replica.group().has_working_quorum(&env.peers);
                 // A step writes its receipts again, and the old rows stay until the index is merged.
-                if !env.allows_step(replica.range(), receipts::PER_ENTRY) {
+                if !can_commit || !env.allows_step(replica.range(), receipts::PER_ENTRY) {
                     return Ok(None);
                 }
                 replicas

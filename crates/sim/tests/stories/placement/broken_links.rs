@@ -2,8 +2,9 @@
 
 use crate::{fill, members, members_of, route, tell, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Health, Key, Order, Request, Response, Space};
+use oncekv_types::{Error, Health, Key, Order, Request, Response, Space, Write};
 use oncekv_wire::{Message, Op};
+use std::{cell::Cell, rc::Rc};
 
 const KEYS: usize = 64;
 
@@ -96,10 +97,36 @@ fn a_merge_ends_though_the_lower_leader_never_hears_of_the_freeze() {
 }
 
 #[test]
+fn a_leader_with_no_majority_piles_up_no_entries_of_its_own() {
+    let mut shape = Shape::default();
+    shape.settings.receipt_life = secs(3);
+    tell(shape, |cluster| {
+        let (lower, _, merge) = two_halves(cluster);
+        let write = Write { idempotency_key: Some("once".into()), ..cluster.write(&Load::key(0), Some(100)) };
+        version(cluster.call(lower, Request::Write(write)));
+        let asks_to_freeze = Rc::new(Cell::new(false));
+        let seen = asks_to_freeze.clone();
+        cluster.script.censor = Some(Box::new(move |_, _, message| {
+            seen.set(seen.get() || matches!(message, Message::Call { op: Op::Freeze { .. }, .. }));
+            false
+        }));
+        cluster.script.orders = Some(vec![merge]);
+        assert!(cluster.run_until(secs(5), |_| asks_to_freeze.get()));
+        cluster.sleep(ms(300));
+        cluster.isolate(lower, Cut::Drop);
+        cluster.sleep(secs(5));
+        let before = cluster.metrics(lower).disk.batches_total;
+        cluster.sleep(secs(40));
+        assert_eq!(cluster.metrics(lower).disk.batches_total, before);
+        cluster.script = Default::default();
+    });
+}
+
+#[test]
 fn a_range_that_stays_frozen_is_called_unavailable() {
     tell(Shape::default(), |cluster| {
         let (_, upper, merge) = two_halves(cluster);
-        let (left, frozen) = (merge.range(), std::cell::Cell::new(false));
+        let (left, frozen) = (merge.range(), Cell::new(false));
         cluster.script.censor = Some(Box::new(move |_, _, message| {
             frozen.set(frozen.get() || matches!(message, Message::Call { op: Op::Freeze { .. }, .. }));
             frozen.get() && matches!(message, Message::Group(it) if it.range == left)
