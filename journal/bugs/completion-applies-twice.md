@@ -19,3 +19,6 @@ five minutes, may have to be sent again. So may one that a node of 0.3.0 left so
 
 **Tests.** `a_completion_that_was_cut_short_after_its_write_never_applies_again`, and its twin for before the write. The older test of a
 purge now fails only the object's put, as the new receipt comes first.
+
+The script that found it delays each link by 0.15 s while it polls the object. On a busy machine its first completion then got 503, with 0.3.0 and
+without the kill too, so it never reached its check. With 0.06 s, 0.3.0 got six of its eight cases wrong, and the fix none.
