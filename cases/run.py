@@ -17,7 +17,7 @@ from lib.harness import BROKEN, product
 HERE = Path(__file__).resolve().parent
 ALONE = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec timeout 1800 "$@"', "-"]
 # These take over five minutes.
-LONG = {"attempt-held-past-its-receipt"}
+LONG = {"undated-attempt-held-past-its-receipt"}
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("names", nargs="*", help="all but the long ones, by default")

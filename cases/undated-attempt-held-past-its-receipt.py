@@ -1,11 +1,10 @@
-"""A proxy holds a put's first attempt. The client's second attempt, with the same Idempotency-Key, is acknowledged, and
-the key is then deleted or overwritten. After 12 minutes the proxy delivers the first attempt on a new connection. It
-must change nothing. `control` delivers it after 5 s. It takes 12 minutes.
+"""A proxy holds a put's first attempt, which has no `Date`. The client's second attempt, with the same Idempotency-Key,
+is acknowledged, and the key is then deleted or overwritten. After 12 minutes the proxy delivers the first attempt.
+It must change nothing. `control` delivers it after 5 s. It takes 12 minutes.
 """
 
 import sys
 import time
-from email.utils import formatdate
 
 from lib.cluster import kv
 from lib.fleet import Fleet
@@ -14,8 +13,8 @@ from lib.harness import check, require
 
 @check
 def main():
-    cluster, sent = Fleet(), formatdate(usegmt=True)
-    attempt = lambda key: cluster.ask("PUT", kv(key), b"first", {"Idempotency-Key": f"save-{key}", "Date": sent}).status
+    cluster = Fleet()
+    attempt = lambda key: cluster.ask("PUT", kv(key), b"first", {"Idempotency-Key": f"save-{key}"}).status
     require([attempt("deleted"), attempt("overwritten")] == [200, 200], "the second attempts failed")
     require(
         cluster.ask("DELETE", kv("deleted")).status == 204

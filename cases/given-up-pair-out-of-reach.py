@@ -1,6 +1,9 @@
-"""n2 and n3 are cut off from n1, and `recover` is run on n1. Either it refuses, or the pair serves nothing afterwards.
-`control` also ends the pair's processes first, and starts them again after `recover`. It takes about 2.5 minutes."""
+"""n2 and n3 are cut off from n1 and from the command, and `recover` is run on n1. Either it refuses, or the pair serves
+nothing afterwards. `control` also ends the pair's processes first, and starts them again after `recover`. It takes
+about 2.5 minutes.
+"""
 
+import socket
 import sys
 import time
 
@@ -11,7 +14,11 @@ from lib.harness import check, require
 
 @check
 def main():
-    cluster, control = Fleet(relays=True), "control" in sys.argv
+    # Bound and never listening, so the command's calls to the pair are refused.
+    closed = socket.socket()
+    closed.bind(("127.0.0.1", 0))
+    unreachable = {node: {"http.advertise": f"127.0.0.1:{closed.getsockname()[1]}"} for node in (2, 3)}
+    cluster, control = Fleet(relays=True, each=unreachable), "control" in sys.argv
     cluster.fill(["doc"], value=b"old")
     cluster.verify()
     cluster.cut([1], [2, 3])

@@ -1,6 +1,6 @@
 """340 clients of one node each download a different value of 8 MiB, at 16 KB a second, and ask again if they are
-refused. That is more than the temporary files take. Another client's gets and puts of 10 MiB must still succeed.
-Takes about a minute, and 1 GiB of temporary files. With `control`, there are 60 slow clients.
+refused. That is more than the temporary files may take of its disk of 3 GiB. Another client's gets and puts of 10
+MiB must still succeed. With `control`, there are 60 slow clients. It takes about a minute.
 """
 
 import os
@@ -30,7 +30,7 @@ def download(port, number, served):
 
 @check
 def main():
-    cluster, report, served = Cluster(), os.urandom(10 * MIB), []
+    cluster, report, served = Cluster(disk_mib=3072), os.urandom(10 * MIB), []
     film = os.urandom(MIB // 16).hex().encode()[:4000] * (8 * MIB // 4000)  # it compresses, which spares the disk
     require(
         set(parallel(lambda number: cluster.ask("PUT", kv(f"film-{number}"), film).status, range(CLIENTS), 4)) == {200},
