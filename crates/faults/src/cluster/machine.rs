@@ -22,7 +22,7 @@ impl Cluster {
     /// Says what the drive lost.
     pub fn fail_disk(&mut self, node: usize, rng: &mut SmallRng) -> Result<String> {
         self.note_witnesses(node);
-        self.nodes[node].may_exit = true;
+        self.nodes[node].may_exit = Some(1);
         Ok(format!("{} lost {}", name(node), self.disk(node)?.drive.power_off(rng)))
     }
 
@@ -33,7 +33,7 @@ impl Cluster {
                 self.signal(node, Signal::KILL)?;
             }
             self.reap(node)?;
-            self.nodes[node].may_exit = false;
+            self.nodes[node].may_exit = None;
             self.disk(node)?.reboot()?;
         }
         Ok(())

@@ -53,8 +53,8 @@ struct Node {
     /// The files that it has been seen to keep on a memory file system.
     witnesses: BTreeSet<PathBuf>,
     disk: Option<Disk>,
-    /// Its disk has failed, or another process has its name. Nothing else excuses an exit.
-    may_exit: bool,
+    /// With 1 if its disk has failed, or with 3 if another process has its name. Nothing else excuses an exit.
+    may_exit: Option<i32>,
 }
 
 pub struct Cluster {
@@ -128,7 +128,7 @@ impl Cluster {
             endpoint,
             witnesses: BTreeSet::new(),
             disk,
-            may_exit: false,
+            may_exit: None,
         });
         let config = format!(
             "name = \"{name}\"\ncluster = \"faults\"\ndir = {:?}\n{entry} = {:?}\n\
@@ -307,7 +307,7 @@ impl Cluster {
         for node in self.all() {
             if let Some(exit) = self.nodes[node].process.as_mut().map(Child::try_wait).transpose()?.flatten() {
                 self.nodes[node].process = None;
-                if self.nodes[node].may_exit && matches!(exit.code(), Some(1 | 3)) {
+                if self.nodes[node].may_exit.is_some_and(|code| exit.code() == Some(code)) {
                     continue;
                 }
                 let log = self.log(node)?;

@@ -1,7 +1,7 @@
 //! Has something else act under a node's name, and keeps the node itself ready to return.
 
 use super::{Cluster, claim_ports, files, name};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use std::{fs, path::PathBuf};
 
@@ -33,7 +33,7 @@ impl Cluster {
     pub fn start_namesake(&mut self, node: usize) -> Result<usize> {
         let (listener, addresses) = claim_ports()?;
         let namesake = self.add_node(&name(node), "join", listener, addresses, None)?;
-        (self.nodes[node].may_exit, self.nodes[namesake].may_exit) = (true, true);
+        (self.nodes[node].may_exit, self.nodes[namesake].may_exit) = (Some(3), Some(3));
         files::empty(&self.data(namesake))?;
         self.start(namesake)?;
         Ok(namesake)
@@ -57,13 +57,19 @@ impl Cluster {
         let namesake = self.all().last().context("the cluster has no nodes")?;
         [node, namesake].into_iter().try_for_each(|node| self.end(node))?;
         let mark = self.data(node).join("written-off");
+        ensure!(!self.data(namesake).join("written-off").exists(), "the later of two folders was written off");
         if mark.exists() {
+            // A kill may have come between the file and its text.
+            let reason = fs::read_to_string(&mark)?;
+            let is_due = self.log(namesake)?.contains("the node is running")
+                && (reason.is_empty() || reason.contains("is running already"));
+            ensure!(is_due, "{} was written off, and not for a successor that had joined: {reason}", name(node));
             fs::remove_file(mark)?;
         }
         self.lose_witness(namesake);
         self.network.stop_serving(namesake);
         self.nodes.pop();
-        self.nodes[node].may_exit = false;
+        self.nodes[node].may_exit = None;
         Ok(())
     }
 }
