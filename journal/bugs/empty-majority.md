@@ -22,7 +22,7 @@ counts as another folder.
 
 Our first version reset the floor when it set the flag. A replica that has left its doubt and is then restarted would have voted with no floor.
 
-**Cost.** Two empty disks need a real one back, or `recover`. So does a new cluster if two of its three founders crash in the moment between the founding
+**Cost.** Two empty disks need a real one back, or `recover`. So does a new cluster if two of its three founders crash in the moment between [the founding](founder-that-cannot-be-called.md)
 and their first checkpoint. An epoch has 40 random bits in place of 64, and one empty folder in 16 million passes for its predecessor. Two *old*
 disks at once still look like two reboots. There is no new format: 0.3.0 skips the flag, and reports no gap of this kind.
 

@@ -9,7 +9,7 @@ puts that the others never saw. And a new cluster's founder, at the address of a
 silence. The other founder believed any caller.
 
 **The fix.** A sole founder waits 2 s for callers, unless its mark is younger than that. If it has founded all the same, and a cluster of
-its name calls it a member before it has had a peer, it is written off. A caller's cluster counts only if it has the addresses in the settings: all the other
+its name calls it a member before it has had a peer, it is written off, [if both came from one mark](stranger-writes-off-single-node.md). A caller's cluster counts only if it has the addresses in the settings: all the other
 founders' for a marked folder, and any one for an unmarked folder.
 
 **What was rejected.** Having a marked folder ignore all callers. Founders that all came back on images from just after `init` would then found

@@ -12,7 +12,7 @@ were then compared with the real ones, as if there were one history.
 linking. A founder that knows no peer waits 2 s for callers in each new epoch, and then stores that epoch in its *lineage*, before the node
 does anything. It stores that the lineage is shared before it hands out its charter, and every greeting carries it. A folder that
 has never shared, and is greeted with its own cluster's id, must be an old copy. If its last epoch is in the caller's lineage it has done nothing
-since, and catches up. Otherwise it is written off.
+since, and catches up. Otherwise it is written off, [if the caller has a lineage](real-node-written-off.md).
 
 **What was rejected.** One random number for the branch. It needed a new format, as 0.3.0 would drop it; a copy from before an ordinary
 reboot would have had to be erased; and a power cut just as the first node joined would have shut that one out. With the flag for sharing, a

@@ -18,8 +18,8 @@ caller's too, until it has let that very process in.
 An empty folder that is refused gets no file, so that a mistyped name can be corrected, but it does exit with 3. Restarted for ever, it
 would have replaced the real node at that one's next restart.
 
-The rank is an optional field, so there is no new format. A folder from an earlier release has the lowest rank, and a process of an
-earlier release ranks lower still. A verdict from an earlier release, which goes by uptime, ends the process and marks nothing.
+The rank is an optional field, so there is no new format. A folder from an earlier release has the lowest rank,
+[whichever release runs on it](upgraded-predecessor-ousts-successor.md). A verdict from an earlier release, which goes by uptime, ends the process and marks nothing.
 
 **What was rejected.** Refusing an earlier folder even while its successor is silent: the real disk must be able to come back after a
 start on a bare mount point. Giving a folder a new rank when it is let in again: that is the rule of uptime once more.

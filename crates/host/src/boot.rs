@@ -138,7 +138,7 @@ impl Site {
         let (mut settings, mut tag) = (self.settings(capacity_bytes), self.folder.tag());
         if let Some(membership) = &membership {
             let predecessor = membership.known.iter().find(|info| info.name == self.config.name);
-            let rank = Rank::after(predecessor.and_then(NodeInfo::rank).unwrap_or_default(), self.began.now().unix_ms);
+            let rank = Rank::after(predecessor.map(NodeInfo::rank).unwrap_or_default(), self.began.now().unix_ms);
             tag = FolderTag { rank, ..tag };
         }
         settings.info.folder = Some(tag);
@@ -159,11 +159,14 @@ impl Site {
     /// Call it before the node does anything. Members that call in time spare an old copy a history of its own.
     fn extend_lineage(&self, node: &mut Node, peers: &Peers, grace: Duration) -> Result<()> {
         let has_one_founder = self.folder.charter().is_some_and(|charter| charter.genesis.founders.len() == 1);
-        let is_new = |epoch: &_| has_one_founder && self.folder.lineage().with_epoch(*epoch).is_some();
+        let had_fellows = node.has_had_fellows();
+        let is_new = |epoch: &_| has_one_founder && self.folder.lineage().with_epoch(*epoch, had_fellows).is_some();
         let Some(epoch) = node.lone_epoch().filter(is_new) else { return Ok(()) };
         thread::sleep(grace);
         let store = || {
-            let stored = self.folder.change_lineage(|own| own.with_epoch(epoch).filter(|_| peers.callers().is_empty()));
+            let stored = self
+                .folder
+                .change_lineage(|own| own.with_epoch(epoch, had_fellows).filter(|_| peers.callers().is_empty()));
             stored.map_err(|error| match error.downcast_ref().map(io::Error::kind) {
                 Some(io::ErrorKind::StorageFull) => DiskError::Full,
                 _ => DiskError::Io(format!("{error:#}")),

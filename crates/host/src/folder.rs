@@ -15,14 +15,14 @@ use oncekv_types::{FolderId, FolderTag, Format, Formats, Rank, Release, format};
 use parking_lot::Mutex;
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
 
-/// An empty file that `oncekv init` leaves. It lets the folder found a cluster, and goes once the folder has one.
+/// A file with a random number, which `oncekv init` leaves. It lets the folder found a cluster, and goes once it has one.
 const FOUNDER_MARK: &str = "founder";
 /// Where the conversion from format 1 builds the index that takes the old one's place.
 pub const NEW_INDEX: &str = "index-2";
@@ -38,6 +38,18 @@ pub fn is_half_converted(path: &Path) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(transparent)]
 pub struct ClusterId(#[n(0)] pub u128);
+
+impl ClusterId {
+    /// Its upper half is the number in the founder's mark.
+    fn draw(mark: u64) -> Self {
+        Self(u128::from(mark) << 64 | u128::from(rand::random::<u64>()))
+    }
+
+    /// Whether both were founded from copies of one marked folder.
+    pub fn shares_mark_with(self, other: Self) -> bool {
+        self.0 >> 64 == other.0 >> 64
+    }
+}
 
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
 pub struct Charter {
@@ -151,8 +163,19 @@ impl Folder {
     pub fn mark_as_founder(&self) -> Result<()> {
         let shown = self.path.display();
         ensure!(self.identity.charter.is_none(), "{shown} is in a cluster already, and needs no `init`");
-        let mark = File::create(self.path.join(FOUNDER_MARK)).and_then(|_| sync_folder(&self.path));
-        mark.with_context(|| format!("cannot write to {shown}"))
+        let write = || {
+            let mut mark = File::create(self.path.join(FOUNDER_MARK))?;
+            writeln!(mark, "{}", rand::random::<u64>())?;
+            mark.sync_all().and_then(|()| sync_folder(&self.path))
+        };
+        write().with_context(|| format!("cannot write to {shown}"))
+    }
+
+    /// For a cluster that this marked folder founds. Releases before 0.4.0 left the mark empty.
+    pub fn draw_cluster_id(&self) -> Result<ClusterId> {
+        let path = self.path.join(FOUNDER_MARK);
+        let mark = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(ClusterId::draw(String::from_utf8_lossy(&mark).trim().parse().unwrap_or_else(|_| rand::random())))
     }
 
     pub fn is_marked_as_founder(&self) -> Result<bool> {

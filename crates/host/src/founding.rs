@@ -4,7 +4,7 @@
 //! founded only when every founder says, in one round, that `oncekv init` has marked its folder and that it has never
 //! run. The founder whose name sorts first then fixes the [`Genesis`], and the others fetch it from there. It names each
 //! founder's boot, so a founder that has restarted since can't take itself for a first-time member, and comes in as an
-//! emptied node does.
+//! emptied node does. So it waits until each of them has shown that it can call.
 //!
 //! A node also heeds the members that call it, as all the founders may have been emptied, or a sole founder's folder may be
 //! a copy from just after `init`. But another cluster may call too, at an address that has been given to this node.
@@ -90,9 +90,16 @@ pub async fn enter(config: &Config, folder: &Folder, peers: &Peers) -> Result<Me
         };
         found.ensure_among_friends(config)?;
         found.fresh.sort_by(|left, right| left.info.name.cmp(&right.info.name));
+        let is_first = found.fresh.first().is_some_and(|first| first.boot == peers.boot);
+        for card in found.fresh.iter().filter(|card| is_first && card.boot != peers.boot) {
+            if !peers.has_been_asked_by(card) {
+                let (theirs, own) = (&card.info.peer_address, config.peer_address());
+                found.obstacles.push(format!("{theirs}: it has not called this node; can it reach {own}?"));
+            }
+        }
         let all_fresh = is_time && found.obstacles.is_empty() && found.fresh.len() == config.founders.len();
-        if all_fresh && found.fresh.first().is_some_and(|first| first.boot == peers.boot) {
-            return found_cluster(found.fresh);
+        if all_fresh && is_first {
+            return found_cluster(folder.draw_cluster_id()?, found.fresh);
         }
         if is_time && Instant::now() >= next_report {
             let (obstacles, folder) = (found.obstacles.iter().chain(&found.uninvited).join("; "), config.dir.display());
@@ -111,7 +118,7 @@ pub async fn enter(config: &Config, folder: &Folder, peers: &Peers) -> Result<Me
     }
 }
 
-fn found_cluster(founders: Vec<Card>) -> Result<Membership> {
+fn found_cluster(id: ClusterId, founders: Vec<Card>) -> Result<Membership> {
     let known: Vec<_> = founders.iter().map(|card| card.info.clone()).collect();
     ensure!(known.iter().map(|info| &info.name).all_unique(), "two of the founders' addresses lead to one node name");
     let hosts = known.iter().map(|info| &info.host).unique().count();
@@ -120,12 +127,7 @@ fn found_cluster(founders: Vec<Card>) -> Result<Membership> {
     let newest = founders.iter().map(|card| card.release.newest_format).min().expect("this node is one");
     let formats = Formats::at(newest);
     let genesis = Genesis { founders: founders.into_iter().map(|card| (card.info, card.boot)).collect() };
-    Ok(Membership {
-        charter: Charter { id: ClusterId(rand::random()), genesis },
-        known,
-        formats,
-        lineage: Lineage::default(),
-    })
+    Ok(Membership { charter: Charter { id, genesis }, known, formats, lineage: Lineage::default() })
 }
 
 /// For a node that has a cluster: waits until another member of it is running. Fails if only strangers answer.

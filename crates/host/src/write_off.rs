@@ -43,8 +43,8 @@ pub fn ensure_unmarked(folder: &Path) -> Result<()> {
 fn explain(folder: &Path, reason: &str) -> StaysOut {
     let (shown, mark) = (folder.display(), folder.join(MARK));
     StaysOut(format!(
-        "{shown} is written off: {reason}. Leave it stopped, or erase it. If it has data that no other node has, see \
-         \"Folders that are written off\" in docs/recovery.md before you delete {}",
+        "{shown} is written off: {reason}. Leave it stopped. It may have data that no other node has, so see \
+         \"Folders that are written off\" in docs/recovery.md before you erase it, or delete {}",
         mark.display()
     ))
 }

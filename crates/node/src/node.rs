@@ -95,6 +95,16 @@ impl Node {
         })
     }
 
+    /// Whether a range here has been recovered, or came from another node. Nodes that it no longer knows may have copies.
+    pub fn has_had_fellows(&self) -> bool {
+        self.core.cx().with(|replicas, _| {
+            replicas.iter().map(|it| it.range()).any(|range| {
+                oncekv_placement::rescue::era(range.generation) > 0
+                    || range.members.iter().any(|it| it.replica != oncekv_types::ReplicaId(1))
+            })
+        })
+    }
+
     /// The host must keep them out. They only ever become more.
     pub fn forgotten_folders(&self) -> oncekv_types::ForgottenFolders {
         self.core.cx().env(|env| env.roll.forgotten().clone())

@@ -64,8 +64,9 @@ impl NodeInfo {
         self.folder.is_some_and(|folder| forgotten.contains(&folder.id))
     }
 
-    pub fn rank(&self) -> Option<Rank> {
-        self.folder.map(|folder| folder.rank)
+    /// The lowest for a folder that joined before 0.4.0, whichever release runs on it now.
+    pub fn rank(&self) -> Rank {
+        self.folder.map(|folder| folder.rank).unwrap_or_default()
     }
 
     pub fn id(&self) -> NodeId {

@@ -40,10 +40,10 @@ impl Peers {
         if hello.cluster != self.cluster {
             return Err(Refusal::OtherCluster(self.cluster.clone()));
         }
-        if ids.is_some_and(|(own, its)| own != its) {
+        if let Some((own, its)) = ids.filter(|(own, its)| own != its) {
             // It has founded again, from a copy of its marked folder, while its cluster could not reach it.
             let calls_it_a_member = matches!(hello.purpose, Purpose::Link { to, .. } if to == self.info.id());
-            if calls_it_a_member && self.has_no_seeds && self.folder.lineage().is_alone() {
+            if calls_it_a_member && own.shares_mark_with(its) && self.folder.lineage().is_alone() {
                 self.write_off_as_branch(caller);
             }
             return Err(Refusal::OtherCluster(self.cluster.clone()));
@@ -124,6 +124,7 @@ impl Peers {
     }
 
     /// For a node with this cluster's id. If this one is an old copy from when it was alone, it rejoins or ends.
+    /// Where that is not proven, it turns the other away and goes on.
     pub(super) async fn compare_lineages(&self, other: &Card) -> Result<(), Refusal> {
         let theirs = other.lineage.clone();
         self.change_lone_lineage(move |own| own.agrees_with(&theirs).then_some(theirs))
@@ -133,8 +134,15 @@ impl Peers {
         if own.agrees_with(&other.lineage) {
             return Ok(());
         }
-        if own.is_alone() && !other.lineage.is_alone() {
+        if own.is_branch_of(&other.lineage) {
             self.write_off_as_branch(other);
+        } else if own.is_alone() && self.state.lock().doubted.insert(other.boot) {
+            tracing::error!(
+                peer = other.info.name,
+                address = other.info.peer_address,
+                "this node serves alone, and has turned away a node of its cluster that it doesn't know. If that node \
+                 was removed, stop it. If this folder is a copy from before the cluster grew, stop this node"
+            );
         }
         Err(Refusal::OtherCluster(self.cluster.clone()))
     }
@@ -157,9 +165,41 @@ impl Peers {
 
     fn write_off_as_branch(&self, member: &Card) {
         self.write_off(format!(
-            "it has served alone, but {} at {} is in a cluster that this node belongs to. It must be an old copy, and \
-             that cluster lacks any writes that it has taken since it was put back",
+            "it has served alone, but {} at {} is in a cluster that this node belongs to. Both have grown from one \
+             folder, and that cluster lacks any writes that this one has taken since they parted",
             member.info.name, member.info.peer_address
         ));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, folder::Folder, uptime::Uptime};
+    use oncekv_types::{Epoch, Format, Formats};
+
+    /// Whether a node that has served alone lets in a caller with this lineage, and whether it is written off.
+    async fn meeting(had_fellows: bool, lineage: Lineage) -> (bool, bool) {
+        let root = tempfile::tempdir().unwrap();
+        let config = Config::new("n1", "test", root.path());
+        let folder = Folder::claim(&config).unwrap();
+        folder.store_formats(Formats::at(Format::NEWEST)).unwrap();
+        for epoch in [1, 2] {
+            folder.change_lineage(|own| own.with_epoch(Epoch(epoch), had_fellows)).unwrap();
+        }
+        let peers = Peers::new(&config, None, Uptime::start(), folder.into());
+        (peers.compare_lineages(&Card { lineage, ..peers.card() }).await.is_ok(), peers.ousted.initialized())
+    }
+
+    #[tokio::test]
+    async fn a_node_that_serves_alone_is_written_off_only_on_proof() {
+        assert_eq!(meeting(false, Lineage::default()).await, (false, false));
+        assert_eq!(meeting(true, Lineage::default()).await, (true, false));
+        let lost_founder = Lineage::default().with_epoch(Epoch(9), false).unwrap().shared();
+        assert_eq!(meeting(true, lost_founder).await, (false, false));
+        for had_fellows in [false, true] {
+            let grown = Lineage::default().with_epoch(Epoch(1), had_fellows).unwrap().shared();
+            assert_eq!(meeting(had_fellows, grown).await, (false, true));
+        }
     }
 }

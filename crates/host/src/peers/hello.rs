@@ -56,10 +56,11 @@ pub struct Card {
 
 impl Card {
     /// Which of two live processes keeps their name. A folder joins only while no other answers under its name, so the
-    /// later has replaced the earlier, and may hold writes that the earlier lacks. Copies of one folder have one rank, and
-    /// then the same goes for the process that was accepted later.
+    /// later has replaced the earlier, and may hold writes that the earlier lacks. Copies of one folder have one rank, as
+    /// have all folders from before 0.4.0, and then the same goes for the one that has heard of a later format, or else for the
+    /// process that was accepted later.
     pub fn outranks(&self, other: &Self) -> bool {
-        let rank = |card: &Self| (card.formats != Formats::default(), card.info.rank());
+        let rank = |card: &Self| (card.formats != Formats::default(), card.info.rank(), card.formats.active);
         match (self.accepted, other.accepted) {
             _ if rank(self) != rank(other) => rank(self) > rank(other),
             (true, true) => self.uptime < other.uptime,
@@ -287,7 +288,7 @@ mod tests {
     #[test]
     fn the_later_folder_keeps_a_name_whichever_process_is_younger_or_was_accepted() {
         let empty = Card { formats: Formats::default(), ..ranked(0) };
-        let rising = [empty, card(), ranked(0), ranked(1), ranked(2)];
+        let rising = [empty, card(), ranked(1), ranked(2)];
         for (earlier, later) in rising.iter().tuple_combinations() {
             for (accepted, seconds) in [(false, 1), (false, 9), (true, 1), (true, 9)] {
                 let later = Card { accepted, uptime: Duration::from_secs(seconds), ..later.clone() };
@@ -298,8 +299,25 @@ mod tests {
     }
 
     #[test]
+    fn an_upgrade_gives_a_folder_no_claim_to_a_name() {
+        for (predecessor, successor) in [(ranked(0), card()), (card(), ranked(0))] {
+            let predecessor = Card { accepted: false, ..predecessor };
+            assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
+        }
+        assert!(ranked(1).outranks(&Card { uptime: Duration::ZERO, ..ranked(0) }));
+    }
+
+    #[test]
+    fn a_folder_that_has_missed_the_end_of_an_upgrade_gives_way_to_one_of_its_rank_that_has_not() {
+        let successor = Card { formats: Formats::at(Format(4)), ..ranked(0) };
+        let predecessor = Card { formats: Formats::at(Format(3)), uptime: Duration::ZERO, ..ranked(0) };
+        assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
+    }
+
+    #[test]
     fn what_release_0_3_0_ignores_keeps_its_bytes() {
-        let (mut golden, lineage) = (Golden::default(), Lineage::default().with_epoch(Epoch(8)).unwrap().shared());
+        let (mut golden, lineage) =
+            (Golden::default(), Lineage::default().with_epoch(Epoch(8), false).unwrap().shared());
         let identity = Identity::new("c".into(), "n".into(), DiskId(1));
         golden.record(Card { lineage: lineage.clone(), ..ranked(9) });
         insta::assert_snapshot!(golden.record(Identity { rank: Some(Rank(9)), lineage, ..identity }).to_string());

@@ -87,6 +87,9 @@ impl Peers {
             self.introduce(hello.from.info.clone());
         }
         let standing = matches!(hello.purpose, Purpose::Ask).then(|| self.standing());
+        if verdict.is_ok() && matches!(standing, Some(Standing::Fresh { .. })) {
+            self.state.lock().askers.insert(hello.from.boot);
+        }
         if verdict.is_ok() && matches!(standing, Some(Standing::Running { .. })) {
             self.share_lineage().await?;
         }

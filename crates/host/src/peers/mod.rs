@@ -50,8 +50,6 @@ pub struct Peers {
     pub boot: BootId,
     cluster: String,
     founders: Vec<Address>,
-    /// Its settings name no other node.
-    has_no_seeds: bool,
     began: Uptime,
     tls: Option<Arc<Certificates>>,
     names: Names,
@@ -77,6 +75,10 @@ struct State {
     linked: BTreeSet<NodeId>,
     /// Members that have tried to link to this node.
     callers: BTreeMap<NodeId, NodeInfo>,
+    /// Processes that have reached this one while it had no cluster.
+    askers: BTreeSet<BootId>,
+    /// Processes that were turned away in doubt, each of which is logged once.
+    doubted: BTreeSet<BootId>,
     forgotten: ForgottenFolders,
     holders: HashMap<NodeId, admission::Holder>,
     /// Ends the connections that a peer has made since its last control connection began.
@@ -99,7 +101,6 @@ impl Peers {
             boot: BootId(rand::random_range(1..=u64::MAX)),
             cluster: config.cluster.clone(),
             founders,
-            has_no_seeds: config.founders.iter().chain(&config.join).all(|seed| *seed == config.peer_address()),
             began,
             tls,
             names: Names::default(),
@@ -176,6 +177,10 @@ impl Peers {
 
     pub fn callers(&self) -> Vec<NodeInfo> {
         self.state.lock().callers.values().cloned().collect()
+    }
+
+    pub fn has_been_asked_by(&self, process: &Card) -> bool {
+        self.state.lock().askers.contains(&process.boot)
     }
 
     /// Ends the node, and keeps its folder from running again.

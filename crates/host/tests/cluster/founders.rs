@@ -96,3 +96,35 @@ async fn an_empty_node_at_a_dead_member_s_address_joins_only_the_cluster_that_it
         stop_all(&old_hosts).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_single_node_goes_on_when_a_retired_cluster_calls_it_by_its_name() {
+    let old = Plan::new(3);
+    stop_all(&old.start().await).await;
+    let first = &old.nodes[0];
+    let config = Config { dir: old.root.path().join("new"), founders: vec![first.peer_address()], ..first.clone() };
+    init(&config).unwrap();
+    File::open(config.dir.join("founder")).unwrap().set_modified(SystemTime::now() - PATIENCE).unwrap();
+    let new = start(&config).await.unwrap();
+    save(&new).await;
+
+    let retired = start(&old.nodes[1]).await.unwrap();
+    let ended = timeout(Duration::from_secs(3), new.failed()).await;
+    assert!(ended.is_err(), "{ended:?}");
+    assert_saved(&new).await;
+    stop_all(&[new, retired]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_is_not_founded_while_its_first_founder_cannot_be_called() {
+    let plan = Plan::new(3);
+    let mut configs = plan.nodes.clone();
+    (configs[0].peer.advertise, configs[0].peer.listen) = (Some(configs[0].peer_address()), free_address());
+    let hosts = futures_util::future::try_join_all(configs.iter().map(start)).await.unwrap();
+    assert_stays_out(&hosts[0]).await;
+    stop_all(&hosts).await;
+
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    stop_all(&hosts).await;
+}
