@@ -83,6 +83,8 @@ pub struct Replica {
     announced: (Generation, Term, Option<NodeId>),
     /// The commit index, and when it last rose or had no entry after it.
     progress: (LogIndex, Moment),
+    /// The last tick at which it didn't lead.
+    followed_at: Moment,
     /// When it proposed a change of bounds or members, unless one has been applied since.
     steered_at: Option<Moment>,
     /// Where it is to split, if that is the change.
@@ -115,6 +117,7 @@ impl Replica {
             aged_at: now,
             announced: (Generation(0), Term(0), None),
             progress: (LogIndex(0), now),
+            followed_at: now,
             steered_at: None,
             splits_at: None,
             halve_at: None,
@@ -251,6 +254,11 @@ impl Replica {
         if self.group.committed() == self.progress.0 { now - self.progress.1 } else { Duration::ZERO }
     }
 
+    /// The part of that time in which it has led.
+    pub fn stuck_as_leader_for(&self, now: Moment) -> Duration {
+        self.stuck_for(now).min(now - self.followed_at)
+    }
+
     pub fn is_stuck(&self, now: Moment) -> bool {
         self.stuck_for(now) > PATIENCE
     }
@@ -359,6 +367,9 @@ impl Replica {
         let committed = self.group.committed();
         if afresh || committed == self.group.last().index || committed != self.progress.0 {
             self.progress = (committed, now);
+        }
+        if !self.group.is_leader() {
+            self.followed_at = now;
         }
     }
 

@@ -1,5 +1,6 @@
 //! Space: giving it back, running out of it, and never giving back too much.
 
+mod full_followers;
 mod full_starts;
 mod index_room;
 mod keep_alives;
