@@ -1,7 +1,8 @@
 //! `verify`: every replica reads a span from its disk, as of one entry, and sums it up in a digest.
 //!
 //! Those reads don't show that a restart would find the same, so a check ends only after a checkup of the store too.
-//! That takes in the whole disk, so one serves for a series of checks.
+//! That takes in the whole disk, so one serves for a series of checks. A node that has no part in any is asked for the
+//! checkup alone, since it may get a replica at any time.
 
 use crate::{
     cx::Cx,
@@ -58,7 +59,11 @@ impl Checks {
         let deadline = self.cx.now() + FIND_WITHIN;
         loop {
             let late = self.cx.now() >= deadline;
-            match self.update(check, |progress| *progress).map(&show) {
+            let progress = match check == Unique::default() {
+                true => Ok(CheckProgress { finished: true, ..CheckProgress::default() }),
+                false => self.update(check, |progress| *progress),
+            };
+            match progress.map(&show) {
                 Ok(progress) if progress.finished || late => return Ok(Response::Check(progress)),
                 Err(gone) if late => return Err(gone),
                 _ => self.cx.news().await,

@@ -3,7 +3,8 @@
 use crate::{Cluster, Machine, ms, secs};
 use oncekv_history::Action;
 use oncekv_types::{
-    CheckProgress, ClusterStatus, Health, Key, PageSize, Request, Response, Scan, ScanEntry, Space, Span, Tally,
+    CheckProgress, ClusterStatus, Health, Key, NodeId, PageSize, Request, Response, Scan, ScanEntry, Space, Span,
+    Tally, Unique,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -78,9 +79,12 @@ impl Cluster {
         self.eventually("not healthy", Self::healthy_status)
     }
 
-    /// Has every replica read all that it holds. Fails the run if two disagree; an error means "try again".
+    /// Has every replica read all that it holds, and every node that is up check its files. Fails the run if two
+    /// replicas disagree; an error means "try again".
     pub fn verify(&mut self) -> Result<(), String> {
         let (node, mut rest) = (self.any_node(), Span::all());
+        let status = self.status(node).ok_or("placement can't be reached")?;
+        let mut unchecked = BTreeSet::from_iter(status.nodes.iter().filter(|it| it.up).map(|it| NodeId::of(&it.name)));
         let mut series = None;
         while !rest.is_empty() {
             let (check, range) = match self.call(node, Request::StartCheck(rest.clone())) {
@@ -90,21 +94,31 @@ impl Cluster {
             series.get_or_insert(check);
             let mut readings: Vec<CheckProgress> = Vec::new();
             for member in range.voters().chain(range.suspended()) {
-                let deadline = self.now + secs(5);
-                readings.push(loop {
-                    match self.call(node, Request::PollCheck { node: member, check, series }) {
-                        Ok(Response::Check(progress)) if progress.finished && progress.damaged == 0 => break progress,
-                        Ok(Response::Check(progress)) if !progress.finished && self.now < deadline => {
-                            self.sleep(ms(20))
-                        }
-                        other => return Err(format!("n{}'s check of {range:?} got {other:?}", self.number(member))),
-                    }
-                });
+                unchecked.remove(&member);
+                let reading = self.await_check(node, member, check, series);
+                readings.push(reading.map_err(|excuse| format!("of {range:?}, {excuse}"))?);
             }
             assert!(readings.iter().all(|reading| *reading == readings[0]), "replicas differ: {range:?}: {readings:?}");
             rest = rest.from(&range.span.end);
         }
-        Ok(())
+        unchecked.into_iter().try_for_each(|other| self.await_check(node, other, Unique::default(), series).map(drop))
+    }
+
+    fn await_check(
+        &mut self,
+        via: usize,
+        node: NodeId,
+        check: Unique,
+        series: Option<Unique>,
+    ) -> Result<CheckProgress, String> {
+        let deadline = self.now + secs(5);
+        loop {
+            match self.call(via, Request::PollCheck { node, check, series }) {
+                Ok(Response::Check(progress)) if progress.finished && progress.damaged == 0 => return Ok(progress),
+                Ok(Response::Check(progress)) if !progress.finished && self.now < deadline => self.sleep(ms(20)),
+                other => return Err(format!("n{}'s check got {other:?}", self.number(node))),
+            }
+        }
     }
 
     /// Whether every range has all its copies intact, so that the promises allow the loss of a disk.

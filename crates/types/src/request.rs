@@ -273,6 +273,7 @@ pub enum Request {
     PollCheck {
         #[n(0)]
         node: NodeId,
+        /// The default names no check, and asks only about the node's files. Nodes before 0.4.0 answer `ScanGone`.
         #[n(1)]
         check: Unique,
         /// The first of a series of checks. A node checks its files once for the series, or else for each check.

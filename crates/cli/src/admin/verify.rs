@@ -94,9 +94,15 @@ impl Options {
         }
         if span != Span::all() {
             let slivers = slivers(&Map::fetch(cluster, Span::all()).await?, total.nodes.clone());
-            let results = stream::iter(slivers).map(|sliver| verifier.piece(sliver)).buffer_unordered(at_once);
-            total.problems.extend(results.flat_map(|found| stream::iter(found.problems)).collect::<Vec<_>>().await);
+            let mut results = stream::iter(slivers).map(|sliver| verifier.piece(sliver)).buffer_unordered(at_once);
+            while let Some(found) = results.next().await {
+                total.problems.extend(found.problems);
+                total.nodes.extend(found.nodes);
+            }
         }
+        let others = status.nodes.iter().filter(|node| node.up && !total.nodes.contains(&NodeId::of(&node.name)));
+        let problems = join_all(others.map(|node| verifier.files_alone(&node.name))).await;
+        total.problems.extend(problems.into_iter().flatten());
         bar.finish_and_clear();
 
         total.ok = total.problems.is_empty();
@@ -180,6 +186,16 @@ impl Verifier<'_> {
             }
         }
         found
+    }
+
+    /// For a node with no replica to check. Damage there would cost the first one that it gets. Returns any problem.
+    async fn files_alone(&self, name: &str) -> Option<String> {
+        let error = self.reading(NodeId::of(name), Unique::default()).await.err()?;
+        if matches!(error.downcast_ref(), Some(oncekv_client::Error::Refused { code, .. }) if code == "scan_gone") {
+            warn(format!("{name} has no replica, and its release is too old to check its files without one."));
+            return None;
+        }
+        Some(format!("{name} was not checked: {error:#}"))
     }
 
     fn is_whole(&self, check: &Check) -> bool {

@@ -133,6 +133,25 @@ fn verify_of_a_prefix_has_the_nodes_outside_it_checked_too() {
     assert!(!verify.ok && said.contains(&format!("n{outside} was not checked")), "{said}");
 }
 
+/// A node's checkup takes a checkpoint.
+#[test]
+fn verify_has_a_node_with_no_replica_check_its_files() {
+    let cluster = Cluster::start("--nodes 4");
+    cluster.until_status("n4 is up, with no replica", |status| {
+        status["nodes"][3]["up"] == true && status["nodes"][3]["replicas"] == 0
+    });
+    let checkpoints = || {
+        let metrics = cluster.node(4).get("/metrics");
+        let count = metrics.text().lines().find_map(|line| line.strip_prefix("oncekv_checkpoints_total "));
+        count.unwrap().parse::<u64>().unwrap()
+    };
+    for line in ["verify", "verify --prefix none/", "verify"] {
+        let before = checkpoints();
+        assert!(cluster.run(line).ok);
+        assert!(checkpoints() > before, "`{line}` left n4 out");
+    }
+}
+
 #[test]
 fn completions_know_the_commands() {
     for shell in ["bash", "zsh", "fish"] {

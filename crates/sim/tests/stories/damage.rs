@@ -2,6 +2,7 @@
 
 use crate::{fill, members, spoil, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, secs};
+use oncekv_storage::disk::LostSpan;
 use oncekv_types::{Error, Response};
 
 fn uncached() -> Shape {
@@ -168,5 +169,18 @@ fn neither_cleanup_nor_a_copy_passes_on_damage() {
         cluster.sleep(secs(30));
         assert!(cluster.metrics(1).disk.rewritten_bytes_total > 0 && cluster.metrics(new).catch_up_bytes_total > 0);
         assert_eq!(cluster.scan_all(new).unwrap().len(), 6);
+    });
+}
+
+/// It may get a replica at any time, and the operator counts the damage as over.
+#[test]
+fn verify_finds_the_damage_on_a_node_with_no_replica() {
+    tell(Shape::default(), |cluster| {
+        let spare = cluster.join();
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.metrics(spare).replicas, 0);
+        cluster.machines[spare].media().ruin_index(LostSpan { start: "k".into(), end: "l".into() });
+        cluster.eventually("not whole", |cluster| cluster.is_whole().then_some(()).ok_or_else(String::new));
+        assert!(!cluster.machines[spare].media().has_damaged_index());
     });
 }

@@ -14,12 +14,15 @@ fn a_new_leader_gets_time_to_commit_beside_full_disks() {
     tell(shape, |cluster| {
         fill(cluster, 0, 0..8, 16_000);
         let [leader, ..] = members(cluster, &Load::key(0));
-        for node in cluster.nodes() {
-            let mut media = cluster.machines[node].media();
-            media.room_bytes = media.used_bytes() + (100 << 10);
-        }
-        cluster.sleep(secs(3));
-        assert!(cluster.nodes().all(|node| cluster.metrics(node).disk.available_bytes == 0));
+        cluster.eventually("not full", |cluster| {
+            for node in cluster.nodes() {
+                let mut media = cluster.machines[node].media();
+                media.room_bytes = media.used_bytes() + (100 << 10);
+            }
+            cluster.sleep(secs(3));
+            let roomy = cluster.nodes().find(|&node| cluster.metrics(node).disk.available_bytes > 0);
+            roomy.map_or(Ok(()), |node| Err(format!("n{node} has room")))
+        });
 
         cluster.script.censor = Some(Box::new(
             |_, _, message| matches!(message, Message::Group(it) if matches!(it.body, Body::Appended { .. } | Body::Voted { .. })),
