@@ -8,10 +8,12 @@ use crate::{
 };
 use oncekv_replication::{Command, ReceiptName};
 use oncekv_storage::{Result, View};
-use oncekv_types::{Format, Key, Span};
+use oncekv_types::{Error, Format, Key, Span};
+use std::time::Duration;
 
 /// For the names in one entry.
 const ENTRY_BYTES: usize = 64 << 10;
+const ROOM_WITHIN: Duration = Duration::from_secs(3);
 
 /// Takes one step within a range that is led here, and returns where the next begins.
 pub async fn drop_names(cx: &Cx, span: Span) -> Served<Key> {
@@ -24,6 +26,7 @@ pub async fn drop_names(cx: &Cx, span: Span) -> Served<Key> {
     if names.is_empty() {
         return Ok(next);
     }
+    await_room(cx, &start, 2 * names.len()).await?;
     let command = Command::Anonymize(names);
     let proposed = cx.with(|replicas, env| replicas.propose(env, replicas.owner(&start)?.range().id, command));
     if let Some((_, fate)) = proposed
@@ -32,6 +35,23 @@ pub async fn drop_names(cx: &Cx, span: Span) -> Served<Key> {
         return Ok(next);
     }
     Err(cx.elsewhere(&start))
+}
+
+/// An anonymous receipt shares no prefix with its neighbours, so it may take more room than the named one, until it
+/// expires. No merge gives that back, so no member's index may be short.
+async fn await_room(cx: &Cx, start: &Key, rows: usize) -> Served<()> {
+    let deadline = cx.now() + ROOM_WITHIN;
+    while cx.now() < deadline {
+        let has_room = cx.with(|replicas, env| {
+            let range = replicas.owner(start).ok_or_else(|| env.elsewhere(start))?.range();
+            Served::Ok(env.short_index_in(range).is_none() && env.allows_step(range, rows))
+        })?;
+        if has_room {
+            return Ok(());
+        }
+        cx.tick().await;
+    }
+    Err(Error::NoSpace.into())
 }
 
 /// Whether this node has such receipts, and the cluster's format can't drop their names.

@@ -29,6 +29,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 /// How many ranges one node copies at a time.
 const AT_ONCE: usize = 4;
 const REST_AFTER_NO_ROOM: Duration = Duration::from_secs(3);
+/// The index's room is looked at again after this much of attributes and tails.
+const STEP_BYTES: usize = 64 << 10;
 
 pub struct CatchUp {
     cx: Cx,
@@ -177,20 +179,22 @@ impl CatchUp {
 
     /// Takes the leader's items, and fetches the values that they need.
     async fn adopt(&self, copy: &Copy, differences: Vec<Difference>) -> Served<()> {
-        let adds_row = |view: &View, (key, item): &Difference| Ok(item.is_some() && view.item(key)?.is_none());
-        let differences = self.those_that_fit(copy, differences, adds_row).await?;
-        let needed = self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, differences))?;
+        let mut needed = Vec::new();
+        for step in in_steps(differences) {
+            let step = self.those_that_fit(copy, step, takes_room).await?;
+            needed.extend(self.cx.with(|replicas, env| copy.target.adopt_items(replicas, env, step))?);
+        }
         let still_wanted = || self.cx.with(|replicas, _| copy.target.span(replicas).map(drop));
         // What finds no room is repaired later.
         self.repair.copy(copy.leader, needed, still_wanted).await.map(drop)
     }
 
-    /// Waits until the index can take changes. If it stays short of room, leaves out those that would add a row.
+    /// Waits until the index can take changes. If it stays short of room, leaves out those that would take more for good.
     async fn those_that_fit<T>(
         &self,
         copy: &Copy,
         changes: Vec<T>,
-        adds_row: impl Fn(&View, &T) -> Result<bool>,
+        takes_room: impl Fn(&View, &T) -> Result<bool>,
     ) -> Served<Vec<T>> {
         if copy.target.range == RangeId::SYSTEM {
             return Ok(changes);
@@ -203,7 +207,7 @@ impl CatchUp {
         };
         let mut fitting = Vec::new();
         for change in changes {
-            match adds_row(&view, &change)? {
+            match takes_room(&view, &change)? {
                 true => copy.is_partial.with(|is_partial| *is_partial = true),
                 false => fitting.push(change),
             }
@@ -240,6 +244,33 @@ impl CatchUp {
         }
         Ok(())
     }
+}
+
+/// The part of an item's row that can be long, but for its key and a value that lies in the index.
+fn row_bytes(item: &Item) -> usize {
+    item.attributes.iter().map(|(name, text)| name.len() + text.len()).sum::<usize>() + item.tail_bytes()
+}
+
+/// Whether it adds a row, or makes one larger by more than the value that it frees.
+fn takes_room(view: &View, (key, item): &Difference) -> Result<bool> {
+    let Some(item) = item else { return Ok(false) };
+    let freed_bytes = |old: &Item| row_bytes(old) - old.tail_bytes() + old.stored_bytes() as usize;
+    Ok(view.item(key)?.is_none_or(|old| row_bytes(item) > freed_bytes(&old.item)))
+}
+
+/// There is at least one.
+fn in_steps(differences: Vec<Difference>) -> Vec<Vec<Difference>> {
+    let (mut steps, mut step, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for difference in differences {
+        if bytes >= STEP_BYTES {
+            steps.push(std::mem::take(&mut step));
+            bytes = 0;
+        }
+        bytes += difference.1.as_ref().map_or(0, row_bytes);
+        step.push(difference);
+    }
+    steps.push(step);
+    steps
 }
 
 /// Compares up to `limit` of this node's keys with those `listed`, and moves the span's start and the list past them.

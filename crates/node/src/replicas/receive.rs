@@ -11,9 +11,9 @@ use crate::{
     env::{Env, PeerNews},
     records,
 };
-use oncekv_replication::{Command, Proposal, Received};
+use oncekv_replication::{Command, Group, Proposal, Received};
 use oncekv_storage::Result;
-use oncekv_types::{NodeId, Route, Term, Unique};
+use oncekv_types::{LogIndex, NodeId, RangeId, Route, Term, Unique};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::collections::VecDeque;
 
@@ -77,6 +77,14 @@ pub fn receive(replicas: &mut Replicas, env: &mut Env, from: NodeId, mut message
     settle::persist(replicas, env, range, offered);
     replicas.touch(range);
     Ok(())
+}
+
+/// Has a follower copy its range, if it lacks committed entries that it will never have room for.
+pub fn copy_instead(replicas: &mut Replicas, range: RangeId, leader: NodeId, commit: LogIndex) {
+    let lacks = |group: &Group| !group.is_leader() && group.last().index < commit;
+    if replicas.get(range).is_some_and(|replica| replica.standing().takes_entries() && lacks(&replica.group)) {
+        replicas.notify(Notice::Behind { range, leader });
+    }
 }
 
 pub fn release_holds(replicas: &mut Replicas, env: &mut Env, holder: Unique) -> Result<()> {

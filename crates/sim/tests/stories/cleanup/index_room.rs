@@ -2,7 +2,7 @@
 
 use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, secs};
-use oncekv_types::{Answer, Error, Limit, Request, Write};
+use oncekv_types::{Answer, Change, Error, Limit, Request, Response, Span, Write};
 use std::time::Duration;
 
 const KIB: u64 = 1 << 10;
@@ -65,6 +65,65 @@ fn the_receipts_of_deletes_leave_a_full_disk_able_to_delete_and_to_start() {
         (0..stored).for_each(|number| _ = keyed_delete(cluster, &Load::key(number)).unwrap());
         await_put(cluster);
     });
+}
+
+/// An anonymous receipt shares no prefix with its neighbours, so in a real table it may take more room than the named one.
+#[test]
+fn a_purge_rewrites_no_receipt_while_an_index_is_short_of_room() {
+    tell(shape(), |cluster| {
+        let small = members(cluster, "a")[2];
+        cluster.kill(small);
+        shrink_disk(cluster, small);
+        cluster.start(small);
+        cluster.wait_until_healthy();
+        let stored = (0..).take_while(|&number| cluster.put(0, &Load::key(number), 20_000).is_ok()).count();
+        assert!((0..2000).any(|number| keyed_delete(cluster, &format!("gone/{number:0900}")).is_err()));
+
+        let name = format!("gone/{:0900}", 0);
+        let start = cluster.write(&name, None).key;
+        let span = Span { end: start.successor(), start };
+        assert_eq!(cluster.call(0, Request::DropBases(span.clone())), Err(Error::NoSpace));
+        assert_room_for_checkpoints(cluster, small);
+
+        (0..stored).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
+        await_put(cluster);
+        assert!(matches!(cluster.call(0, Request::DropBases(span)), Ok(Response::Step(_))));
+    });
+}
+
+/// The keys are all on the small disk already, and their new attributes would fill it.
+fn grow_rows_while_away(cluster: &mut Cluster) {
+    const KEYS: usize = 500;
+    (0..KEYS).for_each(|number| _ = version(cluster.put(0, &Load::key(number), 1)));
+    cluster.sleep(secs(3));
+    cluster.kill(2);
+    shrink_disk(cluster, 2);
+    cluster.sleep(secs(3));
+    for number in 0..KEYS {
+        let mut write = cluster.write(&Load::key(number), Some(1));
+        let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
+        attributes.insert("note".into(), "n".repeat(4000));
+        cluster.call(0, Request::Write(write)).unwrap();
+    }
+    cluster.start(2);
+    cluster.sleep(secs(20));
+    assert_room_for_checkpoints(cluster, 2);
+
+    (0..KEYS).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
+    await_put(cluster);
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_copy_of_rows_that_have_grown_stops_short_of_a_full_disk_and_ends_once_they_are_deleted() {
+    tell(shape(), grow_rows_while_away);
+}
+
+#[test]
+fn a_follower_with_no_room_for_the_rows_in_the_log_still_learns_of_the_deletes_behind_them() {
+    let mut shape = shape();
+    (shape.settings.retained_log_bytes, shape.settings.repair_after) = (64 << 20, secs(3600));
+    tell(shape, grow_rows_while_away);
 }
 
 /// Each value lies in the index, and together they would fill the small disk.
