@@ -1,17 +1,23 @@
 //! Edits a value that is small enough for that, but came in parts and so is in pieces, which its leader can't read.
 //!
 //! The edited value is put whole, on the condition of the version that was read. Later edits are then like any other.
+//!
+//! A request goes in rounds, each with one write under an idempotency key of its own. Invariant: a round's receipt alone
+//! says whether it decided the request, and how. So all attempts pass the same rounds, and get the same answer.
 
 use crate::{Large, is_large, is_reserved, size_bytes};
 use futures_util::TryStreamExt;
 use oncekv_codec::Digests;
-use oncekv_gate::Download;
+use oncekv_gate::{Download, Reservation};
 use oncekv_types::{
-    Change, Condition, Error, Item, Key, Limit, MAX_VALUE_BYTES, Misfit, Outcome, Patch, Value, Write, is_derived,
+    Change, Condition, Error, Fingerprint, Item, Key, Limit, MAX_VALUE_BYTES, Misfit, Outcome, Patch, Value, Versions,
+    Write, is_derived,
 };
 
-/// Each round that fails has met another write.
-const ROUNDS: usize = 8;
+/// Each try that fails has met another write. Once the value is whole, other edits fail none.
+const TRIES: usize = 8;
+
+type Plan = (Result<Write, Misfit>, Option<Reservation>);
 
 impl Large {
     /// As [`Large::write`], for a patch.
@@ -23,41 +29,55 @@ impl Large {
     }
 
     async fn edit_pieces(&self, write: Write, patch: Patch) -> Result<Outcome, Error> {
-        let Write { key, condition, idempotency_key, .. } = write;
-        // The client's own key has the refusal as its receipt. No header can have these.
-        let of_rounds = |text| (0..ROUNDS).map(move |round| format!("{round}\n{text}"));
-        let large = self.clone().keyed(&key, idempotency_key.into_iter().flat_map(of_rounds).collect());
-        for round in 0..ROUNDS {
-            let head = self.store.head(&key).await?;
-            if let Some(first) = large.first_write().await? {
-                return Ok(first.outcome);
-            }
-            let current = head.as_ref().map(|item| item.version);
-            if !condition.holds(current) {
-                return Ok(Outcome::ConditionFailed { current });
-            }
-            let Some(item) = head else { return Ok(Outcome::Misfit(Misfit::Absent)) };
-            let (mut change, mut _reservation) = (Change::Patch(patch.clone()), None);
-            if is_large(&item) && size_bytes(&item) <= MAX_VALUE_BYTES as u64 {
-                _reservation =
-                    Some(self.gate.reserve(2 * size_bytes(&item) as usize + patch.edits.bytes().len()).await?);
-                let found = self.find(&key, None, |_| true).await?.filter(|found| found.item.version == item.version);
-                // Otherwise the patch goes as it is, and fails its condition.
-                if let Some(found) = found {
-                    change = match self.edited(&key, found, patch.clone()).await? {
-                        Ok(put) => put,
-                        Err(misfit) => return Ok(Outcome::Misfit(misfit)),
+        let write = Write { change: Change::Patch(patch.clone()), permit: None, ..write };
+        let (mut round, mut tries) = (0u32, 0);
+        while tries < TRIES {
+            // The client's own key has the leader's refusal as its receipt. No header can have these.
+            let idempotency_key = write.idempotency_key.as_ref().map(|text| format!("{round}\n{text}"));
+            let large = self.clone().keyed(&write.key, Vec::from_iter(idempotency_key.clone()));
+            let write = Write { idempotency_key, ..write.clone() };
+            let (body, outcome) = match large.first_write().await? {
+                Some(first) => (first.body, first.outcome),
+                None => {
+                    tries += 1;
+                    let Some((planned, _reservation)) = self.plan(&write, &patch).await? else { continue };
+                    let planned = match planned {
+                        Ok(planned) => planned,
+                        Err(misfit) if write.idempotency_key.is_none() => return Ok(Outcome::Misfit(misfit)),
+                        Err(misfit) => refusal(&write, misfit),
                     };
+                    match (planned.change.fingerprint(), large.write(planned).await?) {
+                        // Another attempt has had this round, and its receipt says what came of that.
+                        (_, Outcome::IdempotencyMismatch) => continue,
+                        written => written,
+                    }
                 }
-            }
-            let (condition, idempotency_key) = (Condition::version(item.version), large.idempotency_key(round));
-            match large.write(Write { key: key.clone(), change, condition, idempotency_key, permit: None }).await? {
-                // Another attempt may have had this round, and read another version.
-                Outcome::ConditionFailed { .. } | Outcome::IdempotencyMismatch => {}
-                outcome => return Ok(outcome),
+            };
+            match verdict(&write, body, outcome) {
+                Some(outcome) => return Ok(outcome),
+                None => round += 1,
             }
         }
         Err(Error::Overloaded(Limit::Contention))
+    }
+
+    /// The write for the key as it is now, with the memory that it takes. `None` if the key changed meanwhile.
+    async fn plan(&self, write: &Write, patch: &Patch) -> Result<Option<Plan>, Error> {
+        let head = self.store.head(&write.key).await?;
+        let Some(item) = head.filter(|item| write.condition.holds(Some(item.version))) else {
+            return Ok(Some((Ok(write.clone()), None)));
+        };
+        if !is_large(&item) {
+            return Ok(Some((patch.reach.size_after(&item).map(|_| write.clone()), None)));
+        }
+        if size_bytes(&item) > MAX_VALUE_BYTES as u64 {
+            return Ok(Some((Err(Misfit::TooLarge), None)));
+        }
+        let reservation = self.gate.reserve(2 * size_bytes(&item) as usize + patch.edits.bytes().len()).await?;
+        let found = self.find(&write.key, None, |_| true).await?.filter(|found| found.item.version == item.version);
+        let Some(found) = found else { return Ok(None) };
+        let put = |change| Write { change, condition: Condition::version(item.version), ..write.clone() };
+        Ok(Some((self.edited(&write.key, found, patch.clone()).await?.map(put), Some(reservation))))
     }
 
     async fn edited(&self, key: &Key, found: Download, patch: Patch) -> Result<Result<Change, Misfit>, Error> {
@@ -79,5 +99,27 @@ impl Large {
             digests.all_match().then_some(put).ok_or(Misfit::WrongDigest)
         };
         Ok(tokio::task::spawn_blocking(edit).await.expect("it can't panic"))
+    }
+}
+
+/// A write that never applies. Its receipt tells other attempts why the patch of `write` was refused.
+fn refusal(write: &Write, misfit: Misfit) -> Write {
+    let value = Value::new(format!("{:?}\n{misfit:?}", write.idempotency_key).into());
+    let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
+    let condition = Condition { if_match: Some(Versions::Any), if_none_match: Some(Versions::Any) };
+    Write { change, condition, ..write.clone() }
+}
+
+/// The client's answer, if a round that wrote `body` has decided the patch of `write`.
+fn verdict(write: &Write, body: Option<Fingerprint>, outcome: Outcome) -> Option<Outcome> {
+    match outcome {
+        // The value has changed since it was looked at, and may be in pieces again.
+        Outcome::Misfit(Misfit::TooLarge) => None,
+        // The condition was not the client's.
+        Outcome::ConditionFailed { .. } if body != write.change.fingerprint() => {
+            let misfits = [Misfit::OutOfRange, Misfit::TooLarge, Misfit::WrongDigest];
+            misfits.into_iter().find(|&it| refusal(write, it).change.fingerprint() == body).map(Outcome::Misfit)
+        }
+        outcome => Some(outcome),
     }
 }

@@ -5,7 +5,7 @@ use crate::{
     http::{Answer, Node, kv},
 };
 use oncekv_client::{Client, Error};
-use std::{collections::BTreeSet, fs, thread};
+use std::{collections::BTreeSet, fs, sync::Barrier, thread};
 
 const EDITS: (&str, &str) = ("content-type", "application/vnd.oncekv.edits");
 /// Of `hello, world!`.
@@ -17,6 +17,13 @@ fn patch(node: Node, key: &str, headers: &[(&str, &str)], body: &str) -> Answer 
 
 fn appending(text: &str) -> String {
     format!("end 0 {}\n{text}", text.len())
+}
+
+/// Gives the ETag.
+fn put_in_parts(node: Node) -> String {
+    let body = [&5u64.to_be_bytes()[..], &6u64.to_be_bytes(), b"hello there"].concat();
+    let headers = [("oncekv-restore", "parts=2"), ("content-type", "text/plain")];
+    node.send("PUT", &kv("k"), &headers, &body).header("etag").to_owned()
 }
 
 #[test]
@@ -184,12 +191,7 @@ fn the_benchmark_sends_edits_appends_and_versions_of_files() {
 fn a_small_value_that_came_in_parts_is_edited_like_any_other() {
     let cluster = Cluster::start("--nodes 1");
     let node = cluster.node(1);
-    let put_in_parts = || {
-        let body = [&5u64.to_be_bytes()[..], &6u64.to_be_bytes(), b"hello there"].concat();
-        let headers = [("oncekv-restore", "parts=2"), ("content-type", "text/plain")];
-        node.send("PUT", &kv("k"), &headers, &body).header("etag").to_owned()
-    };
-    let etag = put_in_parts();
+    let etag = put_in_parts(node);
     let named = [("if-match", &*etag), ("repr-digest", SHA256), ("idempotency-key", "once")];
     assert_eq!(patch(node, "k", &named[..1], "12 0 0\n").status, 400);
     assert_eq!(patch(node, "k", &named[..2], "0 1 1\nj").status, 400);
@@ -197,7 +199,7 @@ fn a_small_value_that_came_in_parts_is_edited_like_any_other() {
     let now = node.get(&kv("k"));
     assert_eq!((first.status, now.text(), now.header("content-type")), (200, "hello, world!", "text/plain"));
 
-    put_in_parts();
+    put_in_parts(node);
     assert_eq!(patch(node, "k", &named, "5 6 8\n, world!").header("etag"), first.header("etag"));
     thread::scope(|scope| {
         for _ in 0..6 {
@@ -205,4 +207,46 @@ fn a_small_value_that_came_in_parts_is_edited_like_any_other() {
         }
     });
     assert_eq!(node.get(&kv("k")).text(), "hello there!!!!!!");
+}
+
+#[test]
+fn racing_appends_to_a_value_that_came_in_parts_all_apply_once() {
+    const RACERS: usize = 32;
+    let cluster = Cluster::start("--nodes 1");
+    let (node, start) = (cluster.node(1), Barrier::new(RACERS));
+    put_in_parts(node);
+    let race = |number: usize| {
+        let name = number.to_string();
+        let append = || patch(node, "k", &[("idempotency-key", &name)], &appending("!"));
+        start.wait();
+        let (first, repeat) = (append(), append());
+        assert_eq!((first.status, repeat.status), (200, 200));
+        assert_eq!(first.header("etag"), repeat.header("etag"));
+    };
+    thread::scope(|scope| (0..RACERS).for_each(|number| _ = scope.spawn(move || race(number))));
+    assert_eq!(node.get(&kv("k")).text(), format!("hello there{}", "!".repeat(RACERS)));
+}
+
+#[test]
+fn a_refused_edit_of_a_value_that_came_in_parts_stays_refused() {
+    let cluster = Cluster::start("--nodes 1");
+    let node = cluster.node(1);
+    let refusals = || {
+        let too_long = appending(&"!".repeat((16 << 20) - 20));
+        let digest = [("idempotency-key", "digest"), ("repr-digest", SHA256)];
+        [
+            patch(node, "k", &digest, &appending("!")).status,
+            patch(node, "k", &[("idempotency-key", "reach"), ("if-match", "*")], "12 0 0\n").status,
+            patch(node, "long", &[("idempotency-key", "size")], &too_long).status,
+        ]
+    };
+    put_in_parts(node);
+    let long = [&20u64.to_be_bytes()[..], &20u64.to_be_bytes(), &[b'a'; 40]].concat();
+    assert_eq!(node.send("PUT", &kv("long"), &[("oncekv-restore", "parts=2")], &long).status, 200);
+    assert_eq!(refusals(), [400, 400, 413]);
+    for key in ["k", "long"] {
+        assert_eq!(node.send("PUT", &kv(key), &[], b"hello, world").status, 200);
+    }
+    assert_eq!(refusals(), [400, 400, 413]);
+    assert_eq!((node.get(&kv("k")).text(), node.get(&kv("long")).text()), ("hello, world", "hello, world"));
 }
