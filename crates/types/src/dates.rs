@@ -5,7 +5,7 @@
 //!
 //! | Milliseconds | The write |
 //! |---|---|
-//! | Even | Replaced nothing |
+//! | Even | Replaced nothing, and followed no recent delete |
 //! | Odd | May have replaced a value, which was dated in an earlier second |
 //! | 999 | Shares its second with a value that it replaced |
 
@@ -13,9 +13,9 @@ use crate::Item;
 
 const SHARED_MS: u64 = 999;
 /// An acknowledged write has committed by this long after its date, even if its leader's clock was some seconds slow.
-const SETTLES_WITHIN_S: u64 = 15;
+pub const SETTLES_WITHIN_S: u64 = 15;
 /// A value that is dated further ahead had a wrong date, which must not pass to every later write.
-const MOST_AHEAD_S: u64 = 15 * 60;
+pub const MOST_AHEAD_S: u64 = 15 * 60;
 
 /// What a leader knows of the value that a write replaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

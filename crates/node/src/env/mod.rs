@@ -1,6 +1,7 @@
 //! What every part of a node stands on. Each field guards its own state.
 
 mod clock;
+mod deletions;
 mod index_room;
 mod lasting_routes;
 mod links;
@@ -15,6 +16,7 @@ mod waits;
 
 use crate::{Effect, Now, Settings, Start, task::Fail};
 use clock::Clock;
+use deletions::Deletions;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_storage::{Result, Store, disk::Disk};
@@ -43,6 +45,7 @@ pub struct Env {
     pub roll: Roll,
     pub waiters: Waiters,
     pub waits: Waits,
+    pub deletions: Deletions,
     pub formats: FormatKeeper,
     unstored_formats: Option<Formats>,
     time_of_day: TimeOfDay,
@@ -77,6 +80,7 @@ impl Env {
             roll,
             waiters,
             waits: Waits::default(),
+            deletions: Deletions::default(),
             formats,
             unstored_formats,
             time_of_day: TimeOfDay::default(),

@@ -157,6 +157,9 @@ fn apply_write(
         let origin = Some(Origin { as_of, is_guess: is_guess || may_be_repeat });
         records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false, step: None, origin, digest });
     }
+    if let (Outcome::Deleted, Some(item)) = (outcome, old_item) {
+        env.deletions.note(&key, item.modified_unix_ms, env.now.moment, env.agreed_unix_ms());
+    }
     Ok(Fate::Written(outcome))
 }
 

@@ -38,6 +38,10 @@ impl Dates {
         // It doesn't wait for the disk, and applying the put then needs no second look.
         let record = env.store.record_to_replace(key).transpose()?;
         let stored = record.map_or(Replaced::Unknown, |record| Replaced::of(record.as_deref().map(|it| &it.item)));
+        let stored = match stored {
+            Replaced::Dated { .. } => stored,
+            _ => stored.max(env.deletions.replaced(key, env.now.moment, now_unix_ms)),
+        };
         let recent = self.recent.entry(name).or_default();
         let last = if recent.unix_ms > 0 { Replaced::Dated { unix_ms: recent.unix_ms } } else { Replaced::Nothing };
         let since = if recent.under_way > 0 { since.max(recent.since) } else { since };

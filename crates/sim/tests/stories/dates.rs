@@ -44,6 +44,55 @@ fn a_last_modified_does_not_hold_for_the_next_value_even_after_a_delete() {
 }
 
 #[test]
+fn the_date_of_an_edit_does_not_hold_for_a_put_after_a_delete() {
+    tell(Shape::default(), |cluster| {
+        for _ in 0..3 {
+            version(cluster.put(0, "k", 100));
+            cluster.sleep(secs(3));
+            let append = cluster.append("k", 10);
+            version(cluster.call(0, Request::Write(append)));
+            let seen = second(&read(cluster, 2));
+            cluster.delete(0, "k").unwrap();
+            version(cluster.put(1, "k", 100));
+            assert!(!read(cluster, 2).is_unmodified_since(seen));
+        }
+    });
+}
+
+#[test]
+fn a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 100));
+        cluster.sleep(secs(20));
+        cluster.delete(0, "k").unwrap();
+        version(cluster.put(0, "k", 100));
+        let item = read(cluster, 0);
+        assert!(!item.is_unmodified_since(second(&item) + 2), "{item:?}");
+
+        cluster.delete(0, "k").unwrap();
+        cluster.sleep(secs(20));
+        version(cluster.put(0, "k", 100));
+        let item = read(cluster, 0);
+        assert!(item.is_unmodified_since(second(&item) + 2), "{item:?}");
+    });
+}
+
+#[test]
+fn a_deleted_value_of_a_fast_clock_is_remembered_after_its_leader_has_died() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, _] = members(cluster, "k");
+        cluster.machines[leader].wall_skew_ms = 50_000;
+        version(cluster.put(leader, "k", 100));
+        let seen = second(&read(cluster, leader));
+        cluster.delete(leader, "k").unwrap();
+        cluster.kill(leader);
+        cluster.sleep(secs(25));
+        version(cluster.put(follower, "k", 100));
+        assert!(!read(cluster, follower).is_unmodified_since(seen));
+    });
+}
+
+#[test]
 fn puts_that_overlap_are_dated_one_after_another() {
     tell(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
