@@ -39,8 +39,8 @@ impl Api {
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
         let page_keep_alive = pages.scan().and_then(|scan| match is_new {
             true => values.then(|| self.scan_keep_alives.begin(scan, span.clone())),
-            // Even without values, since a later page may ask for them.
-            false => Some(self.scan_keep_alives.keep_alive(scan, span.intersection(&allowed))),
+            false if values => Some(self.scan_keep_alives.keep_alive(scan, span.intersection(&allowed))),
+            false => Some(self.scan_keep_alives.keep_alive_in_case(scan, span.intersection(&allowed))),
         });
         let writer =
             Writer { pages, large: large.clone(), span, allowed, attributes, count: 0, claim: None, page_keep_alive };

@@ -31,7 +31,8 @@ use tokio::{
 /// A cursor lasts a minute, and its keep-alive may have been renewed a little before its last use.
 pub(crate) const SCAN_KEEP_ALIVE_S: u32 = 70;
 /// How many keep-alives one node begins for scans that it has just met, and how many more for those that it meets again
-/// some seconds later. So a crowd that only glances at its folders can't take them from a backup.
+/// some seconds later. So a crowd that only glances at its folders can't take them from a backup. New scans that have
+/// asked for values, and those that have not, each have that many.
 const NEW_SCANS: usize = 64;
 const LASTING_SCANS: usize = 256;
 /// A node forgets a scan after this many renewals' time with no page.
@@ -45,7 +46,8 @@ const MOST_EARLIER_SCANS: usize = 32;
 pub struct ScanKeepAlives {
     store: Store,
     in_use: Mutex<HashMap<(Unique, Prefix), Arc<Uses>>>,
-    for_new: Arc<Semaphore>,
+    for_new_with_values: Arc<Semaphore>,
+    for_new_without: Arc<Semaphore>,
     for_lasting: Arc<Semaphore>,
 }
 
@@ -55,6 +57,7 @@ struct Uses {
     is_due: AtomicBool,
     /// Otherwise the scan ends with its first page.
     has_cursor: AtomicBool,
+    has_values: AtomicBool,
 }
 
 /// One page's share in its scan's keep-alive.
@@ -75,36 +78,53 @@ impl Drop for PageKeepAlive {
 
 impl ScanKeepAlives {
     pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
-        let [for_new, for_lasting] = [NEW_SCANS, LASTING_SCANS].map(|count| Arc::new(Semaphore::new(count)));
-        Arc::new(Self { store: Store::new(service), in_use: Mutex::default(), for_new, for_lasting })
+        let [for_new_with_values, for_new_without, for_lasting] =
+            [NEW_SCANS, NEW_SCANS, LASTING_SCANS].map(|count| Arc::new(Semaphore::new(count)));
+        Arc::new(Self {
+            store: Store::new(service),
+            in_use: Mutex::default(),
+            for_new_with_values,
+            for_new_without,
+            for_lasting,
+        })
     }
 
-    /// For a later page. However many a scan has, this writes once in a few seconds.
+    /// For a later page with values. However many a scan has, this writes once in a few seconds.
     pub fn keep_alive(self: &Arc<Self>, cursor: &Cursor, span: Span) -> PageKeepAlive {
-        let page = self.join(cursor, &span, Duration::ZERO);
+        let page = self.join(cursor, &span, Duration::ZERO, true);
+        page.note_cursor();
+        page
+    }
+
+    /// For a later page without values, since the next may ask for them.
+    pub fn keep_alive_in_case(self: &Arc<Self>, cursor: &Cursor, span: Span) -> PageKeepAlive {
+        let page = self.join(cursor, &span, Duration::ZERO, false);
         page.note_cursor();
         page
     }
 
     /// For a first page. One that soon ends its scan writes nothing.
     pub fn begin(self: &Arc<Self>, cursor: &Cursor, span: Span) -> PageKeepAlive {
-        self.join(cursor, &span, FIRST_AFTER)
+        self.join(cursor, &span, FIRST_AFTER, true)
     }
 
-    fn join(self: &Arc<Self>, cursor: &Cursor, span: &Span, first_after: Duration) -> PageKeepAlive {
+    fn join(self: &Arc<Self>, cursor: &Cursor, span: &Span, first_after: Duration, values: bool) -> PageKeepAlive {
         let prefix = Prefix::of(span);
         let renewed = || {
             tokio::spawn(self.clone().keep_renewing(cursor.clone(), prefix, first_after));
             Arc::default()
         };
-        PageKeepAlive(self.in_use().entry((cursor.scan, prefix)).or_insert_with(renewed).clone())
+        let mut in_use = self.in_use();
+        let uses = in_use.entry((cursor.scan, prefix)).or_insert_with(renewed);
+        uses.has_values.fetch_or(values, Relaxed);
+        PageKeepAlive(uses.clone())
     }
 
     async fn keep_renewing(self: Arc<Self>, cursor: Cursor, prefix: Prefix, first_after: Duration) {
         let (mut permit, mut turns, mut idle_turns) = (None, 0, 0);
         sleep(first_after).await;
         let has_cursor = loop {
-            let (is_due, has_page) = {
+            let (is_due, has_page, has_values) = {
                 let mut in_use = self.in_use();
                 let Entry::Occupied(uses) = in_use.entry((cursor.scan, prefix)) else { unreachable!("only we end it") };
                 let (has_page, has_cursor) = (Arc::strong_count(uses.get()) > 1, uses.get().has_cursor.load(Relaxed));
@@ -114,11 +134,15 @@ impl ScanKeepAlives {
                     uses.remove();
                     break has_cursor;
                 }
-                (is_due, has_page)
+                (is_due, has_page, uses.get().has_values.load(Relaxed))
             };
             // The second turn also counts the pages that came just after the first.
             let has_lasted = turns > 1 || (turns == 1 && has_page);
-            let allowance = if has_lasted { &self.for_lasting } else { &self.for_new };
+            let allowance = match has_values {
+                true if !has_lasted || self.for_lasting.available_permits() == 0 => &self.for_new_with_values,
+                false if !has_lasted => &self.for_new_without,
+                _ => &self.for_lasting,
+            };
             if is_due && let Err(error) = self.renew(&cursor, prefix, allowance, &mut permit).await {
                 tracing::debug!(%error, "a scan's keep-alive was not renewed");
             }

@@ -99,6 +99,22 @@ async fn a_crowd_of_left_scans_gets_few_keep_alives_and_takes_none_from_a_lastin
 }
 
 #[tokio::test(start_paused = true)]
+async fn listings_take_nothing_from_a_brief_scan_with_values() {
+    let node = Process::start();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let (entry, scans) = (node.entry().await, ScanKeepAlives::new(node.link.clone()));
+    for _ in 0..500 {
+        drop(scans.keep_alive_in_case(&node.begin_scan().await, folder("other/")));
+    }
+    pass(1).await;
+    assert!(node.internal_keys() < KEYS + 100);
+    drop(scans.keep_alive(&node.begin_scan().await, Span::all()));
+    node.delete(key()).await;
+    pass(50).await;
+    assert!(node.large.claim(&[entry]).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cursor_with_another_span_takes_nothing_from_its_scan() {
     for is_first in [false, true] {
         let node = Process::start();
