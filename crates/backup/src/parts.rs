@@ -10,7 +10,8 @@
 //! | `backup.json` | The backup is finished. It names every part, and the plan's other files can go |
 //!
 //! Invariant: each JSON file is created once, after all that it names. Claims only spare work: if two machines save
-//! one part, the first to say so counts.
+//! one part, the first to say so counts. A claim can lapse while its holder is at work, so a command deletes others'
+//! half-written files only with its first claim of a part. Or two could undo each other's work for ever.
 //!
 //! ID is the plan's. A command counts and deletes only files with its own, since the backup that it began may have been
 //! deleted, and another begun in its place.
@@ -70,7 +71,7 @@ impl Worker<'_> {
     /// Returns once every part is saved, by whichever machine.
     pub fn run(&self) -> Result<Manifest> {
         self.begin()?;
-        let mut first_seen = HashMap::new();
+        let (mut first_seen, claimed) = (HashMap::new(), Mutex::default());
         let manifest = loop {
             let files = self.repository.list("work")?;
             if let Some(manifest) = self.manifest()? {
@@ -90,7 +91,7 @@ impl Worker<'_> {
                 thread::sleep(LOOK_EVERY);
             }
             // The machine that finishes deletes what others still write.
-            if let Err(error) = self.save_all(claims) {
+            if let Err(error) = self.save_all(claims, &claimed) {
                 break self.manifest().ok().flatten().ok_or(error)?;
             }
         };
@@ -143,18 +144,25 @@ impl Worker<'_> {
         (!is_held).then_some(next)
     }
 
-    fn save_all(&self, claims: HashMap<usize, u32>) -> Result<()> {
+    /// `claimed` has the parts that we have ever held.
+    fn save_all(&self, claims: HashMap<usize, u32>, claimed: &Mutex<HashSet<usize>>) -> Result<()> {
         let queues = Mutex::new(Queues::new(claims.keys().map(|&number| (number, &self.plan.parts[number].nodes[..]))));
         let queues = || queues.lock().expect("nothing panics under this lock");
         let work = |(number, node): (usize, &str)| {
-            self.claim_and_save(number, claims[&number], node)?;
+            self.claim_and_save(number, claims[&number], node, claimed)?;
             queues().release(node);
             Ok(())
         };
         in_parallel(self.jobs, || queues().take(), work).map(drop)
     }
 
-    fn claim_and_save(&self, number: usize, generation: u32, node: &str) -> Result<()> {
+    fn claim_and_save(
+        &self,
+        number: usize,
+        generation: u32,
+        node: &str,
+        claimed: &Mutex<HashSet<usize>>,
+    ) -> Result<()> {
         // The plan itself may be too long to read each time.
         ensure!(self.repository.has(&self.begun_name())?, REPLACED);
         let claim = self.claim_name(number, generation);
@@ -163,7 +171,8 @@ impl Worker<'_> {
             return Ok(());
         }
         let start = format!("{}{number:06}-", self.own("parts"));
-        if generation > 0 {
+        let is_our_first = claimed.lock().expect("nothing panics under this lock").insert(number);
+        if is_our_first && generation > 0 {
             // The destination may have no room for both.
             self.repository.delete_unfinished(&start);
         }

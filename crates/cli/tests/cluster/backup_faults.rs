@@ -186,6 +186,30 @@ fn what_a_killed_backup_left_half_written_goes_before_its_part_is_saved_again() 
 }
 
 #[test]
+fn a_backup_that_takes_its_part_back_leaves_the_other_machines_archive() {
+    let (relay, cluster) = Relay::with_cluster();
+    put_all(&cluster, "a", "text");
+    let (backup, goes_on) = held_backup(&cluster, &relay, "backup '' all/");
+    let names =
+        fs::read_dir(cluster.path("all/work")).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+    let part = names.into_iter().find_map(|name| Some(name.split_once(".claim-0")?.0.to_string())).unwrap();
+    // Another machine takes over, so slowly that its claim is never seen touched.
+    let theirs = format!("all/parts/{part}-0badf00d.tar#1");
+    cluster.write(&format!("all/work/{part}.claim-1"), "");
+    cluster.write(&theirs, "half a part");
+    let (theirs, (looked, looks)) = (cluster.path(&theirs), mpsc::channel());
+    relay.set(move |line| {
+        if line.contains("values=true") {
+            looked.send(theirs.exists()).unwrap();
+        }
+        Verdict::Pass
+    });
+    goes_on.send(Verdict::Answer(400, json!({ "error": "invalid", "message": "the first try fails" }))).unwrap();
+    assert!(succeeds(backup));
+    assert_eq!(looks.try_iter().last(), Some(true));
+}
+
+#[test]
 fn a_backup_of_changes_keeps_its_scan_while_its_destination_is_slow() {
     let (relay, cluster) = Relay::with_cluster();
     put_all(&cluster, "a b c", "text");
