@@ -126,7 +126,7 @@ async fn download_file(client: &Client, key: &str, path: &Path) -> Result<Totals
 }
 
 async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result<Totals> {
-    let (mut scanner, mut meter) = (client.scan(prefix).streamed_values().await?, Meter::new());
+    let (mut scanner, mut meter) = (client.scan(prefix).streamed_values().read_ahead().await?, Meter::new());
     let mut next = Some(scanner.next().await?.with_context(|| format!("no key begins with {prefix:?}"))?);
     let root = fs::create_dir_all(folder).and_then(|()| File::open(folder)).context(folder.display().to_string())?;
     while let Some(Entry::Key(record, value)) = next {
@@ -147,6 +147,8 @@ async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result
             Some(Err(error)) if error.kind() == io::ErrorKind::StorageFull => return Err(error.into()),
             Some(Err(error)) => meter.skip(format_args!("{:?}: {error}", record.key)),
         }
+        // Thousands of entries may have arrived, and Ctrl-C is only seen while we wait.
+        tokio::task::yield_now().await;
         next = scanner.next().await?;
     }
     Ok(meter.finish())

@@ -1,4 +1,6 @@
 //! A local file as a value of any size. What is stored is one state of the file, or nothing.
+//!
+//! A change shows in the file's size or time, except a store through `mmap` to a page that is dirty already.
 
 use super::stream::CHUNK_BYTES;
 use futures_util::stream;
@@ -10,6 +12,8 @@ use std::{
     path::Path,
     sync::Arc,
 };
+
+const CHANGED: &str = "the file changed while it was being read";
 
 /// What is to be put.
 pub enum Contents {
@@ -34,7 +38,17 @@ impl Opened {
     fn check_unchanged(&self) -> io::Result<()> {
         let (then, now) = (&self.at_first, self.file.metadata()?);
         let has_changed = now.is_file() && (now.len(), now.modified()?) != (then.len(), then.modified()?);
-        if has_changed { Err(io::Error::other("the file changed while it was being read")) } else { Ok(()) }
+        if has_changed { Err(io::Error::other(CHANGED)) } else { Ok(()) }
+    }
+
+    /// The kernel's own files, as in /proc, differ with each read, and don't have the size that they state.
+    fn check_still_holds(&self, value: &[u8]) -> io::Result<()> {
+        if value.len() as u64 != self.size() {
+            return Ok(());
+        }
+        let mut again = vec![0; value.len()];
+        self.file.read_exact_at(&mut again, 0)?;
+        if again == value { Ok(()) } else { Err(io::Error::other(CHANGED)) }
     }
 
     /// Also gives the next offset. `None` at the end.
@@ -66,10 +80,13 @@ impl Contents {
         let file = File::open(path)?;
         let opened = Opened { at_first: file.metadata()?, file };
         if opened.size() > MAX_VALUE_BYTES as u64 {
+            // This leaves no page dirty, and costs less than reading it twice.
+            let _some_file_systems_cant = opened.file.sync_data();
             return Ok(Self::Large(opened));
         }
         let contents = Self::read(opened.file.try_clone()?, opened.size() as usize)?;
-        opened.check_unchanged().map(|()| contents)
+        let compared = if let Self::Whole(value) = &contents { opened.check_still_holds(value) } else { Ok(()) };
+        opened.check_unchanged().and(compared).map(|()| contents)
     }
 
     /// Reads no more than it takes to see that the value is too large to hold.

@@ -1,17 +1,23 @@
 //! Where a download goes. A file that is there stays as it is until the new one is whole, and then gives way to it.
+//!
+//! Who may use the file never changes. Where a rename would change that, or is refused, the old file is refilled instead.
 
+use super::rights::copy_rights;
 use anyhow::Result;
 use oncekv_client::Download;
 use oncekv_command::unless_interrupted;
 use rustix::{
-    fs::{Access, AtFlags, FileType, Mode, OFlags, accessat, fchmod, openat, renameat, statat, unlinkat},
+    fs::{
+        Access, AtFlags, FallocateFlags, FileType, Mode, OFlags, accessat, fallocate, openat, renameat, statat,
+        unlinkat,
+    },
     io::Errno,
 };
 use std::{
     ffi::{OsStr, OsString},
     fs::{self, File},
-    io::{self, Write},
-    os::{fd::OwnedFd, unix::fs::fchown},
+    io::{self, Seek, Write},
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::Path,
 };
 
@@ -24,29 +30,42 @@ pub struct NewFile {
     name: OsString,
     hidden_name: Option<String>,
     replaces: bool,
+    /// The old file, if the new one can't be given its rights.
+    refilled: Option<File>,
     pub file: File,
 }
 
 impl NewFile {
-    /// It will replace only a regular file that we may write, whose permissions it gets, and its owner if we may say so.
+    /// It will replace only a regular file that we may write.
     pub fn begin(folder: OwnedFd, name: &OsStr) -> io::Result<Self> {
-        let old = match statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW) {
-            Err(Errno::NOENT) => None,
+        let replaces = match statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => false,
             Ok(old) if FileType::from_raw_mode(old.st_mode) != FileType::RegularFile => {
                 return Err(io::Error::other("what has this name is not a regular file"));
             }
-            old => Some(accessat(&folder, name, Access::WRITE_OK, AtFlags::empty()).and(old)?),
+            old => accessat(&folder, name, Access::WRITE_OK, AtFlags::empty()).and(old).map(|_| true)?,
         };
         let hidden_name = format!(".oncekv-{:016x}", rand::random::<u64>());
-        let mode = Mode::from(if old.is_some() { 0o600 } else { 0o666 });
-        let file = openat(&folder, &hidden_name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, mode)?.into();
-        let new = Self { folder, name: name.into(), hidden_name: Some(hidden_name), replaces: old.is_some(), file };
-        if let Some(old) = old {
-            let _only_to_our_own_groups = fchown(&new.file, None, Some(old.st_gid));
-            let _only_root_may = fchown(&new.file, Some(old.st_uid), None);
-            let _some_file_systems_have_none = fchmod(&new.file, Mode::from(old.st_mode & 0o777));
+        let mode = Mode::from(if replaces { 0o600 } else { 0o666 });
+        let file = openat(&folder, &hidden_name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL, mode)?.into();
+        let mut new =
+            Self { folder, name: name.into(), hidden_name: Some(hidden_name), replaces, refilled: None, file };
+        if replaces && new.open_old(OFlags::RDONLY).and_then(|old| copy_rights(&old, &new.file)).is_err() {
+            new.refilled = Some(new.open_to_refill()?);
         }
         Ok(new)
+    }
+
+    fn open_old(&self, access: OFlags) -> io::Result<File> {
+        Ok(openat(&self.folder, &self.name, access | OFlags::NOFOLLOW | OFlags::NONBLOCK, Mode::empty())?.into())
+    }
+
+    fn open_to_refill(&self) -> io::Result<File> {
+        let old = self.open_old(OFlags::WRONLY)?;
+        if old.metadata()?.nlink() > 1 {
+            return Err(io::Error::other("it can only be written in place, which would change its other hard links"));
+        }
+        Ok(old)
     }
 
     pub fn finish(mut self) -> io::Result<()> {
@@ -54,9 +73,33 @@ impl NewFile {
         if self.replaces {
             self.file.sync_data()?;
         }
-        renameat(&self.folder, self.hidden_name.as_ref().expect("it is unfinished"), &self.folder, &self.name)?;
-        self.hidden_name = None;
-        Ok(())
+        if let Some(old) = self.refilled.take() {
+            return self.refill(old);
+        }
+        match renameat(&self.folder, self.hidden_name.as_ref().expect("it is unfinished"), &self.folder, &self.name) {
+            // It is a mount point, or another user's in a sticky folder.
+            Err(Errno::BUSY | Errno::PERM) if self.replaces => self.refill(self.open_to_refill()?),
+            renamed => Ok(renamed.map(|()| self.hidden_name = None)?),
+        }
+    }
+
+    /// Copies the new file into the old one. If that breaks off, the new one is kept.
+    fn refill(&mut self, mut old: File) -> io::Result<()> {
+        let size = self.file.stream_position()?;
+        // Other failures only mean that room can't be set aside here.
+        if let Err(full @ (Errno::NOSPC | Errno::DQUOT)) = fallocate(&old, FallocateFlags::KEEP_SIZE, 0, size) {
+            return Err(full.into());
+        }
+        self.file.rewind()?;
+        io::copy(&mut self.file, &mut old).and_then(|_| old.set_len(size)).and_then(|()| old.sync_data()).map_err(
+            |error| {
+                let kept = self.hidden_name.take().expect("it is unfinished");
+                io::Error::new(
+                    error.kind(),
+                    format!("{error}; it is half written, and the download is beside it, in {kept}"),
+                )
+            },
+        )
     }
 
     pub async fn fill_with(self, download: &mut Download) -> Result<()> {

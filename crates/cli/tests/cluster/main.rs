@@ -17,6 +17,7 @@ mod gaps;
 mod harness;
 mod headers;
 mod http;
+mod local_files;
 mod memory;
 mod on_call;
 mod pauses;

@@ -1,0 +1,148 @@
+//! Commands meet local files that are shared, mapped or slow.
+
+use crate::harness::Cluster;
+use oncekv_types::MAX_VALUE_BYTES;
+use rustix::{
+    fs::{XattrFlags, getxattr, setxattr, statfs},
+    process::{Pid, Signal, getuid, kill_process},
+};
+use std::{
+    fs::{self, Permissions},
+    io::{BufRead, BufReader, Read, Write},
+    net::TcpListener,
+    os::unix::fs::{MetadataExt, PermissionsExt, chown},
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
+};
+
+const ACL: &str = "system.posix_acl_access";
+
+#[test]
+fn a_download_keeps_a_files_acl_or_its_lack_of_one() {
+    let cluster = Cluster::start("--nodes 1");
+    // Its owner and one more user may read and write, and its group may not.
+    let entries = [(1u16, 6u16, !0), (2, 6, getuid().as_raw()), (4, 0, !0), (16, 6, !0), (32, 0, !0)];
+    let entries = entries.map(|(tag, rights, id)| {
+        [tag.to_le_bytes(), rights.to_le_bytes()].concat().into_iter().chain(id.to_le_bytes())
+    });
+    let acl: Vec<u8> = 2u32.to_le_bytes().into_iter().chain(entries.into_iter().flatten()).collect();
+    for name in ["hr/listed", "hr/plain"] {
+        cluster.write(name, "old");
+        cluster.node(1).put(name, "new");
+    }
+    setxattr(cluster.path("hr/listed"), ACL, &acl, XattrFlags::empty()).unwrap();
+    let rights = |name: &str| {
+        let (path, mut acl) = (cluster.path(name), [0; 100]);
+        (getxattr(&path, ACL, &mut acl).map(|len| acl[..len].to_vec()), path.metadata().unwrap().mode())
+    };
+    let before = ["hr/listed", "hr/plain"].map(rights);
+    cluster.run("get hr/listed hr/listed").text();
+    setxattr(cluster.path("hr"), "system.posix_acl_default", &acl, XattrFlags::empty()).unwrap();
+    cluster.run("cp -r kv:hr hr").text();
+    assert_eq!(["hr/listed", "hr/plain"].map(rights), before);
+    assert_eq!([cluster.read("hr/listed"), cluster.read("hr/plain")], ["new", "new"]);
+}
+
+#[test]
+fn a_download_refills_a_file_that_no_rename_can_replace() {
+    if !getuid().is_root() {
+        return eprintln!("skipped: only root can make another user's file");
+    }
+    let cluster = Cluster::start("--nodes 1");
+    cluster.node(1).put("k", "new");
+    // Root is like any user once it gives these powers up.
+    let get = |name: &str| {
+        let (mut get, endpoint) = (Command::new("setpriv"), format!("--endpoint=http://127.0.0.1:{}", cluster.port));
+        get.arg("--bounding-set=-chown,-fowner").arg(&cluster.binary).args(["get", &endpoint, "k", name]);
+        String::from_utf8(get.current_dir(cluster.path("")).output().unwrap().stderr).unwrap()
+    };
+    for (name, owner) in [("team/file", 0), ("sticky/file", 1002)] {
+        let path = cluster.path(name);
+        cluster.write(name, "old and longer");
+        chown(&path, Some(owner), Some(2000)).unwrap();
+        if owner != 0 {
+            fs::set_permissions(cluster.path("sticky"), Permissions::from_mode(0o1777)).unwrap();
+            chown(cluster.path("sticky"), Some(1003), None).unwrap();
+        }
+        assert_eq!(get(name), "");
+        let now = path.metadata().unwrap();
+        assert_eq!((cluster.read(name).as_str(), now.uid(), now.gid()), ("new", owner, 2000));
+        assert_eq!(fs::read_dir(path.parent().unwrap()).unwrap().count(), 1);
+    }
+    cluster.write("team/file", "old");
+    fs::hard_link(cluster.path("team/file"), cluster.path("yesterday")).unwrap();
+    assert!(get("team/file").contains("hard links"));
+    assert_eq!(cluster.read("yesterday"), "old");
+}
+
+#[test]
+fn an_upload_is_one_state_of_a_mapped_file() {
+    const COUNTER: &str = "
+import itertools, mmap, os
+mapped = mmap.mmap(os.open('db', os.O_RDWR), 0)
+words = memoryview(mapped).cast('Q')
+for count in itertools.count():
+    words[0] = count
+    words[-1] = count
+    if count == 100000: print(flush=True)";
+    let cluster = Cluster::start("--nodes 1");
+    let is_in_memory = statfs(cluster.path("")).unwrap().f_type == 0x0102_1994;
+    for size in [MAX_VALUE_BYTES, MAX_VALUE_BYTES + 4096].into_iter().take(if is_in_memory { 1 } else { 2 }) {
+        cluster.write("db", vec![0; size]);
+        let mut python = Command::new("python3");
+        let mut counter =
+            python.args(["-c", COUNTER]).current_dir(cluster.path("")).stdout(Stdio::piped()).spawn().unwrap();
+        counter.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let put = cluster.run("put db db --timeout 60s");
+        counter.kill().and_then(|()| counter.wait()).unwrap();
+        if put.ok {
+            let value = cluster.run("get db").out;
+            let [first, last] = [value.first_chunk(), value.last_chunk()].map(|it| u64::from_ne_bytes(*it.unwrap()));
+            assert!(first == last || first == last + 1, "{size} bytes have the counts {first} and {last}");
+        } else {
+            put.fails_with("changed while");
+        }
+    }
+}
+
+#[test]
+fn a_slow_cp_keeps_its_scan_moving_and_can_be_interrupted() {
+    const KEYS: usize = 2000;
+    let cluster = Cluster::start("--nodes 1");
+    // It is skipped with a warning, so whoever reads those sets the pace.
+    cluster.node(1).put("ada//x", "");
+    let mut entry = String::new();
+    (&cluster.node(1).get("/v1/scan?prefix=ada/&values=true").body[..]).read_line(&mut entry).unwrap();
+    entry.push('\n');
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("cp -r kv:ada copy --endpoint http://{}", listener.local_addr().unwrap());
+    let node = thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let head: String =
+                BufReader::new(&client).lines().map(Result::unwrap).take_while(|it| !it.is_empty()).collect();
+            let end = format!("{{\"done\":true,\"count\":{KEYS}}}\n");
+            let chunks = [&entry.repeat(KEYS - 4), &entry, &entry, &entry, &entry, &end, ""];
+            let chunks = &chunks[if head.contains("/v1/scan") { 0 } else { 6 }..];
+            let body: String = chunks.iter().map(|it| format!("{:x}\r\n{it}\r\n", it.len())).collect();
+            let answer = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n{body}");
+            client.write_all(answer.as_bytes()).unwrap();
+            if head.contains("/v1/scan") {
+                // The client hangs up once it has taken everything.
+                return drop(client.read(&mut [0]));
+            }
+        }
+    });
+    let (mut warnings, writer) = std::io::pipe().unwrap();
+    rustix::pipe::fcntl_setpipe_size(&writer, 4096).unwrap();
+    let mut cp = cluster.command(&line).stderr(writer).spawn().unwrap();
+    let mut said = String::new();
+    while !node.is_finished() && (&mut warnings).take(400).read_to_string(&mut said).unwrap() > 0 {
+        thread::sleep(Duration::from_millis(100));
+    }
+    kill_process(Pid::from_child(&cp), Signal::INT).unwrap();
+    warnings.read_to_string(&mut said).unwrap();
+    cp.wait().unwrap();
+    let (count, last) = (said.lines().count(), said.lines().last().unwrap());
+    assert!(count < KEYS * 3 / 4 && last.contains("interrupted"), "{count} lines, and then: {last}");
+}

@@ -1,0 +1,30 @@
+# `put` stored a torn copy of a file that was written through mmap
+
+## Who found it
+
+The check of the fixes to the commands.
+
+## How it showed
+
+A program kept writing one count to both ends of a mapped file. `put` succeeded, and the value had two counts that were far apart.
+
+## The cause
+
+A change was told by the file's size and time. A store through a mapping moves the time only if its page is clean.
+
+## The fix
+
+A file of up to 16 MiB is read twice and compared. A larger one is synced after its time is noted, which makes every page clean.
+
+## Fixes that failed, and wrong guesses
+
+None was tried. Syncing each small file would flush the disk each time, and reading a large one twice would halve an upload's speed.
+
+## What it cost
+
+A second read of a small file, from the page cache, and a sync of a large one. tmpfs has no clean pages, so a large file there can still
+be torn, as the manual says.
+
+## Which test shows it
+
+`an_upload_is_one_state_of_a_mapped_file` in `crates/cli/tests/cluster/local_files.rs`.
