@@ -66,6 +66,8 @@ fn a_dead_node_is_drained_at_once_though_ranges_were_moving_to_it() {
     }
     assert!(cluster.stop());
     cluster.try_start("--nodes 5").unwrap();
+    // The status shows a node from its first report. Until it is registered too, the next placement won't know of it.
+    cluster.until_status("n5 is registered", |it| it["nodes"][4]["replicas"].as_u64() > Some(0));
     // Placement counts a node as up for a few seconds after it has hung, and a drain sends it ranges meanwhile.
     cluster.until_status("the cluster is at rest", |it| it["health"] == "healthy" && it["ranges_moving"] == 0);
     cluster.run("node drain n1 --no-wait").text();
