@@ -91,10 +91,15 @@ impl<'a> Call<'a> {
     }
 }
 
-/// Whether a word of the user agent begins with one of these. A page can't set `User-Agent`, and uses the other.
-pub fn is_from(headers: &HeaderMap, clients: &[&str]) -> bool {
+/// A page can't set `User-Agent`, and uses the other.
+pub fn agent_words(headers: &HeaderMap) -> impl Iterator<Item = &str> {
     let agents = ["user-agent", "x-amz-user-agent"].into_iter().filter_map(|name| screen::text(headers, name));
-    agents.flat_map(|agent| agent.split(' ')).any(|word| clients.iter().any(|start| word.starts_with(start)))
+    agents.flat_map(|agent| agent.split(' '))
+}
+
+/// Whether a word of the user agent begins with one of these.
+pub fn is_from(headers: &HeaderMap, clients: &[&str]) -> bool {
+    agent_words(headers).any(|word| clients.iter().any(|start| word.starts_with(start)))
 }
 
 /// The bucket of an object's key.

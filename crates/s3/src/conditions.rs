@@ -9,9 +9,10 @@ use crate::{
     catalog::no_such_bucket,
     error,
     once::Target,
+    write::put,
 };
 use http::{HeaderMap, StatusCode};
-use oncekv_types::{Change, Condition, Item, Key, Outcome, Version};
+use oncekv_types::{Attributes, Change, Condition, Item, Key, Outcome, Value, Version};
 use s3s::{S3Error, S3Result, s3_error};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -154,6 +155,7 @@ impl Call<'_> {
         if let Some(condition) = conditions.exact() {
             return applied(self.write_object(target, 0, change, condition).await?)?.ok_or_else(precondition_failed);
         }
+        let mut first_refusal = None;
         for round in 0..ATTEMPTS {
             let current = self.store.head(&target.key).await?;
             let (condition, refusal) = match conditions.pin(current.as_ref()) {
@@ -169,16 +171,22 @@ impl Call<'_> {
                 }
                 outcome => outcome?,
             };
+            // The round before had this very body, so another attempt has closed the rounds.
+            if let Some(refusal) = first_refusal.filter(|_| outcome == Outcome::IdempotencyMismatch) {
+                return Err(refusal);
+            }
             if let Some(modified_unix_ms) = applied(outcome)? {
                 return Ok(modified_unix_ms);
             }
+            let was_absent = outcome == Outcome::ConditionFailed { current: None };
+            first_refusal = Some(if was_absent { error::no_such_key() } else { precondition_failed() });
             // With another version, this may be the outcome of an earlier attempt, which then went on to the next round.
             let current = current.map(|item| item.version);
             let is_settled = outcome == Outcome::ConditionFailed { current };
-            if let Some(refusal) = refusal.filter(|_| is_settled || round + 1 == ATTEMPTS) {
-                // Unlike a version, an absence can come back.
-                let first = if current.is_none() { target.applied_despite(&refusal).await? } else { None };
-                return applied(first.ok_or(refusal)?)?.ok_or_else(conflict);
+            if let Some(refusal) = refusal
+                && (round + 1 == ATTEMPTS || is_settled && close_rounds(target, round + 1, &change).await?)
+            {
+                return Err(refusal);
             }
         }
         Err(conflict())
@@ -228,6 +236,16 @@ impl Call<'_> {
             return Err(error::custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
         }
         Ok(outcome)
+    }
+}
+
+/// A refusal's receipt looks like that of a lost race. So it also takes the next round, with another kind of change than
+/// its own. False if another attempt got there first.
+async fn close_rounds(target: &Target, round: usize, own: &Change) -> S3Result<bool> {
+    let other = if *own == Change::Delete { put(Value::default(), Attributes::new()) } else { Change::Delete };
+    match target.write(round, other, Condition::version(Version::default())).await {
+        Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => Ok(true),
+        outcome => Ok(outcome? != Outcome::IdempotencyMismatch),
     }
 }
 

@@ -3,7 +3,10 @@
 //! As on Amazon, the status is then 200, and spaces keep the connection busy until the result follows. But some clients take
 //! any 200 for success, and then delete the source of a move. So a failure is no whole answer: its XML and its body break off.
 
-use crate::{call::is_from, screen};
+use crate::{
+    call::{agent_words, is_from},
+    screen,
+};
 use bytes::Bytes;
 use futures_util::{StreamExt, future::BoxFuture, stream};
 use http::{HeaderValue, Method, Request, Response, header};
@@ -17,6 +20,8 @@ use tokio::time::{sleep, timeout};
 const BEGIN_AFTER: Duration = Duration::from_millis(9500);
 /// Amazon's SDK for C++ gives up once it has had less than a byte a second for 3 s.
 const BEGIN_FOR_CPP_AFTER: Duration = Duration::from_secs(2);
+/// The oldest version that was seen to. 1.8.133 takes any whole 200 for success.
+const CPP_READS_ERRORS_SINCE: &[u32] = &[1, 10, 55];
 const SPACE_EVERY: Duration = Duration::from_millis(250);
 const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
@@ -34,9 +39,11 @@ impl Lengthy {
         let (headers, source) = (request.headers(), "x-amz-copy-source");
         let names_source = || headers.contains_key(source) || screen::parameter(request.uri(), source).is_some();
         (request.method() == Method::PUT && names_source()).then(|| {
-            let is_cpp = is_from(headers, &["aws-sdk-cpp/"]);
-            let reads_errors = is_cpp || is_from(headers, &["aws-cli/", "Botocore/"]);
-            Self { begin_after: if is_cpp { BEGIN_FOR_CPP_AFTER } else { BEGIN_AFTER }, reads_errors }
+            let cpp = agent_words(headers).find_map(|word| word.strip_prefix("aws-sdk-cpp/"));
+            let version = |text: &str| text.split('.').map_while(|number| number.parse().ok()).collect::<Vec<u32>>();
+            let reads_errors = cpp.is_some_and(|text| *version(text) >= *CPP_READS_ERRORS_SINCE)
+                || is_from(headers, &["aws-cli/", "Botocore/"]);
+            Self { begin_after: if cpp.is_some() { BEGIN_FOR_CPP_AFTER } else { BEGIN_AFTER }, reads_errors }
         })
     }
 

@@ -14,7 +14,7 @@ use oncekv_gate::{Caller, Download};
 use oncekv_large::{Body, Content, Digest, Large, MAX_PUT_BYTES, Staged, is_large, size_bytes};
 use oncekv_types::{Attributes, Change, Key, Value};
 use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 /// An object that is being copied.
 pub struct Source {
@@ -61,7 +61,7 @@ impl Call<'_> {
     pub async fn copy_object(&self, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
         let key = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
         let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source).await?);
-        let idempotency_key = self.idempotency_key_for(|| from.name().into())?;
+        let idempotency_key = self.idempotency_key_for(|| self.copy_asked(&from))?;
         let target = match from == key {
             true => self.target_in_rounds(key, idempotency_key),
             false => self.target_for(key, idempotency_key, &conditions),
@@ -73,6 +73,16 @@ impl Call<'_> {
         let (e_tag, last_modified) = (etag(&digests), timestamp(modified_unix_ms));
         let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
         Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
+    }
+
+    /// All that bears on what a copy leaves, or on whether it may.
+    fn copy_asked(&self, from: &Key) -> String {
+        let starts =
+            ["if-", "x-amz-copy-source-", "x-amz-metadata-directive", "x-amz-checksum-", "x-amz-sdk-checksum-"];
+        let headers = self.headers.iter().filter(|(name, _)| starts.iter().any(|it| name.as_str().starts_with(it)));
+        let headers: BTreeSet<_> = headers.map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
+        serde_json::to_string(&(from.name(), attributes::from_headers(&self.headers).ok(), headers))
+            .expect("they are only text and bytes")
     }
 
     /// Returns the copy's digests and time.

@@ -37,9 +37,10 @@ impl Call<'_> {
         let object = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
         let upload = Upload::new(&object, &input.upload_id)?;
         let named = input.multipart_upload.take().and_then(|list| list.parts).unwrap_or_default();
-        let target = self.target_in_rounds(object.clone(), Some(self.name_of_completion(&input, &named)));
+        let name = self.name_of_completion(&input, &named);
+        let target = self.target_in_rounds(object.clone(), Some(name.clone()));
         let etag = composite_etag(named.iter().map(|part| part.e_tag.as_ref().map_or("", ETag::value)));
-        let attributes = match self.complete(&target, &upload, &input, named).await {
+        let attributes = match self.complete(&name, &upload, &input, named).await {
             Ok(attributes) => attributes,
             Err(error) if is_passing(&error) => return Err(error),
             // An earlier attempt may be why the parts are gone, why the bundle has ended, or why the condition fails.
@@ -121,7 +122,7 @@ impl Call<'_> {
 
     async fn complete(
         &self,
-        target: &Target,
+        name: &str,
         upload: &Upload,
         input: &CompleteMultipartUploadInput,
         named: Vec<CompletedPart>,
@@ -151,7 +152,7 @@ impl Call<'_> {
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
         self.check_claims(input, size_bytes, &attributes)?;
         let staged = self.stage(upload, record, &parts).await?;
-        self.count_completion(upload, target).await?;
+        let target = &self.count_completion(upload, name, &attributes[ETAG]).await?;
         let write = |value, attributes, guard| {
             let change = Change::Put { value, attributes, modified_unix_ms: None, guard };
             self.write_unless_refused(target, change, &conditions)

@@ -5,10 +5,13 @@
 //!
 //! A count that stays is from a completion that was cut short. Whether that one was applied shows only in its receipt, so
 //! no other may go on once such a receipt could have expired.
+//!
+//! Invariant: all completions that are counted together name the same parts, and write under the first one's name. So at
+//! most one of them applies.
 
-use super::{COMPLETING, Upload, bundle_of, no_such_upload};
+use super::{COMPLETING, COMPLETION, Upload, bundle_of, no_such_upload};
 use crate::{call::Call, error::failed, once::Target, write::put};
-use oncekv_types::{Attributes, Change, Condition, Item, Outcome, Value, Version, Write};
+use oncekv_types::{Attributes, Condition, Item, Outcome, Value, Write};
 use s3s::{S3Result, s3_error};
 
 /// `None` for the mark of release 0.3.0, which doesn't count, and so stays.
@@ -17,22 +20,33 @@ fn count(record: &Item) -> Option<u64> {
 }
 
 impl Call<'_> {
-    /// Comes before a completion seals the bundle.
-    pub(super) async fn count_completion(&self, upload: &Upload, target: &Target) -> S3Result {
-        let timer = self.target(target.key.clone(), Some(format!("completing\n{}", upload.id())));
+    /// Comes before a completion seals the bundle. `own` is its name, and `etag` that of its object. Returns how to write.
+    pub(super) async fn count_completion(&self, upload: &Upload, own: &str, etag: &str) -> S3Result<Target> {
+        let timer = self.target(upload.object(), Some(format!("completing\n{}", upload.id())));
         loop {
-            let record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
-            if count(&record) == Some(0) {
-                // It changes nothing. Its receipt is in the same range as a completion's, and expires no later.
-                timer.write(0, Change::Delete, Condition::version(Version::default())).await?;
+            let mut record = self.store.head(&upload.record()).await?.ok_or_else(no_such_upload)?;
+            let is_first = count(&record) == Some(0);
+            let counted = record.attributes.get(COMPLETION).filter(|_| !is_first).and_then(|it| it.split_once(' '));
+            let (name, counted_etag) = counted.unwrap_or((own, etag));
+            let target = self.target_in_rounds(upload.object(), Some(name.into()));
+            if is_first {
+                // Its receipt is in the same range as a completion's, and expires no later.
+                timer.leave_mark().await?;
             } else if target.large.first_write().await.map_err(failed)?.is_some()
                 || timer.large.first_write().await.map_err(failed)?.is_none()
             {
                 return Err(s3_error!(NoSuchUpload, "an earlier attempt was cut short, and may have completed it"));
+            } else if counted_etag != etag {
+                return Err(s3_error!(
+                    OperationAborted,
+                    "a completion with other parts is under way, or was cut short"
+                ));
             }
+            let completion = format!("{name} {etag}");
+            record.attributes.insert(COMPLETION.into(), completion);
             let count = count(&record).map(|count| (count + 1).to_string()).unwrap_or_default();
             if self.store.annotate(upload.record(), record, COMPLETING, count).await? {
-                return Ok(());
+                return Ok(target);
             }
         }
     }

@@ -40,6 +40,8 @@ const BUNDLE: &str = "s3-bundle";
 const BUCKET: &str = "s3-bucket";
 /// On the record of an upload whose object may have been written. It counts the completions that were not refused.
 const COMPLETING: &str = "s3-completing";
+/// Beside that count: the name under which those completions write, a space, and their object's ETag.
+const COMPLETION: &str = "s3-completion";
 const RUN: &str = "s3-run";
 /// How long an answer waits for what has ended to be removed.
 const TIME_TO_TIDY: Duration = Duration::from_secs(2);

@@ -10,7 +10,7 @@ use crate::{
 };
 use http::StatusCode;
 use oncekv_large::{ATTEMPTS_WITHIN, Large};
-use oncekv_types::{Attributes, Change, Condition, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Write};
+use oncekv_types::{Attributes, Change, Condition, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Version, Write};
 use s3s::{
     S3Error, S3Result,
     dto::{Timestamp, TimestampFormat},
@@ -102,6 +102,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// Changes nothing, and leaves a receipt.
+    pub async fn leave_mark(&self) -> S3Result {
+        self.write(0, Change::Delete, Condition::version(Version::default())).await.map(drop)
+    }
+
     pub async fn write(&self, round: usize, change: Change, condition: Condition) -> S3Result<Outcome> {
         let (key, idempotency_key) = (self.key.clone(), self.large.idempotency_key(round));
         self.large.write(Write { key, change, condition, idempotency_key, permit: None }).await.map_err(failed)

@@ -1,7 +1,8 @@
 //! Retries from an SDK that may give separate calls one invocation id. A receipt under such an id may be another call's.
 //!
-//! So a first attempt always applies. A retry that finds a receipt neither applies nor takes that for its own: it succeeds only
-//! if the key already is as it would leave it, and otherwise its outcome is unknown.
+//! A retry that finds a receipt neither applies nor takes that for its own: it succeeds only if the key already is as it
+//! would leave it, and otherwise its outcome is unknown. A first attempt applies all the same, unless its own retry may
+//! have overtaken it. So a retry leaves a mark before it can succeed, named by when it was signed.
 
 use super::Target;
 use crate::{
@@ -10,9 +11,14 @@ use crate::{
     digests::md5_hex,
     error::{custom, failed},
 };
+use futures_util::future::try_join_all;
 use http::StatusCode;
+use oncekv_large::ATTEMPTS_WITHIN;
 use oncekv_types::{Change, Condition, Outcome, Request, Response};
-use s3s::S3Result;
+use s3s::{S3Result, dto::TimestampFormat};
+
+/// Retries that were signed within one period share a mark.
+const PERIOD_SECONDS: u64 = 20;
 
 impl Call<'_> {
     /// For a write with no condition and no idempotency key. Returns the time of a put.
@@ -20,14 +26,36 @@ impl Call<'_> {
         let mut named = None;
         if let Some((id, is_retry)) = self.attempt() {
             let name = name(id, &change);
+            let mark = |period: u64| self.target(target.key.clone(), Some(format!("retried\n{name} {period}")));
+            let period = self.signed_unix_seconds().unwrap_or_default() / PERIOD_SECONDS;
             match self.store.service.call(Request::receipt(target.key.clone(), name.clone())).await.map_err(failed)? {
                 // A call that gets in between is the same write, at a moment at which this one may take effect too.
-                Response::Done => named = Some(self.target(target.key.clone(), Some(name))),
-                Response::Receipt(first) if is_retry => return self.if_still_so(target, first.outcome).await,
+                Response::Done => named = Some(self.target(target.key.clone(), Some(name.clone()))),
+                Response::Receipt(first) if is_retry => {
+                    let answer = self.if_still_so(target, first.outcome).await?;
+                    return mark(period).leave_mark().await.map(|()| answer);
+                }
+                Response::Receipt(first) => {
+                    // Its own retry was signed no earlier, and by the same clock.
+                    let periods = period..=period + ATTEMPTS_WITHIN.as_secs() / PERIOD_SECONDS;
+                    let looks = periods.map(mark).map(|mark| async move { mark.large.first_write().await });
+                    if try_join_all(looks).await.map_err(failed)?.iter().any(Option::is_some) {
+                        return self.if_still_so(target, first.outcome).await;
+                    }
+                }
                 _ => {}
+            }
+            if is_retry {
+                mark(period).leave_mark().await?;
             }
         }
         applied(self.write_object(named.as_ref().unwrap_or(target), 0, change, Condition::default()).await?)
+    }
+
+    fn signed_unix_seconds(&self) -> Option<u64> {
+        let mut text = Vec::new();
+        self.signed_at()?.format(TimestampFormat::EpochSeconds, &mut text).ok()?;
+        Some(str::from_utf8(&text).ok()?.parse::<f64>().ok()?.round() as u64)
     }
 
     /// The invocation id, and whether the SDK has tried before.
@@ -41,7 +69,7 @@ impl Call<'_> {
         if self.store.head(&target.key).await?.map(|item| item.version) == written {
             return applied(first);
         }
-        let message = "an earlier attempt may have been applied, and the object has changed since";
+        let message = "another attempt may have been applied, and the object has changed since";
         Err(custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message))
     }
 }

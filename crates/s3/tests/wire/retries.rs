@@ -189,3 +189,53 @@ async fn an_attempt_that_was_held_for_longer_than_a_receipt_lasts_is_refused() {
     let presigned = put.call("presigned").signed_ago(600).presign(3600);
     assert_eq!(presigned.send_as_it_is().await.outcome(), "200");
 }
+
+#[tokio::test]
+async fn a_first_attempt_that_its_retry_has_overtaken_undoes_no_later_write() {
+    let server = Server::open().await;
+    for (method, body, answer) in [("PUT", "first", "200"), ("DELETE", "", "204")] {
+        let attempt = |number| attempt(&server, method, number).body(body);
+        let overtaken = attempt(1).signed_ago(100);
+        assert_eq!(outcome(&attempt(2).signed_ago(60)).await, answer);
+        server.put("/docs/a", "later").await;
+        assert_eq!(outcome(&overtaken).await, "504 InternalError");
+        assert_eq!(server.get("/docs/a").await.body, "later");
+        // It was signed after the retry, so it is another call.
+        assert_eq!(outcome(&attempt(1)).await, answer);
+        assert_ne!(server.get("/docs/a").await.body, "later");
+    }
+}
+
+#[tokio::test]
+async fn a_chosen_key_does_not_drop_a_copy_with_other_metadata() {
+    let server = Server::open().await;
+    server.put("/docs/a", "text").await;
+    for target in ["/docs/a", "/docs/b"] {
+        let copy = server.request("PUT", target).header("x-amz-copy-source", "docs/a").header("idempotency-key", "job");
+        let copy = |state| copy.clone().header("x-amz-metadata-directive", "REPLACE").header("x-amz-meta-state", state);
+        for (state, left) in [("running", "running"), ("done", "done"), ("running", "done")] {
+            assert_eq!(outcome(&copy(state)).await, "200");
+            assert_eq!(server.get(target).await.header("x-amz-meta-state"), Some(left));
+        }
+        assert_eq!(
+            outcome(&copy("done").header("x-amz-copy-source-if-match", "\"other\"")).await,
+            "412 PreconditionFailed"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_refused_write_stays_refused_when_its_etag_comes_back() {
+    let server = Server::open().await;
+    for (method, body) in [("PUT", "mine"), ("DELETE", "")] {
+        for (meanwhile, refusal) in [("PUT", "412 PreconditionFailed"), ("DELETE", "404 NoSuchKey")] {
+            let free = server.put("/docs/a", "free").await.header("etag").unwrap().to_owned();
+            server.request(meanwhile, "/docs/a").send().await;
+            let write = server.request(method, "/docs/a").header("if-match", free).body(body);
+            let write = write.header("idempotency-key", format!("{method} {meanwhile}"));
+            assert_eq!([outcome(&write).await, outcome(&write).await], [refusal; 2]);
+            server.put("/docs/a", "free").await;
+            assert_eq!((&*outcome(&write).await, &*server.get("/docs/a").await.body), (refusal, "free"));
+        }
+    }
+}

@@ -239,15 +239,7 @@ async fn a_completion_that_was_cut_short_after_its_write_never_applies_again() {
     let server = Server::open().await;
     let (target, parts) = begin(&server).await;
     let complete = server.request("POST", &target).body(parts);
-    let cut_short = async {
-        while server.keys_in(Space::User) == 0 {
-            tokio::task::yield_now().await;
-        }
-        server.store.fail_span(Span::prefix(Key::new(Space::Internal, "")), Error::Unavailable);
-    };
-    server.store.delay(Duration::from_millis(20));
-    tokio::join!(complete.clone().send(), cut_short);
-    server.store.fail(None);
+    cut_short_after_its_write(&server, complete.clone()).await;
     server.request("DELETE", "/docs/a").send().await;
     assert_eq!(server.keys_in(Space::Internal), 2);
 
@@ -264,6 +256,19 @@ async fn a_completion_that_was_cut_short_before_its_write_can_be_tried_again() {
     assert_eq!(cut_short_at_its_write(&server, complete.clone()).await, "504 InternalError");
     assert_eq!(complete.send().await.outcome(), "200");
     assert_eq!(server.get("/docs/a").await.body, "part");
+}
+
+async fn cut_short_after_its_write(server: &Server, completion: crate::client::Request) -> String {
+    let cut_short = async {
+        while server.keys_in(Space::User) == 0 {
+            tokio::task::yield_now().await;
+        }
+        server.store.fail_span(Span::prefix(Key::new(Space::Internal, "")), Error::Unavailable);
+    };
+    server.store.delay(Duration::from_millis(20));
+    let (answer, ()) = tokio::join!(completion.send(), cut_short);
+    server.store.fail(None);
+    answer.outcome()
 }
 
 async fn cut_short_at_its_write(server: &Server, completion: crate::client::Request) -> String {
@@ -296,4 +301,39 @@ async fn a_copy_for_the_cpp_sdk_is_never_silent_for_long() {
     let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a");
     let copy = copy.unsigned_header("user-agent", "aws-sdk-cpp/1.11").send().await;
     assert_eq!((copy.header("transfer-encoding"), copy.element("ETag").is_some()), (Some("chunked"), true));
+}
+
+#[tokio::test]
+async fn only_a_cpp_sdk_that_reads_errors_gets_a_whole_200_for_a_failed_copy() {
+    let server = Server::open().await;
+    server.put("/docs/a", "text").await;
+    server.store.delay(Duration::from_millis(1500));
+    server.store.fail_puts(Span::prefix(Key::user("docs/").unwrap()), Error::NoSpace);
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a");
+    let is_whole = async |version| {
+        let answer = copy.clone().unsigned_header("user-agent", format!("aws-sdk-cpp/{version} Linux/6")).send().await;
+        answer.body.ends_with("\r\n0\r\n\r\n")
+    };
+    let versions = ["1.8.133", "1.10.54", "unknown", "1.10.55", "1.11.587"];
+    assert_eq!(join_all(versions.map(is_whole)).await, [false, false, false, true, true]);
+}
+
+#[tokio::test]
+async fn an_upload_becomes_its_object_once_however_its_completions_are_spelled() {
+    let server = Server::open().await;
+    let (target, parts) = upload(&server, &["one", "two"]).await;
+    let (one, two) = parts.split_once("</Part>").unwrap();
+    let complete = server.request("POST", &target).body(format!("{one}</Part></CompleteMultipartUpload>"));
+    let respelled = complete.clone().header("x-amz-mp-object-size", 3);
+    let other = complete.clone().body(format!("<CompleteMultipartUpload>{two}"));
+    assert_eq!(cut_short_at_its_write(&server, complete).await, "504 InternalError");
+    // The first one's write may still be on its way.
+    assert_eq!(other.clone().send().await.outcome(), "409 OperationAborted");
+    assert_eq!(cut_short_after_its_write(&server, respelled.clone()).await, "200");
+
+    server.put("/docs/a", "later").await;
+    for completion in [other, respelled.header("x-amz-checksum-type", "FULL_OBJECT")] {
+        assert_eq!(completion.send().await.outcome(), "404 NoSuchUpload");
+    }
+    assert_eq!(server.get("/docs/a").await.body, "later");
 }
