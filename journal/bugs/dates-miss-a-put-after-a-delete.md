@@ -8,7 +8,7 @@ came from the new value. With a leader 1.7 s slow, a put with `If-Unmodified-Sin
 **Cause.** A put of an absent key [was dated](date-conditions-miss-a-write.md) as replacing nothing. The leader remembered only its own puts,
 and only for their second.
 
-**Fix.** Every replica remembers the date of each value that it deletes, for 15 s and until that date has passed. A put of the key counts as
+**Fix.** Every replica remembers the date of each value that it deletes, alone or by prefix, for 15 s and until that date has passed. A put of the key counts as
 replacing that value. Past 50,000 keys it keeps only the dates that have not passed, and gives every new key the margin of 15 s.
 
 **Rejected.** Noting edits beside the puts mends only the first case. Giving every new object the margin would deny 304 to a date a second
@@ -20,4 +20,5 @@ after any upload.
 the delete. That takes a wrong clock to matter, or all of it within two seconds.
 
 **Tests.** The stories `the_date_of_an_edit_does_not_hold_for_a_put_after_a_delete`,
-`a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow` and `a_deleted_value_of_a_fast_clock_is_remembered_after_its_leader_has_died`.
+`a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow`, `so_does_one_after_a_delete_of_its_prefix` and
+`a_deleted_value_of_a_fast_clock_is_remembered_after_its_leader_has_died`.

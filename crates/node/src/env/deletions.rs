@@ -16,6 +16,7 @@ pub struct Deletions {
     /// By a hash of the key.
     recent: FxHashMap<u64, Deletion>,
     tidy_at: Moment,
+    tidied_len: usize,
     incomplete_until: Moment,
 }
 
@@ -41,7 +42,7 @@ impl Deletions {
     }
 
     fn tidy(&mut self, now: Moment, now_unix_ms: u64) {
-        if now < self.tidy_at {
+        if now < self.tidy_at && self.recent.len() <= self.tidied_len + MOST_KEYS {
             return;
         }
         self.tidy_at = now + TIDY_EVERY;
@@ -53,5 +54,6 @@ impl Deletions {
             }
             is_ahead || (!is_crowded && now < it.kept_until)
         });
+        self.tidied_len = self.recent.len();
     }
 }

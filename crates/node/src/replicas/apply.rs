@@ -10,7 +10,7 @@ use super::{
 use crate::{env::Env, records};
 use oncekv_replication::{Command, EditCommand, Effect, Proposal, Put, SpanDeletion, WriteCommand};
 use oncekv_storage::{Place, Result, Shelf, Store};
-use oncekv_types::{AsOf, Condition, Descriptor, Form, Item, Outcome, Position, RangeId, Step, Version};
+use oncekv_types::{AsOf, Condition, Descriptor, Form, Item, Key, Outcome, Position, RangeId, Step, Version};
 use oncekv_wire::{Merge, Origin, Receipt};
 
 pub(super) fn apply_committed(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
@@ -60,7 +60,9 @@ pub(super) fn apply(
             return Ok(Fate::Void);
         }
         Command::DeleteSpan(deletion) if !replica.is_frozen() && replica.range().span.covers(&deletion.step) => {
-            return delete_span(replica, env.store.writable(custody), as_of, deletion).map(Fate::Stepped);
+            let (now, now_unix_ms) = (env.now.moment, env.agreed_unix_ms());
+            let note = |key: &Key, item: &Item| env.deletions.note(key, item.modified_unix_ms, now, now_unix_ms);
+            return delete_span(replica, env.store.writable(custody), as_of, deletion, note).map(Fate::Stepped);
         }
         Command::Anonymize(names)
             if !replica.is_frozen() && names.iter().all(|name| replica.range().span.contains(&name.key)) =>
@@ -203,7 +205,13 @@ fn decide(
     Decision::Store(Item { version, fingerprint, modified_unix_ms: unix_ms, attributes, form, tail: None })
 }
 
-fn delete_span(replica: &mut Replica, store: &mut Store, as_of: AsOf, deletion: SpanDeletion) -> Result<Step> {
+fn delete_span(
+    replica: &mut Replica,
+    store: &mut Store,
+    as_of: AsOf,
+    deletion: SpanDeletion,
+    mut note: impl FnMut(&Key, &Item),
+) -> Result<Step> {
     let (owner, text) = (&deletion.step.start, &deletion.idempotency_key);
     if let Some(first) = receipts::find(store.view(), &replica.range().span.start, owner, text)?.and_then(|it| it.step)
     {
@@ -215,6 +223,7 @@ fn delete_span(replica: &mut Replica, store: &mut Store, as_of: AsOf, deletion: 
         let (key, record) = row?;
         replica.count_mut().replace(&key, Some(&record.item), None);
         store.delete(&key, &record);
+        note(&key, &record.item);
         step.keys += 1;
     }
     let origin = Some(Origin { as_of, is_guess: false });

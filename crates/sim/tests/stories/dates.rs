@@ -2,7 +2,7 @@
 
 use crate::{members, tell, version};
 use oncekv_sim::{Cluster, Shape, ms, secs};
-use oncekv_types::{Condition, Item, Outcome, Request, Response, Write};
+use oncekv_types::{Condition, DeleteSpan, Item, Key, Outcome, Request, Response, Span, Write};
 
 fn read(cluster: &mut Cluster, node: usize) -> Item {
     match cluster.get(node, "k") {
@@ -74,6 +74,20 @@ fn a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow() {
         version(cluster.put(0, "k", 100));
         let item = read(cluster, 0);
         assert!(item.is_unmodified_since(second(&item) + 2), "{item:?}");
+    });
+}
+
+#[test]
+fn so_does_one_after_a_delete_of_its_prefix() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 100));
+        cluster.sleep(secs(20));
+        let span = Span::prefix(Key::user("k").unwrap());
+        let delete = DeleteSpan { span, idempotency_key: "once".into(), permit: None, expiry: None };
+        cluster.call(0, Request::DeleteSpan(delete)).unwrap();
+        version(cluster.put(0, "k", 100));
+        let item = read(cluster, 0);
+        assert!(!item.is_unmodified_since(second(&item) + 2), "{item:?}");
     });
 }
 
