@@ -86,6 +86,12 @@ def product():
     return Path(os.environ.get("ONCEKV_BIN") or "target/release/oncekv").resolve()
 
 
+@functools.cache
+def released(name):
+    """The binary of a release, which `cargo xtask releases` has built."""
+    return Path(f"target/releases/{name}/bin/oncekv").resolve()
+
+
 def descendants():
     """The ids of the processes that this check started, directly or not."""
     children, found = {}, [os.getpid()]
@@ -140,7 +146,7 @@ def check(main):
         finish(0, main())
     except Short as short:
         finish(1, str(short))
-    except (OSError, subprocess.TimeoutExpired) as error:
+    except (ConnectionError, TimeoutError, subprocess.TimeoutExpired) as error:
         traceback.print_exc()
         finish(1, f"{type(error).__name__}: {error}")
     except Exception as error:  # noqa: BLE001
