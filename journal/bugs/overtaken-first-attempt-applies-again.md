@@ -16,8 +16,4 @@ the client's clock with the cluster's, and a delete's receipt has none.
 **Cost.** One more small write for such an SDK's retry, and 16 reads of receipts for a first attempt that repeats an earlier call's id and
 object. Such a call may get 504 if it is signed within 20 s of a retry.
 
-**Still open.** The receipt's name has the ETag in it, so it is read only after the body. A retry whose body outlasts the receipt applies
-again. A second mark that doesn't depend on the body would let it answer 504, but the SDK's next attempt would then come after every receipt
-had expired, and apply. That was not built.
-
 **Test.** `a_first_attempt_that_its_retry_has_overtaken_undoes_no_later_write` in `crates/s3/tests/wire/retries.rs`.

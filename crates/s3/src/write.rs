@@ -51,7 +51,12 @@ impl Call<'_> {
         let (claims, body) = (Claims::of(&self.headers)?, body_of(input.body)?);
         let target = self.target_for(key, self.idempotency_key()?, &conditions);
         let Target { key, large } = &target;
-        let (staged, digests) = large.watching(large.receive(key, body, claims.digests())).await.map_err(bad_upload)?;
+        let size_bytes = body.declared_bytes();
+        let receive = Box::pin(large.watching(large.receive(key, body, claims.digests())));
+        let (staged, digests) = match conditions == Conditions::default() {
+            true => self.receive_plainly(&target, size_bytes, receive).await?,
+            false => receive.await.map_err(bad_upload)?,
+        };
         let digests = claims.verify(self, digests)?;
         attributes.extend(digests.clone());
         self.commit(staged, attributes, |change| self.write_if(&target, change, &conditions)).await?;

@@ -3,24 +3,59 @@
 //! A retry that finds a receipt neither applies nor takes that for its own: it succeeds only if the key already is as it
 //! would leave it, and otherwise its outcome is unknown. A first attempt applies all the same, unless its own retry may
 //! have overtaken it. So a retry leaves a mark before it can succeed, named by when it was signed.
+//!
+//! A receipt is named by the body too, and may expire while a retry's body arrives. So a long put first leaves a mark that
+//! is named without it. That expires no later, and a retry that sees it come to an end doesn't apply.
 
 use super::Target;
 use crate::{
     call::Call,
     conditions::applied,
     digests::md5_hex,
-    error::{custom, failed},
+    error::{bad_upload, custom, failed},
 };
 use futures_util::future::try_join_all;
 use http::StatusCode;
-use oncekv_large::ATTEMPTS_WITHIN;
+use oncekv_large::{ATTEMPTS_WITHIN, ReceiveError};
 use oncekv_types::{Change, Condition, Outcome, Request, Response};
-use s3s::{S3Result, dto::TimestampFormat};
+use s3s::{S3Result, StdError, dto::TimestampFormat};
 
 /// Retries that were signed within one period share a mark.
 const PERIOD_SECONDS: u64 = 20;
+/// A shorter body outlasts a receipt only at under 4 KB/s.
+const LONG_BYTES: u64 = 1 << 20;
 
 impl Call<'_> {
+    /// Runs what takes in the body of a put with no condition.
+    pub async fn receive_plainly<T>(
+        &self,
+        target: &Target,
+        size_bytes: Option<u64>,
+        receive: impl Future<Output = Result<T, ReceiveError<StdError>>>,
+    ) -> S3Result<T> {
+        let is_long = size_bytes.is_none_or(|bytes| bytes >= LONG_BYTES);
+        let Some((id, is_retry)) = self.attempt().filter(|_| is_long && target.large.idempotency_key(0).is_none())
+        else {
+            return receive.await.map_err(bad_upload);
+        };
+        let name = md5_hex(format!("received\n{id} {size_bytes:?}").as_bytes());
+        let [watched, mark] = [(); 2].map(|()| self.target(target.key.clone(), Some(name.clone())));
+        let is_left = async |mark: &Target| mark.large.first_write().await.map(|it| it.is_some()).map_err(failed);
+        let (received, has_expired) = if is_retry {
+            is_left(&watched).await?;
+            let received = watched.large.watching(receive).await.map_err(bad_upload)?;
+            (received, is_left(&watched).await? && !is_left(&mark).await?)
+        } else {
+            (receive.await.map_err(bad_upload)?, false)
+        };
+        mark.leave_mark().await?;
+        if has_expired {
+            let message = "an earlier attempt may have been applied, and was forgotten while this one arrived";
+            return Err(custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
+        }
+        Ok(received)
+    }
+
     /// For a write with no condition and no idempotency key. Returns the time of a put.
     pub async fn write_plainly(&self, target: &Target, change: Change) -> S3Result<Option<u64>> {
         let mut named = None;

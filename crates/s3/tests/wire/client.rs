@@ -179,7 +179,12 @@ impl Request {
         self.body(body)
     }
 
-    pub async fn send_as_it_is(mut self) -> Answer {
+    pub async fn send_as_it_is(self) -> Answer {
+        self.send_with_pause(None::<fn()>).await
+    }
+
+    /// `meanwhile` runs before the last byte is sent.
+    pub async fn send_with_pause(mut self, meanwhile: Option<impl FnOnce()>) -> Answer {
         self.unsigned.entry("content-length".into()).or_insert(self.body.len().to_string());
         self.unsigned.retain(|_, text| !text.is_empty());
         self.unsigned.entry("connection".into()).or_insert("close".into());
@@ -187,7 +192,11 @@ impl Request {
         let (method, path, query) = (self.method, self.path, self.query.join("&"));
         let head = format!("{method} {path}?{query} HTTP/1.1\r\n{headers}\r\n");
         let (mut socket, mut answer) = (TcpStream::connect(self.address).await.unwrap(), String::new());
-        socket.write_all(&[head.as_bytes(), &self.body].concat()).await.unwrap();
+        let bytes = [head.as_bytes(), &self.body].concat();
+        let (before, after) = bytes.split_at(bytes.len() - usize::from(meanwhile.is_some()));
+        socket.write_all(before).await.unwrap();
+        meanwhile.into_iter().for_each(|run| run());
+        socket.write_all(after).await.unwrap();
         socket.read_to_string(&mut answer).await.unwrap();
         let (head, body) = answer.split_once("\r\n\r\n").unwrap();
         Answer { head: head.into(), body: body.into() }

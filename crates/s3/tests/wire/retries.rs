@@ -239,3 +239,18 @@ async fn a_refused_write_stays_refused_when_its_etag_comes_back() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_retry_under_an_id_that_may_repeat_does_not_apply_again_if_its_body_outlasts_the_receipt() {
+    let server = Server::open().await;
+    // More than sockets buffer, so the server has begun on it by its last byte.
+    let put = |number| attempt(&server, "PUT", number).header("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
+    let put = |number| put(number).body(vec![1; 40 << 20]);
+    assert_eq!(outcome(&put(1)).await, "200");
+    server.put("/docs/a", "later").await;
+    for number in [2, 3] {
+        let answer = put(number).sign().0.send_with_pause(Some(|| server.store.forget_receipts())).await;
+        assert_eq!(answer.outcome(), "504 InternalError");
+    }
+    assert_eq!(server.get("/docs/a").await.body, "later");
+}
