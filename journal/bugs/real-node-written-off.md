@@ -17,7 +17,7 @@ node may have joined under 0.3.0 and outlived the founder. The last words of a w
 shows no sign of former peers: a node that was drained, or never had a replica, leaves none in the ranges.
 
 **The cost.** An old copy of a single node that has served behind a cut now goes on after the cut, if its cluster grew before 0.4.0. Unless it had been
-recovered or had taken over from another node, it never links, so the cluster's data is safe. But its own clients see old data until an operator stops it.
+recovered or had taken over from another node, it links only [once a node has joined it](lone-copy-in-doubt.md). But its own clients see old data until an operator stops it.
 
 **What is left.** Going back to 0.3.0 drops a lineage. If the founder is then left alone by a drain and upgraded again, a former node that kept the lineage still has it written off, with its data.
 

@@ -144,7 +144,8 @@ impl Peers {
                  was removed, stop it. If this folder is a copy from before the cluster grew, stop this node"
             );
         }
-        Err(Refusal::OtherCluster(self.cluster.clone()))
+        // A lone node may be the one that is wrong, so it must not have the caller end itself as a stranger.
+        Err(if own.is_alone() { Refusal::NotReady } else { Refusal::OtherCluster(self.cluster.clone()) })
     }
 
     /// Call it before the charter is handed out.
@@ -188,7 +189,9 @@ mod tests {
             folder.change_lineage(|own| own.with_epoch(Epoch(epoch), had_fellows)).unwrap();
         }
         let peers = Peers::new(&config, None, Uptime::start(), folder.into());
-        (peers.compare_lineages(&Card { lineage, ..peers.card() }).await.is_ok(), peers.ousted.initialized())
+        let refusal = peers.compare_lineages(&Card { lineage, ..peers.card() }).await.err();
+        assert!(!matches!(refusal, Some(Refusal::OtherCluster(_))), "that would end a caller which is starting");
+        (refusal.is_none(), peers.ousted.initialized())
     }
 
     #[tokio::test]
