@@ -16,7 +16,7 @@ and writes it again after a checkpoint, so that old damage doesn't count against
 run by root, it would leave a file that the node can't use.
 
 **What stays.** After a reboot, damage to only the last headers can't be told from a torn write, since nothing durable follows them. Nor is an
-annex that was cut short seen. Either is damage to one replica, which its peers make good.
+annex that was cut short seen. Either is damage to one replica, which its peers make good. [A later fix](journal-end-lost-unseen.md) sees most of both.
 
 **Cost.** A block of the ring, a small read every 10 s, and one more checkpoint at the first start. Release 0.3.0 ignores the seal, so there
 is no new format.

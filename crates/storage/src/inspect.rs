@@ -75,13 +75,15 @@ impl Inspection {
         } else if seal::is_broken(disk, last)? {
             self.note_fault("the end of the journal has been overwritten");
         }
-        let found = find_batches(disk, last, &disk.files()?)?.batches;
+        let found = find_batches(disk, last, &disk.files()?)?;
         let expected = last.replay_from.batch + 1..;
-        self.batches_since = expected.take_while(|number| found.contains_key(number)).count() as u64;
+        self.batches_since = expected.take_while(|number| found.batches.contains_key(number)).count() as u64;
         let lost = last.replay_from.batch + self.batches_since + 1;
         let witness = disk.witness().filter(|witness| (witness.epoch, witness.checkpoint) == (last.epoch, last.number));
-        if found.values().map(|batch| batch.synced).chain(witness.map(|it| it.batch)).any(|synced| synced >= lost) {
+        if found.synced.max(witness.map_or(0, |it| it.batch)) >= lost {
             self.note_fault(format_args!("batch {lost} of the journal is damaged"));
+        } else if found.lacks_annex && witness.is_none() {
+            self.note_fault("a file of values that holds entries of the journal is missing, or cut short");
         }
         Ok(())
     }

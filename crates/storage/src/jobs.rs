@@ -1,6 +1,6 @@
 //! The jobs that the disk has been given, and who is waiting for each.
 
-use crate::disk::{FileId, Job, JobId, Output, Run, Work};
+use crate::disk::{FileId, Job, JobId, Output, Run, SegmentId, Work};
 use itertools::Itertools;
 use std::{collections::BTreeMap, ops::Range};
 
@@ -11,6 +11,10 @@ const COMMIT_OPERATIONS: u64 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
     Batch(u64),
+    /// Notes how far the log has been synced.
+    Mark,
+    /// Reads the last block of a segment that is to become an annex.
+    Measure(SegmentId),
     /// The two stages of a checkpoint.
     Freeze,
     Checkpoint,

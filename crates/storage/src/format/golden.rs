@@ -117,12 +117,22 @@ fn a_record_keeps_when_its_item_was_current() {
 
 #[test]
 fn headers_and_checkpoints_name_annexes() {
-    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(SORTED), blobs_hash: None };
+    insta::assert_snapshot!(with_annex(None));
+}
+
+#[test]
+fn headers_and_checkpoints_say_how_long_an_annex_was() {
+    insta::assert_snapshot!(with_annex(Some(1 << 20)));
+}
+
+fn with_annex(seen_bytes: Option<u32>) -> String {
+    let annex = crate::model::Annex { segment: SORTED, seen_bytes };
+    let batch = Batch { number: 7, synced: 6, notes: Vec::new(), annex: Some(annex), blobs_hash: None };
     let header = batch.encode(0x5a17);
     assert_eq!(Batch::decode(&header, 0x5a17), Ok(Some((batch, header.len() as u64))));
-    let checkpoint = Checkpoint { annexes: vec![SORTED], ..checkpoint() };
+    let checkpoint = Checkpoint { annexes: vec![annex], ..checkpoint() };
     let checkpoint = row("checkpoint", &checkpoint, encode(&CheckpointRow::from(&checkpoint)), rows::checkpoint);
-    insta::assert_snapshot!([line("header", &header), checkpoint].join("\n"));
+    [line("header", &header), checkpoint].join("\n")
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Result,
-    model::{Batch, Note, Site},
+    model::{Annex, Batch, Note, Site},
 };
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
@@ -38,6 +38,8 @@ struct Body<'a> {
     annex: Option<u64>,
     #[n(4)]
     blobs_hash: Option<u64>,
+    #[n(5)]
+    annex_seen_bytes: Option<u32>,
 }
 
 #[derive(Encode, Decode, CborLen)]
@@ -101,9 +103,11 @@ impl Batch {
     pub fn encode(&self, salt: u64) -> Bytes {
         let mut bytes = Vec::with_capacity(64 + self.notes.iter().map(most_bytes).sum::<u64>() as usize);
         bytes.resize(PREFIX_BYTES, 0);
-        let (notes, annex) = (self.notes.iter().map(NoteRow::from).collect(), self.annex.map(place::segment_code));
+        let notes = self.notes.iter().map(NoteRow::from).collect();
+        let annex = self.annex.map(|annex| place::segment_code(annex.segment));
+        let annex_seen_bytes = self.annex.and_then(|annex| annex.seen_bytes);
         let Self { number, synced, blobs_hash, .. } = *self;
-        encode_onto(&Body { number, synced, notes, annex, blobs_hash }, &mut bytes);
+        encode_onto(&Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes }, &mut bytes);
         let body_bytes = (bytes.len() - PREFIX_BYTES) as u32;
         bytes[..8].copy_from_slice(&salt.to_le_bytes());
         bytes[16..PREFIX_BYTES].copy_from_slice(&body_bytes.to_le_bytes());
@@ -116,9 +120,10 @@ impl Batch {
     /// and can't be decoded is an error.
     pub fn decode(bytes: &[u8], salt: u64) -> Result<Option<(Self, u64)>> {
         let Some(body) = intact_body(bytes, salt) else { return Ok(None) };
-        let Body { number, synced, notes, annex, blobs_hash } = decode(body)?;
+        let Body { number, synced, notes, annex, blobs_hash, annex_seen_bytes: seen_bytes } = decode(body)?;
         let notes = notes.into_iter().map(Note::from).collect();
-        let batch = Self { number, synced, notes, annex: annex.map(rows::segment).transpose()?, blobs_hash };
+        let annex = annex.map(rows::segment).transpose()?.map(|segment| Annex { segment, seen_bytes });
+        let batch = Self { number, synced, notes, annex, blobs_hash };
         Ok(Some((batch, (PREFIX_BYTES + body.len()) as u64)))
     }
 }

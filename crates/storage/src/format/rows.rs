@@ -4,7 +4,7 @@ use super::{FORMAT, decode, place};
 use crate::{
     Result,
     disk::{DiskError, SegmentId},
-    model::{Checkpoint, Entry, GroupLog, JournalPoint, Place, Placed, Record, Slot},
+    model::{Annex, Checkpoint, Entry, GroupLog, JournalPoint, Place, Placed, Record, Slot},
 };
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode, bytes::ByteSlice};
@@ -204,6 +204,9 @@ pub struct CheckpointRow {
     /// A release that doesn't know it writes over the seal, but only after a checkpoint of its own.
     #[n(12)]
     is_sealed: Option<bool>,
+    /// In the order of `annexes`.
+    #[n(13)]
+    annexes_seen_bytes: Option<Vec<u32>>,
 }
 
 impl From<&Checkpoint> for CheckpointRow {
@@ -222,7 +225,9 @@ impl From<&Checkpoint> for CheckpointRow {
             kept_below: checkpoint.kept_below,
             is_sealed: checkpoint.is_sealed.then_some(true),
             annexes: (!checkpoint.annexes.is_empty())
-                .then(|| checkpoint.annexes.iter().copied().map(place::segment_code).collect()),
+                .then(|| checkpoint.annexes.iter().map(|annex| place::segment_code(annex.segment)).collect()),
+            annexes_seen_bytes: Option::from_iter(checkpoint.annexes.iter().map(|annex| annex.seen_bytes))
+                .filter(|all: &Vec<_>| !all.is_empty()),
         }
     }
 }
@@ -233,6 +238,8 @@ pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
         return Err(DiskError::Malformed(format!("the data is in format {format}, and this release reads {FORMAT}")));
     }
     let row: CheckpointRow = decode(bytes)?;
+    let mut seen_bytes = row.annexes_seen_bytes.into_iter().flatten();
+    let annex = |code| Ok(Annex { segment: segment(code)?, seen_bytes: seen_bytes.next() });
     Ok(Checkpoint {
         number: row.number,
         epoch: row.epoch,
@@ -244,6 +251,6 @@ pub fn checkpoint(bytes: &[u8]) -> Result<Checkpoint> {
         is_sealed: row.is_sealed.unwrap_or_default(),
         lost_batches: row.lost_batches.unwrap_or_default(),
         kept_below: row.kept_below,
-        annexes: row.annexes.into_iter().flatten().map(segment).collect::<Result<_>>()?,
+        annexes: row.annexes.into_iter().flatten().map(annex).collect::<Result<_>>()?,
     })
 }

@@ -5,6 +5,7 @@ use crate::{
     budget::BatchSize,
     disk::{BLOCK_BYTES, Run},
     format::header,
+    jobs::Jobs,
     model::{Batch, Extent, Note, Place, Site},
     space::{self, Space, Target},
 };
@@ -23,7 +24,14 @@ pub struct Laid {
 }
 
 impl Log {
-    pub(super) fn lay_out(&mut self, number: u64, riders: Vec<Note>, queued: Vec<Queued>, space: &mut Space) -> Laid {
+    pub(super) fn lay_out(
+        &mut self,
+        number: u64,
+        riders: Vec<Note>,
+        queued: Vec<Queued>,
+        space: &mut Space,
+        jobs: &mut Jobs,
+    ) -> Laid {
         let blobs = Vec::from_iter(queued.iter().filter_map(|queued| queued.unplaced.clone()));
         let wanted = self.header_beside(&blobs, riders.iter().chain(queued.iter().map(Queued::note)), space);
         let granted = wanted.filter(|&bytes| space.next_in_one_piece(bytes).is_some_and(|id| self.annexes.has(id)));
@@ -35,7 +43,7 @@ impl Log {
         let notes = riders.into_iter().chain(queued.into_iter().map(|queued| queued.into_note(&mut places))).collect();
         // The blobs keep the file from being removed while a replay would look for it.
         let to_name = wanted.filter(|_| granted.is_none()).map(|_| of_blobs[0][0].segment);
-        let annex = to_name.filter(|&id| self.annexes.name(id, space.segments()[id].size));
+        let annex = to_name.and_then(|id| self.annexes.name(id, space.segments()[id].size, jobs));
         let blobs_hash = (!blobs.is_empty()).then(|| header::hash_blobs(self.journal.salt(), &blobs));
         let batch = Batch { number, synced: self.journal.synced().batch, notes, annex, blobs_hash };
 

@@ -10,6 +10,7 @@ mod annexes;
 mod groups;
 mod journal;
 mod layout;
+pub(crate) mod mark;
 mod queue;
 pub(crate) mod replay;
 pub(crate) mod seal;
@@ -22,14 +23,13 @@ use crate::{
     garbage::Garbage,
     index::Index,
     jobs::{Jobs, Task},
-    model::{Extent, JournalPoint, Place},
+    model::{Annex, Extent, JournalPoint, Place},
     read::Reads,
     space::Space,
 };
 use annexes::Annexes;
 use bytes::Bytes;
 pub(crate) use groups::Groups;
-use itertools::Itertools;
 pub(crate) use journal::Journal;
 use layout::Laid;
 pub use oncekv_types::Lsn;
@@ -189,10 +189,15 @@ impl Log {
     }
 
     /// A checkpoint begins. Returns the annexes that it has to name, as it will cover the batches that did.
-    pub fn save(&mut self, index: &mut Index) -> Vec<SegmentId> {
+    pub fn save(&mut self, index: &mut Index) -> Vec<Annex> {
         self.groups.save(index);
         self.annexes = Annexes::default();
-        self.in_flight.iter().filter_map(|batch| Some(batch.header?.segment)).dedup().collect()
+        let headers = self.in_flight.iter().filter_map(|batch| batch.header);
+        headers.map(|header| Annex { segment: header.segment, seen_bytes: Some(header.end_bytes()) }).collect()
+    }
+
+    pub fn on_measured(&mut self, segment: SegmentId) {
+        self.annexes.on_measured(segment);
     }
 
     pub fn on_checkpoint(&mut self, replay_from: JournalPoint) {
@@ -254,7 +259,7 @@ impl Log {
         let jobs_left = 1 + look_ahead(&keys, jobs, Task::Batch(number));
 
         let riders = Vec::from_iter(riders.into_iter().map(|(range, index)| Note::Applied { range, index }));
-        let Laid { batch, runs, size, header } = self.lay_out(number, riders, queued, space);
+        let Laid { batch, runs, size, header } = self.lay_out(number, riders, queued, space, jobs);
         jobs.start(Job::Write(runs), Task::Batch(number));
 
         self.in_flight.push_back(InFlight {

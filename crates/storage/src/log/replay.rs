@@ -14,7 +14,7 @@ use crate::{
 use bytes::Bytes;
 use itertools::Itertools;
 use oncekv_types::Value;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// How much of an annex is in memory at a time.
 const PIECE_BYTES: u32 = 8 << 20;
@@ -38,8 +38,8 @@ pub fn replay(
     witnessed: u64,
     groups: &mut Groups,
 ) -> Result<Replayed> {
-    let Found { batches: found, headers: mut still_needed, lacks_annex } = find_batches(disk, last, files)?;
-    let synced = found.values().map(|batch| batch.synced).fold(witnessed, u64::max);
+    let Found { batches: found, synced, headers: mut still_needed, lacks_annex } = find_batches(disk, last, files)?;
+    let synced = synced.max(witnessed);
     let mut replayed = last.replay_from.batch;
     for batch in found.into_values() {
         if batch.number != replayed + 1 || (batch.number > synced && !sync_values(disk, &batch, last.salt)?) {
@@ -56,10 +56,12 @@ pub fn replay(
 pub struct Found {
     /// Every intact header, by number.
     pub batches: BTreeMap<u64, Batch>,
+    /// The last batch that a header, or the mark, knows to have been synced.
+    pub synced: u64,
     /// The blocks of those that lie in annexes.
     headers: Vec<Extent>,
-    /// The file of an annex is missing.
-    lacks_annex: bool,
+    /// The file of an annex is missing, or has been cut short since it was named.
+    pub lacks_annex: bool,
 }
 
 impl Found {
@@ -69,6 +71,7 @@ impl Found {
         while at < until.min(bytes.len()) {
             let (batch, len_bytes) = Batch::decode(&bytes[at..], last.salt)?.unzip();
             let len_bytes = len_bytes.unwrap_or(1).next_multiple_of(BLOCK_BYTES) as usize;
+            self.synced = self.synced.max(batch.as_ref().map_or(0, |batch| batch.synced));
             if let Some(batch) = batch.filter(|batch| batch.number > last.replay_from.batch) {
                 self.batches.insert(batch.number, batch);
                 places.push((at as u32, len_bytes as u32));
@@ -92,10 +95,11 @@ pub fn find_batches(disk: &dyn Disk, last: &Checkpoint, files: &[FileInfo]) -> R
     found.search(&read_journal()?, usize::MAX, last)?;
 
     let named = found.batches.values().filter_map(|batch| batch.annex).chain(last.annexes.iter().copied());
-    for segment in BTreeSet::from_iter(named) {
-        // A short file proves nothing: it may have been cut before it became an annex.
+    let named = named.map(|annex| (annex.segment, annex.seen_bytes.unwrap_or(0))).sorted();
+    // Each with the most that was seen of it.
+    for (segment, seen_bytes) in BTreeMap::from_iter(named) {
         let end_bytes = len_bytes(FileId::Segment(segment));
-        found.lacks_annex |= end_bytes.is_none();
+        found.lacks_annex |= end_bytes < Some(seen_bytes.into());
         let end_bytes = end_bytes.unwrap_or(0) as u32;
         for from in (0..end_bytes).step_by(PIECE_BYTES as usize) {
             let piece = Extent::between(segment, from, end_bytes.min(from + PIECE_BYTES + LONGEST_HEADER_BYTES as u32));

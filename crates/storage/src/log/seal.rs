@@ -12,13 +12,13 @@ use bytes::Bytes;
 
 const BYTE: u8 = 0x5e;
 
-/// What is left for headers of a file of this length.
+/// What is left for headers of a file of this length, beside the seal and the mark.
 pub fn ring_bytes(journal_bytes: u64) -> u64 {
-    journal_bytes - BLOCK_BYTES
+    journal_bytes - 2 * BLOCK_BYTES
 }
 
 fn region(journal_bytes: u64) -> Region {
-    Region { file: FileId::Journal, offset_bytes: ring_bytes(journal_bytes), len_bytes: BLOCK_BYTES }
+    Region { file: FileId::Journal, offset_bytes: journal_bytes - BLOCK_BYTES, len_bytes: BLOCK_BYTES }
 }
 
 /// Only once a checkpoint covers all that may have been lost with the last seal.

@@ -92,7 +92,7 @@ pub struct Batch {
     pub synced: u64,
     pub notes: Vec<Note>,
     /// Later headers may lie in it, so replay has to search it.
-    pub annex: Option<SegmentId>,
+    pub annex: Option<Annex>,
     /// See [`hash_blobs`](crate::format::header::hash_blobs). Releases up to 0.3.0 wrote none.
     pub blobs_hash: Option<u64>,
 }
@@ -103,6 +103,14 @@ pub struct JournalPoint {
     /// The batch before it.
     pub batch: u64,
     pub offset_bytes: u64,
+}
+
+/// A segment that replay has to search for headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Annex {
+    pub segment: SegmentId,
+    /// Its file was seen to be at least this long, so a shorter one may have lost headers.
+    pub seen_bytes: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -121,7 +129,7 @@ pub struct Checkpoint {
     /// Segments with lower numbers may hold blobs that the index has lost.
     pub kept_below: Option<u32>,
     /// Those of the batches that were under way when it began.
-    pub annexes: Vec<SegmentId>,
+    pub annexes: Vec<Annex>,
     /// The journal's seal had been synced.
     pub is_sealed: bool,
 }

@@ -4,7 +4,7 @@ mod entry;
 mod place;
 mod record;
 
-pub use entry::{Batch, Checkpoint, Entry, GroupLog, JournalPoint, Note, Placed};
+pub use entry::{Annex, Batch, Checkpoint, Entry, GroupLog, JournalPoint, Note, Placed};
 pub use place::{BLOCK, Extent, Extents, Place, total_bytes};
 pub(crate) use place::{Site, padded};
 pub(crate) use record::Slot;

@@ -314,12 +314,14 @@ impl Store {
     }
 
     fn overwrite_journal(&mut self, from: u64) -> Stage {
-        let ring_bytes = seal::ring_bytes(self.settings.journal_bytes);
-        if from >= ring_bytes {
+        // The mark's block may once have been part of a ring.
+        let end_bytes = seal::ring_bytes(self.settings.journal_bytes) + BLOCK_BYTES;
+        if from >= end_bytes {
+            self.mark = Default::default();
             self.start_step(Job::Compact);
             return Stage::SyncFolder;
         }
-        let to = ring_bytes.min(from + JOURNAL_STEP_BYTES);
+        let to = end_bytes.min(from + JOURNAL_STEP_BYTES);
         let blocks = (from..to).step_by(BLOCK_BYTES as usize);
         let unneeded = Vec::from_iter(blocks.filter(|&at| !self.log.journal().needs(at)));
         let runs = unneeded.chunk_by(|at, next| at + BLOCK_BYTES == *next).map(|run| {

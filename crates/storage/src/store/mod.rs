@@ -21,7 +21,7 @@ use crate::{
     index::{Frozen, Index},
     items::{Health, Items},
     jobs::{Chore, Jobs, Task, Written},
-    log::Log,
+    log::{Log, mark::Mark},
     lookahead::Lookahead,
     model::{Checkpoint, Located, Record},
     read::{Found, Reading, Reads, Source},
@@ -68,6 +68,7 @@ pub struct Store {
     rewrites: Rewrites,
     health: Health,
     log: Log,
+    mark: Mark,
     lookahead: Lookahead,
     cleanup: Cleanup,
     erasure: Erasure,
@@ -90,6 +91,8 @@ impl Store {
         self.space.tick(self.disk.usage(), self.budget.thrift());
         self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
         self.keep_index_in_its_room();
+        let checkpointed = self.checkpoints.last().replay_from.batch;
+        self.mark.tick(now, self.log.journal(), self.settings.journal_bytes, checkpointed, &mut self.jobs);
         if !self.index_awaits_merge() {
             self.unlisted.tick(&mut self.index)?;
         }
@@ -160,7 +163,12 @@ impl Store {
             Task::Erase => self.finish_erasure_job(job, done)?,
             Task::Checkup => self.checkups.on_job(done, &mut self.checkpoints)?,
             Task::Squeeze => self.finish_squeeze(done.into_result())?,
-            Task::Drop => done.into_result()?,
+            Task::Drop | Task::Mark => done.into_result()?,
+            Task::Measure(segment) => {
+                if done.into_regions()?[0].is_ok() {
+                    self.log.on_measured(segment);
+                }
+            }
             Task::Survey => done.into_result().and_then(|()| self.space.on_survey(job))?,
             Task::Sift => done.into_result().map(|()| self.garbage.on_sift())?,
             Task::Batch(number) => {

@@ -59,7 +59,7 @@ impl Store {
         } else {
             replay(&*disk, &last, &files, witnessed, &mut groups)?
         };
-        // With no witness, nothing else shows what a journal that is zeroed or cut short, or a missing annex, had held.
+        // With no witness, nothing else shows what a journal that is zeroed or cut short, or such an annex, had held.
         // One from before there were seals had its full length if a checkpoint has seen it in use.
         let has_broken_seal = seal::is_broken(&*disk, &last)?;
         let was_used = last.replay_from.offset_bytes > 0 || (journal_bytes == 0 && last.number > 1);
@@ -118,6 +118,7 @@ impl Store {
                 groups,
                 Journal::new(seal::ring_bytes(settings.journal_bytes), salt, replayed.batch),
             ),
+            mark: Default::default(),
             cleanup: Cleanup::new(last.scrub_from.clone()),
             lost_batches: last.lost_batches || replayed.damaged,
             is_sealed: last.is_sealed && !has_broken_seal && last.journal_bytes == settings.journal_bytes,

@@ -75,6 +75,30 @@ fn after_a_reboot_neither_a_damaged_name_nor_a_missing_annex_passes_for_a_torn_e
     }
 }
 
+fn cut_the_segments(rig: &Rig, len_bytes: usize) {
+    let mut image = rig.disk.image();
+    image.files.iter_mut().filter(|(file, _)| **file != FileId::Journal).for_each(|(_, it)| it.truncate(len_bytes));
+}
+
+#[test]
+fn nor_does_an_annex_that_is_cut_short() {
+    let mut rig = after_ten_batches(Format::THIRD);
+    cut_the_segments(&rig, 64 << 10);
+    rig.disk.image().witness = None;
+    assert!(replayed_batches(&mut rig) < 10 && rig.store.has_lost_batches());
+}
+
+#[test]
+fn a_file_that_was_cut_before_it_was_named_gets_no_headers_and_shows_no_loss() {
+    let mut rig = Rig::new(Settings::new(256 * MIB));
+    rig.store.set_format(Format::THIRD);
+    assert!(rig.has_room(4096));
+    cut_the_segments(&rig, 256 << 10);
+    (0..10).for_each(|batch| save(&mut rig, batch));
+    rig.disk.image().witness = None;
+    assert!(replayed_batches(&mut rig) == 10 && !rig.store.has_lost_batches());
+}
+
 /// The simulator's segments are too short to be read in pieces.
 #[test]
 fn a_header_is_found_wherever_it_lies_in_a_long_annex() {

@@ -29,7 +29,8 @@ fn larger_batches_are_written_once() {
     let (mut rig, mut next) = (Rig::new(Settings::new(256 * MIB)), 0);
     grow(&mut rig, &mut next, 100, 40 << 10);
     let disk = rig.store.metrics();
-    assert_eq!(disk.written_bytes_total, disk.saved_bytes_total + 4096 * disk.batches_total);
+    let marks = 100 / 5;
+    assert_eq!(disk.written_bytes_total, disk.saved_bytes_total + 4096 * (disk.batches_total + marks));
 }
 
 #[test]

@@ -40,6 +40,26 @@ fn zeros_and_cuts_show_with_no_witness() {
 }
 
 #[test]
+fn so_does_the_loss_of_only_the_last_headers_once_the_log_has_been_marked() {
+    let changes: [fn(&mut Vec<u8>); 2] = [|all| all[40_960..MIB as usize].fill(0), |all| all[19 * 4096 + 30] ^= 1];
+    for change in changes {
+        let mut rig = with_puts();
+        rig.tick();
+        damage(&rig, change);
+        rig.disk.image().witness = None;
+        assert!(faults(&rig) > 0 && reboot(&mut rig));
+    }
+}
+
+#[test]
+fn a_torn_mark_shows_no_loss() {
+    let mut rig = with_puts();
+    rig.tick();
+    damage(&rig, |all| *all.iter_mut().nth_back(2 * 4096 - 22).unwrap() ^= 0x20);
+    assert!(faults(&rig) == 0 && !reboot(&mut rig));
+}
+
+#[test]
 fn an_inspection_misses_no_batch_that_the_witness_knows() {
     let rig = with_puts();
     assert_eq!(faults(&rig), 0);

@@ -51,13 +51,13 @@ pub const BUGS: [Bug; 36] = [
         name: "checkpoint-forgets-annex",
         edit: (
             "crates/storage/src/log/mod.rs",
-            "Some(batch.header?.segment)).dedup()",
-            "Some(batch.header?.segment)).take(0)",
+            "Some(header.end_bytes()) }).collect()",
+            "Some(header.end_bytes()) }).take(0).collect()",
         ),
     },
     Bug {
         name: "header-in-an-unnamed-annex",
-        edit: ("crates/storage/src/log/annexes.rs", "== Some(&NAMED_TIMES)", "<= Some(&NAMED_TIMES)"),
+        edit: ("crates/storage/src/log/annexes.rs", "== Some(&Stage::NamedTwice)", "!= Some(&Stage::NamedOnce)"),
     },
     Bug {
         name: "trust-a-torn-batch",
