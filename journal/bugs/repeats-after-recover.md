@@ -29,7 +29,3 @@ Applying never reads the origin, so old and new nodes still agree. In a merge:
 `a_wrong_guess_gives_way_to_the_refusal_that_another_copy_has`, `a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have`,
 `nor_a_repeated_put_that_a_restart_has_replayed_without_its_receipt`,
 `a_merge_keeps_the_later_of_two_receipts_under_one_name`, and those in `node/replicas/remains.rs`.
-
-**A story that was replaced.** `a_merge_without_room_for_what_the_others_have_is_refused_and_loses_nothing` made its shortage with a large reserve,
-while the blocks of the lost rows were free. Whether those were ready in time was a race: one seed now stored every value, and rightly
-succeeded. The story now merges on a disk that is too small for the values.

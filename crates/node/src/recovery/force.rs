@@ -3,6 +3,7 @@
 use super::{ValueRepair, catch_up::await_synced, repair::Stored, snapshots::page_of_items};
 use crate::{
     cx::Cx,
+    env::Env,
     records::page,
     replicas::{self, Replicas, force::has_complete_copy, receipts, remains::Remains},
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared, survive},
@@ -12,9 +13,9 @@ use futures_channel::oneshot::{self, Sender};
 use futures_util::future::try_join_all;
 use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
-use oncekv_storage::View;
+use oncekv_storage::{Room, View};
 use oncekv_types::{
-    Descriptor, Error, Format, Generation, NodeId, Position, RangeId, ReplicaState, Response, Route, Span,
+    Descriptor, Error, Format, Generation, Item, Key, NodeId, Position, RangeId, ReplicaState, Response, Route, Span,
 };
 use oncekv_wire::{Message, Op, Refusal, Reply};
 use std::{
@@ -222,19 +223,45 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
             return Err(Fail::Lost);
         };
         cx.warm(items.iter().map(|(key, _)| key)).await?;
+        if !await_index_room(cx, span, &items).await? {
+            return Ok(Stored::NotAll);
+        }
         still_wanted()?;
         // An earlier release sends neither.
         let as_of = as_of.into_iter().flatten().chain(std::iter::repeat(None));
         remains.set_aside(unreadable.unwrap_or_default());
         let rows = items.into_iter().zip(as_of).map(|((key, item), as_of)| (key, item, as_of)).collect();
         let needed = cx.with(|replicas, env| remains.adopt(replicas, env, span, rows))?;
-        if repair.copy(member, needed, still_wanted).await? == Stored::NotAll {
+        // Blocks that happen to be ready would take the values, though they are the log's reserve.
+        let lacks_room = !needed.is_empty() && !cx.env(|env| has_room_for_values(env, span));
+        if lacks_room || repair.copy(member, needed, still_wanted).await? == Stored::NotAll {
             return Ok(Stored::NotAll);
         }
         from = next;
     }
     remains.end_copy();
     Ok(Stored::All)
+}
+
+/// Whether the index can take the rows that it lacks. The cluster's own are few, and have to be on hand.
+async fn await_index_room(cx: &Cx, span: &Span, items: &[(Key, Item)]) -> Served<bool> {
+    while !Span::system().covers(span) {
+        match cx.env(|env| env.store.room_in_index()) {
+            Room::Now if cx.env(|env| env.store.allows_step(items.len())) => break,
+            Room::Now | Room::Soon => cx.tick().await,
+            Room::Never => {
+                let view = cx.env(|env| env.store.view().clone());
+                return Ok(items
+                    .iter()
+                    .try_fold(true, |all, (key, _)| view.item(key).map(|own| all && own.is_some()))?);
+            }
+        }
+    }
+    Ok(true)
+}
+
+fn has_room_for_values(env: &Env, span: &Span) -> bool {
+    Span::system().covers(span) || env.store.has_blocks_for_repairs()
 }
 
 /// Serves [`Op::ListRemainingReceipts`].

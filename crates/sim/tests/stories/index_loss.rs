@@ -13,7 +13,7 @@ use std::ops::Range;
 const KEYS: usize = 48;
 
 /// The rows of these keys' items.
-fn items(keys: Range<usize>) -> LostSpan {
+pub fn items(keys: Range<usize>) -> LostSpan {
     let row = |number| [b"k", Key::new(Space::User, &Load::key(number)).raw()].concat().into();
     LostSpan { start: row(keys.start), end: row(keys.end) }
 }
@@ -123,6 +123,29 @@ fn a_merge_on_a_full_disk_takes_the_room_of_the_values_whose_rows_were_lost() {
 
 #[test]
 fn a_merge_without_room_for_what_the_others_have_is_refused_and_loses_nothing() {
+    tell(small_disks(), |cluster| {
+        let keys = fill_the_disks(cluster);
+        lose_a_third_each(cluster, keys);
+        let reserve_bytes = cluster.shape.settings.storage.log_reserve_bytes;
+        let restart_with_reserve = |cluster: &mut Cluster, reserve_bytes| {
+            for node in cluster.nodes() {
+                cluster.kill(node);
+                cluster.machines[node].settings.storage.log_reserve_bytes = reserve_bytes;
+                cluster.start(node);
+            }
+            cluster.sleep(secs(10));
+        };
+        restart_with_reserve(cluster, 8 << 20);
+        let rescues = cluster.preview_recovery().unwrap();
+        assert_eq!(cluster.call(0, rescues[0].request()), Err(Error::NoSpace));
+        restart_with_reserve(cluster, reserve_bytes);
+        recover(cluster);
+        (0..keys).for_each(|number| _ = version(cluster.get(0, &Load::key(number))));
+    });
+}
+
+#[test]
+fn so_is_one_on_a_disk_that_is_too_small() {
     let mut shape = small_disks();
     shape.settings.repair_after = secs(600);
     tell(shape, |cluster| {

@@ -334,6 +334,11 @@ impl Store {
 
     /// Whether the disk has room beyond what writes under way may need.
     pub fn has_room_for_repairs(&self) -> bool {
-        self.space.available_bytes() > self.settings.log_reserve_bytes / 2 && !self.index_is_short()
+        self.has_blocks_for_repairs() && !self.index_is_short()
+    }
+
+    /// The same, whatever room the index has.
+    pub fn has_blocks_for_repairs(&self) -> bool {
+        self.space.available_bytes() > self.settings.log_reserve_bytes / 2
     }
 }

@@ -1,6 +1,6 @@
 //! Loads that grow the index, on disks that have no room for that.
 
-use crate::{fill, members, tell, version};
+use crate::{fill, index_loss::items, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, secs};
 use oncekv_types::{Answer, Change, Error, Limit, Request, Response, Span, Write};
 use std::time::Duration;
@@ -91,6 +91,48 @@ fn a_purge_rewrites_no_receipt_while_an_index_is_short_of_room() {
     });
 }
 
+fn put_long_row(cluster: &mut Cluster, number: usize) {
+    let mut write = cluster.write(&Load::key(number), Some(1));
+    let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
+    attributes.insert("note".into(), "n".repeat(4000));
+    cluster.call(0, Request::Write(write)).unwrap();
+}
+
+#[test]
+fn a_merge_of_copies_is_refused_before_their_rows_fill_the_disk() {
+    const KEYS: usize = 500;
+    let mut shape = shape();
+    shape.settings.repair_after = secs(600);
+    tell(shape, |cluster| {
+        cluster.kill(2);
+        shrink_disk(cluster, 2);
+        cluster.sleep(secs(3));
+        (0..KEYS).for_each(|number| put_long_row(cluster, number));
+        cluster.sleep(secs(40));
+        for node in cluster.nodes() {
+            cluster.kill(node);
+            cluster.machines[node].media().lose_rows(items(node..node + 1));
+        }
+        restart_all(cluster);
+        cluster.sleep(secs(10));
+        let merge_on_n2 = |cluster: &mut Cluster| {
+            let mut rescue = cluster.preview_recovery().unwrap().into_iter().find(|rescue| rescue.merged).unwrap();
+            rescue.node = "n2".into();
+            cluster.call(0, rescue.request())
+        };
+        assert_eq!(merge_on_n2(cluster), Err(Error::NoSpace));
+        assert_room_for_checkpoints(cluster, 2);
+
+        cluster.kill(2);
+        cluster.machines[2].settings.storage.capacity_bytes = cluster.shape.settings.storage.capacity_bytes;
+        cluster.machines[2].restore_room();
+        cluster.start(2);
+        cluster.sleep(secs(10));
+        assert_eq!(merge_on_n2(cluster), Ok(Response::Done));
+        assert_eq!(cluster.wait_until_healthy().keys, KEYS as u64);
+    });
+}
+
 /// The keys are all on the small disk already, and their new attributes would fill it.
 fn grow_rows_while_away(cluster: &mut Cluster) {
     const KEYS: usize = 500;
@@ -99,12 +141,7 @@ fn grow_rows_while_away(cluster: &mut Cluster) {
     cluster.kill(2);
     shrink_disk(cluster, 2);
     cluster.sleep(secs(3));
-    for number in 0..KEYS {
-        let mut write = cluster.write(&Load::key(number), Some(1));
-        let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
-        attributes.insert("note".into(), "n".repeat(4000));
-        cluster.call(0, Request::Write(write)).unwrap();
-    }
+    (0..KEYS).for_each(|number| put_long_row(cluster, number));
     cluster.start(2);
     cluster.sleep(secs(20));
     assert_room_for_checkpoints(cluster, 2);
