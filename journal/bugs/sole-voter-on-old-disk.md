@@ -22,7 +22,8 @@ ranges have a second voter waits until the lost nodes start empty, or for anothe
 its old copy sees behind a cut.
 
 Two stories asked for service there, and now assert the refusal and each way out. The simulator's operator now repeats a recovery in which a survivor
-rebooted. It cuts the power at most twice, as a cut in one of every twenty ranges let no recovery of fifty ranges end.
+rebooted. At first it cut the power at most twice, as a cut in one of every twenty ranges let no recovery of fifty ranges end in time. That shaped the fault,
+so the limit is gone. After a third reboot the operator takes the other way out, and starts the lost nodes empty. A story, which needs their disks, forces again until no reboot comes between.
 
 **Tests.** The stories in `sole_voters.rs`; the model's `--flaw trust-alone`; and random runs that go back to a disk from just after a recovery, with the
 planted bug `trust-a-sole-voter`.

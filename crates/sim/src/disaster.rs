@@ -12,10 +12,10 @@ use oncekv_types::{NodeId, Request, Response};
 use std::time::Duration;
 
 const REBOOT: &str = "operator: a reboot during recovery";
-/// Each stops the ranges that its node alone has, until they are forced again. So they have to end for a recovery to end.
-const MOST_REBOOTS: u64 = 2;
+/// Each stops the ranges that its node alone has. The operator forces them again this often, and then takes the other way out.
+const REPEATS: u64 = 2;
 const CRASH: &str = "operator: a crash during recovery";
-const MOST_CRASHES: u64 = 30;
+const MOST_CRASHES: u64 = 1000;
 
 impl Cluster {
     pub(crate) fn suffer_disaster(&mut self) {
@@ -54,7 +54,7 @@ impl Cluster {
 
         self.sleep(rescue::WAIT);
         let mut losses = Vec::new();
-        self.eventually("not recovered", |cluster| cluster.recover(agreed, &mut losses));
+        self.eventually("not recovered", |cluster| cluster.recover_or_start_the_lost(agreed, &mut losses));
         let first = losses.len();
         let survivor = self.any_node();
         let image = self.dice.chance(50).then(|| self.image(survivor));
@@ -67,7 +67,7 @@ impl Cluster {
             }
         }
         self.eventually("not recovered", |cluster| {
-            cluster.recover(agreed, &mut losses)?;
+            cluster.recover_or_start_the_lost(agreed, &mut losses)?;
             cluster.healthy_status()
         });
         // A survivor that reboots beside a dead voter can stop ranges that were still serving at the preview.
@@ -128,8 +128,8 @@ impl Cluster {
     /// Recovers whatever can't serve, and has the record go on from what is left.
     pub fn recover_and_accept(&mut self) {
         let mut losses = Vec::new();
-        // The time that it is given counts from the last crash, since the more ranges it forces, the more it suffers.
-        for _ in 0..MOST_CRASHES {
+        // A story needs the lost disks as they are, so it can only force again, until no reboot comes between.
+        loop {
             let crashes = self.coverage.times(CRASH);
             let is_done =
                 self.eventually("not recovered", |cluster| match cluster.recover(Duration::ZERO, &mut losses) {
@@ -139,8 +139,8 @@ impl Cluster {
             if is_done {
                 return self.accept(&losses);
             }
+            assert!(crashes < MOST_CRASHES, "not recovered: after {crashes} crashes, there are still ranges to force");
         }
-        panic!("not recovered: after {MOST_CRASHES} crashes, there are still ranges to force");
     }
 
     /// For a story that has carried these out itself.
@@ -176,7 +176,7 @@ impl Cluster {
                 let delay = self.dice.spread(ms(1)..ms(300));
                 self.sleep(delay);
                 self.coverage.hit(CRASH);
-                if self.dice.chance(50) || self.coverage.times(REBOOT) == MOST_REBOOTS {
+                if self.dice.chance(50) {
                     self.kill(node);
                 } else {
                     self.coverage.hit(REBOOT);
@@ -189,6 +189,16 @@ impl Cluster {
             self.wait(force).map_err(|error| format!("forcing {rescue:?} got {error:?}"))?;
         }
         (self.coverage.times(REBOOT) == reboots).then_some(()).ok_or("a survivor has rebooted".into())
+    }
+
+    fn recover_or_start_the_lost(&mut self, agreed: Duration, losses: &mut Vec<Loss>) -> Result<(), String> {
+        for node in self.nodes() {
+            if self.machines[node].destroyed && self.coverage.times(REBOOT) > REPEATS {
+                self.coverage.hit("operator: a lost node starts empty, as survivors keep rebooting");
+                self.take_over(node);
+            }
+        }
+        self.recover(agreed, losses)
     }
 
     /// What `oncekv recover` would show, asked at any node.

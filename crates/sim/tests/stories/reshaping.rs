@@ -370,22 +370,35 @@ fn an_entry_of_a_dropped_replica_is_not_replayed_into_its_successor() {
     });
 }
 
-/// Leaves two voters and a member that is being removed. The leader's last two puts are damaged, and one other has the first.
-fn damage_a_tail(voter_is_ahead: bool) {
+/// It stays suspended while its disk is taken for stalled, and gets entries all the same.
+fn suspend(cluster: &mut Cluster, leader: usize, node: usize) -> Epoch {
+    let suspended = cluster.id(node);
+    let born = range_of(cluster, LOW).member(suspended).unwrap().born;
+    cluster.script.alter = Some(Box::new(move |to, message| {
+        if let Message::Pong { vitals, .. } = message {
+            vitals.stalled |= to == leader && vitals.epoch == born;
+        }
+    }));
+    let suspension = movement(cluster, None, Some(node));
+    order(cluster, suspension, |cluster| range_of(cluster, LOW).suspended().any(|it| it == suspended));
+    born
+}
+
+/// Leaves two voters and a retired member, or a suspended one. The leader's last two puts are damaged, and one other has
+/// the first.
+fn damage_a_tail(voter_is_ahead: bool, is_retired: bool) {
     tell(Shape::default(), |cluster| {
         prepare(cluster);
         let [leader, heir, retired] = members(cluster, LOW);
         let (ahead, behind) = if voter_is_ahead { (heir, retired) } else { (retired, heir) };
-        // It stays suspended while its disk is taken for stalled, and gets entries all the same.
-        let suspended = cluster.id(retired);
-        let born = range_of(cluster, LOW).member(suspended).unwrap().born;
-        cluster.script.alter = Some(Box::new(move |to, message| {
-            if let Message::Pong { vitals, .. } = message {
-                vitals.stalled |= to == leader && vitals.epoch == born;
-            }
-        }));
-        let suspension = movement(cluster, None, Some(retired));
-        order(cluster, suspension, |cluster| range_of(cluster, LOW).suspended().any(|it| it == suspended));
+        // Only a voter that is replaced retires. So the heir leaves first, and comes back in that one's place.
+        let born = suspend(cluster, leader, if is_retired { heir } else { retired });
+        if is_retired {
+            let removal = movement(cluster, None, Some(heir));
+            order(cluster, removal, |cluster| range_of(cluster, LOW).members.len() == 2);
+            cluster.script.alter = None;
+            cluster.sleep(secs(1));
+        }
         // The removal stays uncommitted.
         let removes = |command: &Command| matches!(command, Command::Reconfigure { members, .. } if members.len() == 2);
         let sent = Rc::new(Cell::new(false));
@@ -394,7 +407,7 @@ fn damage_a_tail(voter_is_ahead: bool) {
             shared.set(shared.get() || carries(message, removes));
             shared.get() && (from == ahead || to == behind) && matches!(message, Message::Group(_))
         }));
-        let removal = movement(cluster, None, Some(retired));
+        let removal = movement(cluster, is_retired.then_some((heir, born)), Some(retired));
         order(cluster, removal, |_| sent.get());
         for _ in 0..2 {
             let write = cluster.write(LOW, Some(9000));
@@ -415,8 +428,10 @@ fn damage_a_tail(voter_is_ahead: bool) {
 
 #[test]
 fn of_two_voters_one_is_elected_whatever_a_third_member_has_of_a_damaged_tail() {
-    damage_a_tail(true);
-    damage_a_tail(false);
+    for is_retired in [true, false] {
+        damage_a_tail(true, is_retired);
+        damage_a_tail(false, is_retired);
+    }
 }
 
 /// As the pieces of a large value do, they all fall into the part that each split takes away.
