@@ -15,4 +15,4 @@ covered one wrong clock, and can't cover two.
 holds for any dead node until it is forgotten. Reboots in turn don't wait. Two stories asked for service there, and now assert the refusal and the way out. An idle cluster no longer
 writes a checkpoint every 5 s beside a dead node, and the simulator's `never quiet` has lost that exception.
 
-**Test.** `nor_do_two_whose_clocks_both_stood_still` in the stories' `forced.rs`.
+**Test.** `nor_do_two_whose_clocks_both_stood_still` in the stories' `long_absences.rs`.

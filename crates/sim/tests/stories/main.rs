@@ -15,6 +15,7 @@ mod former_nodes;
 mod gaps;
 mod index_loss;
 mod later_formats;
+mod long_absences;
 mod lost_disks;
 mod placement;
 mod purge;
