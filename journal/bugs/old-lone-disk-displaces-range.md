@@ -21,9 +21,7 @@ lineage that 0.3.0 has dropped errs only towards writing the copy off.
 **The cost.** A single node serves 2 s later after a reboot, and at its first start in this release. The writes that the copy took behind
 the cut stay in its folder, and are not in the cluster.
 
-**What is left.** A copy that was made after a joiner had been given the charter, but before it ever linked. A copy that itself
-grows behind the cut, if the real cluster grew under 0.3.0. And a copy from when `recover` and `forget` had left one node of several. In those, only
-the check for two histories guards the real replicas.
+**What is left.** See [the rule as it is now](lone-copy-in-doubt.md).
 
 **Tests.** `one_that_has_served_alone_is_written_off_when_its_cluster_calls` and `an_old_copy_of_a_sole_founder_catches_up_if_its_cluster_calls`
 in `crates/host/tests/cluster/founders.rs`.

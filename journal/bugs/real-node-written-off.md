@@ -19,6 +19,4 @@ shows no sign of former peers: a node that was drained, or never had a replica, 
 **The cost.** An old copy of a single node that has served behind a cut now goes on after the cut, if its cluster grew before 0.4.0. Unless it had been
 recovered or had taken over from another node, it links only [once a node has joined it](lone-copy-in-doubt.md). But its own clients see old data until an operator stops it.
 
-**What is left.** Going back to 0.3.0 drops a lineage. If the founder is then left alone by a drain and upgraded again, a former node that kept the lineage still has it written off, with its data.
-
-**Test.** `a_node_that_serves_alone_is_written_off_only_on_proof` in `crates/host/src/peers/admission.rs`.
+**Since replaced** by [a rule without late lineages](lone-copy-in-doubt.md), whose tests cover this too.

@@ -16,7 +16,7 @@ in while its successor restarted for the upgrade would gain one too.
 
 **The cost.** None.
 
-**What is left.** Until the upgrade is finished, two predecessors from before 0.4.0 that start together can still let each other in and oust their successors, as in 0.3.0.
+**What was left.** [Two predecessors that start together](predecessors-accept-each-other.md).
 
 **Tests.** `an_upgrade_gives_a_folder_no_claim_to_a_name` and `a_folder_that_has_missed_the_end_of_an_upgrade_gives_way_to_one_of_its_rank_that_has_not` in
 `crates/host/src/peers/hello.rs`. The test of ranks beside them had required the wrong order, and no longer compares those two.

@@ -115,7 +115,7 @@ impl Cluster {
                 member.events.push(Event::Computed(id));
             }
             Effect::StoreFormats(formats) => member.events.push(Event::FormatsStored(formats)),
-            Effect::Meet(_) | Effect::Forget(_) | Effect::Forked(_) | Effect::Stopped => {}
+            Effect::Meet(_) | Effect::Forget(_) | Effect::Footing(_) | Effect::Forked(_) | Effect::Stopped => {}
         }
         Ok(())
     }

@@ -158,15 +158,14 @@ impl Site {
 
     /// Call it before the node does anything. Members that call in time spare an old copy a history of its own.
     fn extend_lineage(&self, node: &mut Node, peers: &Peers, grace: Duration) -> Result<()> {
-        let has_one_founder = self.folder.charter().is_some_and(|charter| charter.genesis.founders.len() == 1);
-        let had_fellows = node.has_had_fellows();
-        let is_new = |epoch: &_| has_one_founder && self.folder.lineage().with_epoch(*epoch, had_fellows).is_some();
-        let Some(epoch) = node.lone_epoch().filter(is_new) else { return Ok(()) };
+        let (epoch, random) = (node.epoch(), rand::random());
+        if !node.footing().is_alone || self.folder.lineage().with_epoch(epoch, random).is_none() {
+            return Ok(());
+        }
         thread::sleep(grace);
         let store = || {
-            let stored = self
-                .folder
-                .change_lineage(|own| own.with_epoch(epoch, had_fellows).filter(|_| peers.callers().is_empty()));
+            let stored =
+                self.folder.change_lineage(|own| own.with_epoch(epoch, random).filter(|_| peers.callers().is_empty()));
             stored.map_err(|error| match error.downcast_ref().map(io::Error::kind) {
                 Some(io::ErrorKind::StorageFull) => DiskError::Full,
                 _ => DiskError::Io(format!("{error:#}")),

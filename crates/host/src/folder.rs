@@ -101,6 +101,10 @@ impl Identity {
         Ok(())
     }
 
+    fn lineage(&self) -> Lineage {
+        self.lineage.clone().at(self.formats)
+    }
+
     /// What a release must have to open the folder.
     fn format(&self) -> Format {
         self.formats.required.max(Format::OLDEST)
@@ -237,12 +241,12 @@ impl Folder {
     }
 
     pub fn lineage(&self) -> Lineage {
-        self.stored.lock().lineage.clone()
+        self.stored.lock().lineage()
     }
 
     /// Stores what `change` returns, if anything.
     pub fn change_lineage(&self, change: impl FnOnce(&Lineage) -> Option<Lineage>) -> Result<()> {
-        self.change(|identity| Some(Identity { lineage: change(&identity.lineage)?, ..identity.clone() }))
+        self.change(|identity| Some(Identity { lineage: change(&identity.lineage())?, ..identity.clone() }))
     }
 
     pub fn formats(&self) -> Formats {

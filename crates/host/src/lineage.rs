@@ -3,71 +3,151 @@
 //! Such a copy knows no peer, so behind a cut it can't be told from a single node that has rebooted, and it serves. Its
 //! ranges then have the ids of the real ones, and generations that say nothing about them.
 //!
-//! Invariant: a founder that is alone stores each of its epochs before it acts in it, and stores that it is alone no
-//! more before it hands out its charter. So all nodes of a cluster have the founder's last list, and a folder whose last
-//! epoch is not in that list has a history of its own.
+//! Invariant: only a node that is alone adds a step to its lineage. It stores each new epoch before it acts in it, and a
+//! random growth before it lets another node in. So of two lineages of one history, one has the other's last step.
 //!
-//! Releases before 0.4.0 keep no list, so a node without one proves nothing: it may be of the cluster that has grown from
-//! this folder, or one that this folder has outlived.
+//! Releases before 0.4.0 add no steps, and drop the lineage. So it proves nothing until format 4 is active, which *seals*
+//! it. By then every member has it, as links hand it on, and the format spreads only over links.
+
+#[cfg(test)]
+mod histories;
 
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::Epoch;
+use oncekv_types::{Epoch, Format, Formats};
 
 /// A copy from more reboots ago than this is taken for another history.
 const KEPT_EPOCHS: usize = 32;
+/// Begins a lineage that is sealed while it is empty.
+const ROOT: Step = Step::Growth(0);
 
-/// Empty if the cluster had several founders, or grew in a release before 0.4.0. Those releases also drop it.
+/// Each has a random number, so no two are alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[cbor(flat)]
+enum Step {
+    #[n(0)]
+    Alone(#[n(0)] Epoch, #[n(1)] u64),
+    #[n(1)]
+    Growth(#[n(0)] u64),
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Lineage {
-    /// In which the founder ran alone, the latest last.
-    #[n(0)]
-    epochs: Vec<Epoch>,
-    /// Another node has it too, so it can no longer change.
+    #[cbor(n(0), decode_with = "oncekv_types::format::strict")]
+    steps: Vec<Step>,
     #[n(1)]
-    shared: bool,
-    /// It was begun in a cluster that had shrunk to one node, so nodes without a lineage are part of its past.
-    #[cbor(n(2), default, skip_if = "std::ops::Not::not")]
-    late: bool,
+    is_sealed: bool,
+}
+
+/// How a node stands to another with the same cluster id. Only those with one history may link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kinship {
+    OneHistory,
+    /// Since the two parted, this one has only run alone, and the other's side has grown.
+    Outgrown,
+    /// The reverse.
+    Outgrows,
+    /// They have parted, or may have, and nothing shows which should go on.
+    Apart,
 }
 
 impl Lineage {
     pub fn is_empty(&self) -> bool {
-        *self == Self::default()
+        self.steps.is_empty()
     }
 
-    /// Whether its folder has run, and has met no other node of its cluster since the lineage began.
-    pub fn is_alone(&self) -> bool {
-        !self.epochs.is_empty() && !self.shared
+    pub fn is_sealed(&self) -> bool {
+        self.is_sealed
     }
 
-    /// What it must become before a founder that knows no peer acts in this epoch, unless it may do so already.
-    pub fn with_epoch(&self, epoch: Epoch, had_fellows: bool) -> Option<Self> {
-        let kept = &self.epochs[self.epochs.len().saturating_sub(KEPT_EPOCHS - 1)..];
-        let is_due = !self.shared && self.epochs.last() != Some(&epoch);
-        let late = if self.is_empty() { had_fellows } else { self.late };
-        is_due.then(|| Self { epochs: [kept, &[epoch]].concat(), shared: false, late })
-    }
-
-    pub fn shared(self) -> Self {
-        Self { shared: !self.epochs.is_empty(), ..self }
-    }
-
-    /// Whether two nodes with one cluster id have one history. If not, or if that is in doubt, they must not link.
-    pub fn agrees_with(&self, other: &Self) -> bool {
-        let is_within = |old: &Self, new: &Self| old.epochs.last().is_some_and(|last| new.epochs.contains(last));
-        match (self.is_alone(), other.is_alone()) {
-            (true, _) if other.is_empty() => self.late,
-            (true, _) => other.shared && is_within(self, other),
-            (_, true) => self.is_empty() || is_within(other, self),
-            _ => self.is_empty() || other.is_empty() || self == other,
+    /// As it stands in a cluster with these formats.
+    pub fn at(mut self, formats: Formats) -> Self {
+        self.is_sealed |= formats.active >= Format::FOURTH;
+        if self.is_sealed && self.is_empty() {
+            self.steps.push(ROOT);
         }
+        self
     }
 
-    /// Whether `other` proves that the cluster has grown, and that this folder has since run by itself.
-    pub fn is_branch_of(&self, other: &Self) -> bool {
-        // A late one may have been begun by a node that joined without one, and has outlived the founder.
-        let has_same_root = !self.late || self.epochs.iter().any(|epoch| other.epochs.contains(epoch));
-        self.is_alone() && other.shared && has_same_root && !self.agrees_with(other)
+    /// Whether its last step is one that a node took alone.
+    fn ends_alone(&self) -> bool {
+        matches!(self.steps.last(), Some(Step::Alone(..)))
+    }
+
+    /// For a sole founder: whether it has run, and has never let another node in.
+    pub fn has_never_grown(&self) -> bool {
+        self.ends_alone() && self.growths().iter().all(|&step| step == ROOT)
+    }
+
+    fn growths(&self) -> Vec<Step> {
+        self.steps.iter().copied().filter(|step| matches!(step, Step::Growth(_))).collect()
+    }
+
+    /// What it must become before a node that is alone acts in this epoch, unless it may do so already.
+    pub fn with_epoch(&self, epoch: Epoch, random: u64) -> Option<Self> {
+        if matches!(self.steps.last(), Some(&Step::Alone(last, _)) if last == epoch) {
+            return None;
+        }
+        let mut next = self.clone();
+        if self.steps.len() - self.growths().len() >= KEPT_EPOCHS {
+            next.steps.remove(self.steps.iter().position(|step| matches!(step, Step::Alone(..)))?);
+        }
+        next.steps.push(Step::Alone(epoch, random));
+        Some(next)
+    }
+
+    /// Whether a caller of [`Kinship::OneHistory`] spares a lone node that step, so that it catches up. A folder that has
+    /// served alone with no step to show for it may have gone on from where the caller's side left it.
+    pub fn is_spared_by(&self, caller: &Self) -> bool {
+        self.ends_alone() || !caller.is_sealed
+    }
+
+    /// What it must become before a node that is alone hands out its charter. The joiner may run a release with no lineage.
+    pub fn before_a_join(&self, random: u64) -> Option<Self> {
+        self.ends_alone().then(|| self.with_growth(random))
+    }
+
+    /// What it must become before its node links with another of [`Kinship::OneHistory`].
+    pub fn before_a_link(&self, other: &Self, is_alone: bool, random: u64) -> Option<Self> {
+        if !other.ends_alone() && !self.covers(other) {
+            return Some(Self { steps: other.steps.clone(), is_sealed: self.is_sealed });
+        }
+        is_alone.then(|| self.with_growth(random))
+    }
+
+    fn with_growth(&self, random: u64) -> Self {
+        Self { steps: [&self.steps[..], &[Step::Growth(random)]].concat(), is_sealed: self.is_sealed }
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        other.steps.last().is_none_or(|last| self.steps.contains(last))
+    }
+
+    fn continues(&self, other: &Self) -> bool {
+        if other.is_empty() {
+            // It may be a member that an earlier release has run on. But it may as well be of a cluster that grew under
+            // such a release, before a copy began this lineage.
+            return self.steps.first() == Some(&ROOT) || !(self.is_sealed || self.ends_alone());
+        }
+        // This side may have begun its next epoch on a copy, while the other went on in the last.
+        let may_have_gone_on = |pair: &[Step]| matches!(pair, [last @ Step::Alone(..), Step::Alone(..)] if other.steps.last() == Some(last));
+        self.covers(other) && !(self.is_sealed && self.steps.windows(2).any(may_have_gone_on))
+    }
+
+    fn outgrows(&self, other: &Self) -> bool {
+        let (own, theirs) = (self.growths(), other.growths());
+        self.is_sealed && other.ends_alone() && own.len() > theirs.len() && own.starts_with(&theirs)
+    }
+
+    pub fn kinship(&self, other: &Self) -> Kinship {
+        if self.continues(other) || other.continues(self) {
+            Kinship::OneHistory
+        } else if other.outgrows(self) {
+            Kinship::Outgrown
+        } else if self.outgrows(other) {
+            Kinship::Outgrows
+        } else {
+            Kinship::Apart
+        }
     }
 }
 
@@ -75,25 +155,17 @@ impl Lineage {
 mod tests {
     use super::*;
 
-    fn alone_in(epochs: impl IntoIterator<Item = u64>) -> Lineage {
-        epochs.into_iter().fold(Lineage::default(), |lineage, epoch| lineage.with_epoch(Epoch(epoch), false).unwrap())
+    fn then_alone(lineage: Lineage, epochs: impl IntoIterator<Item = u64>) -> Lineage {
+        epochs.into_iter().fold(lineage, |lineage, epoch| lineage.with_epoch(Epoch(epoch), epoch).unwrap())
     }
 
     #[test]
-    fn a_copy_agrees_with_its_cluster_until_it_has_run_by_itself() {
-        let cluster = alone_in([1, 2]).shared();
-        let both_ways = |copy: Lineage| [copy.agrees_with(&cluster), cluster.agrees_with(&copy)];
-        assert_eq!([alone_in([1]), alone_in([1, 2]), cluster.clone(), alone_in([])].map(both_ways), [[true; 2]; 4]);
-        let own_histories =
-            [alone_in([1, 3]), alone_in([1, 2, 3]), alone_in([1, 2, 3]).shared(), alone_in([1]).shared()];
-        assert_eq!(own_histories.map(both_ways), [[false; 2]; 4]);
-        assert!(!alone_in([1]).agrees_with(&Lineage::default()));
-    }
-
-    #[test]
-    fn it_grows_once_in_each_epoch_within_a_limit_and_never_once_shared() {
-        assert_eq!(alone_in([1]).with_epoch(Epoch(1), false), None);
-        assert_eq!(alone_in([1]).shared().with_epoch(Epoch(2), false), None);
-        assert_eq!(alone_in(1..=100), alone_in(69..=100));
+    fn it_takes_each_epoch_once_and_keeps_only_the_latest_but_every_growth() {
+        let founded = Lineage::default().at(Formats::at(Format::FOURTH));
+        let grown = then_alone(founded.clone(), [1]).before_a_join(7).unwrap();
+        assert_eq!((then_alone(grown.clone(), [1]).with_epoch(Epoch(1), 2), grown.before_a_join(8)), (None, None));
+        let rebooted = then_alone(grown.clone(), 2..=100);
+        assert_eq!(rebooted, then_alone(founded.with_growth(7), 69..=100));
+        assert_eq!(rebooted.kinship(&grown), Kinship::OneHistory);
     }
 }

@@ -73,6 +73,11 @@ impl Core {
         self.services.metrics.gather()
     }
 
+    pub fn footing(&self) -> crate::Footing {
+        let is_accepted = self.services.reports.has_been_answered();
+        self.cx.with(|replicas, env| crate::Footing::of(replicas, env, is_accepted))
+    }
+
     pub fn wants_log(&self) -> bool {
         self.services.inbox.with(|inbox| inbox.is_empty())
     }

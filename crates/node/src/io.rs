@@ -1,5 +1,6 @@
 //! What goes into a node, and what comes out.
 
+use crate::Footing;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_storage::disk::{Done, Job, JobId, Work};
 use oncekv_types::{Answer, BootId, Formats, Moment, NodeId, NodeInfo, Request};
@@ -105,6 +106,8 @@ pub enum Effect {
     Meet(NodeInfo),
     /// The node has been forgotten, so no empty one may be told of it.
     Forget(NodeId),
+    /// It has changed since [`Node::footing`](crate::Node::footing), or the last of these.
+    Footing(Footing),
     /// To be made durable, for the next [`Start`]. If the release lacks the required format, the node must end.
     StoreFormats(Formats),
     /// The node has met another history of one of its ranges. It must end, and not start again by itself. The text says why.

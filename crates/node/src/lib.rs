@@ -32,6 +32,7 @@ mod core;
 mod cx;
 mod env;
 mod excerpts;
+mod footing;
 mod io;
 mod memory;
 mod node;
@@ -50,6 +51,7 @@ mod task;
 mod upkeep;
 mod writes;
 
+pub use footing::Footing;
 pub use io::*;
 pub use node::Node;
 pub use records::{Imported, SavedReplica};

@@ -1,6 +1,6 @@
 //! The node as the outside sees it: events in, effects out, and its tasks run in between.
 
-use crate::{Effect, Event, Now, Settings, Start, core::Core, task::Task};
+use crate::{Effect, Event, Footing, Now, Settings, Start, core::Core, task::Task};
 use futures_util::{
     StreamExt,
     stream::FuturesUnordered,
@@ -22,6 +22,9 @@ pub struct Node {
     spawned: Receiver<Task>,
     tasks: FuturesUnordered<Task>,
     woken: Arc<Woken>,
+    /// As of the last tick.
+    footing: Footing,
+    is_footing_new: bool,
 }
 
 struct Woken(AtomicBool);
@@ -37,11 +40,16 @@ impl Node {
     pub fn open(settings: Settings, disk: Arc<dyn Disk>, start: Start, now: Now) -> Result<Self> {
         let (spawner, spawned) = mpsc::channel();
         let core = Core::open(settings, disk, start, now, spawner)?;
-        Ok(Self { core, spawned, tasks: FuturesUnordered::new(), woken: Arc::new(Woken(AtomicBool::new(true))) })
+        let (footing, woken) = (core.footing(), Arc::new(Woken(AtomicBool::new(true))));
+        Ok(Self { core, spawned, tasks: FuturesUnordered::new(), woken, footing, is_footing_new: false })
     }
 
     /// Feed it every event that is waiting before calling [`Node::flush`], so that they share batches.
     pub fn handle(&mut self, now: Now, event: Event) -> Result<()> {
+        if matches!(event, Event::Tick) {
+            let earlier = std::mem::replace(&mut self.footing, self.core.footing());
+            self.is_footing_new |= earlier != self.footing;
+        }
         self.core.handle(now, event)
     }
 
@@ -49,7 +57,9 @@ impl Node {
         loop {
             self.core.work(now)?;
             if !self.run_tasks()? {
-                return self.core.take_effects();
+                let mut effects = self.core.take_effects()?;
+                effects.extend(std::mem::take(&mut self.is_footing_new).then(|| Effect::Footing(self.footing.clone())));
+                return Ok(effects);
             }
         }
     }
@@ -87,27 +97,19 @@ impl Node {
         self.core.cx().env(|env| env.clock.back_at())
     }
 
-    /// Its epoch, if it has ranges and knows of no other node. Then it would serve on nobody's word, even from an old disk.
-    pub fn lone_epoch(&self) -> Option<oncekv_types::Epoch> {
-        self.core.cx().with(|replicas, env| {
-            let members = std::collections::BTreeSet::from_iter(replicas.iter().flat_map(|it| it.range().nodes()));
-            (members == [env.id].into() && env.peers.iter().next().is_none()).then(|| env.peers.own().epoch)
-        })
+    pub fn epoch(&self) -> oncekv_types::Epoch {
+        self.core.cx().env(|env| env.peers.own().epoch)
     }
 
-    /// Whether a range here has been recovered, or came from another node. Nodes that it no longer knows may have copies.
-    pub fn has_had_fellows(&self) -> bool {
-        self.core.cx().with(|replicas, _| {
-            replicas.iter().map(|it| it.range()).any(|range| {
-                oncekv_placement::rescue::era(range.generation) > 0
-                    || range.members.iter().any(|it| it.replica != oncekv_types::ReplicaId(1))
-            })
-        })
+    /// For the host to begin with. [`Effect::Footing`] brings the changes.
+    pub fn footing(&mut self) -> Footing {
+        self.footing = self.core.footing();
+        self.footing.clone()
     }
 
-    /// The host must keep them out. They only ever become more.
-    pub fn forgotten_folders(&self) -> oncekv_types::ForgottenFolders {
-        self.core.cx().env(|env| env.roll.forgotten().clone())
+    /// As it has stored them, until it hears otherwise.
+    pub fn peers(&self) -> Vec<oncekv_types::NodeInfo> {
+        self.core.cx().env(|env| env.peers.iter().map(|(_, info)| info.clone()).collect())
     }
 
     pub fn metrics(&self) -> oncekv_types::NodeMetrics {

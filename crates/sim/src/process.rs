@@ -197,6 +197,7 @@ impl Cluster {
                 let time = self.dice.spread(self.machines[life.node].disk_time.clone()) * slowness + drag;
                 self.plan(self.now + time, Happening::Perform(life, id));
             }
+            Effect::Footing(_) => {}
             Effect::StoreFormats(formats) => self.store_formats(life, formats),
             Effect::Compute { id, work } => {
                 work.run();

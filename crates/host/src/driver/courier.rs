@@ -62,6 +62,7 @@ impl Courier {
                 Effect::Send { to, message } => self.links.get(&to).expect("a peer is met first").1.send(message),
                 Effect::Meet(peer) => self.meet(peer),
                 Effect::Forget(node) => self.peers.forget(node),
+                Effect::Footing(footing) => self.peers.set_footing(footing),
                 Effect::StoreFormats(formats) => self.peers.learn_formats(formats),
                 Effect::Disk { id, job } => jobs.push((id, job)),
                 Effect::Compute { id, work: next } => {

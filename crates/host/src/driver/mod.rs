@@ -26,7 +26,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn start(
-        node: Node,
+        mut node: Node,
         disk: Arc<RealDisk>,
         peers: Arc<Peers>,
         door: &Door,
@@ -34,9 +34,10 @@ impl Driver {
         stop: CancellationToken,
     ) -> Result<Self> {
         let (inbox, (outbox, deliveries), (end, ended)) = (Inbox::default(), unbounded_channel(), oneshot::channel());
-        peers.bar(node.forgotten_folders());
-        let courier = Courier::new(peers.clone(), disk.clone(), inbox.clone(), deliveries)?;
-        let turns = Loop::new(node, disk, peers, inbox.clone(), outbox, began);
+        peers.set_footing(node.footing());
+        peers.recall(node.peers());
+        let courier = Courier::new(peers, disk.clone(), inbox.clone(), deliveries)?;
+        let turns = Loop::new(node, disk, inbox.clone(), outbox, began);
         let back_at = door.back_at.clone();
         threads::spawn("node", move || _ = end.send(turns.run(&stop, &back_at)))?;
         Ok(Self { courier, inbox, ended })

@@ -5,7 +5,6 @@ use super::courier::Bag;
 use crate::{
     disk::RealDisk,
     inbox::{Inbox, Input},
-    peers::Peers,
     uptime::Uptime,
 };
 use oncekv_node::{Effect, Event, Node, Now, RequestId, TICK};
@@ -22,7 +21,6 @@ const STOP_PATIENCE: Duration = Duration::from_secs(10);
 pub struct Loop {
     node: Node,
     disk: Arc<RealDisk>,
-    peers: Arc<Peers>,
     inbox: Inbox,
     outbox: UnboundedSender<Bag>,
     began: Uptime,
@@ -33,18 +31,10 @@ pub struct Loop {
 }
 
 impl Loop {
-    pub fn new(
-        node: Node,
-        disk: Arc<RealDisk>,
-        peers: Arc<Peers>,
-        inbox: Inbox,
-        outbox: UnboundedSender<Bag>,
-        began: Uptime,
-    ) -> Self {
+    pub fn new(node: Node, disk: Arc<RealDisk>, inbox: Inbox, outbox: UnboundedSender<Bag>, began: Uptime) -> Self {
         Self {
             node,
             disk,
-            peers,
             inbox,
             outbox,
             began,
@@ -92,7 +82,6 @@ impl Loop {
     fn tick(&mut self, now: Now, stop: &CancellationToken) -> Result<(), DiskError> {
         self.disk.check_index()?;
         self.node.handle(now, Event::Tick)?;
-        self.peers.bar(self.node.forgotten_folders());
         if stop.is_cancelled() && self.stop_began.is_none() {
             self.stop_began = Some(now.moment);
             self.node.handle(now, Event::Stop)?;

@@ -4,10 +4,8 @@ use super::{
     Peers,
     hello::{Card, Hello, Purpose, Refusal},
 };
-use crate::lineage::Lineage;
-use anyhow::Result;
 use futures_util::future::join_all;
-use oncekv_types::ForgottenFolders;
+use oncekv_node::Footing;
 use std::{
     collections::BTreeSet,
     sync::{
@@ -16,10 +14,7 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{
-    task::spawn_blocking,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,8 +38,9 @@ impl Peers {
         if let Some((own, its)) = ids.filter(|(own, its)| own != its) {
             // It has founded again, from a copy of its marked folder, while its cluster could not reach it.
             let calls_it_a_member = matches!(hello.purpose, Purpose::Link { to, .. } if to == self.info.id());
-            if calls_it_a_member && own.shares_mark_with(its) && self.folder.lineage().is_alone() {
-                self.write_off_as_branch(caller);
+            let is_sole_founder = self.folder.charter().is_some_and(|charter| charter.genesis.founders.len() == 1);
+            if calls_it_a_member && own.shares_mark_with(its) && is_sole_founder && self.lineage().has_never_grown() {
+                self.write_off(Refusal::Outgrown(caller.info.clone().into()).to_string());
             }
             return Err(Refusal::OtherCluster(self.cluster.clone()));
         }
@@ -53,7 +49,10 @@ impl Peers {
             Purpose::Link { to, .. } if to != self.info.id() => return Err(Refusal::OtherNode(self.info.name.clone())),
             Purpose::Ask | Purpose::Link { .. } => {}
         }
-        if caller.info.is_among(&self.state.lock().forgotten) {
+        if ids.is_some() {
+            self.ensure_one_history(caller)?;
+        }
+        if caller.info.is_among(&self.state.lock().footing.forgotten) {
             return Err(Refusal::Forgotten);
         }
         let mut holder = self.namesakes(caller).await.into_iter().find(|other| other.outranks(caller));
@@ -63,24 +62,18 @@ impl Peers {
         if let Some(holder) = holder {
             return Err(Refusal::NameTaken(holder.info.into()));
         }
-        if ids.is_some() {
-            self.compare_lineages(caller).await?;
-        }
         self.card().agree(caller)
     }
 
-    /// One of them may be running, this node's own too, if it came back before the others had heard of the `forget`.
-    pub fn bar(&self, forgotten: ForgottenFolders) {
+    /// A forgotten folder may be running, this node's own too, if it came back before the others had heard of the `forget`.
+    pub fn set_footing(&self, footing: Footing) {
         let mut state = self.state.lock();
-        if state.forgotten == forgotten {
-            return;
-        }
-        if forgotten.contains(&self.folder.tag().id) {
+        if footing.forgotten.contains(&self.folder.tag().id) {
             self.write_off(Refusal::Forgotten.to_string());
         }
-        let barred = state.holders.iter().filter(|(_, holder)| holder.card.info.is_among(&forgotten));
+        let barred = state.holders.iter().filter(|(_, holder)| holder.card.info.is_among(&footing.forgotten));
         barred.filter_map(|(node, _)| state.sessions.get(node)).for_each(CancellationToken::cancel);
-        state.forgotten = forgotten;
+        state.footing = footing;
     }
 
     /// Other live processes with the caller's name. A node that has only moved leaves none at its old address.
@@ -95,7 +88,7 @@ impl Peers {
         found
             .into_iter()
             .flatten()
-            .filter(|other| other.info.name == caller.info.name && other.boot != caller.boot)
+            .filter(|other| other.info.name == caller.info.name && other.boot != caller.boot && self.is_kin(other))
             .collect()
     }
 
@@ -115,94 +108,12 @@ impl Peers {
     fn rival_addresses(&self, caller: &Card) -> BTreeSet<String> {
         let state = self.state.lock();
         let (member, holder) = (state.members.get(&caller.info.id()), state.holders.get(&caller.info.id()));
-        let known = member.into_iter().chain(holder.map(|holder| &holder.card.info));
+        let earlier = holder.map(|holder| &holder.card.info).or(state.recalled.get(&caller.info.id()));
+        let known = member.into_iter().chain(earlier);
         let mut addresses: BTreeSet<_> = known.map(|info| info.peer_address.clone()).collect();
         if holder.is_some_and(|holder| holder.card.boot == caller.boot) {
             addresses.remove(&caller.info.peer_address);
         }
         addresses
-    }
-
-    /// For a node with this cluster's id. If this one is an old copy from when it was alone, it rejoins or ends.
-    /// Where that is not proven, it turns the other away and goes on.
-    pub(super) async fn compare_lineages(&self, other: &Card) -> Result<(), Refusal> {
-        let theirs = other.lineage.clone();
-        self.change_lone_lineage(move |own| own.agrees_with(&theirs).then_some(theirs))
-            .await
-            .or(Err(Refusal::NotReady))?;
-        let own = self.folder.lineage();
-        if own.agrees_with(&other.lineage) {
-            return Ok(());
-        }
-        if own.is_branch_of(&other.lineage) {
-            self.write_off_as_branch(other);
-        } else if own.is_alone() && self.state.lock().doubted.insert(other.boot) {
-            tracing::error!(
-                peer = other.info.name,
-                address = other.info.peer_address,
-                "this node serves alone, and has turned away a node of its cluster that it doesn't know. If that node \
-                 was removed, stop it. If this folder is a copy from before the cluster grew, stop this node"
-            );
-        }
-        // A lone node may be the one that is wrong, so it must not have the caller end itself as a stranger.
-        Err(if own.is_alone() { Refusal::NotReady } else { Refusal::OtherCluster(self.cluster.clone()) })
-    }
-
-    /// Call it before the charter is handed out.
-    pub(super) async fn share_lineage(&self) -> Result<()> {
-        self.change_lone_lineage(|own| Some(own.clone().shared())).await
-    }
-
-    async fn change_lone_lineage(
-        &self,
-        change: impl FnOnce(&Lineage) -> Option<Lineage> + Send + 'static,
-    ) -> Result<()> {
-        if !self.folder.lineage().is_alone() {
-            return Ok(());
-        }
-        let folder = self.folder.clone();
-        spawn_blocking(move || folder.change_lineage(|own| change(own).filter(|_| own.is_alone()))).await?
-    }
-
-    fn write_off_as_branch(&self, member: &Card) {
-        self.write_off(format!(
-            "it has served alone, but {} at {} is in a cluster that this node belongs to. Both have grown from one \
-             folder, and that cluster lacks any writes that this one has taken since they parted",
-            member.info.name, member.info.peer_address
-        ));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Config, folder::Folder, uptime::Uptime};
-    use oncekv_types::{Epoch, Format, Formats};
-
-    /// Whether a node that has served alone lets in a caller with this lineage, and whether it is written off.
-    async fn meeting(had_fellows: bool, lineage: Lineage) -> (bool, bool) {
-        let root = tempfile::tempdir().unwrap();
-        let config = Config::new("n1", "test", root.path());
-        let folder = Folder::claim(&config).unwrap();
-        folder.store_formats(Formats::at(Format::NEWEST)).unwrap();
-        for epoch in [1, 2] {
-            folder.change_lineage(|own| own.with_epoch(Epoch(epoch), had_fellows)).unwrap();
-        }
-        let peers = Peers::new(&config, None, Uptime::start(), folder.into());
-        let refusal = peers.compare_lineages(&Card { lineage, ..peers.card() }).await.err();
-        assert!(!matches!(refusal, Some(Refusal::OtherCluster(_))), "that would end a caller which is starting");
-        (refusal.is_none(), peers.ousted.initialized())
-    }
-
-    #[tokio::test]
-    async fn a_node_that_serves_alone_is_written_off_only_on_proof() {
-        assert_eq!(meeting(false, Lineage::default()).await, (false, false));
-        assert_eq!(meeting(true, Lineage::default()).await, (true, false));
-        let lost_founder = Lineage::default().with_epoch(Epoch(9), false).unwrap().shared();
-        assert_eq!(meeting(true, lost_founder).await, (false, false));
-        for had_fellows in [false, true] {
-            let grown = Lineage::default().with_epoch(Epoch(1), had_fellows).unwrap().shared();
-            assert_eq!(meeting(had_fellows, grown).await, (false, true));
-        }
     }
 }

@@ -18,11 +18,11 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    BootId, Formats, NodeId, NodeInfo, Release, Unsupported,
+    BootId, Format, Formats, NodeId, NodeInfo, Release, Unsupported,
     format::{self, Encoded},
 };
 use oncekv_wire::Lane;
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     time::timeout,
@@ -47,7 +47,7 @@ pub struct Card {
     /// Unknown until it has a cluster.
     #[n(4)]
     pub formats: Formats,
-    /// A member that knew its name has let it in.
+    /// Placement has answered it. In a release before 0.4.0: any member that knew its name has let it in.
     #[n(5)]
     pub accepted: bool,
     #[cbor(n(6), default, skip_if = "Lineage::is_empty")]
@@ -56,16 +56,19 @@ pub struct Card {
 
 impl Card {
     /// Which of two live processes keeps their name. A folder joins only while no other answers under its name, so the
-    /// later has replaced the earlier, and may hold writes that the earlier lacks. Copies of one folder have one rank, as
-    /// have all folders from before 0.4.0, and then the same goes for the one that has heard of a later format, or else for the
-    /// process that was accepted later.
+    /// later has replaced the earlier, and may hold writes that the earlier lacks.
+    ///
+    /// One that has heard of a later format was in the cluster later. Releases before 0.4.0 give no rank, and drop it. So
+    /// while those may run, and between equal ranks, it counts for more that a working cluster has accepted the process.
     pub fn outranks(&self, other: &Self) -> bool {
-        let rank = |card: &Self| (card.formats != Formats::default(), card.info.rank(), card.formats.active);
-        match (self.accepted, other.accepted) {
-            _ if rank(self) != rank(other) => rank(self) > rank(other),
-            (true, true) => self.uptime < other.uptime,
-            (false, false) => self.uptime > other.uptime,
-            (accepted, _) => accepted,
+        let claim = |card: &Self| {
+            let (format, rank) = (card.formats.active, card.info.rank());
+            (format, (format >= Format::FOURTH).then_some(rank), card.accepted, rank)
+        };
+        match claim(self).cmp(&claim(other)) {
+            Ordering::Equal if self.accepted => self.uptime < other.uptime,
+            Ordering::Equal => self.uptime > other.uptime,
+            order => order.is_gt(),
         }
     }
 
@@ -123,7 +126,7 @@ pub struct Welcome {
     /// Only in answer to [`Purpose::Ask`].
     #[cbor(n(1), decode_with = "format::strict")]
     pub standing: Option<Standing>,
-    /// The callee knew the caller's name, and has found no other process that outranks it.
+    /// The callee knew the caller's name, and has found no other process that outranks it. Releases before 0.4.0 heed it.
     #[n(2)]
     pub accepts: bool,
 }
@@ -176,6 +179,14 @@ pub enum Refusal {
     #[error("an operator has run `oncekv node forget` on its node")]
     #[n(5)]
     Forgotten,
+    /// Only for a caller that has a lineage.
+    #[error(
+        "it has served alone, but {} at {} is in a cluster that this node belongs to. Both have grown from one folder, \
+         and that cluster lacks any writes that this one has taken since they parted",
+        .0.name, .0.peer_address
+    )]
+    #[n(6)]
+    Outgrown(#[n(0)] Box<NodeInfo>),
 }
 
 /// Why a node must end.
@@ -192,7 +203,7 @@ impl Refusal {
     pub fn ousting(&self, name: &str) -> Option<Ousting> {
         match self {
             Self::NameTaken(holder) if holder.folder.is_some() => Some(Ousting::WrittenOff(self.to_string())),
-            Self::Forgotten => Some(Ousting::WrittenOff(self.to_string())),
+            Self::Forgotten | Self::Outgrown(_) => Some(Ousting::WrittenOff(self.to_string())),
             // A release before 0.4.0 has judged by uptime alone, and may have taken the successor for the predecessor.
             Self::NameTaken(_) => Some(Ousting::Refused(self.clone())),
             Self::Release { node, .. } if node == name => Some(Ousting::Refused(self.clone())),
@@ -265,7 +276,7 @@ mod tests {
     use itertools::Itertools;
     use oncekv_golden::{Golden, samples::*};
     use oncekv_node::Genesis;
-    use oncekv_types::{Epoch, FolderId, FolderTag, Format, Rank};
+    use oncekv_types::{Epoch, FolderId, FolderTag, Rank};
 
     fn card() -> Card {
         let (uptime, lineage) = (Duration::new(2, 3), Lineage::default());
@@ -288,8 +299,8 @@ mod tests {
     #[test]
     fn the_later_folder_keeps_a_name_whichever_process_is_younger_or_was_accepted() {
         let empty = Card { formats: Formats::default(), ..ranked(0) };
-        let rising = [empty, card(), ranked(1), ranked(2)];
-        for (earlier, later) in rising.iter().tuple_combinations() {
+        let rising = [card(), ranked(1), ranked(2)].map(|card| Card { formats: Formats::at(Format::FOURTH), ..card });
+        for (earlier, later) in [empty].iter().chain(&rising).tuple_combinations() {
             for (accepted, seconds) in [(false, 1), (false, 9), (true, 1), (true, 9)] {
                 let later = Card { accepted, uptime: Duration::from_secs(seconds), ..later.clone() };
                 assert!(later.outranks(earlier) && !earlier.outranks(&later), "{earlier:?} and {later:?}");
@@ -308,6 +319,15 @@ mod tests {
     }
 
     #[test]
+    fn a_rank_does_not_oust_a_working_successor_that_an_earlier_release_has_left_without_one() {
+        for (successor, active) in [(card(), 3), (ranked(0), 3), (ranked(0), 4)] {
+            let successor = Card { formats: Formats::at(Format(active)), ..successor };
+            let predecessor = Card { formats: Formats::at(Format(3)), accepted: false, ..ranked(9) };
+            assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
+        }
+    }
+
+    #[test]
     fn a_folder_that_has_missed_the_end_of_an_upgrade_gives_way_to_one_of_its_rank_that_has_not() {
         let successor = Card { formats: Formats::at(Format(4)), ..ranked(0) };
         let predecessor = Card { formats: Formats::at(Format(3)), uptime: Duration::ZERO, ..ranked(0) };
@@ -317,7 +337,7 @@ mod tests {
     #[test]
     fn what_release_0_3_0_ignores_keeps_its_bytes() {
         let (mut golden, lineage) =
-            (Golden::default(), Lineage::default().with_epoch(Epoch(8), false).unwrap().shared());
+            (Golden::default(), Lineage::default().with_epoch(Epoch(8), 6).unwrap().before_a_join(7).unwrap());
         let identity = Identity::new("c".into(), "n".into(), DiskId(1));
         golden.record(Card { lineage: lineage.clone(), ..ranked(9) });
         insta::assert_snapshot!(golden.record(Identity { rank: Some(Rank(9)), lineage, ..identity }).to_string());
@@ -342,6 +362,7 @@ mod tests {
             Refusal::NotReady,
             Refusal::Release { node: "n".into(), reason: "r".into() },
             Refusal::Forgotten,
+            Refusal::Outgrown(node_info().into()),
         ]);
         let empty = Identity::new("c".into(), "n".into(), DiskId(1 << 101));
         let identity = Identity { charter: Some(charter), offered_bytes: 6, formats: FORMATS, ..empty };

@@ -77,26 +77,31 @@ impl Peers {
         let accepts =
             !matches!(hello.purpose, Purpose::Probe) && self.state.lock().members.contains_key(&hello.from.info.id());
         let messages = Arc::default();
-        let verdict = self.judge(&hello).await.and_then(|()| match hello.purpose {
-            Purpose::Link { lane, .. } => {
-                self.open_lane(&hello.from, lane, &messages).map(|way_in| Some((lane, way_in)))
-            }
-            Purpose::Probe | Purpose::Ask => Ok(None),
-        });
-        if verdict.is_ok() && matches!(hello.purpose, Purpose::Ask) && hello.cluster_id.is_some() {
-            self.introduce(hello.from.info.clone());
-        }
+        let judged = self.judge(&hello).await;
         let standing = matches!(hello.purpose, Purpose::Ask).then(|| self.standing());
-        if verdict.is_ok() && matches!(standing, Some(Standing::Fresh { .. })) {
-            self.state.lock().askers.insert(hello.from.boot);
-        }
-        if verdict.is_ok() && matches!(standing, Some(Standing::Running { .. })) {
-            self.share_lineage().await?;
-        }
+        let verdict = async {
+            judged?;
+            match (hello.purpose, &standing) {
+                (Purpose::Link { lane, .. }, _) => {
+                    let inbox = self.note_caller(&hello.from.info)?;
+                    self.prepare_for_member(&hello.from).await?;
+                    return Ok(Some((lane, self.open_lane(&hello.from, lane, &messages, &inbox), inbox)));
+                }
+                (_, Some(Standing::Running { .. })) if hello.cluster_id.is_some() => {
+                    self.prepare_for_member(&hello.from).await?;
+                    self.introduce(hello.from.info.clone());
+                }
+                (_, Some(Standing::Running { .. })) => self.prepare_for_joiner().await?,
+                (_, Some(Standing::Fresh { .. })) => _ = self.state.lock().askers.insert(hello.from.boot),
+                (_, Some(Standing::Opening) | None) => {}
+            }
+            Ok::<_, Refusal>(None)
+        };
+        let verdict = verdict.await;
         let reply: Reply = verdict.clone().map(|_| Welcome { from: self.card(), standing, accepts });
         hello::send(&mut stream, &reply).await?;
 
-        let Ok(Some((lane, (inbox, session)))) = verdict else { return Ok(()) };
+        let Ok(Some((lane, session, inbox))) = verdict else { return Ok(()) };
         let peer = hello.from.info;
         let received = self.receive(stream, &peer, lane, &inbox, &messages);
         let Some(Err(error)) = session.run_until_cancelled(received).await else {
@@ -145,22 +150,22 @@ impl Peers {
         }
     }
 
-    fn open_lane(
-        &self,
-        card: &Card,
-        lane: Lane,
-        messages: &Arc<AtomicU64>,
-    ) -> Result<(Inbox, CancellationToken), Refusal> {
-        let (mut state, caller) = (self.state.lock(), &card.info);
+    /// Refuses unless the node runs.
+    fn note_caller(&self, caller: &NodeInfo) -> Result<Inbox, Refusal> {
+        let mut state = self.state.lock();
         state.callers.insert(caller.id(), caller.clone());
-        let inbox = state.inbox.clone().ok_or(Refusal::NotReady)?;
+        state.inbox.clone().ok_or(Refusal::NotReady)
+    }
+
+    fn open_lane(&self, card: &Card, lane: Lane, messages: &Arc<AtomicU64>, inbox: &Inbox) -> CancellationToken {
+        let (mut state, caller) = (self.state.lock(), &card.info);
         if lane == Lane::Control {
             // The peer has given up its earlier connections, though we may never have heard them close.
             state.sessions.remove(&caller.id()).inspect(CancellationToken::cancel);
             state.holders.insert(caller.id(), Holder { card: card.clone(), messages: Arc::downgrade(messages) });
             inbox.post(Event::Met(caller.clone()));
         }
-        Ok((inbox, state.sessions.entry(caller.id()).or_default().clone()))
+        state.sessions.entry(caller.id()).or_default().clone()
     }
 }
 

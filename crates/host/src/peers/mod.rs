@@ -6,6 +6,7 @@ mod admission;
 mod frame;
 mod hello;
 mod inbound;
+mod kinship;
 mod names;
 mod outbound;
 mod socket;
@@ -24,8 +25,8 @@ use crate::{
 use anyhow::{Context, Result};
 use hello::{Hello, Purpose, Welcome};
 use names::Names;
-use oncekv_node::Event;
-use oncekv_types::{BootId, ForgottenFolders, Formats, NodeId, NodeInfo, Release};
+use oncekv_node::{Event, Footing};
+use oncekv_types::{BootId, Formats, NodeId, NodeInfo, Release};
 use oncekv_wire::Lane;
 use parking_lot::Mutex;
 use socket::Stream;
@@ -36,7 +37,7 @@ use std::{
 };
 use tokio::{
     sync::{Notify, Semaphore, SetOnce, watch},
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -65,8 +66,7 @@ pub struct Peers {
 #[derive(Default)]
 struct State {
     charter: Option<Charter>,
-    /// See [`Card::accepted`].
-    accepted: bool,
+    footing: Footing,
     /// Set while the node runs.
     inbox: Option<Inbox>,
     /// The addresses that the node has asked us to use.
@@ -79,7 +79,10 @@ struct State {
     askers: BTreeSet<BootId>,
     /// Processes that were turned away in doubt, each of which is logged once.
     doubted: BTreeSet<BootId>,
-    forgotten: ForgottenFolders,
+    /// When the last of them with no lineage called.
+    doubted_at: Option<Instant>,
+    /// The members as the node had stored them. Hearsay may replace one in `members` before it has called.
+    recalled: BTreeMap<NodeId, NodeInfo>,
     holders: HashMap<NodeId, admission::Holder>,
     /// Ends the connections that a peer has made since its last control connection began.
     sessions: HashMap<NodeId, CancellationToken>,
@@ -114,14 +117,15 @@ impl Peers {
     }
 
     pub fn card(&self) -> Card {
+        let formats = *self.formats.borrow();
         Card {
             info: NodeInfo { folder: Some(self.folder.tag()), ..self.info.clone() },
-            lineage: self.folder.lineage(),
+            lineage: self.folder.lineage().at(formats),
             boot: self.boot,
             uptime: self.began.elapsed(),
             release: Release::this(),
-            accepted: self.state.lock().accepted,
-            formats: *self.formats.borrow(),
+            accepted: self.state.lock().footing.is_accepted,
+            formats,
         }
     }
 
@@ -147,12 +151,23 @@ impl Peers {
         self.state.lock().inbox = Some(inbox);
     }
 
+    fn is_running(&self) -> bool {
+        self.state.lock().inbox.is_some()
+    }
+
+    /// Call it before [`Peers::admit`].
+    pub fn recall(&self, members: Vec<NodeInfo>) {
+        self.state.lock().recalled = members.into_iter().map(|member| (member.id(), member)).collect();
+    }
+
     pub fn meet(&self, member: NodeInfo) {
         self.state.lock().members.insert(member.id(), member);
     }
 
     pub fn forget(&self, member: NodeId) {
-        self.state.lock().members.remove(&member);
+        let mut state = self.state.lock();
+        state.members.remove(&member);
+        state.recalled.remove(&member);
     }
 
     /// Whether this node has another address for the member, and no open link to it.
@@ -211,10 +226,12 @@ impl Peers {
                 let _ = self.ousted.set(ousting);
             }
             let welcome = reply?;
-            if cluster_id.is_some() && matches!(welcome.standing, Some(Standing::Running { .. })) {
-                self.compare_lineages(&welcome.from).await?;
+            let is_running =
+                matches!(purpose, Purpose::Link { .. }) || matches!(welcome.standing, Some(Standing::Running { .. }));
+            if cluster_id.is_some() && is_running {
+                self.ensure_one_history(&welcome.from)?;
+                self.prepare_for_member(&welcome.from).await?;
             }
-            self.state.lock().accepted |= welcome.accepts;
             Ok((stream, welcome))
         };
         timeout(HELLO_TIMEOUT, greet).await.context("it did not greet us in time")?

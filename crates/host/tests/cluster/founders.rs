@@ -3,7 +3,7 @@
 use super::*;
 use std::{fs::File, process::Command, time::SystemTime};
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
@@ -70,6 +70,41 @@ async fn one_that_has_served_alone_is_written_off_when_its_cluster_calls() {
         assert_saved(&others[0]).await;
         stop_all(&others).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_joins_such_a_copy_takes_no_member_s_name() {
+    let grown = Grown::new(true).await;
+    let old = grown.start_on_image().await;
+    until(&old, Request::Get { key: Key::user("any").unwrap(), value: true }, Some).await;
+    let join = grown.plan.nodes[0].founders.clone();
+    let joiner = start(&Config { join, ..grown.plan.config("n2") }).await.unwrap();
+    healthy(&old, 2).await;
+
+    let others = grown.start_others().await;
+    assert_saved(&others[0]).await;
+    let ended = timeout(Duration::from_secs(3), others[0].failed()).await;
+    assert!(ended.is_err(), "{ended:?}");
+    stop_all(&others).await;
+    stop_all(&[old, joiner]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_disk_that_went_on_is_kept_from_the_cluster_that_grew_from_its_copy() {
+    let mut plan = Plan::new(1);
+    stop_all(&plan.start().await).await;
+    let (original, image) = (plan.nodes[0].clone(), plan.root.path().join("image"));
+    copy(&original.dir, &image);
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    stop_all(&hosts).await;
+
+    plan.nodes[0].dir = image;
+    plan.nodes.extend(["n2", "n3"].map(|name| Config { join: original.founders.clone(), ..plan.config(name) }));
+    let hosts = plan.start().await;
+    hosts[0].stop().await;
+    assert_says(&failure(&original).await, "written off: it has served alone");
+    stop_all(&hosts).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -79,6 +79,31 @@ async fn a_predecessor_ends_though_nobody_can_call_its_successor() {
     stop_all(&hosts).await;
 }
 
+/// Copies have their originals' ranks, as all folders from before 0.4.0 have one rank.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_predecessors_that_let_each_other_in_oust_no_working_successor_of_their_rank() {
+    let mut plan = Plan::new(3);
+    stop_all(&plan.start().await).await;
+    let old = plan.nodes[1..].to_vec();
+    for (number, old) in [1, 2].into_iter().zip(&old) {
+        plan.nodes[number] = Config { join: old.founders.clone(), ..plan.config(&old.name) };
+        founders::copy(&old.dir, &plan.nodes[number].dir);
+    }
+    let mut hosts = plan.start().await;
+    save(&hosts[1]).await;
+    hosts[0].stop().await;
+    let predecessors = futures_util::future::try_join_all(old.iter().map(start)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+
+    hosts[0] = start(&plan.nodes[0]).await.unwrap();
+    for predecessor in &predecessors {
+        assert_says(&last_words(predecessor).await.to_string(), "written off");
+    }
+    healthy(&hosts[0], 3).await;
+    assert_saved(&hosts[0]).await;
+    stop_all(&hosts).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_folder_with_a_name_that_is_in_use_may_be_given_another() {
     let plan = Plan::new(3);
