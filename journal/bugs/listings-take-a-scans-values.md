@@ -12,6 +12,6 @@
 
 **Cost.** A node has up to 384 keep-alives, where it had 320.
 
-**Still open.** More than 64 brief scans with values in 70 s on one node still leave some without one. Those get 410, never a wrong value.
+**Since then.** [Cohorts](crowded-scans-lose-large-values.md) cover every scan without a permit, so the two kinds share their permits again.
 
 **Test.** `listings_take_nothing_from_a_brief_scan_with_values`.

@@ -1,14 +1,15 @@
-//! A scan's cursor as text: URL-safe Base64 of a format byte, the cursor with its scan's span, and a checksum.
+//! A scan's cursor as text: URL-safe Base64 of a format byte, the cursor with its scan's span, its cohort, and a checksum.
 //!
 //! The checksum catches damage, not forgery. So nothing in a cursor is trusted: see `scan::confine`.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use oncekv_large::Cohort;
 use oncekv_types::{Cursor, Span, checksum, format};
 
 const FORMAT: u8 = 2;
 
-pub fn encode(cursor: &Cursor, span: &Span) -> String {
-    seal([&[FORMAT], &format::encode(&(cursor, span))[..]].concat())
+pub fn encode(cursor: &Cursor, span: &Span, cohort: Cohort) -> String {
+    seal([&[FORMAT], &format::encode(&(cursor, span))[..], &format::encode(&cohort.0)].concat())
 }
 
 pub fn seal(mut bytes: Vec<u8>) -> String {
@@ -22,8 +23,13 @@ pub fn unseal(text: &str) -> Option<Vec<u8>> {
     (checksum(sealed) == u64::from_le_bytes(*sum)).then(|| sealed.to_vec())
 }
 
-pub fn decode(text: &str) -> Option<(Cursor, Span)> {
-    format::decode(unseal(text)?.strip_prefix(&[FORMAT])?).ok()
+/// Release 0.3.0 writes no cohort, and reads no further than the span.
+pub fn decode(text: &str) -> Option<(Cursor, Span, Cohort)> {
+    let sealed = unseal(text)?;
+    let fields = sealed.strip_prefix(&[FORMAT])?;
+    let (cursor, span): (Cursor, Span) = format::decode(fields).ok()?;
+    let rest = fields.get(format::encode(&(&cursor, &span)).len()..)?;
+    Some((cursor, span, format::decode(rest).map_or_else(|_| Cohort::now(), Cohort)))
 }
 
 /// Whether a release with an earlier format gave it out. Its scan ended when that release stopped.
@@ -51,12 +57,20 @@ mod tests {
         #[test]
         fn a_cursor_comes_back(cursor in cursors()) {
             let span = Span::all().from(&cursor.next);
-            prop_assert_eq!(decode(&encode(&cursor, &span)), Some((cursor, span)));
+            prop_assert_eq!(decode(&encode(&cursor, &span, Cohort(7))), Some((cursor, span, Cohort(7))));
+        }
+
+        #[test]
+        fn cursors_pass_to_and_from_a_release_that_knows_no_cohort(cursor in cursors()) {
+            let (new, fields) = (unseal(&encode(&cursor, &Span::all(), Cohort(7))).unwrap(), (cursor, Span::all()));
+            let old = seal([&[FORMAT], &format::encode(&fields)[..]].concat());
+            prop_assert_eq!(&decode(&old).map(|(cursor, span, _)| (cursor, span)).unwrap(), &fields);
+            prop_assert_eq!(format::decode(&new[1..]), Ok(fields));
         }
 
         #[test]
         fn a_changed_or_shortened_cursor_is_refused(cursor in cursors(), at: Index, other in "[!-~]") {
-            let text = encode(&cursor, &Span::all());
+            let text = encode(&cursor, &Span::all(), Cohort(7));
             let at = at.index(text.len());
             let changed = format!("{}{other}{}", &text[..at], &text[at + 1..]);
             prop_assert_eq!(decode(&changed).is_some(), changed == text);
@@ -66,7 +80,7 @@ mod tests {
         #[test]
         fn forged_bytes_never_give_more_than_they_hold(fields in vec(any::<u8>(), 0..40)) {
             let forged = decode(&seal([&[FORMAT], &fields[..]].concat()));
-            prop_assert!(forged.is_none_or(|(cursor, _)| cursor.next.raw().len() < fields.len()));
+            prop_assert!(forged.is_none_or(|(cursor, ..)| cursor.next.raw().len() < fields.len()));
         }
     }
 }

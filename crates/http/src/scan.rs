@@ -17,7 +17,7 @@ use hyper::body::Frame;
 use oncekv_access::{Grant, Role};
 use oncekv_api::{PART_SIZES, Record, ScanLine};
 use oncekv_gate::{Batch, Download, Pages, Start};
-use oncekv_large::{Content, KeepAlive, Large, Manifest, PageKeepAlive, is_large, is_reserved, size_bytes};
+use oncekv_large::{Cohort, Content, KeepAlive, Large, Manifest, PageKeepAlive, is_large, is_reserved, size_bytes};
 use oncekv_types::{Error, Folders, Item, Key, Scan, ScanEntry, Space, Span};
 use std::{mem::take, num::NonZeroU64};
 
@@ -28,7 +28,7 @@ impl Api {
     pub(crate) async fn scan(&self, mut call: Call) -> Result<Reply, Failure> {
         let (values, attributes) = (call.query.flag("values")?, call.query.flag("attributes")?);
         let limit = call.query.parsed::<NonZeroU64>("limit", "a number above 0")?.map(u64::from);
-        let (start, span) = start(&mut call.query, &call.grant)?;
+        let (start, span, cohort) = start(&mut call.query, &call.grant)?;
         call.query.finish()?;
         let content_type = if values { "application/octet-stream" } else { "application/x-ndjson" };
         if matches!(&start, Start::New(scan) if scan.span.is_empty()) {
@@ -38,12 +38,20 @@ impl Api {
         let is_new = matches!(start, Start::New(_));
         let pages = self.gate.scan(&call.service, call.caller(), start, values, limit).await?;
         let page_keep_alive = pages.scan().and_then(|scan| match is_new {
-            true => values.then(|| self.scan_keep_alives.begin(scan, span.clone())),
-            false if values => Some(self.scan_keep_alives.keep_alive(scan, span.intersection(&allowed))),
-            false => Some(self.scan_keep_alives.keep_alive_in_case(scan, span.intersection(&allowed))),
+            true => values.then(|| self.scan_keep_alives.begin(scan, cohort, span.clone())),
+            false => Some(self.scan_keep_alives.keep_alive(scan, cohort, span.intersection(&allowed))),
         });
-        let writer =
-            Writer { pages, large: large.clone(), span, allowed, attributes, count: 0, claim: None, page_keep_alive };
+        let writer = Writer {
+            pages,
+            large: large.clone(),
+            span,
+            cohort,
+            allowed,
+            attributes,
+            count: 0,
+            claim: None,
+            page_keep_alive,
+        };
         // The first step can still fail with a status of its own.
         let (first, writer) = writer.step().await?;
         let later = stream::try_unfold(writer, async |writer| match writer {
@@ -57,17 +65,17 @@ impl Api {
     }
 }
 
-/// Also gives the span of the whole scan.
-fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span), Failure> {
+/// Also gives the span of the whole scan, and its cohort.
+fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span, Cohort), Failure> {
     if let Some(text) = query.text("cursor") {
         if cursor::is_outdated(&text) {
             return Err(oncekv_types::Error::ScanGone.into());
         }
-        let (mut cursor, span) =
+        let (mut cursor, span, cohort) =
             cursor::decode(&text).ok_or(Failure::bad("bad_cursor", "this is no cursor that a scan gave out"))?;
         cursor.next = cursor.next.max(Key::new(Space::User, &query.bound("start")?));
         grant.require_key(Role::ReadOnly, &cursor.next)?;
-        return Ok((Start::Resume(cursor), span));
+        return Ok((Start::Resume(cursor), span, cohort));
     }
     let (span, prefix_bytes) = query.span()?;
     grant.require_span(Role::ReadOnly, &span)?;
@@ -76,7 +84,7 @@ fn start(query: &mut Query, grant: &Grant) -> Result<(Start, Span), Failure> {
     if folders.as_ref().is_some_and(|folders| (folders.prefix_bytes as usize) < grant.prefix.len()) {
         return Err(bad_query("with a delimiter, `prefix` must begin with the access key's own"));
     }
-    Ok((Start::New(Scan { span: span.clone(), folders }), span))
+    Ok((Start::New(Scan { span: span.clone(), folders }), span, Cohort::now()))
 }
 
 /// A forged cursor can name someone else's scan, so every key is checked on its way out.
@@ -122,6 +130,7 @@ struct Writer {
     pages: Pages,
     large: Large,
     span: Span,
+    cohort: Cohort,
     allowed: Span,
     attributes: bool,
     count: u64,
@@ -150,7 +159,7 @@ impl Writer {
         let rest = self.pages.rest().await?;
         self.page_keep_alive.filter(|_| rest.is_some()).inspect(PageKeepAlive::note_cursor);
         rest.iter().try_for_each(|cursor| confine(&self.allowed, &cursor.next))?;
-        let cursor = rest.map(|cursor| cursor::encode(&cursor, &self.span));
+        let cursor = rest.map(|cursor| cursor::encode(&cursor, &self.span, self.cohort));
         Ok((vec![Chunk::Ready(end_line(self.count, cursor))], None))
     }
 

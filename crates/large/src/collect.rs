@@ -88,7 +88,7 @@ struct Collector {
 #[derive(Clone)]
 struct Suspect {
     rounds: Rounds,
-    /// The keep-alives that it waits for. Those that began later can't be for it.
+    /// The keep-alives that it waits for. Those that began later can't be for it, unless they name a scan.
     readers: Option<Vec<u64>>,
     /// For each of those whose scan has been asked: whether it can show the bundle.
     shown_by: BTreeMap<u64, bool>,
@@ -306,9 +306,11 @@ impl Round<'_> {
         };
         let readers = suspect.readers.get_or_insert_with(|| covering().collect());
         let version = suspect.rounds.version;
-        let awaited =
-            keep_alives.iter().filter(|(key, it)| may_read(key, it) && readers.contains(&layout::keep_alive_id(key)));
-        if !self.is_shown(bundle, record, awaited.collect(), &mut suspect.shown_by).await {
+        // A scan may have relied on its cohort's keep-alive until it got its own.
+        let awaited = keep_alives.iter().filter(|(key, it)| {
+            may_read(key, it) && (layout::names_a_scan(&it.item) || readers.contains(&layout::keep_alive_id(key)))
+        });
+        if !self.is_shown(bundle, record, awaited.collect(), readers, &mut suspect.shown_by).await {
             return self.store.delete_bundle(bundle, version).await.map(|()| None);
         }
         // Or each new collector would also wait for those who have begun since.
@@ -327,6 +329,7 @@ impl Round<'_> {
         bundle: BundleId,
         record: &Record,
         keep_alives: Vec<(&Key, &StoredKeepAlive)>,
+        readers: &[u64],
         shown_by: &mut BTreeMap<u64, bool>,
     ) -> bool {
         let known = &*shown_by;
@@ -339,7 +342,7 @@ impl Round<'_> {
             match timeout(ASK_SCANS_WITHIN, self.store.item_at(cursor)).await.ok()? {
                 Ok(item) => Some((id, item.is_some_and(|item| names(&item, bundle)))),
                 // A page that is still being sent outlives its scan.
-                Err(Error::ScanGone) if layout::is_overdue(keep_alive) => Some((id, false)),
+                Err(Error::ScanGone) if layout::is_overdue(keep_alive) || !readers.contains(&id) => Some((id, false)),
                 Err(_) => None,
             }
         };

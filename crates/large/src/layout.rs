@@ -6,9 +6,11 @@
 //! | `large/BUNDLE` | A [`Record`] |
 //! | `large/BUNDLE/RUN.NUMBER` | A piece |
 //! | `large-hold/ID`, `large-hold/scan/SCAN` | A [`Cover`](crate::cover::Cover): the keys whose replaced values someone is still reading. A scan's attribute `cursor` has its node and id |
+//! | `large-hold/scan/cohort.NUMBER` | A cover of all keys, for a [`Cohort`] |
 //!
 //! Ids and numbers are hexadecimal, of fixed width. A bundle's id is never used again, nor a run's for other bytes.
 
+use crate::Cohort;
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{Attributes, Cursor, Error, Folders, Item, KEEP_ALIVES, Key, NodeId, Space, Span, Unique, format};
@@ -253,11 +255,21 @@ pub(crate) fn scan_keep_alive(scan: Unique) -> Key {
     internal(&format!("{SCAN_KEEP_ALIVES}{scan}"))
 }
 
+/// It lies among those of scans, so that it lasts as long.
+pub(crate) fn cohort_keep_alive(Cohort(number): Cohort) -> Key {
+    internal(&format!("{SCAN_KEEP_ALIVES}cohort.{number:016x}"))
+}
+
+/// Whether it is the keep-alive of one scan, which can be asked what it shows.
+pub(crate) fn names_a_scan(keep_alive: &Item) -> bool {
+    keep_alive.attributes.contains_key(CURSOR)
+}
+
 pub(crate) fn scan_attributes(cursor: &Cursor) -> Attributes {
     [(CURSOR.into(), format!("{:x} {}", cursor.node.0, cursor.scan))].into()
 }
 
-/// For the scan that has this keep-alive. `None` for a request's, and for one that release 0.2.0 wrote.
+/// For the scan that has this keep-alive. `None` for a request's or a cohort's, and for one that release 0.2.0 wrote.
 pub(crate) fn cursor_at(keep_alive: &Item, next: &Key) -> Option<Cursor> {
     let (node, scan) = keep_alive.attributes.get(CURSOR)?.split_once(' ')?;
     Some(Cursor { node: NodeId(u64::from_str_radix(node, 16).ok()?), scan: scan.parse().ok()?, next: next.clone() })

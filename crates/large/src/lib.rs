@@ -9,7 +9,7 @@
 //! | A piece never changes, so a reader gets one whole version or fails | `layout.rs` |
 //! | A bundle's record is written before its pieces, and deleted before them | `bundle.rs`, `collect.rs` |
 //! | A record is deleted only once no manifest names it, and none still can | `bundle.rs`, `collect.rs` |
-//! | A replaced value stays while those who began to read it go on | `keep_alive.rs`, `prune.rs` |
+//! | A replaced value stays while those who began to read it go on | `keep_alive.rs`, `cohorts.rs`, `prune.rs` |
 //! | A scan begins no value that a collector may still take | `scans.rs` |
 //! | A repeat meets its receipt, however long its body takes | `attempts.rs` |
 
@@ -19,6 +19,7 @@ mod body;
 mod bundle;
 mod calls;
 mod claims;
+mod cohorts;
 mod collect;
 mod cover;
 mod edit;
@@ -36,6 +37,7 @@ pub use audit::{Audit, AuditStep};
 pub use body::{Body, Digest, ReceiveError};
 pub use bundle::{CommitError, Seal, Staged};
 pub use claims::{ClaimError, Claims, DIGEST_HEADERS, claimed};
+pub use cohorts::Cohort;
 pub use collect::start_collecting;
 pub use keep_alive::KeepAlive;
 pub use layout::{BundleId, Manifest, PIECE_BYTES, Run, checksum, is_large, is_reserved, size_bytes};

@@ -1,12 +1,14 @@
 //! Keeps the large values of a scan's point in time, from its first page with values until its cursor expires.
 //!
 //! A scan has one keep-alive, named after it, which every node that gives a page renews. A node begins only so many, since
-//! most scans are left, and show no large value. So a page never relies on it: [`Large::claim`] makes sure of each value.
+//! most scans are left, and show no large value. The others renew their [`Cohort`]'s. A write of either may fail, so a page
+//! never relies on it: [`Large::claim`] makes sure of each value.
 
 use crate::{
     KeepAlive, Large,
     bundle::Found,
     calls::{Store, patiently},
+    cohorts::{Cohort, Cohorts},
     collect::{BUNDLES_AT_ONCE, names},
     cover::{Cover, Prefix},
     keep_alive::{AGAIN_AFTER, FIRST_AFTER},
@@ -31,8 +33,7 @@ use tokio::{
 /// A cursor lasts a minute, and its keep-alive may have been renewed a little before its last use.
 pub(crate) const SCAN_KEEP_ALIVE_S: u32 = 70;
 /// How many keep-alives one node begins for scans that it has just met, and how many more for those that it meets again
-/// some seconds later. So a crowd that only glances at its folders can't take them from a backup. New scans that have
-/// asked for values, and those that have not, each have that many.
+/// some seconds later. So a crowd that only glances at its folders can't make a lasting scan hold the values of all keys.
 const NEW_SCANS: usize = 64;
 const LASTING_SCANS: usize = 256;
 /// A node forgets a scan after this many renewals' time with no page.
@@ -46,8 +47,8 @@ const MOST_EARLIER_SCANS: usize = 32;
 pub struct ScanKeepAlives {
     store: Store,
     in_use: Mutex<HashMap<(Unique, Prefix), Arc<Uses>>>,
-    for_new_with_values: Arc<Semaphore>,
-    for_new_without: Arc<Semaphore>,
+    cohorts: Cohorts,
+    for_new: Arc<Semaphore>,
     for_lasting: Arc<Semaphore>,
 }
 
@@ -57,7 +58,6 @@ struct Uses {
     is_due: AtomicBool,
     /// Otherwise the scan ends with its first page.
     has_cursor: AtomicBool,
-    has_values: AtomicBool,
 }
 
 /// One page's share in its scan's keep-alive.
@@ -78,53 +78,38 @@ impl Drop for PageKeepAlive {
 
 impl ScanKeepAlives {
     pub fn new(service: Arc<dyn Service>) -> Arc<Self> {
-        let [for_new_with_values, for_new_without, for_lasting] =
-            [NEW_SCANS, NEW_SCANS, LASTING_SCANS].map(|count| Arc::new(Semaphore::new(count)));
-        Arc::new(Self {
-            store: Store::new(service),
-            in_use: Mutex::default(),
-            for_new_with_values,
-            for_new_without,
-            for_lasting,
-        })
+        let [for_new, for_lasting] = [NEW_SCANS, LASTING_SCANS].map(|count| Arc::new(Semaphore::new(count)));
+        let (in_use, cohorts) = Default::default();
+        Arc::new(Self { store: Store::new(service), in_use, cohorts, for_new, for_lasting })
     }
 
-    /// For a later page with values. However many a scan has, this writes once in a few seconds.
-    pub fn keep_alive(self: &Arc<Self>, cursor: &Cursor, span: Span) -> PageKeepAlive {
-        let page = self.join(cursor, &span, Duration::ZERO, true);
-        page.note_cursor();
-        page
-    }
-
-    /// For a later page without values, since the next may ask for them.
-    pub fn keep_alive_in_case(self: &Arc<Self>, cursor: &Cursor, span: Span) -> PageKeepAlive {
-        let page = self.join(cursor, &span, Duration::ZERO, false);
+    /// For a later page, even without values, since the next may ask for them. However many a scan has, this writes once
+    /// in a few seconds.
+    pub fn keep_alive(self: &Arc<Self>, cursor: &Cursor, cohort: Cohort, span: Span) -> PageKeepAlive {
+        let page = self.join(cursor, cohort, &span, Duration::ZERO);
         page.note_cursor();
         page
     }
 
     /// For a first page. One that soon ends its scan writes nothing.
-    pub fn begin(self: &Arc<Self>, cursor: &Cursor, span: Span) -> PageKeepAlive {
-        self.join(cursor, &span, FIRST_AFTER, true)
+    pub fn begin(self: &Arc<Self>, cursor: &Cursor, cohort: Cohort, span: Span) -> PageKeepAlive {
+        self.join(cursor, cohort, &span, FIRST_AFTER)
     }
 
-    fn join(self: &Arc<Self>, cursor: &Cursor, span: &Span, first_after: Duration, values: bool) -> PageKeepAlive {
+    fn join(self: &Arc<Self>, cursor: &Cursor, cohort: Cohort, span: &Span, first_after: Duration) -> PageKeepAlive {
         let prefix = Prefix::of(span);
         let renewed = || {
-            tokio::spawn(self.clone().keep_renewing(cursor.clone(), prefix, first_after));
+            tokio::spawn(self.clone().keep_renewing(cursor.clone(), cohort, prefix, first_after));
             Arc::default()
         };
-        let mut in_use = self.in_use();
-        let uses = in_use.entry((cursor.scan, prefix)).or_insert_with(renewed);
-        uses.has_values.fetch_or(values, Relaxed);
-        PageKeepAlive(uses.clone())
+        PageKeepAlive(self.in_use().entry((cursor.scan, prefix)).or_insert_with(renewed).clone())
     }
 
-    async fn keep_renewing(self: Arc<Self>, cursor: Cursor, prefix: Prefix, first_after: Duration) {
+    async fn keep_renewing(self: Arc<Self>, cursor: Cursor, cohort: Cohort, prefix: Prefix, first_after: Duration) {
         let (mut permit, mut turns, mut idle_turns) = (None, 0, 0);
         sleep(first_after).await;
         let has_cursor = loop {
-            let (is_due, has_page, has_values) = {
+            let (is_due, has_page) = {
                 let mut in_use = self.in_use();
                 let Entry::Occupied(uses) = in_use.entry((cursor.scan, prefix)) else { unreachable!("only we end it") };
                 let (has_page, has_cursor) = (Arc::strong_count(uses.get()) > 1, uses.get().has_cursor.load(Relaxed));
@@ -134,16 +119,12 @@ impl ScanKeepAlives {
                     uses.remove();
                     break has_cursor;
                 }
-                (is_due, has_page, uses.get().has_values.load(Relaxed))
+                (is_due, has_page)
             };
             // The second turn also counts the pages that came just after the first.
             let has_lasted = turns > 1 || (turns == 1 && has_page);
-            let allowance = match has_values {
-                true if !has_lasted || self.for_lasting.available_permits() == 0 => &self.for_new_with_values,
-                false if !has_lasted => &self.for_new_without,
-                _ => &self.for_lasting,
-            };
-            if is_due && let Err(error) = self.renew(&cursor, prefix, allowance, &mut permit).await {
+            let allowance = if has_lasted { &self.for_lasting } else { &self.for_new };
+            if is_due && let Err(error) = self.renew(&cursor, cohort, prefix, allowance, &mut permit).await {
                 tracing::debug!(%error, "a scan's keep-alive was not renewed");
             }
             turns += 1;
@@ -159,6 +140,7 @@ impl ScanKeepAlives {
     async fn renew(
         &self,
         cursor: &Cursor,
+        cohort: Cohort,
         prefix: Prefix,
         allowance: &Arc<Semaphore>,
         permit: &mut Option<OwnedSemaphorePermit>,
@@ -174,7 +156,7 @@ impl ScanKeepAlives {
                 None => {
                     *permit = permit.take().or_else(|| allowance.clone().try_acquire_owned().ok());
                     if permit.is_none() {
-                        break;
+                        return self.cohorts.renew(&self.store, cohort).await;
                     }
                     (own.clone(), Condition::absent())
                 }
@@ -236,12 +218,14 @@ impl Store {
         }
     }
 
-    /// The ids of scans that keep `object` alive now. Those that were left come first, as theirs stay longest.
+    /// The ids of scans that keep `object` alive now. Those that were left come first, as theirs stay longest. A cohort
+    /// is left out, since it may still be joined.
     pub(crate) async fn scans_over(&self, object: &Key) -> Result<Vec<u64>, Error> {
         let (page, _) = self.page(layout::scan_keep_alives(), None, true).await?;
         let mut scans = Vec::new();
         for entry in page {
             if let ScanEntry::Item { key, item, value: Some(value) } = entry
+                && layout::names_a_scan(&item)
                 && Cover::decode(&item, &value)?.contains(object)
             {
                 let is_renewed = !layout::is_overdue(&item);

@@ -5,7 +5,9 @@ mod recovery;
 mod repeats;
 mod world;
 
-use oncekv_large::{Body, CommitError, Manifest, ReceiveError, ScanKeepAlives, checksum, collect_now, is_large};
+use oncekv_large::{
+    Body, Cohort, CommitError, Manifest, ReceiveError, ScanKeepAlives, checksum, collect_now, is_large,
+};
 use oncekv_types::{Change, Condition, Error, Key, MAX_VALUE_BYTES, Outcome, Request, Service, Space, Span, Value};
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 use world::*;
@@ -135,7 +137,7 @@ async fn a_scan_keeps_its_values_from_page_to_page_until_its_cursor_expires() {
     let nodes = [(); 2].map(|()| ScanKeepAlives::new(node.another().link));
     node.put(&bytes(1, SIZE)).await.unwrap();
     let cursor = node.begin_scan().await;
-    let page = |number: usize| nodes[number % 2].keep_alive(&cursor, Span::all());
+    let page = |number: usize| nodes[number % 2].keep_alive(&cursor, Cohort(0), Span::all());
     drop(page(0));
     node.delete(key()).await;
     for number in 1..10 {
@@ -287,7 +289,8 @@ async fn collectors_that_keep_dying_still_get_to_the_end_of_every_wait() {
     let node = Process::alone();
     let dying = node.another();
     let _never_committed = dying.stage(&bytes(1, SIZE)).await;
-    let _left_scan = ScanKeepAlives::new(dying.link.clone()).keep_alive(&node.begin_scan().await, Span::all());
+    let _left_scan =
+        ScanKeepAlives::new(dying.link.clone()).keep_alive(&node.begin_scan().await, Cohort(0), Span::all());
     pass(3).await;
     dying.link.calls_left.store(0, SeqCst);
     for _ in 0..16 {
@@ -313,7 +316,7 @@ async fn collectors_that_live_for_three_seconds_free_a_replaced_value_but_not_wi
 async fn a_scan_keeps_no_value_that_was_put_after_it_began() {
     let node = Process::start();
     node.put(&bytes(0, SIZE)).await.unwrap();
-    let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(&node.begin_scan().await, Span::all());
+    let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(&node.begin_scan().await, Cohort(0), Span::all());
     pass(1).await;
     for seed in 1..4 {
         node.put(&bytes(seed, SIZE)).await.unwrap();
@@ -345,7 +348,7 @@ async fn a_scan_that_was_left_keeps_only_what_it_can_show() {
             node.put(&bytes(seed, SIZE)).await.unwrap();
         }
         let cursor = node.begin_scan().await;
-        drop(ScanKeepAlives::new(node.link.clone()).keep_alive(&cursor, Span::all()));
+        drop(ScanKeepAlives::new(node.link.clone()).keep_alive(&cursor, Cohort(0), Span::all()));
         node.delete(key()).await;
         if is_gone {
             node.link.call(Request::CloseScan(cursor)).await.unwrap();

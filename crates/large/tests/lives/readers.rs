@@ -2,7 +2,7 @@
 
 use super::{KEYS, SIZE, world::*};
 use oncekv_gate::{Caller, Gate, Limits, Start};
-use oncekv_large::{Manifest, ScanKeepAlives, collect_now};
+use oncekv_large::{Cohort, Manifest, ScanKeepAlives, collect_now};
 use oncekv_types::{Change, Condition, Error, Key, Scan, Service, Space, Span, Value};
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ async fn a_first_page_keeps_the_values_of_later_ones_however_long_it_takes() {
     let node = Process::start();
     node.put(&bytes(1, SIZE)).await.unwrap();
     let (cursor, scans) = (node.begin_scan().await, ScanKeepAlives::new(node.link.clone()));
-    let first = scans.begin(&cursor, Span::all());
+    let first = scans.begin(&cursor, Cohort(0), Span::all());
     node.delete(key()).await;
     pass(300).await;
     first.note_cursor();
@@ -30,7 +30,7 @@ async fn a_scan_that_ends_with_its_first_page_leaves_no_keep_alive() {
     node.put(&bytes(1, SIZE)).await.unwrap();
     let (cursor, scans) = (node.begin_scan().await, ScanKeepAlives::new(node.link.clone()));
     for (seconds, keep_alives) in [(1, 0), (3, 1)] {
-        let page = scans.begin(&cursor, Span::all());
+        let page = scans.begin(&cursor, Cohort(0), Span::all());
         pass(seconds).await;
         assert_eq!(node.internal_keys(), KEYS + keep_alives);
         drop(page);
@@ -81,7 +81,7 @@ async fn a_crowd_of_left_scans_gets_few_keep_alives_and_takes_none_from_a_lastin
     let scans = ScanKeepAlives::new(node.link.clone());
     let mut pages = Vec::new();
     for _ in 0..500 {
-        pages.push(scans.keep_alive(&node.begin_scan().await, folder("other/")));
+        pages.push(scans.keep_alive(&node.begin_scan().await, Cohort(0), folder("other/")));
     }
     pass(1).await;
     drop(pages);
@@ -89,7 +89,7 @@ async fn a_crowd_of_left_scans_gets_few_keep_alives_and_takes_none_from_a_lastin
     assert!(node.internal_keys() < KEYS + 100);
     let cursor = node.begin_scan().await;
     for number in 0..30 {
-        drop(scans.keep_alive(&cursor, Span::all()));
+        drop(scans.keep_alive(&cursor, Cohort(0), Span::all()));
         if number == 1 {
             node.delete(key()).await;
         }
@@ -104,13 +104,75 @@ async fn listings_take_nothing_from_a_brief_scan_with_values() {
     node.put(&bytes(1, SIZE)).await.unwrap();
     let (entry, scans) = (node.entry().await, ScanKeepAlives::new(node.link.clone()));
     for _ in 0..500 {
-        drop(scans.keep_alive_in_case(&node.begin_scan().await, folder("other/")));
+        drop(scans.keep_alive(&node.begin_scan().await, Cohort(0), folder("other/")));
     }
     pass(1).await;
     assert!(node.internal_keys() < KEYS + 100);
-    drop(scans.keep_alive(&node.begin_scan().await, Span::all()));
+    drop(scans.keep_alive(&node.begin_scan().await, Cohort(0), Span::all()));
     node.delete(key()).await;
     pass(50).await;
+    assert!(node.large.claim(&[entry]).await.is_ok());
+}
+
+/// Takes all of a node's permits for new scans.
+async fn glance(node: &Process, scans: &Arc<ScanKeepAlives>, cohort: Cohort) {
+    for _ in 0..100 {
+        drop(scans.keep_alive(&node.begin_scan().await, cohort, folder("other/")));
+    }
+    pass(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_amid_an_endless_crowd_keeps_its_values_from_node_to_node_and_then_lets_them_go() {
+    let node = Process::start();
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let (entry, cursor) = (node.entry().await, node.begin_scan().await);
+    let nodes = [(); 2].map(|()| ScanKeepAlives::new(node.another().link));
+    for turn in 0..6 {
+        let scans = &nodes[turn as usize % 2];
+        glance(&node, scans, Cohort(turn)).await;
+        drop(scans.keep_alive(&cursor, Cohort(0), Span::all()));
+        if turn == 0 {
+            node.delete(key()).await;
+        }
+        pass(55).await;
+    }
+    assert!(node.large.claim(std::slice::from_ref(&entry)).await.is_ok());
+    for turn in 6..18 {
+        glance(&node, &nodes[0], Cohort(turn)).await;
+        pass(9).await;
+    }
+    assert_eq!(node.large.claim(&[entry]).await.err(), Some(Error::ScanGone));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_outlasts_its_cohort_keeps_its_own_values_only() {
+    for (name, is_kept) in [("", true), ("guest/", false)] {
+        let node = Process::start();
+        node.put(&bytes(1, SIZE)).await.unwrap();
+        let (entry, cursor) = (node.entry().await, node.begin_scan().await);
+        let scans = ScanKeepAlives::new(node.link.clone());
+        glance(&node, &scans, Cohort(0)).await;
+        node.delete(key()).await;
+        for _ in 0..6 {
+            drop(scans.keep_alive(&cursor, Cohort(0), folder(name)));
+            pass(50).await;
+        }
+        assert_eq!(node.large.claim(&[entry]).await.is_ok(), is_kept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_joins_its_cohort_after_a_put_keeps_that_value() {
+    let node = Process::start();
+    let scans = ScanKeepAlives::new(node.link.clone());
+    node.put(&bytes(0, SIZE)).await.unwrap();
+    glance(&node, &scans, Cohort(0)).await;
+    node.put(&bytes(1, SIZE)).await.unwrap();
+    let entry = node.entry().await;
+    drop(scans.keep_alive(&node.begin_scan().await, Cohort(0), Span::all()));
+    node.delete(key()).await;
+    pass(55).await;
     assert!(node.large.claim(&[entry]).await.is_ok());
 }
 
@@ -123,7 +185,7 @@ async fn a_cursor_with_another_span_takes_nothing_from_its_scan() {
         let mut spans = [folder("f"), folder("guest/")];
         spans.rotate_left(is_first.into());
         for span in spans {
-            drop(scans.keep_alive(&cursor, span));
+            drop(scans.keep_alive(&cursor, Cohort(0), span));
             pass(10).await;
         }
         node.delete(key()).await;
@@ -157,7 +219,7 @@ async fn no_keep_alive_has_a_name() {
     let node = Process::start();
     node.put(&bytes(1, SIZE)).await.unwrap();
     let _reader = node.open(None).await;
-    let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(&node.begin_scan().await, folder("film"));
+    let _page = ScanKeepAlives::new(node.link.clone()).keep_alive(&node.begin_scan().await, Cohort(0), folder("film"));
     node.delete(key()).await;
     pass(3).await;
     collect_now(node.link.clone()).await.unwrap();
