@@ -16,8 +16,7 @@ after any upload.
 
 **Cost.** An insert into a small table for each delete, and a look at it for each put of an absent key.
 
-**Still open.** The table is in memory. A leader that restarted, or got the range as a copy, between the delete and the put doesn't know of
-the delete. That takes a wrong clock to matter, or all of it within two seconds.
+**Since then.** The table alone [did not outlast a restart or a copy](dates-forgotten-by-a-new-leader.md).
 
 **Tests.** The stories `the_date_of_an_edit_does_not_hold_for_a_put_after_a_delete`,
 `a_put_after_a_delete_allows_for_a_clock_that_is_a_little_slow`, `so_does_one_after_a_delete_of_its_prefix` and

@@ -20,6 +20,8 @@ use std::collections::BTreeSet;
 enum Tag {
     /// Under the id 0: by how many milliseconds the cluster's time is ahead of this node's time of day.
     Clock = b'c' as isize,
+    /// Under the id 0: the latest date of any value or delete that its replicas have had.
+    LatestDate = b'd' as isize,
     /// By node: a [`SavedPeer`].
     Peer = b'p' as isize,
     /// By range: a [`SavedReplica`].
@@ -97,6 +99,14 @@ pub fn load_clock_lead_ms(view: &View) -> Result<i64> {
 
 pub fn save_clock_lead_ms(store: &mut Store, lead_ms: i64) {
     store.shelve(Shelf::Node, &Tag::Clock.key(0), &lead_ms);
+}
+
+pub fn load_latest_date(view: &View) -> Result<u64> {
+    Ok(view.shelved(Shelf::Node, &Tag::LatestDate.key(0))?.unwrap_or(0))
+}
+
+pub fn save_latest_date(store: &mut Store, unix_ms: u64) {
+    store.shelve(Shelf::Node, &Tag::LatestDate.key(0), &unix_ms);
 }
 
 pub fn load_recovered(view: &View) -> Result<Vec<Descriptor>> {

@@ -124,6 +124,14 @@ pub struct WriteCommand {
 }
 
 impl WriteCommand {
+    /// The date of the value that it would store.
+    pub fn unix_ms(&self) -> Option<u64> {
+        match &self.edit {
+            Some(EditCommand { effect: Effect::Extend(extension), .. }) => Some(extension.unix_ms),
+            _ => self.put.as_ref().map(|put| put.unix_ms),
+        }
+    }
+
     /// The patch that it adds to its key's tail.
     pub fn extension(&self) -> Option<&Extension> {
         match &self.edit.as_ref()?.effect {

@@ -1,10 +1,10 @@
 //! What every part of a node stands on. Each field guards its own state.
 
 mod clock;
-mod deletions;
 mod index_room;
 mod lasting_routes;
 mod links;
+mod past_dates;
 mod peers;
 mod roll;
 mod routes;
@@ -16,12 +16,12 @@ mod waits;
 
 use crate::{Effect, Now, Settings, Start, task::Fail};
 use clock::Clock;
-use deletions::Deletions;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_storage::{Result, Store, disk::Disk};
 use oncekv_types::{BootId, ClusterTime, Epoch, Error, Format, Formats, Key, Limit, NodeId, Route, Unique};
 use oncekv_wire::{Message, Op, Refusal, Reply, Vitals};
+use past_dates::{PastDates, Today};
 pub use peers::{PeerNews, Peers};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use roll::Roll;
@@ -45,7 +45,7 @@ pub struct Env {
     pub roll: Roll,
     pub waiters: Waiters,
     pub waits: Waits,
-    pub deletions: Deletions,
+    pub past_dates: PastDates,
     pub formats: FormatKeeper,
     unstored_formats: Option<Formats>,
     time_of_day: TimeOfDay,
@@ -66,6 +66,7 @@ impl Env {
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
         let (lasting_routes, roll) = (LastingRoutes::load(store.view())?, Roll::load(store.view(), formats.active())?);
+        let past_dates = PastDates::load(store.view(), now.moment)?;
         let (store, custody) = StoreHandle::new(store);
         let env = Self {
             id,
@@ -80,7 +81,7 @@ impl Env {
             roll,
             waiters,
             waits: Waits::default(),
-            deletions: Deletions::default(),
+            past_dates,
             formats,
             unstored_formats,
             time_of_day: TimeOfDay::default(),
@@ -103,8 +104,8 @@ impl Env {
     }
 
     /// For dating a write.
-    pub fn agreed_unix_ms(&self) -> u64 {
-        self.time_of_day.unix_ms(self.now.unix_ms)
+    pub fn today(&self) -> Today {
+        Today { moment: self.now.moment, unix_ms: self.time_of_day.unix_ms(self.now.unix_ms) }
     }
 
     /// Call it before anything else that the ping says is acted on. Returns whether it may be.

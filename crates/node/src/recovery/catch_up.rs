@@ -86,14 +86,18 @@ impl CatchUp {
             let since = replicas.basis(own).map(|(basis, _)| basis);
             Served::Ok((Op::OpenSource { range, replica, least_index, since }, since))
         })?;
-        let Reply::Source { source, state, changes_only } = self.cx.ask(leader, op).await? else {
+        let Reply::Source { source, state, changes_only, latest_unix_ms } = self.cx.ask(leader, op).await? else {
             return Err(Fail::Lost);
         };
         let since = since.filter(|_| changes_only.is_some());
         self.learn_routes(leader, self.cx.with(|replicas, _| split::passed_over(replicas, shape, &state))?).await?;
         let shape = self.cx.with(|replicas, env| {
             split::commit_before_copy(replicas, env, &state);
-            replicas.begin_copy(env, shape, &state, since)
+            let (shape, today) = (replicas.begin_copy(env, shape, &state, since)?, env.today());
+            if let Some(unix_ms) = latest_unix_ms {
+                env.past_dates.note_copy(state.range.span.clone(), unix_ms, today);
+            }
+            Served::Ok(shape)
         })?;
         let as_of = AsOf { generation: state.range.generation, index: state.applied.index };
         let (target, span) = (Target { range, shape, as_of }, state.range.span.clone());

@@ -107,7 +107,8 @@ impl Snapshots {
                 Outline { deleted: missed.deleted, tally, is_estimated, has_new_receipts_only }
             }))
         })?;
-        Ok(Reply::Source { source, state, changes_only })
+        let latest_unix_ms = self.cx.env(|env| env.past_dates.latest_unix_ms());
+        Ok(Reply::Source { source, state, changes_only, latest_unix_ms })
     }
 
     /// A follower is fetching values from here on. At its pace, one page's may take long.

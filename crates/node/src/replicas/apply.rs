@@ -60,8 +60,8 @@ pub(super) fn apply(
             return Ok(Fate::Void);
         }
         Command::DeleteSpan(deletion) if !replica.is_frozen() && replica.range().span.covers(&deletion.step) => {
-            let (now, now_unix_ms) = (env.now.moment, env.agreed_unix_ms());
-            let note = |key: &Key, item: &Item| env.deletions.note(key, item.modified_unix_ms, now, now_unix_ms);
+            let today = env.today();
+            let note = |key: &Key, item: &Item| env.past_dates.note_deleted(key, item.modified_unix_ms, today);
             return delete_span(replica, env.store.writable(custody), as_of, deletion, note).map(Fate::Stepped);
         }
         Command::Anonymize(names)
@@ -159,8 +159,11 @@ fn apply_write(
         let origin = Some(Origin { as_of, is_guess: is_guess || may_be_repeat });
         records::save_receipt(store, &receipt_key, &Receipt { body, outcome, aged: false, step: None, origin, digest });
     }
-    if let (Outcome::Deleted, Some(item)) = (outcome, old_item) {
-        env.deletions.note(&key, item.modified_unix_ms, env.now.moment, env.agreed_unix_ms());
+    let today = env.today();
+    match (outcome, old_item) {
+        (Outcome::Stored { modified_unix_ms, .. }, _) => env.past_dates.note_stored(modified_unix_ms, today),
+        (Outcome::Deleted, Some(item)) => env.past_dates.note_deleted(&key, item.modified_unix_ms, today),
+        _ => {}
     }
     Ok(Fate::Written(outcome))
 }

@@ -294,6 +294,17 @@ impl Replica {
         (self.group.position(position.index) == Some(position) && !self.group.has_news()).then_some(keys)
     }
 
+    /// The dates that earlier leaders gave the key in entries that it has yet to apply. Those may have been acknowledged.
+    pub fn inherited_dates(&self, key: &Key) -> impl Iterator<Item = u64> {
+        let unapplied = self.group.entries_after(self.group.applied().index);
+        unapplied.take_while(|(position, _)| position.term < self.group.term()).filter_map(
+            move |(position, command)| match &self.decoded.get(position, command)?.command {
+                Command::Write(write) if write.key == *key => write.unix_ms(),
+                _ => None,
+            },
+        )
+    }
+
     pub fn is_to_be_halved(&self) -> bool {
         self.halve_at == Some(self.range().generation)
     }

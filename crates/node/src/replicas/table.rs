@@ -442,6 +442,7 @@ impl Replicas {
 
     fn save(&mut self, env: &mut Env) {
         let store = env.store.writable(self.custody);
+        env.past_dates.save(store);
         for replica in self.by_range.values_mut() {
             if replica.take_unsaved() {
                 let Count { keys, bytes, stored_bytes, internal_keys, estimated } = replica.count();

@@ -1,6 +1,6 @@
 //! Dates a leader's puts, each after the last of its key, though that one may not have applied yet or may be deleted already.
 
-use crate::env::Env;
+use crate::{env::Env, replicas::Replicas};
 use oncekv_storage::Result;
 use oncekv_types::{Key, Moment, Replaced, checksum};
 use rustc_hash::FxHashMap;
@@ -29,23 +29,25 @@ pub struct Dated {
 }
 
 impl Dates {
-    pub fn begin(&mut self, env: &mut Env, key: &Key, since: Moment) -> Result<Dated> {
-        let (now_unix_ms, name) = (env.agreed_unix_ms(), checksum(key.raw()));
-        let second = now_unix_ms / 1000;
+    pub fn begin(&mut self, replicas: &Replicas, env: &mut Env, key: &Key, since: Moment) -> Result<Dated> {
+        let (today, name) = (env.today(), checksum(key.raw()));
+        let second = today.unix_ms / 1000;
         if std::mem::replace(&mut self.tidied_at_unix_s, second) != second {
             self.recent.retain(|_, it| it.under_way > 0 || (second..=second + 1).contains(&(it.unix_ms / 1000)));
         }
         // It doesn't wait for the disk, and applying the put then needs no second look.
         let record = env.store.record_to_replace(key).transpose()?;
         let stored = record.map_or(Replaced::Unknown, |record| Replaced::of(record.as_deref().map(|it| &it.item)));
-        let stored = match stored {
-            Replaced::Dated { .. } => stored,
-            _ => stored.max(env.deletions.replaced(key, env.now.moment, now_unix_ms)),
+        let (deleted, earliest_unix_ms) = match stored {
+            Replaced::Dated { .. } => (Replaced::Nothing, today.unix_ms),
+            _ => env.past_dates.before(key, today),
         };
+        let inherited = replicas.owner(key).into_iter().flat_map(|replica| replica.inherited_dates(key));
+        let inherited = inherited.map(|unix_ms| Replaced::Dated { unix_ms });
         let recent = self.recent.entry(name).or_default();
         let last = if recent.unix_ms > 0 { Replaced::Dated { unix_ms: recent.unix_ms } } else { Replaced::Nothing };
         let since = if recent.under_way > 0 { since.max(recent.since) } else { since };
-        let unix_ms = stored.max(last).next_unix_ms(now_unix_ms);
+        let unix_ms = inherited.fold(stored.max(deleted).max(last), Replaced::max).next_unix_ms(earliest_unix_ms);
         let before = std::mem::replace(recent, Recent { under_way: recent.under_way + 1, unix_ms, since });
         Ok(Dated { name, last_unix_ms: before.unix_ms, unix_ms, since })
     }

@@ -153,7 +153,7 @@ impl Editor {
     }
 
     fn date_after(&self, item: &Item) -> u64 {
-        Replaced::of(Some(item)).next_unix_ms(self.cx.env(|env| env.agreed_unix_ms()))
+        Replaced::of(Some(item)).next_unix_ms(self.cx.env(|env| env.today().unix_ms))
     }
 
     /// A repeat does nothing, so the round's later edits must not build on it. One that names a version fails its

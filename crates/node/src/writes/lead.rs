@@ -2,7 +2,7 @@
 
 use super::{
     admission::{Admission, Ready, WAIT_AT_MOST},
-    dates::Dates,
+    dates::{Dated, Dates},
     editor::{Asked, Editor},
     encoder::Encoder,
     permits::Permits,
@@ -112,7 +112,7 @@ impl Leader {
                 let Encoded { blob, form } = self.encoder.encode_if_suited(range, &key, version, value).await?;
                 let unix_ms = match modified_unix_ms {
                     Some(given) => given,
-                    None => dated.insert(self.cx.env(|env| self.dates.with(|it| it.begin(env, &key, since)))?).unix_ms,
+                    None => dated.insert(self.date(&key, since).await?).unix_ms,
                 };
                 (Some(Put { fingerprint, unix_ms, attributes, form }), Some(blob))
             }
@@ -129,6 +129,13 @@ impl Leader {
             self.dates.with(|dates| dates.end(dated, may_be_stored));
         }
         outcome
+    }
+
+    async fn date(&self, key: &Key, since: Moment) -> oncekv_storage::Result<Dated> {
+        if self.cx.env(|env| env.past_dates.shows_a_fast_clock(env.today())) {
+            Box::pin(self.cx.warm([key])).await?;
+        }
+        self.cx.with(|replicas, env| self.dates.with(|dates| dates.begin(replicas, env, key, since)))
     }
 
     fn spawn_rounds(self: &Arc<Self>, key: Key) {

@@ -2,7 +2,7 @@
 
 use crate::{members, tell, version};
 use oncekv_sim::{Cluster, Shape, ms, secs};
-use oncekv_types::{Condition, DeleteSpan, Item, Key, Outcome, Request, Response, Span, Write};
+use oncekv_types::{Answer, Condition, DeleteSpan, Item, Key, Outcome, Request, Response, Span, Write};
 
 fn read(cluster: &mut Cluster, node: usize) -> Item {
     match cluster.get(node, "k") {
@@ -152,6 +152,105 @@ fn a_leader_whose_clock_is_wrong_dates_writes_by_the_others() {
             version(cluster.put(leader, "k", 100));
             let passed_s = second(&read(cluster, leader)).wrapping_sub(before);
             assert!((29..=32).contains(&passed_s), "{passed_s} with {skew_ms}");
+        }
+    });
+}
+
+/// Puts the key with a clock that is 50 s fast, which is too little to be overruled. Returns its `Last-Modified`.
+fn put_ahead(cluster: &mut Cluster, leader: usize) -> u64 {
+    cluster.machines[leader].wall_skew_ms = 50_000;
+    version(cluster.put(leader, "k", 100));
+    second(&read(cluster, leader))
+}
+
+fn date_of(answer: Answer) -> u64 {
+    match answer {
+        Ok(Response::Written(Outcome::Stored { modified_unix_ms, .. })) => modified_unix_ms,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn put_again(cluster: &mut Cluster, node: usize) -> Item {
+    cluster.eventually("no put", |cluster| cluster.put(node, "k", 100).map_err(|error| error.to_string()));
+    read(cluster, node)
+}
+
+fn restart_all(cluster: &mut Cluster) {
+    cluster.nodes().for_each(|node| cluster.stop(node));
+    assert!(cluster.run_until(secs(20), |cluster| cluster.machines.iter().all(|machine| !machine.is_up())));
+    cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+    cluster.nodes().for_each(|node| cluster.start(node));
+}
+
+#[test]
+fn the_date_of_a_deleted_value_outlives_a_restart_of_every_node() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        let seen = put_ahead(cluster, leader);
+        cluster.delete(leader, "k").unwrap();
+        restart_all(cluster);
+        let item = put_again(cluster, 0);
+        assert!(!item.is_unmodified_since(seen) && item.is_unmodified_since(second(&item)), "{seen} {item:?}");
+    });
+}
+
+#[test]
+fn so_does_the_margin_after_a_delete() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(0, "k", 100));
+        cluster.sleep(secs(20));
+        cluster.delete(0, "k").unwrap();
+        restart_all(cluster);
+        let item = put_again(cluster, 0);
+        assert!(!item.is_unmodified_since(second(&item) + 2), "{item:?}");
+    });
+}
+
+#[test]
+fn a_copy_of_a_range_brings_the_date_of_a_deleted_value() {
+    tell(Shape::default(), |cluster| {
+        let [leader, second_member, third] = members(cluster, "k");
+        let seen = put_ahead(cluster, leader);
+        cluster.delete(leader, "k").unwrap();
+        for node in [second_member, third] {
+            cluster.swap_disk(node, None);
+            cluster.start(node);
+            cluster.sleep(secs(3));
+            cluster.wait_until_healthy();
+        }
+        cluster.kill(leader);
+        let item = put_again(cluster, third);
+        assert!(!item.is_unmodified_since(seen), "{seen} {item:?}");
+    });
+}
+
+#[test]
+fn a_clock_that_is_set_back_dates_no_put_before_a_deleted_value() {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        let seen = put_ahead(cluster, leader);
+        cluster.delete(leader, "k").unwrap();
+        cluster.sleep(secs(20));
+        version(cluster.put(leader, "l", 100));
+        cluster.machines[leader].wall_skew_ms = 0;
+        let item = put_again(cluster, leader);
+        assert!(!item.is_unmodified_since(seen) && item.is_unmodified_since(second(&item)), "{seen} {item:?}");
+    });
+}
+
+#[test]
+fn a_new_leader_dates_a_put_after_one_that_it_has_yet_to_apply() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, third] = members(cluster, "k");
+        cluster.machines[leader].wall_skew_ms = 50_000;
+        let first_unix_ms = date_of(cluster.put(leader, "k", 100));
+        cluster.kill(leader);
+        let puts = [follower, third].map(|node| {
+            let write = cluster.write("k", Some(100));
+            cluster.submit(node, Request::Write(write))
+        });
+        for put in puts {
+            assert!(date_of(cluster.wait(put)) >= first_unix_ms);
         }
     });
 }

@@ -156,6 +156,7 @@ fn replies() {
                 is_estimated: true,
                 has_new_receipts_only: None,
             }),
+            latest_unix_ms: None,
         },
         Reply::Changes { changes: vec![(key(), Some(item())), (key(), None)], next: Some(key()) },
         Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None, unreadable: None },

@@ -1,0 +1,148 @@
+//! Keeps the dates that the index can't show a leader, above all those of deleted values, since a put follows them too.
+//!
+//! Invariant: no date of a value that this node's replicas have had is forgotten. It is kept for its key, or for a span,
+//! or once it has passed, for all keys. A checkpoint saves the latest of all dates, and a copy of a range brings it along.
+
+use crate::records;
+use oncekv_storage::{Result, Store, View};
+use oncekv_types::{Key, MOST_AHEAD_S, Moment, Replaced, SETTLES_WITHIN_S, Span, checksum};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+const RECENT_FOR: Duration = Duration::from_secs(SETTLES_WITHIN_S);
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+/// Past so many, only those stay whose dates have not passed, and any key may just have been deleted.
+const MOST_KEYS: usize = 50_000;
+
+/// This node's clock, and the time of day with which it would date a write.
+#[derive(Clone, Copy)]
+pub struct Today {
+    pub moment: Moment,
+    pub unix_ms: u64,
+}
+
+impl Today {
+    /// A later date is wrong, and must not pass to other writes.
+    fn believes(self, unix_ms: u64) -> bool {
+        unix_ms / 1000 < self.unix_ms / 1000 + MOST_AHEAD_S
+    }
+
+    fn has_yet_to_pass(self, unix_ms: u64) -> bool {
+        unix_ms / 1000 >= self.unix_ms / 1000 && self.believes(unix_ms)
+    }
+
+    /// So that a wrong date hides no right one.
+    fn raise(self, latest_unix_ms: &mut u64, unix_ms: u64) {
+        if self.believes(unix_ms) && (unix_ms > *latest_unix_ms || !self.believes(*latest_unix_ms)) {
+            *latest_unix_ms = unix_ms;
+        }
+    }
+}
+
+struct Deletion {
+    dated_unix_ms: u64,
+    recent_until: Moment,
+}
+
+impl Deletion {
+    fn new(dated_unix_ms: u64, now: Moment) -> Self {
+        Self { dated_unix_ms, recent_until: now + RECENT_FOR }
+    }
+}
+
+#[derive(Default)]
+pub struct PastDates {
+    /// By a hash of the key.
+    of_keys: FxHashMap<u64, Deletion>,
+    /// Any key in these may have been deleted unseen.
+    of_spans: Vec<(Span, Deletion)>,
+    /// The latest of those that have left both. It matters once the clock is set back.
+    passed_unix_ms: u64,
+    /// Of any value or delete. It is 0 before the first.
+    latest_unix_ms: u64,
+    saved_unix_ms: u64,
+    crowded_until: Moment,
+    tidy_at: Moment,
+    tidied_len: usize,
+}
+
+impl PastDates {
+    pub(super) fn load(view: &View, now: Moment) -> Result<Self> {
+        let saved_unix_ms = records::load_latest_date(view)?;
+        let of_spans = Vec::from_iter((saved_unix_ms > 0).then(|| (Span::all(), Deletion::new(saved_unix_ms, now))));
+        Ok(Self { of_spans, latest_unix_ms: saved_unix_ms, saved_unix_ms, ..Self::default() })
+    }
+
+    /// For a checkpoint that is about to start.
+    pub fn save(&mut self, store: &mut Store) {
+        if std::mem::replace(&mut self.saved_unix_ms, self.latest_unix_ms) != self.latest_unix_ms {
+            records::save_latest_date(store, self.latest_unix_ms);
+        }
+    }
+
+    pub fn latest_unix_ms(&self) -> Option<u64> {
+        Some(self.latest_unix_ms).filter(|&unix_ms| unix_ms > 0)
+    }
+
+    /// Whether a value that was not written lately can still have a date that has yet to pass.
+    pub fn shows_a_fast_clock(&self, today: Today) -> bool {
+        today.has_yet_to_pass(self.latest_unix_ms.saturating_sub(2000))
+    }
+
+    pub fn note_stored(&mut self, dated_unix_ms: u64, today: Today) {
+        today.raise(&mut self.latest_unix_ms, dated_unix_ms);
+    }
+
+    pub fn note_deleted(&mut self, key: &Key, dated_unix_ms: u64, today: Today) {
+        self.tidy(today);
+        today.raise(&mut self.latest_unix_ms, dated_unix_ms);
+        today.raise(&mut self.latest_unix_ms, today.unix_ms);
+        self.of_keys.insert(checksum(key.raw()), Deletion::new(dated_unix_ms, today.moment));
+    }
+
+    /// A replica here skips entries, and copies the span from a node whose latest date is this.
+    pub fn note_copy(&mut self, span: Span, latest_unix_ms: u64, today: Today) {
+        self.tidy(today);
+        today.raise(&mut self.latest_unix_ms, latest_unix_ms);
+        self.of_spans.push((span, Deletion::new(latest_unix_ms, today.moment)));
+    }
+
+    /// For a key that shows no value: what a put in effect replaces, and the earliest time with which it may be dated.
+    ///
+    /// A date that may be another key's only moves that time. To share its second would spoil the put's own `Last-Modified`.
+    pub fn before(&mut self, key: &Key, today: Today) -> (Replaced, u64) {
+        self.tidy(today);
+        let (mut is_unsure, mut others_unix_ms) = (today.moment < self.crowded_until, 0);
+        today.raise(&mut others_unix_ms, self.passed_unix_ms);
+        for (_, deletion) in self.of_spans.iter().filter(|(span, _)| span.contains(key)) {
+            is_unsure |= today.moment < deletion.recent_until;
+            today.raise(&mut others_unix_ms, deletion.dated_unix_ms);
+        }
+        let replaced = match self.of_keys.get(&checksum(key.raw())) {
+            Some(deletion) => Replaced::Dated { unix_ms: deletion.dated_unix_ms },
+            None if is_unsure => Replaced::Unknown,
+            None => Replaced::Nothing,
+        };
+        (replaced, today.unix_ms.max((others_unix_ms / 1000 + 1) * 1000))
+    }
+
+    fn tidy(&mut self, today: Today) {
+        if today.moment < self.tidy_at && self.of_keys.len() <= self.tidied_len + MOST_KEYS {
+            return;
+        }
+        self.tidy_at = today.moment + TIDY_EVERY;
+        let mut stays = |deletion: &Deletion, is_crowded: bool| {
+            let is_recent = today.moment < deletion.recent_until;
+            if today.has_yet_to_pass(deletion.dated_unix_ms) || (is_recent && !is_crowded) {
+                return true;
+            }
+            self.crowded_until = self.crowded_until.max(deletion.recent_until);
+            today.raise(&mut self.passed_unix_ms, deletion.dated_unix_ms);
+            false
+        };
+        let is_crowded = self.of_keys.len() > MOST_KEYS;
+        self.of_keys.retain(|_, deletion| stays(deletion, is_crowded));
+        self.of_spans.retain(|(_, deletion)| stays(deletion, false));
+        self.tidied_len = self.of_keys.len();
+    }
+}
