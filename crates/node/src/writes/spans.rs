@@ -8,16 +8,23 @@
 use super::{Leader, preconditions::has_expired};
 use crate::{
     cx::Cx,
+    env::Env,
     reads,
-    replicas::{Fate, receipts},
+    replicas::{Fate, Replicas, receipts},
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Fail, Served},
 };
+use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_storage::{Result, View};
-use oncekv_types::{ClusterTime, DeleteSpan, Error, Key, Limit, Moment, Request, Response, Span, Step, checksum};
+use oncekv_types::{
+    ClusterTime, DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, Request, Response, Span, Step, checksum,
+};
 use oncekv_wire::Op;
-use std::time::Duration;
+use std::{
+    ops::ControlFlow::{self, Break, Continue},
+    time::Duration,
+};
 
 /// Times the usual keys of a step. Each holds up every replica's loop for two microseconds, and each step waits for a commit.
 const STEP_KEYS_FACTOR: usize = 8;
@@ -47,61 +54,90 @@ pub async fn lead(cx: &Cx, leader: &Leader, delete: DeleteSpan) -> Served<Step> 
     step
 }
 
-async fn take_step(
-    cx: &Cx,
-    DeleteSpan { span, idempotency_key, expiry, .. }: DeleteSpan,
-    permit_has_lapsed: impl Fn(Moment) -> bool,
-) -> Served<Step> {
-    // No header can hold a zero byte, so this is no write's key.
-    let idempotency_key = format!("\0{:x}\0{idempotency_key}", checksum(span.end.raw()));
-    let (most_keys, is_short) = await_room(cx, &span.start).await?;
-    let part = reads::confirm(cx, &span).await?;
-    let view = cx.env(|env| env.store.view().clone());
-    let viewed =
-        cx.with(|replicas, _| replicas.owner(&span.start).map(|own| (own.range().clone(), own.group().applied())));
-    let (range, applied) = viewed.ok_or_else(|| cx.elsewhere(&span.start))?;
-    let (start, text) = (range.span.start.clone(), idempotency_key.clone());
-    // A client's cursor may have any length, and the receipt is filed under it.
-    let part = Span { start: part.start.shortened().max(start.clone()), end: part.end };
-    let look = move |view: &View| match receipts::find(view, &start, &part.start, &text)?.and_then(|it| it.step) {
-        Some(first) => Ok(Err(first)),
-        None => measure(view, part, most_keys).map(Ok),
+async fn take_step(cx: &Cx, delete: DeleteSpan, permit_has_lapsed: impl Fn(Moment) -> bool) -> Served<Step> {
+    let room = await_room(cx, &delete.span.start).await?;
+    let plan = match plan(cx, &delete, room.most_keys).await? {
+        Break(first) => return Ok(first),
+        Continue(plan) => plan,
     };
-    let (step, found) = match cx.unless_stalled(cx.read_index(&view, look)).await?? {
-        Ok(spans) => spans,
-        Err(first) => return Ok(first),
-    };
-    if cx.env(|env| has_expired(env, expiry) || permit_has_lapsed(env.now.moment)) {
+    // Nothing waits between these checks and the proposal.
+    if cx.env(|env| has_expired(env, delete.expiry) || permit_has_lapsed(env.now.moment)) {
         return Err(Error::Unavailable.into());
     }
-    let name_bytes = step.start.raw().len() + step.end.raw().len() + idempotency_key.len();
-    if is_short && found.is_empty() && !cx.env(|env| env.allows_lone_receipt(name_bytes)) {
+    if room.is_short && !cx.env(|env| fits_short_index(env, &plan.deletion)) {
         return Err(Error::Overloaded(Limit::Space).into());
     }
-    let proposed = cx.with(|replicas, env| {
-        let own = replicas.owner(&span.start)?;
-        let written = own.written_after(applied).filter(|_| *own.range() == range);
-        let found = written.map_or_else(|| step.clone(), |keys| widen(found, &step, keys));
-        replicas.propose(env, own.range().id, Command::DeleteSpan(SpanDeletion { step, found, idempotency_key }))
-    });
-    if let Some((_, fate)) = proposed
+    if let Some(fate) = cx.with(|replicas, env| plan.propose(replicas, env, &delete.span.start))
         && let Ok(Fate::Stepped(step)) = fate.await
     {
         return Ok(step);
     }
-    Err(cx.elsewhere(&span.start))
+    Err(cx.elsewhere(&delete.span.start))
 }
 
-/// Each deleted key takes room in the members' indexes, until they are merged. Returns how many keys the step may have,
-/// and whether one of those indexes is short of room.
-async fn await_room(cx: &Cx, start: &Key) -> Served<(usize, bool)> {
+/// A step, as a snapshot of the leader's index shows it.
+struct Plan {
+    deletion: SpanDeletion,
+    /// These two are as of the snapshot.
+    range: Descriptor,
+    applied: Position,
+}
+
+/// For a repeat, it breaks with the first answer.
+async fn plan(cx: &Cx, delete: &DeleteSpan, most_keys: usize) -> Served<ControlFlow<Step, Plan>> {
+    let span = &delete.span;
+    // No header can hold a zero byte, so this is no write's key.
+    let idempotency_key = format!("\0{:x}\0{}", checksum(span.end.raw()), delete.idempotency_key);
+    let part = reads::confirm(cx, span).await?;
+    let (view, range, applied) = cx.with(|replicas, env| {
+        let own = replicas.owner(&span.start).ok_or_else(|| env.elsewhere(&span.start))?;
+        Served::Ok((env.store.view().clone(), own.range().clone(), own.group().applied()))
+    })?;
+    // A client's cursor may have any length, and the receipt is filed under it.
+    let part = Span { start: part.start.shortened().max(range.span.start.clone()), end: part.end };
+    let look = move |view: &View| {
+        let receipt = receipts::find(view, &range.span.start, &part.start, &idempotency_key)?;
+        if let Some(first) = receipt.and_then(|it| it.step) {
+            return Served::Ok(Break(first));
+        }
+        let (step, found) = measure(view, part, most_keys)?;
+        Ok(Continue(Plan { deletion: SpanDeletion { step, found, idempotency_key }, range, applied }))
+    };
+    cx.unless_stalled(cx.read_index(&view, look)).await?
+}
+
+impl Plan {
+    /// Adds the keys that the log has written since the snapshot. `None` unless this node leads at `start`.
+    fn propose(self, replicas: &mut Replicas, env: &mut Env, start: &Key) -> Option<Receiver<Fate>> {
+        let (own, SpanDeletion { step, found, idempotency_key }) = (replicas.owner(start)?, self.deletion);
+        let written = own.written_after(self.applied).filter(|_| *own.range() == self.range);
+        let found = written.map_or_else(|| step.clone(), |keys| widen(found, &step, keys));
+        let command = Command::DeleteSpan(SpanDeletion { step, found, idempotency_key });
+        replicas.propose(env, own.range().id, command).map(|(_, fate)| fate)
+    }
+}
+
+/// A step that deletes nothing frees no room for its receipt.
+fn fits_short_index(env: &mut Env, SpanDeletion { step, found, idempotency_key }: &SpanDeletion) -> bool {
+    !found.is_empty() || env.allows_lone_receipt(step.start.raw().len() + step.end.raw().len() + idempotency_key.len())
+}
+
+/// What the members' indexes have room for.
+struct Room {
+    most_keys: usize,
+    /// One of them is short of room.
+    is_short: bool,
+}
+
+/// Each deleted key takes room in the members' indexes, until they are merged.
+async fn await_room(cx: &Cx, start: &Key) -> Served<Room> {
     let deadline = cx.now() + ROOM_WITHIN;
     while cx.now() < deadline {
         let allowed = cx.with(|replicas, env| {
             let range = replicas.owner(start).ok_or_else(|| env.elsewhere(start))?.range();
             let is_short = env.short_index_in(range).is_some();
             let most_keys = env.settings.step_keys * if is_short { 1 } else { STEP_KEYS_FACTOR };
-            Served::Ok(env.allows_step(range, most_keys).then_some((most_keys, is_short)))
+            Served::Ok(env.allows_step(range, most_keys).then_some(Room { most_keys, is_short }))
         })?;
         match allowed {
             Some(allowed) => return Ok(allowed),
