@@ -176,6 +176,7 @@ impl Access {
         let removed = self.keys.change(&*caller.guard(&self.service), remove).await;
         if matches!(removed, Ok(()) | Err(AccessError::NoSuchKey)) {
             self.keys.settle().await?;
+            crate::barrier::pass_all_ranges(&*self.service).await?;
         }
         removed?;
         tracing::info!(id, "access key revoked");

@@ -6,6 +6,7 @@
 
 mod access;
 mod backup;
+mod barrier;
 mod browser;
 mod clock;
 mod copy;

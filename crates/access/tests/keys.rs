@@ -102,6 +102,19 @@ async fn a_revocation_is_not_acknowledged_until_most_nodes_have_it() {
     assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(AccessError::NoSuchKey));
 }
 
+#[tokio::test(start_paused = true)]
+async fn nor_while_a_range_may_still_commit_one_of_the_key_s_writes() {
+    let cluster = Cluster::start().await;
+    let key = cluster.key(Role::ReadWrite, "").await;
+    cluster.store.fail_span(Span::prefix(Key::user("docs/").unwrap()), Error::Unavailable);
+    for _ in 0..2 {
+        assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(Error::OutcomeUnknown.into()));
+        assert_eq!(cluster.b.authenticate(&bearer(&key)).await, Err(AccessError::BadCredentials));
+    }
+    cluster.store.fail(None);
+    assert_eq!(cluster.a.revoke_key(&cluster.admin, &key.id).await, Err(AccessError::NoSuchKey));
+}
+
 /// A cluster of four with a key in use, of which the last two nodes are then cut off together.
 async fn split_in_halves() -> (Cluster, Credentials, Arc<MemStore>, Access) {
     let cluster = Cluster::start().await;

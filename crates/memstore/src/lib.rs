@@ -4,9 +4,9 @@
 //! callers interleave, and pages are short, so that callers must follow cursors.
 
 use oncekv_types::{
-    Answer, BootId, Change, Condition, Cursor, Error, FirstWrite, Item, Key, Misfit, NameHash, NodeId, NodeInfo,
-    Outcome, Page, PageSize, Replaced, Request, Response, Scan, ScanEntry, Service, Span, TableCopy, TableReport,
-    Unique, Value, Write, node_key,
+    Answer, BootId, Change, Condition, Cursor, Descriptor, Error, FirstWrite, Generation, Item, Key, Misfit, NameHash,
+    NodeId, NodeInfo, Outcome, Page, PageSize, RangeId, Replaced, Request, Response, Scan, ScanEntry, Service, Span,
+    TableCopy, TableReport, Unique, Value, Write, node_key,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -193,6 +193,7 @@ impl State {
             Request::Write(Write { key, .. }) | Request::Get { key, .. } | Request::GetWithin { key, .. } => key,
             Request::Scan { scan, .. } | Request::List { scan, .. } => &scan.span.start,
             Request::NextPage { cursor, .. } | Request::CloseScan(cursor) => &cursor.next,
+            Request::StartCheck(span) if span.is_empty() => &span.start,
             _ => return Err(Error::Unavailable),
         };
         let is_put = matches!(request, Request::Write(Write { change: Change::Put { .. }, .. }));
@@ -231,6 +232,13 @@ impl State {
             Request::CloseScan(cursor) => {
                 self.scans.remove(&cursor.scan);
                 Ok(Response::Done)
+            }
+            // A span that fails is a range of its own.
+            Request::StartCheck(Span { start, .. }) => {
+                let failing = self.failure.as_ref().map(|(span, _)| span.start.clone());
+                let span = Span { end: failing.filter(|next| *next > start).unwrap_or(Key::END), start };
+                let range = Descriptor { id: RangeId(2), span, generation: Generation(1), members: Vec::new() };
+                Ok(Response::CheckStarted { check: self.unique(), range })
             }
             _ => unreachable!("refused above"),
         }

@@ -30,15 +30,16 @@ impl Checks {
         Self { cx, results: Shared::default(), checkups: Shared::default() }
     }
 
-    /// The leader's part.
+    /// The leader's part. A check of no keys is only a barrier, and must not push out the results of real ones.
     pub async fn propose(&self, span: Span) -> Served<Response> {
         let proposed = self.cx.with(|replicas, env| {
-            let range = replicas.owner(&span.start)?.range().clone();
-            Some((replicas.propose(env, range.id, Command::Check(span.clone()))?, range))
+            let range = replicas.serving(&span.start)?.range().clone();
+            let command = if span.is_empty() { Command::Barrier } else { Command::Check(span.clone()) };
+            Some((replicas.propose(env, range.id, command)?, range))
         });
         if let Some(((check, fate), range)) = proposed
             && fate.await == Ok(Fate::Applied)
-            && self.cx.with(|replicas, _| replicas.get(range.id).is_some_and(|replica| *replica.range() == range))
+            && self.cx.with(|replicas, _| replicas.serving(&span.start).is_some_and(|own| *own.range() == range))
         {
             return Ok(Response::CheckStarted { check, range });
         }

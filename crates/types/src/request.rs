@@ -361,6 +361,11 @@ impl Request {
         Self::GetWithin { key, room_bytes: 0, range: None, receipt: Some(idempotency_key) }
     }
 
+    /// A check of no keys. `CheckStarted` then says that all is decided that the key's range had proposed before the call.
+    pub fn barrier(key: Key) -> Self {
+        Self::StartCheck(Span { start: key.clone(), end: key })
+    }
+
     /// Whether a client could see a difference afterwards.
     pub fn may_change(&self) -> bool {
         match self {

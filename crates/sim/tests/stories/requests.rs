@@ -131,6 +131,27 @@ fn a_leader_whose_copy_of_the_keys_has_no_lease_proposes_no_write_with_a_permit(
 }
 
 #[test]
+fn a_barrier_passes_only_once_the_range_s_earlier_writes_are_decided() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, third] = members(cluster, "k");
+        let key = Key::user("k").unwrap();
+        let barrier = Request::barrier(key.clone());
+        let put = Request::Write(cluster.write("k", Some(5000)));
+        [follower, third].into_iter().for_each(|node| cluster.isolate(node, Cut::Drop));
+        assert_eq!(cluster.call(leader, put), Err(Error::OutcomeUnknown));
+        assert!(cluster.call(leader, barrier.clone()).is_err());
+
+        cluster.heal_network();
+        let passed =
+            cluster.eventually("no barrier", |it| it.call(third, barrier.clone()).map_err(|it| it.to_string()));
+        assert!(matches!(passed, Response::CheckStarted { range, .. } if range.span.contains(&key)));
+        let decided = cluster.get(third, "k");
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.get(leader, "k"), decided);
+    });
+}
+
+#[test]
 fn a_leader_refuses_a_permit_that_it_knows_to_be_void_and_owns_up_to_those_that_it_let_in() {
     tell(Shape::default(), |cluster| {
         let [leader, stale, _] = members(cluster, "k");
