@@ -18,6 +18,14 @@ its receipt. Only the word of every node shows that no receipt has aged since.
 **What is left.** If another node is down or starts at the same moment, the fast clock still wins, and those writes get 503 once. From the running node
 that can't be told from its own freeze, so refusing is the only safe answer.
 
+We looked again at letting the starting node go back when just one peer is silent, since after a reboot it takes no part without that one anyway. It applies a write twice:
+
+1. n1 is frozen with its clock, and a write waits in it. The client repeats the write through n2 and n3, and an hour later its receipt has aged.
+2. n2 and n3 lose power, and n1 thaws. n3 starts with the right time, finds n1 an hour behind and n2 silent, and goes back.
+3. n2 starts, finds *every* peer an hour behind, and goes back too. The write has now not expired.
+
+The time on their disks is no bound, since a rebooted disk may be old. The story `nor_does_it_while_a_third_is_down` is expected to fail.
+
 **The cost.** A start with a fast clock beside a dead node takes 3 s longer. So does the first write to a node that has heard no peer since its start.
 
 **Tests.** `a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes`, `a_start_goes_back_only_if_every_peer_is_far_behind_and_only_to_the_latest`.

@@ -15,4 +15,19 @@ covered one wrong clock, and can't cover two.
 holds for any dead node until it is forgotten. Reboots in turn don't wait. Two stories asked for service there, and now assert the refusal and the way out. An idle cluster no longer
 writes a checkpoint every 5 s beside a dead node, and the simulator's `never quiet` has lost that exception.
 
+**Why that wait stays.** Take two histories, in both of which n1 and n2 have suspended n3, and lose power.
+
+| | Meanwhile | n1 and n2 boot, and |
+|---|---|---|
+| First | Nothing happens. n3 is dead | Their clocks show a second more |
+| Second | n3 returns, `recover` goes on with it, and it takes writes. Then it is cut off, or dies | Their clocks, which stood still, show a second more |
+
+Both have the same disks, clocks and messages. To serve in the first is to give stale reads in the second, as 0.3.0 did. Three ways out were considered:
+
+- That `recover` refuses a suspended survivor. n3 never learns of its suspension, and it is the last copy.
+- That the operator vouches for running clocks. That was the bug.
+- That the nodes trust a clock which the kernel calls synchronised. That rests every promise on a time server that we can't check.
+
+`cases/two-reboots-beside-long-dead-node.py` shows the wait.
+
 **Test.** `nor_do_two_whose_clocks_both_stood_still` in the stories' `long_absences.rs`.

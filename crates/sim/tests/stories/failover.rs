@@ -189,6 +189,21 @@ fn a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes() {
     });
 }
 
+/// An open bug: see `journal/bugs/fast-clock-at-a-start.md`.
+#[test]
+#[should_panic(expected = "it refuses what was sent before")]
+fn nor_does_it_while_a_third_is_down() {
+    tell(Shape::default(), |cluster| {
+        cluster.kill(1);
+        cluster.kill(2);
+        cluster.machines[2].wall_skew_ms = 3_600_000;
+        let before = cluster.back_at(0);
+        cluster.start(2);
+        time_to_write(cluster, 0, "k");
+        assert_eq!(cluster.back_at(0), before, "it refuses what was sent before");
+    });
+}
+
 #[test]
 fn puts_that_are_forwarded_over_a_slow_link_soon_stop_queueing_on_it() {
     tell(Shape::default(), |cluster| {
