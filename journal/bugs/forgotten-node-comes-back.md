@@ -26,9 +26,12 @@ lose writes. A note made whenever placement drops a node: it also drops one whos
 
 **The cost.** One more read of the system range by each node every 3 s. A forgotten node rejoins only erased.
 
-**What is left.** A *founder* that was forgotten under 0.1.0 or 0.2.0, while another node was down, is listed again and has to be forgotten once more.
-It looks just like one that died before its record was written, and that one has replicas. A node that was forgotten before it
-ever ran this release has named no folder.
+**Founders.** A founder that was forgotten under 0.1.0 or 0.2.0 was still listed again, since it looks just like one that died before its record was written. But a `forget`
+with no mark happens only in format 2. So a process that starts in that format takes a founder with no record and no replicas for forgotten too, even if the upgrade
+is finished before it has looked. The price is that nobody asks after a founder which died in the first moments of such a cluster, and whose replicas have been rebuilt.
+
+**What is left.** A node that was forgotten before it ever ran this release has named no folder, and is let in again on its old one. A later check of the operator's tools found that `forget` said
+otherwise, which it no longer does. To refuse every folder without a rank under that name would also refuse a new node that joined under 0.3.0.
 
 **Tests.** The stories `an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten` and
-`a_forget_that_left_no_mark_reaches_a_node_that_missed_it`, `a_drained_node_can_be_stopped_and_forgotten`, and `crates/placement/tests/forgetting.rs`.
+`a_forget_that_left_no_mark_reaches_a_node_that_missed_it`, `so_does_that_of_a_founder`, `a_drained_node_can_be_stopped_and_forgotten`, and `crates/placement/tests/forgetting.rs`.

@@ -20,6 +20,7 @@ pub struct Roll {
     route_changes_seen: u64,
     /// The cluster's active one.
     format: Format,
+    format_at_start: Format,
 }
 
 impl Roll {
@@ -27,7 +28,16 @@ impl Roll {
         let (quarters, given_up) = (records::load_quarters(view)?, records::load_given_up(view)?);
         let (introduced, keepers) = Default::default();
         let forgotten = records::load_forgotten(view)?;
-        Ok(Self { quarters, given_up, forgotten, introduced, keepers, route_changes_seen: 0, format })
+        Ok(Self {
+            quarters,
+            given_up,
+            forgotten,
+            introduced,
+            keepers,
+            route_changes_seen: 0,
+            format,
+            format_at_start: format,
+        })
     }
 
     /// As of the last [`super::Env::update_roll`].
@@ -44,6 +54,11 @@ impl Roll {
     /// forgotten ones, and left no mark of a `forget`.
     pub fn is_hearsay(&self, node: NodeId, peers: &Peers) -> bool {
         self.format < Format::THIRD && peers.last_epoch(node) == Epoch::default() && !self.quarters.contains_key(&node)
+    }
+
+    /// Whether this process may be the first here since a release that left no mark of a `forget`.
+    pub fn may_follow_unmarked_forgets(&self) -> bool {
+        self.format_at_start < Format::THIRD
     }
 
     pub fn forgotten(&self) -> &ForgottenFolders {

@@ -4,8 +4,8 @@ use crate::{fill, tell, version};
 use oncekv_placement::rescue;
 use oncekv_sim::{Cluster, Shape, secs};
 use oncekv_types::{
-    Change, FolderId, FolderTag, ForgottenFolders, Key, NodeId, Rank, Request, Value, Write, forgotten_folders_key,
-    forgotten_key, format, node_key,
+    Change, FolderId, FolderTag, ForgottenFolders, Format, Key, NodeId, Rank, Release, Request, Value, Write,
+    forgotten_folders_key, forgotten_key, format, node_key,
 };
 
 fn change(cluster: &mut Cluster, key: Key, size_bytes: Option<usize>) {
@@ -78,19 +78,19 @@ fn an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten() {
 
 #[test]
 fn a_forget_that_left_no_mark_reaches_a_node_that_missed_it() {
-    forget_without_a_mark(&["n0", "n1", "n2"]);
+    forget_without_a_mark(&["n0", "n1", "n2"], Format::NEWEST);
 }
 
-/// An open bug: see `journal/bugs/forgotten-node-comes-back.md`.
+/// It was forgotten in format 2, like all that left no mark. The upgrade is finished as soon as it can be.
 #[test]
-#[should_panic(expected = "it is listed again")]
 fn so_does_that_of_a_founder() {
-    forget_without_a_mark(&["n0", "n1", "n2", "n3"]);
+    forget_without_a_mark(&["n0", "n1", "n2", "n3"], Format::OLDEST);
 }
 
 /// Releases 0.1.0 and 0.2.0 only deleted its record.
-fn forget_without_a_mark(founders: &[&str]) {
+fn forget_without_a_mark(founders: &[&str], format: Format) {
     let mut shape = Shape::tiny();
+    shape.settings.release.newest_format = format;
     shape.settings.founders = Some(founders.iter().map(|name| NodeId::of(name)).collect());
     tell(shape, |cluster| {
         join(cluster, FolderId(7));
@@ -103,7 +103,11 @@ fn forget_without_a_mark(founders: &[&str]) {
         cluster.sleep(secs(5));
         // A new placement doesn't pass the news on.
         (1..3).for_each(|node| cluster.kill(node));
-        (0..3).for_each(|node| cluster.start(node));
+        for node in 0..3 {
+            cluster.machines[node].settings.release = Release::this();
+            cluster.start(node);
+        }
+        cluster.call(1, Request::RequireFormat(Format::NEWEST)).unwrap();
         cluster.sleep(secs(30));
         assert_eq!(cluster.wait_until_healthy().nodes.len(), 3, "it is listed again");
 
