@@ -26,6 +26,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 const WARN_EVERY: Duration = Duration::from_secs(3600);
 
+type Verdict = Result<(), rustls::Error>;
+
 pub struct Certificates {
     config: Config,
     current: RwLock<Arc<Loaded>>,
@@ -54,7 +56,12 @@ impl Certificates {
         if !config.wants_client_tls() && !config.wants_peer_tls() {
             return Ok(None);
         }
-        let current = RwLock::new(Arc::new(Loaded::read(config)?));
+        let loaded = Loaded::read(config)?;
+        // One that can't even call its peers may wait for a better certificate. This one would take its name, and be of no use.
+        if let (as_callee, Ok(())) = loaded.verdicts(config)? {
+            as_callee.context("peers could not call this node, as they would refuse tls.cert at its peer address")?;
+        }
+        let current = RwLock::new(Arc::new(loaded));
         Ok(Some(Arc::new(Self { config: config.clone(), current, look_now: Notify::new() })))
     }
 
@@ -153,19 +160,26 @@ impl Loaded {
         self.end_unix_s - UnixTime::now().as_secs() as i64
     }
 
-    /// Judges the node's certificate as its peers would.
     fn ensure_acceptable(&self, config: &Config) -> Result<()> {
         ensure!(self.seconds_left() > 0, "they have expired");
-        if self.peers.is_some() {
-            let (roots, now) = (roots(&self.authorities)?, UnixTime::now());
-            let (own, chain) = self.own.cert.split_first().expect("there is a certificate");
-            let name = config.peer_address().host().to_owned().try_into()?;
-            let as_server = WebPkiServerVerifier::builder_with_provider(roots.clone(), ring()).build()?;
-            let as_client = WebPkiClientVerifier::builder_with_provider(roots, ring()).build()?;
-            let verdict = as_server.verify_server_cert(own, chain, &name, &[], now);
-            verdict.and(as_client.verify_client_cert(own, chain, now)).context("peers would refuse tls.cert")?;
+        let (as_callee, as_caller) = self.verdicts(config)?;
+        as_callee.and(as_caller).context("peers would refuse tls.cert")
+    }
+
+    /// Judges the node's certificate as its peers would: when they call it, and when it calls them.
+    fn verdicts(&self, config: &Config) -> Result<(Verdict, Verdict)> {
+        if self.peers.is_none() {
+            return Ok((Ok(()), Ok(())));
         }
-        Ok(())
+        let (roots, now) = (roots(&self.authorities)?, UnixTime::now());
+        let (own, chain) = self.own.cert.split_first().expect("there is a certificate");
+        let name = config.peer_address().host().to_owned().try_into()?;
+        let as_server = WebPkiServerVerifier::builder_with_provider(roots.clone(), ring()).build()?;
+        let as_client = WebPkiClientVerifier::builder_with_provider(roots, ring()).build()?;
+        Ok((
+            as_server.verify_server_cert(own, chain, &name, &[], now).map(drop),
+            as_client.verify_client_cert(own, chain, now).map(drop),
+        ))
     }
 }
 

@@ -462,6 +462,8 @@ async fn with_mutual_tls_only_the_clusters_own_certificates_get_in() {
     for config in [plain, foreign] {
         assert_stays_out(&start(&config).await.unwrap()).await;
     }
+    later.tls = plan.nodes[0].tls.clone();
+    assert_says(&failure(&later).await, "peers could not call this node");
     plan.secure(&mut later, "ours");
     let joined = start(&later).await.unwrap();
     assert_saved(&joined).await;
