@@ -16,4 +16,4 @@ never met, and that one may have a copy which `recover` kept.
 
 **The cost.** A new leader that has yet to hear of a new node gives up its move, and placement orders it again.
 
-**Test.** The story `a_move_to_a_node_that_is_then_forgotten_is_given_up`.
+**Test.** The story `a_move_to_a_node_that_is_then_forgotten_is_given_up`, and `crates/http/tests/forget.rs` for the order of the writes.

@@ -7,7 +7,7 @@
 **Cause.** A start writes the identity again, and forgave a full disk only if both copies were whole.
 
 **Fix.** It forgives that unless two whole copies differ, in which case writing needs no space. The running node mends the lost copy, and may
-give up its ballast for that. Storing a new format had the same mistake, and now waits; no test covers that.
+give up its ballast for that. Storing a new format had the same mistake, and now waits, which `a_full_disk_delays_a_format_and_any_other_failure_ends_the_node` shows.
 
 **Rejected.** Giving up the ballast at the start: it may be gone already.
 

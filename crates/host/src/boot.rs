@@ -1,5 +1,7 @@
 //! A node's life in one process: enter the cluster, open the disk, run, and begin again after damage to the index.
 
+mod formats;
+
 use crate::{
     Config,
     config::LEAST_CAPACITY,
@@ -8,7 +10,6 @@ use crate::{
     driver::{Door, Driver},
     folder::Folder,
     founding::{self, GRACE, Membership},
-    inbox::Inbox,
     memory,
     peers::{Ousting, Peers},
     tls::Certificates,
@@ -19,7 +20,7 @@ use anyhow::{Result, anyhow};
 use oncekv_node::{Event, Node, Settings, Start};
 use oncekv_storage::disk::DiskError;
 use oncekv_types::{FolderTag, NodeInfo, Rank};
-use std::{convert::Infallible, io, sync::Arc, thread, time::Duration};
+use std::{io, sync::Arc, thread, time::Duration};
 use tokio::{net::TcpListener, task::spawn_blocking, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -202,37 +203,19 @@ impl Site {
         settings
     }
 
-    /// Makes each later format that the node hears of durable, and tells it so.
-    async fn store_formats(self: &Arc<Self>, peers: &Peers, inbox: &Inbox) -> Result<Infallible> {
-        let mut heard = peers.formats.subscribe();
-        loop {
-            let stored = self.folder.formats();
-            let formats = *heard.wait_for(|formats| *formats != stored).await?;
-            let site = self.clone();
-            match spawn_blocking(move || site.folder.store_formats(formats)).await? {
-                Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::StorageFull) => {
-                    tracing::warn!("the file system has no room to store the cluster's format; trying again");
-                    sleep(REOPEN_AFTER).await;
-                    continue;
-                }
-                stored => stored?,
-            }
-            tracing::info!(required = %formats.required, active = %formats.active, "the cluster's format has risen");
-            inbox.post(Event::FormatsStored(formats));
-        }
-    }
-
     async fn run(self: &Arc<Self>, driver: Driver, peers: &Peers) -> Result<()> {
         let inbox = driver.inbox.clone();
         peers.admit(inbox.clone());
         self.door.lead_to(Some(inbox.clone()));
+        let folder = self.folder.clone();
+        let store = move |formats| folder.store_formats(formats);
         let bases_bytes = self.settings(self.capacity_bytes()).base_cache_bytes;
         tokio::select! {
             biased;
             ousting = peers.ousted() => Err(self.give_way(ousting)),
             Err(stranded) = discovery::run(&self.config, peers) => Err(stranded),
             never = memory::divide(&self.config, bases_bytes, &inbox) => match never {},
-            Err(error) = self.store_formats(peers, &inbox) => Err(error),
+            Err(error) = formats::store_forever(peers.formats.subscribe(), self.folder.formats(), store, &inbox) => Err(error),
             ended = AbortOnDropHandle::new(tokio::spawn(driver.run())) => ended?,
         }
     }
