@@ -1,6 +1,6 @@
 """Under 0.3.0, a cluster of one grows to three. All get this release, but the upgrade is not finished. n1's disk comes
 back as a copy from when it was alone, behind a cut. A client writes to it, and an empty node joins it. Once the link is
-back, the real nodes must serve their keys. `control` adds that node only then. It takes about a minute.
+back, the real nodes must serve their keys. `control` adds that node only then. It is a race, and takes a minute.
 """
 
 import random

@@ -12,7 +12,7 @@ replaced the successors' addresses before it had judged any caller, so it found 
 **The fix.** A process is accepted only once placement has answered it, which takes a leader with a working majority. A node keeps the addresses that it had stored,
 and probes them until it has let some process in under that name.
 
-Releases before 0.4.0 give no rank, and drop it. So a predecessor that joined under this release could outrank a successor that joined or ran under 0.3.0. Now
+Releases before 0.4.0 give no rank, and drop it. So a predecessor that joined under this release outranked a successor that had gone back to 0.3.0, as a later check of the operator's tools showed. Now
 the later format counts first, and before format 4 being accepted counts for more than a rank.
 
 **What was rejected.** Giving no ranks before format 4: after a power cut nobody is accepted, and a rank then still tells the two apart. Preferring the
@@ -20,7 +20,8 @@ address that the judge has stored: two judges may have stored different ones, an
 
 **The cost.** Before format 4, a successor that returns finds its name gone if its predecessor has been let in and is at work. It is written off, with its data.
 
-**What is left.** Predecessors that still run 0.3.0 accept each other by that release's rule, until `finish-upgrade` bars them. If no process under a name has been accepted,
+**What is left.** Predecessors that still run 0.3.0 accept each other by that release's rule, until `finish-upgrade` bars them. They oust successors of that release
+with no node of this one running, as the case `old-predecessors-lose-writes` shows. If no process under a name has been accepted,
 as after a power cut, and neither folder has a rank, the one that started first wins.
 
 **Tests.** `two_predecessors_that_let_each_other_in_oust_no_working_successor_of_their_rank` in `crates/host/tests/cluster/names.rs`, and

@@ -23,6 +23,8 @@ two more lookups in small maps.
   commit an entry in every range, and learn each one's span from its leader. That needs a new call, which nodes of 0.3.0 lack, and makes
   every revocation wait for every range.
 - Half of the nodes, if forgotten while they are cut off and running, renew each other's leases. They see what they would if the other half
-  had died, in which case they must go on.
+  had died, in which case they must go on. The others see what they would if that half had died, in which case a revocation must work.
+  Asking for a larger share of vouchers only moves the line, since any share can be forgotten. But only nodes without replicas can be, so they
+  serve no value: the key gets their metrics, and 503 for a get. The case `forgotten-half-serves-revoked-key` shows it.
 
 **Test.** The story `a_leader_whose_copy_of_the_keys_has_no_lease_proposes_no_write_with_a_permit`.

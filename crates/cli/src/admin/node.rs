@@ -57,7 +57,7 @@ impl Command {
                 cluster.call(Method::DELETE, &path("nodes", &name)).await?;
                 cluster.report(
                     json!({ "node": name, "forgotten": true }),
-                    format_args!("{name} is forgotten\nNext: erase its folder, which the others now refuse"),
+                    format_args!("{name} is forgotten\nNext: erase its folder"),
                 )
             }
             Self::CanStop { name, wait } => can_stop(cluster, &name, *wait).await,
