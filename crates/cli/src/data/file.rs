@@ -1,18 +1,23 @@
 //! A local file as a value of any size. What is stored is one state of the file, or nothing.
 //!
-//! A change shows in the file's size or time, except a store through `mmap` to a page that is dirty already.
+//! A change shows in the file's size or time, except a store through `mmap` to a page that is dirty already. So
+//! a large file is synced first. A small one is read twice, and so is one whose pages a sync may leave dirty.
 
 use super::stream::CHUNK_BYTES;
 use futures_util::stream;
 use oncekv_client::{Client, MAX_VALUE_BYTES, Write};
+use rustix::fs::fstatfs;
 use std::{
     fs::{File, Metadata},
+    hash::{DefaultHasher, Hasher},
     io::{self, Cursor, Read},
     os::unix::fs::FileExt,
     path::Path,
     sync::Arc,
 };
 
+/// By `statfs`: tmpfs, ramfs, hugetlbfs, and an overlay, which may lie on one of those.
+const MAY_BE_IN_MEMORY: [u32; 4] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6, 0x794c_7630];
 const CHANGED: &str = "the file changed while it was being read";
 
 /// What is to be put.
@@ -28,6 +33,14 @@ pub enum Contents {
 pub struct Opened {
     file: File,
     at_first: Metadata,
+    /// Of an earlier read, which each attempt must match.
+    digest: Option<u64>,
+}
+
+/// One pass over a file.
+struct Reading {
+    offset: u64,
+    digest: Option<DefaultHasher>,
 }
 
 impl Opened {
@@ -51,25 +64,34 @@ impl Opened {
         if again == value { Ok(()) } else { Err(io::Error::other(CHANGED)) }
     }
 
-    /// Also gives the next offset. `None` at the end.
-    fn read_chunk(&self, offset: u64) -> io::Result<Option<(Vec<u8>, u64)>> {
-        let mut chunk = vec![0; (self.size() - offset).min(CHUNK_BYTES as u64) as usize];
-        let read = self.file.read_exact_at(&mut chunk, offset);
+    /// `None` at the end.
+    fn read_chunk(&self, reading: &mut Reading) -> io::Result<Option<Vec<u8>>> {
+        let mut chunk = vec![0; (self.size() - reading.offset).min(CHUNK_BYTES as u64) as usize];
+        let read = self.file.read_exact_at(&mut chunk, reading.offset);
         self.check_unchanged().and(read)?;
-        let next = offset + chunk.len() as u64;
-        Ok((next > offset).then_some((chunk, next)))
+        reading.offset += chunk.len() as u64;
+        reading.digest.iter_mut().for_each(|digest| digest.write(&chunk));
+        match self.digest.zip(reading.digest.as_ref()) {
+            Some((earlier, now)) if chunk.is_empty() && earlier != now.finish() => Err(io::Error::other(CHANGED)),
+            _ => Ok((!chunk.is_empty()).then_some(chunk)),
+        }
+    }
+
+    fn read_for_digest(&self) -> io::Result<Option<u64>> {
+        let mut reading = Reading { offset: 0, digest: Some(DefaultHasher::new()) };
+        while self.read_chunk(&mut reading)?.is_some() {}
+        Ok(reading.digest.map(|digest| digest.finish()))
     }
 
     pub fn put(self, client: &Client, key: &str) -> Write<String> {
-        let (size, opened) = (self.size(), Arc::new(self));
-        let next = move |offset| {
+        let (size, has_digest, opened) = (self.size(), self.digest.is_some(), Arc::new(self));
+        let start = move || Reading { offset: 0, digest: has_digest.then(DefaultHasher::new) };
+        let next = move |mut reading| {
             let opened = opened.clone();
-            async move {
-                let read = tokio::task::spawn_blocking(move || opened.read_chunk(offset)).await??;
-                Ok(read.map(|(chunk, next)| (chunk.into(), next)))
-            }
+            let read = move || Ok(opened.read_chunk(&mut reading)?.map(|chunk| (chunk.into(), reading)));
+            async move { tokio::task::spawn_blocking(read).await? }
         };
-        let put = client.put_stream(key, Some(size), move || Ok(stream::try_unfold(0, next.clone())));
+        let put = client.put_stream(key, Some(size), move || Ok(stream::try_unfold(start(), next.clone())));
         // This lifts a put's limit from 5 GiB to 1 TiB. We send no attributes that it would keep.
         put.restoring()
     }
@@ -78,10 +100,12 @@ impl Opened {
 impl Contents {
     pub fn of_file(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
-        let opened = Opened { at_first: file.metadata()?, file };
+        let mut opened = Opened { at_first: file.metadata()?, file, digest: None };
         if opened.size() > MAX_VALUE_BYTES as u64 {
-            // This leaves no page dirty, and costs less than reading it twice.
-            let _some_file_systems_cant = opened.file.sync_data();
+            let is_on_disk = fstatfs(&opened.file).is_ok_and(|it| !MAY_BE_IN_MEMORY.contains(&(it.f_type as u32)));
+            if !is_on_disk || opened.file.sync_data().is_err() {
+                opened.digest = opened.read_for_digest()?;
+            }
             return Ok(Self::Large(opened));
         }
         let contents = Self::read(opened.file.try_clone()?, opened.size() as usize)?;

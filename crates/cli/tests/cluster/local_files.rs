@@ -3,7 +3,7 @@
 use crate::harness::Cluster;
 use oncekv_types::MAX_VALUE_BYTES;
 use rustix::{
-    fs::{XattrFlags, getxattr, setxattr, statfs},
+    fs::{XattrFlags, getxattr, setxattr},
     process::{Pid, Signal, getuid, kill_process},
 };
 use std::{
@@ -87,14 +87,16 @@ for count in itertools.count():
     words[-1] = count
     if count == 100000: print(flush=True)";
     let cluster = Cluster::start("--nodes 1");
-    let is_in_memory = statfs(cluster.path("")).unwrap().f_type == 0x0102_1994;
-    for size in [MAX_VALUE_BYTES, MAX_VALUE_BYTES + 4096].into_iter().take(if is_in_memory { 1 } else { 2 }) {
-        cluster.write("db", vec![0; size]);
+    let in_memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let large = MAX_VALUE_BYTES + 4096;
+    for (folder, size) in
+        [(cluster.path(""), MAX_VALUE_BYTES), (cluster.path(""), large), (in_memory.path().into(), large)]
+    {
+        std::fs::write(folder.join("db"), vec![0; size]).unwrap();
         let mut python = Command::new("python3");
-        let mut counter =
-            python.args(["-c", COUNTER]).current_dir(cluster.path("")).stdout(Stdio::piped()).spawn().unwrap();
+        let mut counter = python.args(["-c", COUNTER]).current_dir(&folder).stdout(Stdio::piped()).spawn().unwrap();
         counter.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-        let put = cluster.run("put db db --timeout 60s");
+        let put = cluster.run(&format!("put db {} --timeout 60s", folder.join("db").display()));
         counter.kill().and_then(|()| counter.wait()).unwrap();
         if put.ok {
             let value = cluster.run("get db").out;
