@@ -22,7 +22,7 @@ generator that a fork copies, so each child sent the same ids, and got the first
 | Rust | A generator in the client | no |
 | C++ | Seen to repeat after a fork | no |
 
-For the other SDKs, a put or delete with no condition reads a receipt that is named by the id and the object's attributes. A first attempt applies
+For the other SDKs, a put or delete with no condition reads a receipt that is named by the id and the request's headers. A first attempt applies
 whatever it finds. A retry that finds one succeeds only if the key is already as it would leave it, and otherwise gets 504. So nothing is
 dropped, and no such retry applies twice.
 

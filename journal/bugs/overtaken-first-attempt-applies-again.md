@@ -10,6 +10,8 @@
 write's receipt looks for marks from its own signing time on. If there is one, it is treated as a retry: success if the object is still as
 it would leave it, and otherwise 504. A call that was signed later is another call, and applies.
 
+[A later fix](slow-retry-with-a-shared-id-applies-twice.md) made this half of one rule.
+
 **Rejected.** A mark with no time: after one retry, forked workers would get 504 for minutes. The time of the receipt's write: that compares
 the client's clock with the cluster's, and a delete's receipt has none.
 

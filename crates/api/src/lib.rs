@@ -20,6 +20,9 @@ pub const CONTENT_TYPE: &str = "content-type";
 /// A cluster's id. An answer names the node's own. A request may name the one that it is meant for, and others refuse it.
 pub const CLUSTER: &str = "oncekv-cluster";
 
+/// The cluster's time of day, like a `Date`. It comes with routes, and with the refusal of a write whose own is too old.
+pub const NOW: &str = "oncekv-now";
+
 /// On an answer that refuses for overload: what the request waited for.
 pub const OVERLOAD: &str = "oncekv-overload";
 

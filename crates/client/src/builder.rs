@@ -75,8 +75,16 @@ impl Builder {
             .build(tls.wrap_connector(tcp));
         let authorization = self.token.as_deref().map(bearer).transpose()?;
         let routes = Mutex::new(Routes::new(endpoints, secure));
-        let (cluster, slow_uploads) = Default::default();
-        Ok(Client(Arc::new(Transport { http, authorization, timeout: self.timeout, routes, cluster, slow_uploads })))
+        let (cluster, clock, slow_uploads) = Default::default();
+        Ok(Client(Arc::new(Transport {
+            http,
+            authorization,
+            timeout: self.timeout,
+            routes,
+            cluster,
+            clock,
+            slow_uploads,
+        })))
     }
 
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// The routes of no keys, since only the cluster's id is wanted.
-const ASK: &str = "/v1/routes?start=0&end=0";
+pub(crate) const ASK: &str = "/v1/routes?start=0&end=0";
 /// Too short for an address to change hands.
 const TOLD_FOR: Duration = Duration::from_secs(1);
 const FOREIGN: &str = "the node there belongs to another cluster";

@@ -37,6 +37,7 @@
 
 mod ahead;
 mod builder;
+mod clock;
 mod deletion;
 mod diff;
 mod edit;

@@ -8,7 +8,7 @@ use crate::{
 };
 use bytes::Bytes;
 use http::{Response, StatusCode};
-use oncekv_api::{ErrorBody, IDEMPOTENCY_KEY};
+use oncekv_api::{ErrorBody, IDEMPOTENCY_KEY, NOW};
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
@@ -40,6 +40,8 @@ impl Setback {
             (StatusCode::TOO_MANY_REQUESTS, _) => Self::Busy(message),
             (StatusCode::SERVICE_UNAVAILABLE, "unavailable" | "unreadable")
             | (StatusCode::REQUEST_TIMEOUT, "bad_body") => Self::NotApplied(message),
+            // Its date was too old. The next attempt has the node's.
+            (StatusCode::BAD_REQUEST, _) if response.headers().contains_key(NOW) => Self::NotApplied(message),
             (StatusCode::PRECONDITION_FAILED, "condition_failed") => {
                 Self::Final(Error::ConditionFailed { current: version(&response) })
             }

@@ -2,6 +2,7 @@
 
 use crate::{
     Error,
+    clock::Clock,
     error::{is_tls_failure, root_cause},
     payload::{Body, Payload, Progress, Stage},
     routes::{Choice, Routes, Url},
@@ -46,6 +47,7 @@ pub(crate) struct Transport {
     pub routes: Mutex<Routes>,
     /// The id of the one cluster that we talk to, once an endpoint has told it.
     pub cluster: OnceLock<HeaderValue>,
+    pub clock: Clock,
     /// Each upload that is taking long holds a clone.
     pub slow_uploads: Arc<()>,
 }
@@ -237,9 +239,13 @@ impl Transport {
         finish: impl Fn(Response<Incoming>, Url) -> F,
     ) -> Result<T, Setback> {
         let vet = async || {
+            let ask = async {
+                let checks = self.vet(url).await?;
+                self.set_clock_for(url, call).await.map(|()| checks)
+            };
             tokio::select! {
                 biased;
-                checks = timeout(ANSWER_TIME, self.vet(url)) => checks.map_err(|_| Setback::Unreachable(LATE.into()))?,
+                checks = timeout(ANSWER_TIME, ask) => checks.map_err(|_| Setback::Unreachable(LATE.into()))?,
                 () = self.until_silent(url) => Err(Setback::Unreachable(SILENT.into())),
             }
         };
@@ -316,6 +322,7 @@ impl Transport {
         let headers = request.headers_mut();
         *headers = call.headers.clone();
         headers.extend(call.body.stated_size().map(|size| (header::CONTENT_LENGTH, size.into())));
+        headers.extend(self.clock.date_for(call).map(|date| (header::DATE, date)));
         headers.extend(self.authorization.clone().map(|token| (header::AUTHORIZATION, token)));
         headers.extend(self.cluster.get().map(|id| (const { HeaderName::from_static(CLUSTER) }, id.clone())));
         Ok((request, progress))
@@ -338,6 +345,7 @@ impl Transport {
         let was_refused = response.status() == StatusCode::MISDIRECTED_REQUEST;
         let foreign = if was_refused { Setback::Unreachable } else { Setback::InDoubt };
         self.note_answer(url, response.headers()).map_err(foreign)?;
+        self.clock.note_answer(response.headers());
         self.routes().heard_from(url).note_round_trip(began.elapsed());
         Ok(response)
     }

@@ -15,6 +15,7 @@ mod gather;
 mod head;
 mod ledger;
 mod listen;
+mod outlook;
 mod pages;
 mod seats;
 mod sending;
@@ -100,6 +101,7 @@ pub struct Gate {
     tasks: TaskTracker,
     /// When the node's last absence ended.
     back_at: watch::Sender<oncekv_types::Moment>,
+    outlook: std::sync::OnceLock<watch::Receiver<oncekv_types::Outlook>>,
 }
 
 impl Gate {
@@ -118,6 +120,7 @@ impl Gate {
             draining,
             tasks: TaskTracker::new(),
             back_at: watch::Sender::default(),
+            outlook: Default::default(),
         })
     }
 

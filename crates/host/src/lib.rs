@@ -101,6 +101,10 @@ impl Host {
         self.door.clone()
     }
 
+    pub fn outlook(&self) -> watch::Receiver<oncekv_types::Outlook> {
+        self.door.outlook.subscribe()
+    }
+
     /// When the node's last absence ended, for [`Service::call_sent_after`].
     pub fn back_at(&self) -> watch::Receiver<Moment> {
         self.door.back_at.subscribe()

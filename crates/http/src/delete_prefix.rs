@@ -26,7 +26,7 @@ impl Api {
             return Err(Failure::bad("bad_body", "this request takes no body; give its parameters in the query"));
         }
         // Even without the client's, a step that reaches its leader twice must not delete twice.
-        let idempotency_key = receive::idempotency_key(&call.head.headers)?;
+        let idempotency_key = receive::idempotency_key(&call)?;
         let idempotency_key = idempotency_key.unwrap_or_else(|| format!("{:x}", rand::random::<u128>()));
         let (began, mut deleted) = (Instant::now(), 0);
         while !rest.is_empty() {

@@ -98,7 +98,7 @@ fn key(call: &Call, path: &str, role: Role) -> Result<Key, Failure> {
 /// What all writes have in common.
 pub fn deletion(call: &Call, path: &str) -> Result<Write, Failure> {
     let (key, headers) = (key(call, path, Role::ReadWrite)?, &call.head.headers);
-    let idempotency_key = idempotency_key(headers)?;
+    let idempotency_key = idempotency_key(call)?;
     Ok(Write { key, change: Change::Delete, condition: conditions::condition(headers)?, idempotency_key, permit: None })
 }
 

@@ -53,6 +53,8 @@ struct Call {
     grant: Grant,
     /// The store, for as long as the grant holds.
     service: Arc<dyn Service>,
+    /// By the cluster's clock.
+    arrived: std::time::SystemTime,
 }
 
 impl Call {
@@ -128,7 +130,8 @@ impl Api {
         }
         let grant = self.access.authenticate(&head.headers).await?;
         receive::check_headers(&head)?;
-        let call = Call { query: Query::parse(uri.query())?, head, service: grant.guard(&self.service), grant };
+        let (service, arrived) = (grant.guard(&self.service), self.gate.time_of_day());
+        let call = Call { query: Query::parse(uri.query())?, head, service, grant, arrived };
         call.caller().answer_under(&call.grant);
         if !matches!(path, "/v1/scan" | "/v1/routes" | "/v1/status" | "/v1/delete-prefix") {
             call.query.finish()?;

@@ -30,7 +30,7 @@ impl Api {
         }
         let claims = claimed(headers, ["repr-digest", "digest"])?;
         let of_body = Claims::of(headers, ["content-digest", "content-md5"])?;
-        let large = self.large_for(call, &write);
+        let large = self.large(call).for_edit(&write);
         let (body, _reservation) = claimed_body(&large, upload, of_body).await?;
         let patch = match body.len() <= INLINE_BYTES {
             true => Patch::new(body, claims),

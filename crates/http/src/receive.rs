@@ -3,10 +3,10 @@
 use crate::{Api, Call, failure::Failure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
-use http::{HeaderMap, HeaderValue, Method, header, request::Parts};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, header, request::Parts};
 use http_body_util::BodyStream;
 use hyper::body::{Body as _, Frame};
-use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, RESTORE, RESTORE_PARTS};
+use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, NOW, RESTORE, RESTORE_PARTS};
 use oncekv_gate::{Reservation, Upload};
 use oncekv_large::{
     ATTEMPTS_WITHIN, Body, ClaimError, Claims, DIGEST_HEADERS, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged,
@@ -47,21 +47,29 @@ pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, F
     headers.get(name).map(decode).transpose().map_err(|_| Failure::bad("bad_header", format!("{name} is not UTF-8")))
 }
 
-pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
+pub fn idempotency_key(call: &Call) -> Result<Option<String>, Failure> {
+    let headers = &call.head.headers;
     match text(headers, IDEMPOTENCY_KEY)? {
         Some(text) if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&text.len()) => {
             Err(Failure::bad("bad_header", format!("an Idempotency-Key has 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes")))
         }
-        Some(_) if age(headers) > Some(ATTEMPTS_WITHIN) => Err(Failure::bad(
-            "bad_header",
-            "the Date is over five minutes old, so another attempt may have been applied and forgotten; nothing changed",
-        )),
+        Some(_) if age(call) > Some(ATTEMPTS_WITHIN) => {
+            let message = "the Date is over five minutes old, so another attempt may have been applied and forgotten";
+            let (name, now) = now_header(call);
+            Err(Failure::bad("bad_header", format!("{message}; nothing changed")).with(name, now))
+        }
         text => Ok(text.map(String::from)),
     }
 }
 
-fn age(headers: &HeaderMap) -> Option<Duration> {
-    httpdate::parse_http_date(headers.get(header::DATE)?.to_str().ok()?).ok()?.elapsed().ok()
+fn age(call: &Call) -> Option<Duration> {
+    let date = httpdate::parse_http_date(call.head.headers.get(header::DATE)?.to_str().ok()?).ok()?;
+    call.arrived.duration_since(date).ok()
+}
+
+/// Not `Date`, which is by this node's own clock, or by a proxy's.
+pub fn now_header(call: &Call) -> (HeaderName, HeaderValue) {
+    (HeaderName::from_static(NOW), httpdate::fmt_http_date(call.arrived).try_into().expect("a date is plain text"))
 }
 
 fn claims(headers: &HeaderMap) -> Result<Claims, ClaimError> {

@@ -2,7 +2,7 @@
 //!
 //! A route may lead to another cluster. So every answer names ours, and a request that names another is refused.
 
-use crate::{Api, Call, body::Reply, failure::Failure};
+use crate::{Api, Call, body::Reply, failure::Failure, receive::now_header};
 use http::{HeaderMap, HeaderName, StatusCode};
 use oncekv_api::{CLUSTER, RouteHint, RouteHints};
 use oncekv_types::{Error, Key, NodeId, Request, Response, Route, Space, Span};
@@ -32,7 +32,9 @@ impl Api {
     pub(crate) async fn routes(&self, mut call: Call) -> Result<Reply, Failure> {
         let span = call.query.span()?.0.intersection(&call.grant.span());
         call.query.finish()?;
-        self.counted_json(&call, || self.hints(&call, span.clone())).await
+        let mut reply = self.counted_json(&call, || self.hints(&call, span.clone())).await?;
+        reply.headers_mut().extend([now_header(&call)]);
+        Ok(reply)
     }
 
     async fn hints(&self, call: &Call, span: Span) -> Result<RouteHints, Failure> {

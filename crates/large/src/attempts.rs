@@ -6,9 +6,10 @@
 //! Invariant: no receipt that stood while a body was arriving has come and gone unseen.
 
 use crate::{Large, ReceiveError, calls::Store};
-use oncekv_types::{Change, Error, FirstWrite, Key, Outcome, Request, Response, Write};
+use oncekv_types::{Change, Error, FirstWrite, Key, Misfit, Outcome, Request, Response, Write};
 use std::{
-    sync::{Arc, OnceLock},
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 use tokio::time::{Instant, sleep};
@@ -19,23 +20,39 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// A receipt lasts 35 s longer than the five minutes in which an attempt may arrive.
 const FIRST_LOOK_WITHIN: Duration = Duration::from_secs(35);
 
+type Rounds = dyn Fn(usize) -> Option<String> + Send + Sync;
+
 pub(crate) struct Attempts {
     key: Key,
-    idempotency_keys: Vec<String>,
+    /// Gives each round's idempotency key.
+    rounds: Box<Rounds>,
+    /// By idempotency key. One that says only that a round went on may still be what a refusal is known by.
+    seen: Mutex<BTreeMap<String, FirstWrite>>,
     decided: OnceLock<FirstWrite>,
     /// Of a body that is in pieces.
     digest: OnceLock<u64>,
 }
 
 impl Attempts {
-    async fn look(&self, store: &Store) -> Result<Option<FirstWrite>, Error> {
-        if let Some(first) = self.decided.get() {
+    fn seen(&self) -> MutexGuard<'_, BTreeMap<String, FirstWrite>> {
+        self.seen.lock().expect("no holder panics")
+    }
+
+    async fn receipt(&self, store: &Store, text: &str) -> Result<Option<FirstWrite>, Error> {
+        if let Some(first) = self.seen().get(text) {
             return Ok(Some(*first));
         }
-        for (count, text) in (1..).zip(&self.idempotency_keys) {
-            let read = Request::receipt(self.key.clone(), text.clone());
-            let Response::Receipt(first) = store.service().call(read).await? else { break };
-            if count == self.idempotency_keys.len() || !matches!(first.outcome, Outcome::ConditionFailed { .. }) {
+        let read = Request::receipt(self.key.clone(), text.into());
+        let Response::Receipt(first) = store.service().call(read).await? else { return Ok(None) };
+        Ok(Some(*self.seen().entry(text.into()).or_insert(first)))
+    }
+
+    async fn look(&self, store: &Store) -> Result<Option<FirstWrite>, Error> {
+        for round in 0.. {
+            let Some(text) = (self.rounds)(round) else { break };
+            let Some(first) = self.receipt(store, &text).await? else { break };
+            let goes_on = matches!(first.outcome, Outcome::ConditionFailed { .. } | Outcome::Misfit(Misfit::TooLarge));
+            if !goes_on || (self.rounds)(round + 1).is_none() {
                 return Ok(Some(*self.decided.get_or_init(|| first)));
             }
         }
@@ -47,14 +64,19 @@ impl Large {
     /// For a request that writes `key` under the first of these idempotency keys, and goes on to the next whenever its
     /// condition fails.
     pub fn keyed(self, key: &Key, idempotency_keys: Vec<String>) -> Self {
-        let attempts = (!idempotency_keys.is_empty()).then(|| {
-            Arc::new(Attempts { key: key.clone(), idempotency_keys, decided: OnceLock::new(), digest: OnceLock::new() })
-        });
-        Self { attempts, ..self }
+        match idempotency_keys.is_empty() {
+            true => Self { attempts: None, ..self },
+            false => self.in_rounds(key, Box::new(move |round| idempotency_keys.get(round).cloned())),
+        }
     }
 
-    pub fn idempotency_key(&self, number: usize) -> Option<String> {
-        self.attempts.as_ref()?.idempotency_keys.get(number).cloned()
+    pub(crate) fn in_rounds(self, key: &Key, rounds: Box<Rounds>) -> Self {
+        let (seen, decided, digest) = Default::default();
+        Self { attempts: Some(Arc::new(Attempts { key: key.clone(), rounds, seen, decided, digest })), ..self }
+    }
+
+    pub fn idempotency_key(&self, round: usize) -> Option<String> {
+        (self.attempts.as_ref()?.rounds)(round)
     }
 
     /// The write of another attempt that has decided this request, if there is one by now.
@@ -63,13 +85,20 @@ impl Large {
         attempts.look(&self.store).await
     }
 
+    /// The receipt of one round, if it has one by now.
+    pub async fn receipt(&self, round: usize) -> Result<Option<FirstWrite>, Error> {
+        let Some((attempts, text)) = self.attempts.as_ref().zip(self.idempotency_key(round)) else { return Ok(None) };
+        attempts.receipt(&self.store, &text).await
+    }
+
     /// The request's own write must go this way. A body that turned out to be a repeat has not been stored.
     pub async fn write(&self, mut write: Write) -> Result<Outcome, Error> {
         let digest = self.attempts.as_ref().and_then(|attempts| attempts.digest.get().copied());
         if let Change::Put { guard: Some(guard), .. } = &mut write.change {
             guard.digest = digest;
         }
-        if let Some(first) = self.decided() {
+        let seen = || self.attempts.as_ref()?.seen().get(write.idempotency_key.as_ref()?).copied();
+        if let Some(first) = seen().or(self.decided().copied()) {
             return Ok(first.answer_for(write.change.fingerprint(), digest.or_else(|| write.change.digest())));
         }
         match self.store.service().call(Request::Write(write)).await? {

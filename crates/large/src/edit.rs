@@ -20,7 +20,15 @@ const TRIES: usize = 8;
 type Plan = (Result<Write, Misfit>, Option<Reservation>);
 
 impl Large {
-    /// As [`Large::write`], for a patch.
+    /// For a patch whose body is yet to come. Its first round is its leader's, under the client's own idempotency key.
+    pub fn for_edit(self, write: &Write) -> Self {
+        let Some(text) = write.idempotency_key.clone() else { return self };
+        // No header can have the others.
+        let rounds = move |round: usize| Some(round.checked_sub(1).map_or(text.clone(), |it| format!("{it}\n{text}")));
+        self.in_rounds(&write.key, Box::new(rounds))
+    }
+
+    /// As [`Large::write`], for a patch. Call it on what [`Large::for_edit`] gave.
     pub async fn edit(&self, write: Write, patch: Patch) -> Result<Outcome, Error> {
         match self.write(Write { change: Change::Patch(patch.clone()), ..write.clone() }).await? {
             Outcome::Misfit(Misfit::TooLarge) => Box::pin(self.edit_pieces(write, patch)).await,
@@ -30,13 +38,10 @@ impl Large {
 
     async fn edit_pieces(&self, write: Write, patch: Patch) -> Result<Outcome, Error> {
         let write = Write { change: Change::Patch(patch.clone()), permit: None, ..write };
-        let (mut round, mut tries) = (0u32, 0);
+        let (mut round, mut tries) = (1, 0);
         while tries < TRIES {
-            // The client's own key has the leader's refusal as its receipt. No header can have these.
-            let idempotency_key = write.idempotency_key.as_ref().map(|text| format!("{round}\n{text}"));
-            let large = self.clone().keyed(&write.key, Vec::from_iter(idempotency_key.clone()));
-            let write = Write { idempotency_key, ..write.clone() };
-            let (body, outcome) = match large.first_write().await? {
+            let write = Write { idempotency_key: self.idempotency_key(round), ..write.clone() };
+            let (body, outcome) = match self.receipt(round).await? {
                 Some(first) => (first.body, first.outcome),
                 None => {
                     tries += 1;
@@ -46,7 +51,7 @@ impl Large {
                         Err(misfit) if write.idempotency_key.is_none() => return Ok(Outcome::Misfit(misfit)),
                         Err(misfit) => refusal(&write, misfit),
                     };
-                    match (planned.change.fingerprint(), large.write(planned).await?) {
+                    match (planned.change.fingerprint(), self.write(planned).await?) {
                         // Another attempt has had this round, and its receipt says what came of that.
                         (_, Outcome::IdempotencyMismatch) => continue,
                         written => written,

@@ -92,6 +92,13 @@ impl Node {
         self.core.wants_log()
     }
 
+    pub fn outlook(&self) -> oncekv_types::Outlook {
+        self.core.cx().env(|env| oncekv_types::Outlook {
+            format: env.formats.active(),
+            clock_correction_seconds: (env.today().unix_ms as i64 - env.now.unix_ms as i64) / 1000,
+        })
+    }
+
     /// When its last absence ended. It takes no change that may have been sent before then.
     pub fn back_at(&self) -> oncekv_types::Moment {
         self.core.cx().env(|env| env.clock.back_at())

@@ -12,7 +12,7 @@ use crate::{
     write::put,
 };
 use http::{HeaderMap, StatusCode};
-use oncekv_types::{Attributes, Change, Condition, Item, Key, Outcome, Value, Version};
+use oncekv_types::{Attributes, Change, Condition, Item, Outcome, Value, Version};
 use s3s::{S3Error, S3Result, s3_error};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -93,14 +93,10 @@ impl Conditions {
 
     /// As in HTTP, a date counts only where no ETag was given.
     pub fn judge(&self, item: &Item) -> Verdict {
-        let etag = attributes::etag(item);
         let is_unmodified = |since: SystemTime| {
             item.is_unmodified_since(since.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
         };
-        // Release 0.3.0 spelled a version with a dash for its dot.
-        let is_version = |tag: &str| tag.contains('-') && tag.replace('-', ".").parse().ok() == Some(item.version);
-        let is_it =
-            |tag: &str| tag == "*" || tag.trim_matches('"') == etag.value() || is_version(tag.trim_matches('"'));
+        let is_it = |tag: &str| tag == "*" || attributes::has_etag(item, tag.trim_matches('"'));
         let wanted = match &self.if_match {
             Some(tags) => tags.split(',').any(|tag| is_it(tag.trim())),
             None => self.unmodified_since.is_none_or(is_unmodified),
@@ -132,26 +128,15 @@ impl Conditions {
     }
 
     /// The same condition in the store's terms, if it has them.
-    fn exact(&self) -> Option<Condition> {
+    pub fn exact(&self) -> Option<Condition> {
         let absent = Self { if_none_match: Some("*".into()), ..Self::default() };
         (*self == Self::default()).then(Condition::default).or((*self == absent).then(Condition::absent))
     }
 }
 
 impl Call<'_> {
-    /// What [`Self::write_if`] needs for these conditions.
-    pub fn target_for(&self, key: Key, idempotency_key: Option<String>, conditions: &Conditions) -> Target {
-        match conditions.exact() {
-            Some(_) => self.target(key, idempotency_key),
-            None => self.target_in_rounds(key, idempotency_key),
-        }
-    }
-
     /// Returns the time of a put. A retry gets the first answer, although the condition no longer holds.
     pub async fn write_if(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<u64> {
-        if *conditions == Conditions::default() && target.large.idempotency_key(0).is_none() {
-            return self.write_plainly(target, change).await?.ok_or_else(conflict);
-        }
         if let Some(condition) = conditions.exact() {
             return applied(self.write_object(target, 0, change, condition).await?)?.ok_or_else(precondition_failed);
         }
@@ -230,7 +215,10 @@ impl Call<'_> {
         if change != Change::Delete && !self.store.buckets.keep(&bucket).await? {
             return Err(no_such_bucket());
         }
-        let outcome = target.write(round, change, condition).await?;
+        let outcome = match &target.shared_id {
+            Some(own) => self.write_with_shared_id(own, round, change, condition).await?,
+            None => target.write(round, change, condition).await?,
+        };
         if matches!(outcome, Outcome::Stored { .. }) && !matches!(self.store.buckets.keep(&bucket).await, Ok(true)) {
             let message = "the object was written, but its bucket may have been deleted meanwhile";
             return Err(error::custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
@@ -255,10 +243,11 @@ pub fn applied(outcome: Outcome) -> S3Result<Option<u64>> {
         Outcome::Stored { modified_unix_ms, .. } => Ok(Some(modified_unix_ms)),
         Outcome::Deleted => Ok(Some(0)),
         Outcome::ConditionFailed { .. } => Ok(None),
-        Outcome::IdempotencyMismatch | Outcome::Misfit(_) => Err(error::custom(
-            StatusCode::UNPROCESSABLE_ENTITY,
-            "IdempotentParameterMismatch",
-            "this idempotency key was first used with another body",
-        )),
+        Outcome::IdempotencyMismatch | Outcome::Misfit(_) => Err(mismatch()),
     }
+}
+
+pub fn mismatch() -> S3Error {
+    let message = "this idempotency key was first used with another body";
+    error::custom(StatusCode::UNPROCESSABLE_ENTITY, "IdempotentParameterMismatch", message)
 }

@@ -56,7 +56,7 @@ impl Call<'_> {
 
     async fn delete(&self, bucket: &str, name: &str, conditions: &Conditions) -> S3Result {
         let key = self.object(Role::ReadWrite, bucket, name).await?;
-        let target = self.target_for(key, self.idempotency_key()?, conditions);
+        let target = self.object_target(key, self.idempotency_key()?, conditions, false, None).await?;
         self.write_if(&target, Change::Delete, conditions).await.map(drop)
     }
 }

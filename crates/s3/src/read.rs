@@ -16,7 +16,7 @@ use hyper::body::Frame;
 use oncekv_access::Role;
 use oncekv_gate::Download;
 use oncekv_large::{Content, Manifest, is_large, size_bytes};
-use oncekv_types::{ByteRange, Item, Key};
+use oncekv_types::{ByteRange, Format, Item, Key};
 use s3s::{Body, S3Error, S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 use std::ops;
 
@@ -32,7 +32,7 @@ impl Call<'_> {
         let key = self.object(Role::ReadOnly, &input.bucket, &input.key).await?;
         let conditions = Conditions::for_read(&self.headers);
         if conditions.revalidates() {
-            check(&conditions, &self.store.head(&key).await?.ok_or_else(no_such_key)?)?;
+            check(self.store.gate.format(), &conditions, &self.store.head(&key).await?.ok_or_else(no_such_key)?)?;
         }
         let range = input.range.map(|range| match range {
             Range::Int { first, last } => ByteRange::between(first, last),
@@ -40,7 +40,7 @@ impl Call<'_> {
         });
         let found = self.large().find(&key, range, |item| self.range_applies(item)).await;
         let found = found.map_err(failed)?.ok_or_else(no_such_key)?;
-        check(&conditions, &found.item)?;
+        check(self.store.gate.format(), &conditions, &found.item)?;
         let part = input.part_number.map(|number| (number, part_sizes(&found.item, Some(&found.bytes))));
         let Selection { bytes, content_range, headers } = self.select(&found.item, input.range, part)?;
         let body = match self.large().read(&key, found, bytes).await.map_err(failed)? {
@@ -59,7 +59,7 @@ impl Call<'_> {
             (item, stored) = (found.item, Some(found.bytes));
         }
         let part = input.part_number.map(|number| (number, part_sizes(&item, stored.as_deref())));
-        check(&Conditions::for_read(&self.headers), &item)?;
+        check(self.store.gate.format(), &Conditions::for_read(&self.headers), &item)?;
         let Selection { content_range, headers, .. } = self.select(&item, input.range, part)?;
         Ok(S3Response::with_headers(HeadObjectOutput { content_range, ..Default::default() }, headers))
     }
@@ -77,7 +77,10 @@ impl Call<'_> {
 
     /// A download that is resumed must not mix two versions.
     fn range_applies(&self, item: &Item) -> bool {
-        let is_current = |tag| attributes::etag(item).to_http_header().is_ok_and(|etag| etag == tag);
+        let is_current = |tag: &HeaderValue| {
+            let bare = tag.to_str().ok().and_then(|tag| tag.strip_prefix('"')?.strip_suffix('"'));
+            bare.is_some_and(|tag| attributes::has_etag(item, tag))
+        };
         self.headers.get(header::IF_RANGE).is_none_or(is_current)
     }
 
@@ -91,7 +94,7 @@ impl Call<'_> {
         let mut headers = attributes::to_headers(&item.attributes, attributes::describes);
         headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("application/octet-stream"));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
-        headers.extend(validators(item));
+        headers.extend(validators(item, self.store.gate.format()));
         for name in DOWNLOAD_HEADERS {
             if let Some(text) = screen::parameter(&self.uri, &format!("response-{name}")) {
                 let value = HeaderValue::from_bytes(text.as_bytes())
@@ -121,13 +124,13 @@ impl Call<'_> {
     }
 }
 
-fn check(conditions: &Conditions, item: &Item) -> S3Result {
+fn check(format: Format, conditions: &Conditions, item: &Item) -> S3Result {
     match conditions.judge(item) {
         Verdict::Holds => Ok(()),
         Verdict::Failed => Err(precondition_failed()),
         Verdict::NotModified => {
             let mut headers = attributes::to_headers(&item.attributes, |name| name == "cache-control");
-            headers.extend(validators(item));
+            headers.extend(validators(item, format));
             let mut answer = S3Error::new(S3ErrorCode::NotModified);
             answer.set_headers(headers);
             Err(answer)
@@ -135,10 +138,10 @@ fn check(conditions: &Conditions, item: &Item) -> S3Result {
     }
 }
 
-fn validators(item: &Item) -> [(HeaderName, HeaderValue); 2] {
+fn validators(item: &Item, format: Format) -> [(HeaderName, HeaderValue); 2] {
     let modified = httpdate::fmt_http_date(attributes::time(item.modified_unix_ms));
     [
-        (header::ETAG, attributes::etag(item).to_http_header().expect("an ETag is plain text")),
+        (header::ETAG, attributes::etag(item, format).to_http_header().expect("an ETag is plain text")),
         (header::LAST_MODIFIED, modified.try_into().expect("a date is plain text")),
     ]
 }

@@ -12,9 +12,9 @@ use crate::{
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
 use oncekv_large::{Body, Content, Digest, Large, MAX_PUT_BYTES, Staged, is_large, size_bytes};
-use oncekv_types::{Attributes, Change, Key, Value};
+use oncekv_types::{Attributes, Change, Error, Key, Value};
 use s3s::{S3Response, S3Result, dto::*, s3_error, stream::ByteStream};
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 /// An object that is being copied.
 pub struct Source {
@@ -49,14 +49,10 @@ impl Call<'_> {
         let (mut attributes, conditions) =
             (attributes::from_headers(&self.headers)?, Conditions::for_write(&self.headers)?);
         let (claims, body) = (Claims::of(&self.headers)?, body_of(input.body)?);
-        let target = self.target_for(key, self.idempotency_key()?, &conditions);
-        let Target { key, large } = &target;
-        let size_bytes = body.declared_bytes();
-        let receive = Box::pin(large.watching(large.receive(key, body, claims.digests())));
-        let (staged, digests) = match conditions == Conditions::default() {
-            true => self.receive_plainly(&target, size_bytes, receive).await?,
-            false => receive.await.map_err(bad_upload)?,
-        };
+        let target =
+            self.object_target(key, self.idempotency_key()?, &conditions, false, body.declared_bytes()).await?;
+        let receive = target.large.receive(&target.key, body, claims.digests());
+        let (staged, digests) = Box::pin(target.watching(receive)).await.map_err(bad_upload)?;
         let digests = claims.verify(self, digests)?;
         attributes.extend(digests.clone());
         self.commit(staged, attributes, |change| self.write_if(&target, change, &conditions)).await?;
@@ -66,28 +62,24 @@ impl Call<'_> {
     pub async fn copy_object(&self, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
         let key = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
         let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source).await?);
-        let idempotency_key = self.idempotency_key_for(|| self.copy_asked(&from))?;
-        let target = match from == key {
-            true => self.target_in_rounds(key, idempotency_key),
-            false => self.target_for(key, idempotency_key, &conditions),
+        let is_onto_itself = from == key;
+        let has_bare_key = self.is_beside_old_nodes() && !is_onto_itself && self.header("idempotency-key").is_some();
+        let idempotency_key = match has_bare_key {
+            true => self.idempotency_key()?,
+            false => self.idempotency_key_for(|| format!("{}\n{}", self.asked(), from.name()))?,
         };
+        let target = self.object_target(key, idempotency_key, &conditions, is_onto_itself, None).await?;
         let (digests, modified_unix_ms) = match self.copy(&from, &target, &conditions).await {
             Ok(copied) => copied,
-            Err(refusal) => self.first_copy(&target, refusal).await?,
+            Err(refusal) => match self.first_copy(&target, refusal).await? {
+                // The write under that key may be a copy of another source.
+                _ if has_bare_key => return Err(failed(Error::OutcomeUnknown)),
+                first => first,
+            },
         };
         let (e_tag, last_modified) = (etag(&digests), timestamp(modified_unix_ms));
         let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
         Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
-    }
-
-    /// All that bears on what a copy leaves, or on whether it may.
-    fn copy_asked(&self, from: &Key) -> String {
-        let starts =
-            ["if-", "x-amz-copy-source-", "x-amz-metadata-directive", "x-amz-checksum-", "x-amz-sdk-checksum-"];
-        let headers = self.headers.iter().filter(|(name, _)| starts.iter().any(|it| name.as_str().starts_with(it)));
-        let headers: BTreeSet<_> = headers.map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
-        serde_json::to_string(&(from.name(), attributes::from_headers(&self.headers).ok(), headers))
-            .expect("they are only text and bytes")
     }
 
     /// Returns the copy's digests and time.
@@ -124,13 +116,12 @@ impl Call<'_> {
     }
 
     async fn duplicate(&self, source: Source, target: &Target, digests: Digests) -> S3Result<(Staged, Attributes)> {
-        let Target { key, large } = target;
         let size_bytes = size_bytes(&source.found.item);
         let (staged, digests) = match source.read(0..size_bytes).await? {
             Content::Whole(bytes) => (Staged::whole(Value::new(bytes.clone())), digests.fed(bytes).await),
             Content::Pieces(pieces) => {
                 let body = Body::new(pieces, Some(size_bytes), MAX_PUT_BYTES).map_err(error::bad_copy)?;
-                large.watching(large.receive(key, body, digests)).await.map_err(error::bad_copy)?
+                target.watching(target.large.receive(&target.key, body, digests)).await.map_err(error::bad_copy)?
             }
         };
         Ok((staged, digests.finish()))

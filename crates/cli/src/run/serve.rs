@@ -44,6 +44,7 @@ impl Options {
         let s3_listener = bind("s3.listen", config.s3.listen)?;
 
         let gate = Gate::new(limits(&config), config.dir.clone());
+        gate.follow(host.outlook());
         let service = gate.date_calls(host.service(), host.back_at());
         let access = match admin {
             Some(admin) => Access::required(service.clone(), admin),

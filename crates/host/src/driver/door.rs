@@ -2,7 +2,7 @@
 
 use crate::{inbox::Inbox, uptime::Uptime};
 use oncekv_node::Event;
-use oncekv_types::{Answer, Error, Moment, Request, Service};
+use oncekv_types::{Answer, Error, Moment, Outlook, Request, Service};
 use std::{pin::Pin, time::Duration};
 use tokio::{
     sync::watch,
@@ -19,12 +19,19 @@ pub struct Door {
     inbox: watch::Sender<Option<Inbox>>,
     /// When the node's last absence ended.
     pub back_at: watch::Sender<Moment>,
+    pub outlook: watch::Sender<Outlook>,
     pub cluster_id: watch::Sender<Option<u128>>,
 }
 
 impl Door {
     pub fn new(began: Uptime) -> Self {
-        Self { began, inbox: Default::default(), back_at: Default::default(), cluster_id: Default::default() }
+        Self {
+            began,
+            inbox: Default::default(),
+            back_at: Default::default(),
+            outlook: Default::default(),
+            cluster_id: Default::default(),
+        }
     }
 
     pub fn lead_to(&self, inbox: Option<Inbox>) {

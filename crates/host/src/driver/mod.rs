@@ -37,9 +37,10 @@ impl Driver {
         peers.set_footing(node.footing());
         peers.recall(node.peers());
         let courier = Courier::new(peers, disk.clone(), inbox.clone(), deliveries)?;
+        door.outlook.send_replace(node.outlook());
         let turns = Loop::new(node, disk, inbox.clone(), outbox, began);
-        let back_at = door.back_at.clone();
-        threads::spawn("node", move || _ = end.send(turns.run(&stop, &back_at)))?;
+        let (back_at, outlook) = (door.back_at.clone(), door.outlook.clone());
+        threads::spawn("node", move || _ = end.send(turns.run(&stop, &back_at, &outlook)))?;
         Ok(Self { courier, inbox, ended })
     }
 

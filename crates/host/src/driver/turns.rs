@@ -46,7 +46,12 @@ impl Loop {
     }
 
     /// Returns once the node has stopped or failed, or the inbox has been closed.
-    pub fn run(mut self, stop: &CancellationToken, back_at: &watch::Sender<Moment>) -> Result<(), DiskError> {
+    pub fn run(
+        mut self,
+        stop: &CancellationToken,
+        back_at: &watch::Sender<Moment>,
+        outlook: &watch::Sender<oncekv_types::Outlook>,
+    ) -> Result<(), DiskError> {
         let (mut inputs, mut tick_at) = (Vec::new(), Moment::default());
         while !self.stopped {
             let wake_at = self.node.wake_at().map_or(tick_at, |at| at.min(tick_at));
@@ -57,6 +62,7 @@ impl Loop {
             if now.moment >= tick_at {
                 tick_at = now.moment + TICK;
                 self.tick(now, stop)?;
+                outlook.send_replace(self.node.outlook());
             }
             let effects = self.node.flush(now)?;
             if self.node.back_at() > *back_at.borrow() {

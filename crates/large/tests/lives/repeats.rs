@@ -4,8 +4,8 @@ use crate::{SIZE, world::*};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use oncekv_gate::Caller;
-use oncekv_large::{Body, MAX_PUT_BYTES, ReceiveError};
-use oncekv_types::{Attributes, Change, Condition, Error, Outcome, Write};
+use oncekv_large::{Body, MAX_PUT_BYTES, Manifest, ReceiveError};
+use oncekv_types::{Attributes, Change, Condition, Error, Outcome, Patch, Write};
 use std::{convert::Infallible, sync::atomic::Ordering::SeqCst};
 
 /// Puts as a front end does, with one idempotency key, and a body that takes this long.
@@ -89,4 +89,31 @@ async fn a_large_body_with_the_same_checksum_is_no_repeat() {
     assert_eq!(oncekv_types::checksum(&first), oncekv_types::checksum(&other));
     let stored = put(&node, &first, 0).await;
     assert_eq!([put(&node, &other, 0).await, put(&node, &first, 0).await], [Ok(Outcome::IdempotencyMismatch), stored]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again() {
+    let node = Process::alone();
+    let put_in_pieces = async || {
+        let large = node.request(Caller::default());
+        let bundle = large.open_bundle(&key(), &key()).await.unwrap();
+        let runs = vec![large.write_bytes(bundle, 0, "text".into()).await.unwrap()];
+        node.commit(large.stage(bundle, Manifest { runs }), Condition::default(), None).await.unwrap();
+    };
+    let append = async |seconds| {
+        let (change, idempotency_key) = (Change::Delete, Some("once".into()));
+        let write = Write { key: key(), change, condition: Condition::default(), idempotency_key, permit: None };
+        let large = node.request(Caller::default()).for_edit(&write);
+        let body = async {
+            pass(seconds).await;
+            node.store().forget_receipts();
+            Ok::<_, ReceiveError<Infallible>>(Patch::new("end 0 1\n!".into(), Default::default()).unwrap())
+        };
+        large.edit(write, large.watching(body).await.unwrap()).await
+    };
+    put_in_pieces().await;
+    let first = append(0).await;
+    assert!(matches!(first, Ok(Outcome::Stored { .. })) && node.get().await == "text!", "{first:?}");
+    put_in_pieces().await;
+    assert_eq!((append(700).await, node.get().await), (first, "text".into()));
 }

@@ -72,10 +72,20 @@ impl Service for Link {
                 Request::Routes(span) => Ok(Response::Routes { routes: routes(&store, &span), nodes: Vec::new() }),
                 Request::Write(Write { change: Change::Put { .. }, .. }) if is_full => Err(Error::NoSpace),
                 Request::Flush(_) if !has_guards => Ok(Response::Absent),
-                request => store.call(request).await,
+                request => store.call(request).await.map(as_for_pieces),
             }
         })
     }
+}
+
+/// The store in memory refuses every patch. A leader refuses those of a value in pieces, as too large.
+fn as_for_pieces(mut response: Response) -> Response {
+    if let Response::Written(Outcome::Misfit(misfit))
+    | Response::Receipt(oncekv_types::FirstWrite { outcome: Outcome::Misfit(misfit), .. }) = &mut response
+    {
+        *misfit = oncekv_types::Misfit::TooLarge;
+    }
+    response
 }
 
 /// A range for every five keys, so that bundles and runs are split.

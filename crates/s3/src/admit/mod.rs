@@ -39,6 +39,10 @@ pub fn for_library(request: Request<Body>, address: &Address) -> S3Result<Reques
     let target = if query.is_empty() { address.path.clone() } else { format!("{}?{}", address.path, query.join("&")) };
     let uri = target.parse().map_err(|_| s3_error!(InvalidURI))?;
 
+    // The library wants an XML body's length, and a body in chunks may state only this one.
+    if let Some(decoded_bytes) = head.headers.get("x-amz-decoded-content-length") {
+        head.headers.insert(http::header::CONTENT_LENGTH, decoded_bytes.clone());
+    }
     let wanted = head.headers.iter().filter(|(name, _)| LIBRARY_HEADERS.contains(&name.as_str()));
     let mut headers: HeaderMap = wanted.map(|(name, value)| (name.clone(), value.clone())).collect();
     if let Some(source) = screen::text(&head.headers, COPY_SOURCE) {

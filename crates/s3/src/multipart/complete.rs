@@ -4,7 +4,7 @@ use super::{MAX_PART_NUMBER, TIME_TO_TIDY, Upload, algorithm_of, no_such_upload,
 use crate::{
     attributes::{self, ETAG, PART_SIZES, UPLOAD},
     call::{Call, Reply},
-    conditions::Conditions,
+    conditions::{Conditions, mismatch},
     digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, Digests, checksum_fields, with_checksum},
     error::{failed, is_unknown, too_large},
     once::{Target, is_passing},
@@ -40,11 +40,16 @@ impl Call<'_> {
         let name = self.name_of_completion(&input, &named);
         let target = self.target_in_rounds(object.clone(), Some(name.clone()));
         let etag = composite_etag(named.iter().map(|part| part.e_tag.as_ref().map_or("", ETag::value)));
-        let attributes = match self.complete(&name, &upload, &input, named).await {
+        // A separate call with the same parts is judged anew, so a refusal is kept under the call's own key.
+        let call = self.target(object.clone(), self.idempotency_key_for(|| format!("{}\n{name}", self.asked()))?);
+        let attributes = match self.complete(&call, &name, &upload, &input, named).await {
             Ok(attributes) => attributes,
             Err(error) if is_passing(&error) => return Err(error),
             // An earlier attempt may be why the parts are gone, why the bundle has ended, or why the condition fails.
-            Err(refusal) => self.first_completion(&target, &input, etag, refusal).await?,
+            Err(refusal) => match self.first_completion(&target, &input, etag, refusal).await {
+                Ok(attributes) => attributes,
+                Err(refusal) => return Err(call.settle(refusal).await.err().unwrap_or_else(mismatch)),
+            },
         };
         if !matches!(tokio::time::timeout(TIME_TO_TIDY, self.store.drop_upload(&upload)).await, Ok(Ok(()))) {
             tracing::warn!("a completed upload is left for the sweep");
@@ -122,6 +127,7 @@ impl Call<'_> {
 
     async fn complete(
         &self,
+        call: &Target,
         name: &str,
         upload: &Upload,
         input: &CompleteMultipartUploadInput,
@@ -152,6 +158,7 @@ impl Call<'_> {
         attributes.extend(kind.map(|kind| (CHECKSUM_TYPE.into(), kind.into())));
         self.check_claims(input, size_bytes, &attributes)?;
         let staged = self.stage(upload, record, &parts).await?;
+        call.unless_refused().await?;
         let target = &self.count_completion(upload, name, &attributes[ETAG]).await?;
         let write = |value, attributes, guard| {
             let change = Change::Put { value, attributes, modified_unix_ms: None, guard };
@@ -187,7 +194,7 @@ impl Call<'_> {
                 from_there.try_next().await?.filter(|(key, _)| *key == wanted).ok_or_else(invalid_part)?;
             let sums_agree = checksum_fields!(claim)
                 .all(|(algorithm, sum)| sum.is_none() || sum.as_ref() == part.attributes.get(algorithm.header()));
-            if !sums_agree || claim.e_tag != Some(attributes::etag(&part)) {
+            if !sums_agree || claim.e_tag != Some(attributes::etag(&part, self.store.gate.format())) {
                 return Err(invalid_part());
             }
             if parts.last().is_some_and(|(_, before)| part_bytes(before) < MIN_PART_BYTES) {

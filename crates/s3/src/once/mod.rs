@@ -1,22 +1,25 @@
 //! Makes a call's retries take effect once, and never takes two calls for one.
 
+mod refusals;
 mod shared_ids;
 
 use crate::{
+    attributes,
     call::{Call, is_from},
-    conditions::{ATTEMPTS, applied},
+    conditions::{ATTEMPTS, Conditions, applied, mismatch},
     digests::md5_hex,
     error::{self, failed},
+    screen,
 };
 use http::StatusCode;
-use oncekv_large::{ATTEMPTS_WITHIN, Large};
-use oncekv_types::{Attributes, Change, Condition, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Version, Write};
-use s3s::{
-    S3Error, S3Result,
-    dto::{Timestamp, TimestampFormat},
-    s3_error,
+use oncekv_large::{ATTEMPTS_WITHIN, Large, ReceiveError};
+use oncekv_types::{
+    Attributes, Change, Condition, Format, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Version, Write,
 };
-use std::time::SystemTime;
+use s3s::{S3Error, S3Result, s3_error};
+use shared_ids::SharedId;
+use std::{collections::BTreeSet, time::SystemTime};
+use time::{OffsetDateTime, format_description::well_known::Iso8601};
 
 /// How the user agents begin whose SDK takes each invocation id from a cryptographic source. Others, such as those for
 /// C++, Java and Rust, use a generator that a fork or a snapshot copies, and then give separate calls one id.
@@ -37,7 +40,9 @@ impl Call<'_> {
     pub fn idempotency_key(&self) -> S3Result<Option<String>> {
         let invocation = || self.headers.get("amz-sdk-invocation-id").filter(|_| is_from(&self.headers, &UNIQUE_IDS));
         let Some(key) = self.headers.get("idempotency-key").or_else(invocation) else { return Ok(None) };
-        if self.signed_at().is_some_and(|time| time < Timestamp::from(SystemTime::now() - ATTEMPTS_WITHIN)) {
+        // A presigned URL may be sent at any time.
+        let signed_at = self.signed_at().filter(|_| self.headers.contains_key("authorization"));
+        if signed_at.is_some_and(|time| time < self.store.gate.time_of_day() - ATTEMPTS_WITHIN) {
             let message = "it was signed over five minutes ago, so another attempt may have been applied and forgotten";
             return Err(s3_error!(RequestTimeTooSkewed, "{message}; is the client's clock slow?"));
         }
@@ -57,34 +62,71 @@ impl Call<'_> {
         Ok(self.idempotency_key()?.map(with_asked))
     }
 
-    /// `None` for a presigned URL, which may be sent at any time.
-    fn signed_at(&self) -> Option<Timestamp> {
-        let time = self.header("x-amz-date").filter(|_| self.headers.contains_key("authorization"))?;
-        let [year, month, day_and_hour, minute, second] =
-            [0..4, 4..6, 6..11, 11..13, 13..16].map(|digits| time.get(digits));
-        Timestamp::parse(
-            TimestampFormat::DateTime,
-            &format!("{}-{}-{}:{}:{}", year?, month?, day_and_hour?, minute?, second?),
-        )
-        .ok()
+    /// Whether the client's next request may go to a node of release 0.3.0, and so must find things named as by that.
+    pub fn is_beside_old_nodes(&self) -> bool {
+        self.store.gate.format() < Format::FOURTH
+    }
+
+    /// All in the headers that bears on what a write leaves, or on whether it may, but for a copy's source.
+    pub fn asked(&self) -> String {
+        let starts =
+            ["if-", "x-amz-copy-source-", "x-amz-metadata-directive", "x-amz-checksum-", "x-amz-sdk-checksum-"];
+        let headers = self.headers.iter().filter(|(name, _)| starts.iter().any(|it| name.as_str().starts_with(it)));
+        let headers: BTreeSet<_> = headers.map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
+        serde_json::to_string(&(attributes::from_headers(&self.headers).ok(), headers))
+            .expect("they are only text and bytes")
+    }
+
+    fn signed_at(&self) -> Option<SystemTime> {
+        let time = screen::parameter(&self.uri, "X-Amz-Date").or(self.header("x-amz-date").map(Into::into))?;
+        OffsetDateTime::parse(&time, &Iso8601::DEFAULT).ok().map(SystemTime::from)
     }
 
     /// For a call that writes `key` once.
     pub fn target(&self, key: Key, idempotency_key: Option<String>) -> Target {
-        Target { large: self.large().keyed(&key, Vec::from_iter(idempotency_key)), key }
+        self.target_under(key, Vec::from_iter(idempotency_key))
     }
 
     /// For one that writes again whenever it loses a race. Each round has an idempotency key of its own. A retry goes
     /// through the same ones, and so meets the one that took effect.
     pub fn target_in_rounds(&self, key: Key, idempotency_key: Option<String>) -> Target {
         let of_rounds = |text| (0..ATTEMPTS).map(move |round| md5_hex(format!("{round} {text}").as_bytes()));
-        Target { large: self.large().keyed(&key, idempotency_key.into_iter().flat_map(of_rounds).collect()), key }
+        self.target_under(key, idempotency_key.into_iter().flat_map(of_rounds).collect())
+    }
+
+    fn target_under(&self, key: Key, idempotency_keys: Vec<String>) -> Target {
+        Target { large: self.large().keyed(&key, idempotency_keys), key, shared_id: None }
+    }
+
+    /// For a put, a copy or a delete of an object. `size_bytes` is that of its body.
+    pub async fn object_target(
+        &self,
+        key: Key,
+        idempotency_key: Option<String>,
+        conditions: &Conditions,
+        is_onto_itself: bool,
+        size_bytes: Option<u64>,
+    ) -> S3Result<Target> {
+        let is_in_rounds = is_onto_itself || conditions.exact().is_none();
+        // With a condition, one call's success must never pass for another's.
+        let shared_id = match idempotency_key.is_none() && *conditions == Conditions::default() {
+            true => self.shared_id(&key, if is_in_rounds { ATTEMPTS } else { 1 }, size_bytes).await?,
+            false => None,
+        };
+        let target = match is_in_rounds {
+            true => self.target_in_rounds(key, idempotency_key),
+            false => self.target(key, idempotency_key),
+        };
+        Ok(Target { shared_id, ..target })
     }
 
     /// The digests and the time that an applied copy was answered with. The digests go with the version that it wrote.
-    pub async fn first_copy(&self, target: &Target, refusal: S3Error) -> S3Result<(Attributes, u64)> {
-        let Some(Outcome::Stored { version, modified_unix_ms }) = target.applied_despite(&refusal).await? else {
-            return Err(refusal);
+    pub async fn first_copy(&self, target: &Target, error: S3Error) -> S3Result<(Attributes, u64)> {
+        if let Some(own) = target.shared_id.as_ref().filter(|own| own.may_have_applied() && !is_passing(&error)) {
+            return Err(self.leave_unknown(own).await);
+        }
+        let Outcome::Stored { version, modified_unix_ms } = target.settle(error).await? else {
+            return Err(mismatch());
         };
         let written = self.store.head(&target.key).await?.filter(|item| item.version == version);
         Ok((written.as_ref().map(derived).unwrap_or_default(), modified_unix_ms))
@@ -99,9 +141,18 @@ pub fn derived(item: &Item) -> Attributes {
 pub struct Target {
     pub key: Key,
     pub large: Large,
+    pub shared_id: Option<Box<SharedId>>,
 }
 
 impl Target {
+    /// Runs what takes in the call's body, so that no receipt of its write comes and goes unseen.
+    pub async fn watching<T, E>(
+        &self,
+        receive: impl Future<Output = Result<T, ReceiveError<E>>>,
+    ) -> Result<T, ReceiveError<E>> {
+        self.shared_id.as_ref().map_or(self, |own| &own.named).large.watching(receive).await
+    }
+
     /// Changes nothing, and leaves a receipt.
     pub async fn leave_mark(&self) -> S3Result {
         self.write(0, Change::Delete, Condition::version(Version::default())).await.map(drop)

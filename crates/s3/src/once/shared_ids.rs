@@ -1,121 +1,183 @@
-//! Retries from an SDK that may give separate calls one invocation id. A receipt under such an id may be another call's.
+//! Writes with no condition from an SDK that may give separate calls one invocation id.
 //!
-//! A retry that finds a receipt neither applies nor takes that for its own: it succeeds only if the key already is as it
-//! would leave it, and otherwise its outcome is unknown. A first attempt applies all the same, unless its own retry may
-//! have overtaken it. So a retry leaves a mark before it can succeed, named by when it was signed.
+//! Attempts whose id and headers are the same have one name, which is known before any body. The first to write does so
+//! under that name, and alone in the common case. Every other attempt leaves a mark and then looks for marks, so that of
+//! two that may belong to one call, at least one sees the other:
 //!
-//! A receipt is named by the body too, and may expire while a retry's body arrives. So a long put first leaves a mark that
-//! is named without it. That expires no later, and a retry that sees it come to an end doesn't apply.
+//! | Attempt | Its mark | Is barred by | If the name is taken |
+//! |---|---|---|---|
+//! | First | `Written` | `Answered`, by a retry that was signed no earlier | It is another call, and writes unless it is barred |
+//! | Retry | `Answered` | `Written` | It doesn't write |
+//!
+//! One that doesn't write gets success only if the object is as it would leave it. Otherwise its outcome is unknown.
 
 use super::Target;
 use crate::{
     call::Call,
-    conditions::applied,
     digests::md5_hex,
-    error::{bad_upload, custom, failed},
+    error::{custom, failed},
 };
 use futures_util::future::try_join_all;
 use http::StatusCode;
-use oncekv_large::{ATTEMPTS_WITHIN, ReceiveError};
-use oncekv_types::{Change, Condition, Outcome, Request, Response};
-use s3s::{S3Result, StdError, dto::TimestampFormat};
+use oncekv_large::{ATTEMPTS_WITHIN, is_reserved};
+use oncekv_types::{Attributes, Change, Condition, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Request, Response};
+use s3s::{S3Error, S3Result};
+use std::time::{Duration, Instant, SystemTime};
 
-/// Retries that were signed within one period share a mark.
-const PERIOD_SECONDS: u64 = 20;
-/// A shorter body outlasts a receipt only at under 4 KB/s.
-const LONG_BYTES: u64 = 1 << 20;
+/// Marks are named by the client's time, in such periods. So each lasts five minutes, though a receipt can't be renewed.
+const PERIOD: Duration = Duration::from_secs(20);
+const PERIODS: u64 = ATTEMPTS_WITHIN.as_secs() / PERIOD.as_secs();
+
+#[derive(Clone, Copy, Debug)]
+enum Mark {
+    /// The call may have been applied, whatever the name's receipt says.
+    Written,
+    /// The call may have been told of success.
+    Answered,
+}
+
+/// One attempt, and what it found when it arrived. That may expire while its body does.
+pub struct SharedId {
+    /// Writes under the name.
+    pub named: Target,
+    name: String,
+    is_retry: bool,
+    /// Since 1970, by the client's clock.
+    signed: Duration,
+    arrived: Instant,
+    was_taken: bool,
+    /// A replica of release 0.3.0 was asked, and can't tell whether the name is taken.
+    is_blind: bool,
+    was_barred: bool,
+}
+
+impl SharedId {
+    /// Whether a refusal of this attempt may be untrue of its call.
+    pub fn may_have_applied(&self) -> bool {
+        self.is_retry && (self.was_taken || self.was_barred)
+    }
+
+    fn period(&self, mark: Mark) -> u64 {
+        let since_signed = if let Mark::Written = mark { self.arrived.elapsed() } else { Duration::ZERO };
+        (self.signed + since_signed).as_secs() / PERIOD.as_secs()
+    }
+}
 
 impl Call<'_> {
-    /// Runs what takes in the body of a put with no condition.
-    pub async fn receive_plainly<T>(
+    /// `None` unless the SDK numbers its attempts. The write may take this many `rounds`.
+    pub(super) async fn shared_id(
         &self,
-        target: &Target,
+        key: &Key,
+        rounds: usize,
         size_bytes: Option<u64>,
-        receive: impl Future<Output = Result<T, ReceiveError<StdError>>>,
-    ) -> S3Result<T> {
-        let is_long = size_bytes.is_none_or(|bytes| bytes >= LONG_BYTES);
-        let Some((id, is_retry)) = self.attempt().filter(|_| is_long && target.large.idempotency_key(0).is_none())
-        else {
-            return receive.await.map_err(bad_upload);
+    ) -> S3Result<Option<Box<SharedId>>> {
+        let Some((id, is_retry)) = self.attempt() else { return Ok(None) };
+        let body = (size_bytes, self.header("content-md5"), self.header("x-amz-content-sha256"));
+        let name =
+            md5_hex(format!("{id}\n{body:?}\n{:?}\n{}", self.header("x-amz-copy-source"), self.asked()).as_bytes());
+        let mut names: Vec<_> = (0..rounds).map(|round| format!("{round}\n{name}")).collect();
+        // Release 0.3.0 names a write by its id alone. A call may be retried across the end of an upgrade.
+        let is_old_name = self.is_beside_old_nodes() && rounds == 1;
+        let other_name = if is_old_name { std::mem::replace(&mut names[0], id.into()) } else { id.into() };
+        let read = |name| self.store.service.call(Request::receipt(key.clone(), name));
+        let found =
+            try_join_all([Some(names[0].clone()), is_retry.then_some(other_name)].into_iter().flatten().map(read));
+        let found = found.await.map_err(failed)?;
+        let was_taken = found.iter().any(|it| matches!(it, Response::Receipt(_)));
+        let is_blind = !was_taken && found.iter().any(|it| !matches!(it, Response::Done));
+        let named = self.target_under(key.clone(), names);
+        let signed = self.signed_at().unwrap_or_else(|| self.store.gate.time_of_day());
+        let signed = signed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let mut own =
+            SharedId { named, name, is_retry, signed, arrived: Instant::now(), was_taken, is_blind, was_barred: false };
+        own.was_barred = match is_retry {
+            true => self.is_barred(&own).await?,
+            false => was_taken && self.mark_and_look(&own).await?,
         };
-        let name = md5_hex(format!("received\n{id} {size_bytes:?}").as_bytes());
-        let [watched, mark] = [(); 2].map(|()| self.target(target.key.clone(), Some(name.clone())));
-        let is_left = async |mark: &Target| mark.large.first_write().await.map(|it| it.is_some()).map_err(failed);
-        let (received, has_expired) = if is_retry {
-            is_left(&watched).await?;
-            let received = watched.large.watching(receive).await.map_err(bad_upload)?;
-            (received, is_left(&watched).await? && !is_left(&mark).await?)
-        } else {
-            (receive.await.map_err(bad_upload)?, false)
-        };
-        mark.leave_mark().await?;
-        if has_expired {
-            let message = "an earlier attempt may have been applied, and was forgotten while this one arrived";
-            return Err(custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
-        }
-        Ok(received)
-    }
-
-    /// For a write with no condition and no idempotency key. Returns the time of a put.
-    pub async fn write_plainly(&self, target: &Target, change: Change) -> S3Result<Option<u64>> {
-        let mut named = None;
-        if let Some((id, is_retry)) = self.attempt() {
-            let name = name(id, &change);
-            let mark = |period: u64| self.target(target.key.clone(), Some(format!("retried\n{name} {period}")));
-            let period = self.signed_unix_seconds().unwrap_or_default() / PERIOD_SECONDS;
-            match self.store.service.call(Request::receipt(target.key.clone(), name.clone())).await.map_err(failed)? {
-                // A call that gets in between is the same write, at a moment at which this one may take effect too.
-                Response::Done => named = Some(self.target(target.key.clone(), Some(name.clone()))),
-                Response::Receipt(first) if is_retry => {
-                    let answer = self.if_still_so(target, first.outcome).await?;
-                    return mark(period).leave_mark().await.map(|()| answer);
-                }
-                Response::Receipt(first) => {
-                    // Its own retry was signed no earlier, and by the same clock.
-                    let periods = period..=period + ATTEMPTS_WITHIN.as_secs() / PERIOD_SECONDS;
-                    let looks = periods.map(mark).map(|mark| async move { mark.large.first_write().await });
-                    if try_join_all(looks).await.map_err(failed)?.iter().any(Option::is_some) {
-                        return self.if_still_so(target, first.outcome).await;
-                    }
-                }
-                _ => {}
-            }
-            if is_retry {
-                mark(period).leave_mark().await?;
-            }
-        }
-        applied(self.write_object(named.as_ref().unwrap_or(target), 0, change, Condition::default()).await?)
-    }
-
-    fn signed_unix_seconds(&self) -> Option<u64> {
-        let mut text = Vec::new();
-        self.signed_at()?.format(TimestampFormat::EpochSeconds, &mut text).ok()?;
-        Some(str::from_utf8(&text).ok()?.parse::<f64>().ok()?.round() as u64)
+        Ok(Some(Box::new(own)))
     }
 
     /// The invocation id, and whether the SDK has tried before.
     fn attempt(&self) -> Option<(&str, bool)> {
         let number = self.header("amz-sdk-request")?.split(';').find_map(|it| it.trim().strip_prefix("attempt="))?;
-        Some((self.header("amz-sdk-invocation-id")?, number.parse::<u32>().ok()? > 1))
+        let id = self.header("amz-sdk-invocation-id").filter(|id| (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len()));
+        Some((id?, number.parse::<u32>().ok()? > 1))
     }
 
-    async fn if_still_so(&self, target: &Target, first: Outcome) -> S3Result<Option<u64>> {
-        let written = if let Outcome::Stored { version, .. } = first { Some(version) } else { None };
-        if self.store.head(&target.key).await?.map(|item| item.version) == written {
-            return applied(first);
+    pub async fn write_with_shared_id(
+        &self,
+        own: &SharedId,
+        round: usize,
+        change: Change,
+        condition: Condition,
+    ) -> S3Result<Outcome> {
+        if !own.was_taken {
+            if own.is_retry && self.mark_and_look(own).await? {
+                return Err(self.leave_unknown(own).await);
+            }
+            // If another call has got in since this one arrived, this one counts as just before it.
+            match own.named.write(round, change.clone(), condition.clone()).await? {
+                Outcome::IdempotencyMismatch => {}
+                Outcome::Stored { .. } | Outcome::Deleted if own.is_blind => {
+                    return self.if_so_already(&own.named.key, &change).await?.ok_or_else(unknown);
+                }
+                outcome => return Ok(outcome),
+            }
         }
-        let message = "another attempt may have been applied, and the object has changed since";
-        Err(custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message))
+        if !own.is_retry && !self.mark_and_look(own).await? {
+            return self.target(own.named.key.clone(), None).write(round, change, condition).await;
+        }
+        match self.if_so_already(&own.named.key, &change).await? {
+            Some(outcome) if !own.is_retry || !self.mark_and_look(own).await? => Ok(outcome),
+            _ => Err(self.leave_unknown(own).await),
+        }
+    }
+
+    /// Whether this attempt is barred. One that is known to be leaves no mark, which would only bar more.
+    async fn mark_and_look(&self, own: &SharedId) -> S3Result<bool> {
+        if own.was_barred {
+            return Ok(true);
+        }
+        let mark = if own.is_retry { Mark::Answered } else { Mark::Written };
+        self.mark(own, mark, own.period(mark)).leave_mark().await?;
+        self.is_barred(own).await
+    }
+
+    async fn is_barred(&self, own: &SharedId) -> S3Result<bool> {
+        let mark = if own.is_retry { Mark::Written } else { Mark::Answered };
+        let period = own.period(mark);
+        let periods =
+            if own.is_retry { period.saturating_sub(PERIODS)..=period + 1 } else { period..=period + PERIODS };
+        let looks = periods.map(|period| async move { self.mark(own, mark, period).large.first_write().await });
+        Ok(try_join_all(looks).await.map_err(failed)?.iter().any(Option::is_some))
+    }
+
+    fn mark(&self, own: &SharedId, mark: Mark, period: u64) -> Target {
+        self.target(own.named.key.clone(), Some(format!("{mark:?} {period}\n{}", own.name)))
+    }
+
+    /// The SDK will try again, and by then what stopped this attempt may have expired.
+    pub(super) async fn leave_unknown(&self, own: &SharedId) -> S3Error {
+        let _or_the_receipt_must_do = self.mark(own, Mark::Written, own.period(Mark::Written)).leave_mark().await;
+        unknown()
+    }
+
+    async fn if_so_already(&self, key: &Key, change: &Change) -> S3Result<Option<Outcome>> {
+        // The ETag is among them.
+        fn public(attributes: &Attributes) -> impl Iterator<Item = (&String, &String)> {
+            attributes.iter().filter(|(name, _)| !is_reserved(name))
+        }
+        Ok(match (change, self.store.head(key).await?) {
+            (Change::Delete, None) => Some(Outcome::Deleted),
+            (Change::Put { attributes, .. }, Some(item)) if public(attributes).eq(public(&item.attributes)) => {
+                Some(Outcome::Stored { version: item.version, modified_unix_ms: item.modified_unix_ms })
+            }
+            _ => None,
+        })
     }
 }
 
-/// Only writes that leave the same object share a name. Its ETag is among the attributes.
-fn name(id: &str, change: &Change) -> String {
-    let attributes = match change {
-        Change::Put { attributes, .. } => {
-            attributes.iter().filter(|(name, _)| !oncekv_large::is_reserved(name)).collect()
-        }
-        _ => Vec::new(),
-    };
-    md5_hex(serde_json::to_string(&(id, attributes)).expect("they are only text").as_bytes())
+fn unknown() -> S3Error {
+    let message = "this call may have been applied, by another attempt perhaps, and the object may have changed since";
+    custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message)
 }

@@ -1,8 +1,10 @@
 //! A body is stored only if it arrives whole and as it was signed, and never with its framing.
 
 use crate::client::{Request, Server, sha256};
+use base64::prelude::*;
 use oncekv_large::MAX_PUT_BYTES;
 use oncekv_types::Space;
+use s3s::crypto::{Checksum, Crc32};
 
 const CRC32_OF_HELLO: &str = "NhCmhg==";
 
@@ -103,4 +105,27 @@ async fn an_empty_put_that_expects_to_continue_ends_its_connection() {
     let put = server.request("PUT", "/docs/a").unsigned_header("expect", "100-continue");
     let answer = put.unsigned_header("connection", "keep-alive").send().await;
     assert_eq!((&*answer.outcome(), answer.header("connection")), ("200", Some("close")));
+}
+
+#[tokio::test]
+async fn an_xml_body_may_come_in_chunks() {
+    let server = Server::open().await;
+    let xml = "<Delete><Object><Key>a</Key></Object></Delete>";
+    let delete = server.request("POST", "/docs?delete=").header("content-encoding", "aws-chunked");
+    let sum = BASE64_STANDARD.encode(Crc32::checksum(xml.as_bytes()));
+    let framed = format!("{:x}\r\n{xml}\r\n0\r\nx-amz-checksum-crc32:{sum}\r\n\r\n", xml.len());
+    let unsigned = delete.clone().header("x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER");
+    let unsigned = unsigned.header("x-amz-decoded-content-length", xml.len());
+    let unsigned = unsigned.header("x-amz-trailer", "x-amz-checksum-crc32");
+    let with_no_length = unsigned.clone().unsigned_header("content-length", "");
+    let with_no_length = with_no_length.unsigned_header("transfer-encoding", "chunked");
+    for (number, request) in (0..).zip([
+        delete.clone().signed_chunks(&[&xml[..9], &xml[9..]]),
+        unsigned.clone().body(&*framed).sign().0,
+        with_no_length.body(format!("{:x}\r\n{framed}\r\n0\r\n\r\n", framed.len())).sign().0,
+    ]) {
+        server.put("/docs/a", "text").await;
+        let answer = request.send_as_it_is().await;
+        assert_eq!([answer.outcome(), server.get("/docs/a").await.outcome()], ["200", "404 NoSuchKey"], "{number}");
+    }
 }

@@ -6,5 +6,8 @@ mod faults;
 mod guards;
 mod meanings;
 mod memory;
+mod outlooks;
+mod refusals;
 mod retries;
+mod shared_ids;
 mod uploads;

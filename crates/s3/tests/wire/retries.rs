@@ -5,12 +5,12 @@ use crate::{
     uploads::upload,
 };
 
-async fn outcome(request: &Request) -> String {
+pub async fn outcome(request: &Request) -> String {
     request.clone().send().await.outcome()
 }
 
 /// From an SDK whose ids may repeat.
-fn attempt(server: &Server, method: &'static str, number: u32) -> Request {
+pub fn attempt(server: &Server, method: &'static str, number: u32) -> Request {
     let request = server.request(method, "/docs/a").call("same").unsigned_header("user-agent", "aws-sdk-java/2.31.0");
     request.header("amz-sdk-request", format!("attempt={number}; max=4"))
 }

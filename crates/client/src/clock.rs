@@ -1,0 +1,57 @@
+//! Dates each attempt that has an idempotency key, so that a node refuses one which was held until its receipt had gone.
+//!
+//! The date is by the cluster's clock, which comes with routes and with that refusal. So ours may be wrong.
+
+use crate::{
+    identity::ASK,
+    payload::Payload,
+    routes::Url,
+    setback::Setback,
+    transport::{Call, Transport},
+};
+use http::{HeaderMap, HeaderValue};
+use oncekv_api::{IDEMPOTENCY_KEY, NOW};
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::{Duration, SystemTime},
+};
+
+/// What the cluster's clock showed, and what ours did then.
+#[derive(Default)]
+pub(crate) struct Clock(Mutex<Option<(SystemTime, SystemTime)>>);
+
+impl Clock {
+    fn reading(&self) -> MutexGuard<'_, Option<(SystemTime, SystemTime)>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn note_answer(&self, headers: &HeaderMap) {
+        if let Some(theirs) = headers.get(NOW).and_then(|now| httpdate::parse_http_date(now.to_str().ok()?).ok()) {
+            *self.reading() = Some((theirs, SystemTime::now()));
+        }
+    }
+
+    pub fn date_for(&self, call: &Call) -> Option<HeaderValue> {
+        call.headers.contains_key(IDEMPOTENCY_KEY).then(|| {
+            let reading = *self.reading();
+            let now = reading.map(|(theirs, ours)| theirs + ours.elapsed().unwrap_or(Duration::ZERO));
+            httpdate::fmt_http_date(now.unwrap_or_else(SystemTime::now)).try_into().expect("a date is plain text")
+        })
+    }
+}
+
+impl Transport {
+    /// A stream may not give its bytes a second time, so its first attempt must not be refused for our clock.
+    pub async fn set_clock_for(&self, url: &Url, call: &Call) -> Result<(), Setback> {
+        if matches!(call.body, Payload::Streamed { .. }) && self.clock.reading().is_none() {
+            match self.ask(url, ASK).await {
+                Err(Setback::InDoubt(why)) => return Err(Setback::Unreachable(why)),
+                Err(Setback::Final(_)) | Ok(_) => {}
+                Err(setback) => return Err(setback),
+            }
+            // A node that tells no time looks at no date.
+            self.clock.reading().get_or_insert((SystemTime::now(), SystemTime::now()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! Attempts are dated by the cluster's clock, against a node that refuses old dates as a real one does.
+
+use bytes::Bytes;
+use futures_util::stream;
+use http::{Request, Response};
+use http_body_util::Full;
+use oncekv_client::Client;
+use oncekv_gate::{Gate, Limits, Upload};
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, SystemTime},
+};
+use tokio::net::TcpListener;
+
+/// Gives a client of a node whose clock is that far ahead, and the status of each write.
+async fn start(ahead: Duration, has_routes: bool) -> (Client, Arc<Mutex<Vec<u16>>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::builder(&format!("http://{}", listener.local_addr().unwrap())).build().unwrap();
+    let statuses = Arc::new(Mutex::new(Vec::new()));
+    let seen = statuses.clone();
+    let respond = move |request: Request<Upload>| {
+        let now = SystemTime::now() + ahead;
+        let timed = Response::builder().header("oncekv-now", httpdate::fmt_http_date(now));
+        let date = request.headers().get("date").map(|it| httpdate::parse_http_date(it.to_str().unwrap()).unwrap());
+        let head = match date {
+            _ if request.method().is_safe() && has_routes => timed,
+            _ if request.method().is_safe() => Response::builder(),
+            Some(date) if date + Duration::from_secs(300) < now => timed.status(400),
+            Some(_) => Response::builder().header("etag", "\"v1\""),
+            None => Response::builder().status(428),
+        };
+        let response = head.body(Full::new(Bytes::from(r#"{"routes":[]}"#))).unwrap();
+        seen.lock().unwrap().extend((!request.method().is_safe()).then(|| response.status().as_u16()));
+        std::future::ready(response)
+    };
+    Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()).listen(listener, None, respond);
+    (client, statuses)
+}
+
+#[tokio::test]
+async fn a_write_has_a_date_and_a_slow_clock_costs_it_one_attempt() {
+    for (ahead_s, wanted) in [(0, &[200, 200][..]), (3600, &[400, 200, 200])] {
+        let (client, statuses) = start(Duration::from_secs(ahead_s), false).await;
+        client.put("a", "text").exactly_once().await.unwrap();
+        client.delete("a").exactly_once().await.unwrap();
+        assert_eq!(*statuses.lock().unwrap(), wanted);
+    }
+}
+
+#[tokio::test]
+async fn a_stream_is_not_refused_for_a_slow_clock() {
+    let (client, statuses) = start(Duration::from_secs(3600), true).await;
+    client.put_stream("a", Some(4), || Ok(stream::iter([Ok(Bytes::from("text"))]))).exactly_once().await.unwrap();
+    assert_eq!(*statuses.lock().unwrap(), [200]);
+}

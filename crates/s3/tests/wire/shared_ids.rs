@@ -1,0 +1,78 @@
+//! SDKs whose ids may repeat: copies, short bodies, and calls that come second to a name.
+
+use crate::{
+    client::{Request, Server},
+    retries::{attempt, outcome},
+};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// Sends it, and has all receipts expire once the server has made that many calls to the store for it.
+async fn outlasting_receipts(server: &Server, request: Request, calls: u64) -> String {
+    let before = server.store.calls();
+    server.store.delay(Duration::from_millis(100));
+    let expire = async {
+        while server.store.calls() < before + calls {
+            sleep(Duration::from_millis(1)).await;
+        }
+        server.store.forget_receipts();
+    };
+    let (answer, ()) = tokio::join!(outcome(&request), expire);
+    server.store.delay(Duration::ZERO);
+    answer
+}
+
+#[tokio::test]
+async fn a_retried_copy_or_short_put_that_outlasts_the_receipt_does_not_apply_again() {
+    for is_copy in [true, false] {
+        let server = Server::open().await;
+        server.put("/docs/source", "first").await;
+        let write = |number| match is_copy {
+            true => attempt(&server, "PUT", number).header("x-amz-copy-source", "docs/source"),
+            false => attempt(&server, "PUT", number).body("first"),
+        };
+        assert_eq!(outcome(&write(1)).await, "200");
+        server.put("/docs/a", "later").await;
+        assert_eq!(outlasting_receipts(&server, write(2), 2).await, "504 InternalError");
+        assert_eq!(outcome(&write(3)).await, "504 InternalError");
+        assert_eq!(server.get("/docs/a").await.body, "later");
+    }
+}
+
+#[tokio::test]
+async fn a_retried_copy_is_not_applied_again_or_refused_for_what_has_become_of_its_source() {
+    for (source, meanwhile) in [("source", "PUT"), ("source", "DELETE"), ("a", "PUT")] {
+        let server = Server::open().await;
+        server.put(&format!("/docs/{source}"), "first").await;
+        let copy = |number| attempt(&server, "PUT", number).header("x-amz-copy-source", format!("docs/{source}"));
+        let copy = |number| copy(number).header("x-amz-metadata-directive", "REPLACE").header("x-amz-meta-old", 1);
+        assert_eq!([outcome(&copy(1)).await, outcome(&copy(2)).await], ["200"; 2]);
+        server.request(meanwhile, &format!("/docs/{source}")).send().await;
+        server.put("/docs/a", "later").await;
+        assert_eq!(outcome(&copy(3)).await, "504 InternalError", "{source} {meanwhile}");
+        let object = server.get("/docs/a").await;
+        assert_eq!((&*object.body, object.header("x-amz-meta-old")), ("later", None));
+    }
+}
+
+#[tokio::test]
+async fn forked_calls_at_once_with_other_bodies_all_succeed() {
+    let server = Server::open().await;
+    let put =
+        |body: u8| attempt(&server, "PUT", 1).header("x-amz-content-sha256", "UNSIGNED-PAYLOAD").body([b'a' + body]);
+    let answers = futures_util::future::join_all((0..20).map(|body| put(body).send())).await;
+    assert!(answers.iter().all(|answer| answer.outcome() == "200"), "{answers:?}");
+    assert_eq!((&*outcome(&put(25)).await, &*server.get("/docs/a").await.body), ("200", "z"));
+}
+
+/// A known issue. The second sending has the same bytes as a forked worker's call, which must apply.
+#[tokio::test]
+#[should_panic = "it applied twice"]
+async fn a_first_attempt_that_a_proxy_sends_twice_undoes_no_later_write() {
+    let server = Server::open().await;
+    let put = attempt(&server, "PUT", 1).body("first");
+    assert_eq!(outcome(&put).await, "200");
+    server.put("/docs/a", "later").await;
+    outcome(&put).await;
+    assert_eq!(server.get("/docs/a").await.body, "later", "it applied twice");
+}
