@@ -33,6 +33,7 @@ scenarios! {
     backups_under_faults_hold_what_the_store_held: BackupsBriefly,
     overload_stays_within_memory: Overload,
     faults_with_tls_and_credentials_keep_the_record_right: Secure,
+    calls_that_share_an_id_all_apply_and_their_retries_once: SharedIds,
     large_values_stay_whole_and_their_unused_pieces_go: LargeValuesBriefly,
     ranges_serve_while_placement_has_no_majority: NoPlacement,
 }

@@ -36,15 +36,28 @@ fn unmet_condition(change: &Change, reply: &Reply) -> Option<Outcome> {
 }
 
 impl Client {
-    /// `PutObject` or `DeleteObject`. An idempotency key is sent as an SDK sends the id of its call.
+    /// `PutObject` or `DeleteObject`. An idempotency key is sent as boto3 sends the id of its call.
     pub fn s3_write(&self, change: &Change) -> Outcome {
+        let id = change.idempotency_key.clone().map(|id| ("amz-sdk-invocation-id", id));
+        self.s3_write_as(change, id.into_iter().chain([("user-agent", "Botocore/1".into())]))
+    }
+
+    /// The same, from an SDK whose ids may repeat. The change's idempotency key goes only into the record.
+    pub fn s3_attempt(&self, change: &Change, id: &str, number: u32) -> Outcome {
+        let (agent, attempt) = ("aws-sdk-cpp/1.11.587".into(), format!("attempt={number}"));
+        self.s3_write_as(
+            change,
+            [("user-agent", agent), ("amz-sdk-invocation-id", id.into()), ("amz-sdk-request", attempt)],
+        )
+    }
+
+    fn s3_write_as(&self, change: &Change, of_sdk: impl IntoIterator<Item = (&'static str, String)>) -> Outcome {
         let (bucket, credentials, name) = (self.bucket(), self.access.credentials(), object(&change.key));
         let request = match change.value {
             Some(_) => signed("PUT", bucket.put_object(Some(&credentials), name)),
             None => signed("DELETE", bucket.delete_object(Some(&credentials), name)),
         };
-        let headers = change.headers().chain(change.idempotency_key.clone().map(|id| ("amz-sdk-invocation-id", id)));
-        let request = request.header("user-agent", "Botocore/1");
+        let headers = change.headers().chain(of_sdk);
         let sent = self.s3_send(headers.fold(request, |it, (name, text)| it.header(name, text)), change.bytes());
         if change.condition != Condition::Always && sent.reply.as_ref().is_ok_and(|reply| reply.status == 204) {
             // Either it took that version away, or the key was absent already.

@@ -8,6 +8,7 @@ mod placement;
 mod quorum;
 mod repair;
 mod replaced;
+mod shared_ids;
 mod sorting;
 
 use crate::{Bench, Fault, Pace, Soak, client::Change, cluster::name, nemesis::Nemesis, trial::Trial};
@@ -64,6 +65,8 @@ pub enum Scenario {
     NoPlacement,
     /// A write that is repeated after almost five minutes of faults takes effect once. Takes that long
     OldRetries,
+    /// Under faults, S3 calls that share an invocation id all apply, and their retries take effect once
+    SharedIds,
     /// While a follower is frozen, cut off or dead, the others stay within their disks and memory. Takes minutes
     LongAbsence,
     /// Values over 16 MiB stay linearizable and whole under faults, and their unused pieces go. Takes minutes
@@ -111,6 +114,7 @@ impl Scenario {
             Self::Secure => soak(&secure, 4, 0, &[Fault::KillAll, Fault::Partition, Fault::EmptyDisk]),
             Self::NoPlacement => placement::no_majority(&secure),
             Self::OldRetries => lasting::old_retries(bench),
+            Self::SharedIds => shared_ids::shared_ids(bench),
             Self::LongAbsence => lasting::long_absence(bench),
             Self::LargeValues => large::large_values(bench, Duration::from_secs(150)),
             Self::LargeValuesBriefly => large::large_values(bench, Duration::from_secs(20)),
