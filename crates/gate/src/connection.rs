@@ -10,7 +10,7 @@ use crate::{
     deadline::Clock,
     echo::Echoes,
     listen::last_call,
-    sips::Sips,
+    sips::{self, Sips},
     socket::{Link, Socket},
 };
 use http::{HeaderValue, Request, Response, Version, header};
@@ -25,6 +25,7 @@ use std::{
     convert::Infallible,
     error::Error,
     future::poll_fn,
+    io,
     pin::{Pin, pin},
     sync::Arc,
     task::Poll,
@@ -51,6 +52,10 @@ pub(crate) enum Ending {
     Closed,
     /// A request has begun to arrive, and must be refused.
     NoSeat,
+}
+
+fn found_no_seat(error: &hyper::Error) -> bool {
+    error.source().and_then(|cause| cause.downcast_ref::<io::Error>()).is_some_and(|it| it.kind() == sips::NO_SEAT)
 }
 
 /// Who a request came from. It is among every request's extensions.
@@ -107,7 +112,10 @@ impl Gate {
                     .max_header_size(MAX_HEAD_BYTES)
                     // A request whose client has left still runs to its end, so that its bytes stay counted.
                     .half_close(true)
-                    .serve_connection(TokioIo::new(Sips::new(socket, warm_place.is_none())), service),
+                    .serve_connection(
+                        TokioIo::new(Sips::new(socket, &self.seats, link, warm_place.is_none())),
+                        service,
+                    ),
             );
             let turn = poll_fn(|cx| {
                 if let Poll::Ready(ended) = echoes.absorb(cx, |cx| Pin::new(&mut connection).poll(cx)) {
@@ -129,6 +137,7 @@ impl Gate {
                 }
             };
             match turn {
+                Turn::Ended(Err(error)) if found_no_seat(&error) => return Ending::NoSeat,
                 Turn::Ended(Err(error)) => {
                     tracing::debug!(%error, "a connection ended badly");
                     return Ending::Closed;

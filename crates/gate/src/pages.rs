@@ -12,8 +12,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Once an answer has begun it can't become a 429 or a 503, so later pages wait out their causes for this long.
 const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
-/// Well within the minute for which the store keeps an unused scan.
-const TOUCH_EVERY: Duration = Duration::from_secs(15);
+/// Within the 8 s for which the store keeps an unused scan even while memory is short.
+const TOUCH_EVERY: Duration = Duration::from_secs(5);
 /// The guess for a page with values is this share of the spare memory: 4 MiB on an idle node.
 const VALUES_SHARE: usize = 16;
 /// Most folders are small, so a scan's first page of keys gets little: 256 KiB on an idle node. A listing is read again

@@ -22,6 +22,8 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A quarter of the connections may be busy, or this many.
 const LEAST_BUSY: usize = 4096;
+/// So many of those may have a long head, beside the connections that keep their buffers.
+const LONG_HEADS: usize = 256;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -33,6 +35,7 @@ pub(crate) struct Seats {
     open_limit: usize,
     open: Semaphore,
     busy: Semaphore,
+    long_heads: Semaphore,
     state: Mutex<State>,
 }
 
@@ -70,7 +73,13 @@ impl Drop for Waiting<'_> {
 impl Seats {
     pub fn new(open_limit: usize) -> Self {
         let busy = Semaphore::new(LEAST_BUSY.max(open_limit / 4));
-        Self { open_limit, open: Semaphore::new(open_limit), busy, state: Mutex::default() }
+        Self {
+            open_limit,
+            open: Semaphore::new(open_limit),
+            busy,
+            long_heads: Semaphore::new(LONG_HEADS),
+            state: Mutex::default(),
+        }
     }
 
     pub fn open_count(&self) -> usize {
@@ -94,6 +103,16 @@ impl Seats {
 
     pub async fn busy(&self, link: &Link) -> Option<SemaphorePermit<'_>> {
         self.take(&self.busy, Kind::Busy, link).await
+    }
+
+    /// The wait is ours, so the connection does not count as idle meanwhile.
+    pub async fn long_head(&self, link: &Link) -> Option<SemaphorePermit<'_>> {
+        let began = Instant::now();
+        link.end_idle();
+        let seat = timeout(PATIENCE, self.long_heads.acquire()).await.ok()?.ok();
+        link.add_wait(began.elapsed());
+        link.begin_idle();
+        seat
     }
 
     async fn take<'a>(&self, seats: &'a Semaphore, kind: Kind, link: &Link) -> Option<SemaphorePermit<'a>> {

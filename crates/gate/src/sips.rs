@@ -2,28 +2,59 @@
 //!
 //! hyper doubles that buffer whenever a read fills it, and has it still while the request waits for the store. No
 //! budget counts it. So these reads stop just short of filling it, until the body is far larger than the buffer gets.
+//! A head must fit into the buffer whole, so a long one first waits for a seat of its own.
 
-use crate::MAX_HEAD_BYTES;
+use crate::{MAX_HEAD_BYTES, seats::Seats, socket::Link};
+use futures_util::{FutureExt, future::BoxFuture};
 use std::{
     io::{self, IoSlice},
     pin::Pin,
     task::{Context, Poll, ready},
 };
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
+    sync::SemaphorePermit,
+};
 
 /// hyper begins with room for one more.
 const SIP_BYTES: u64 = (8 << 10) - 1;
 const LARGE_BYTES: usize = 4 * MAX_HEAD_BYTES;
+/// The longest key and all its attributes take less.
+const LONG_HEAD_BYTES: usize = 2 * SIP_BYTES as usize;
+/// How a read fails if a long head has found no seat.
+pub(crate) const NO_SEAT: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 
-pub(crate) struct Sips<S> {
+enum HeadSeat<'a> {
+    Unneeded,
+    Awaited(BoxFuture<'a, Option<SemaphorePermit<'a>>>),
+    Taken { _seat: SemaphorePermit<'a> },
+}
+
+pub(crate) struct Sips<'a, S> {
     stream: S,
+    seats: &'a Seats,
+    link: &'a Link,
+    head_seat: HeadSeat<'a>,
     is_crowded: bool,
     read_bytes: usize,
 }
 
-impl<S> Sips<S> {
-    pub fn new(stream: S, is_crowded: bool) -> Self {
-        Self { stream, is_crowded, read_bytes: 0 }
+impl<'a, S> Sips<'a, S> {
+    pub fn new(stream: S, seats: &'a Seats, link: &'a Link, is_crowded: bool) -> Self {
+        Self { stream, seats, link, head_seat: HeadSeat::Unneeded, is_crowded, read_bytes: 0 }
+    }
+
+    fn poll_head_seat(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let is_long_head = self.is_crowded && self.read_bytes >= LONG_HEAD_BYTES && self.link.idle_since().is_some();
+        if is_long_head && matches!(self.head_seat, HeadSeat::Unneeded) {
+            self.head_seat = HeadSeat::Awaited(self.seats.long_head(self.link).boxed());
+        }
+        if let HeadSeat::Awaited(wait) = &mut self.head_seat {
+            let seat = ready!(wait.poll_unpin(cx));
+            self.head_seat = HeadSeat::Unneeded;
+            self.head_seat = HeadSeat::Taken { _seat: seat.ok_or(NO_SEAT)? };
+        }
+        Poll::Ready(Ok(()))
     }
 
     pub fn into_inner(self) -> S {
@@ -31,8 +62,9 @@ impl<S> Sips<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Sips<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for Sips<'_, S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_head_seat(cx))?;
         let most_bytes = if self.is_crowded && self.read_bytes < LARGE_BYTES { SIP_BYTES } else { u64::MAX };
         let before = buffer.filled().len();
         ready!(Pin::new(&mut (&mut self.stream).take(most_bytes)).poll_read(cx, buffer))?;
@@ -41,7 +73,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sips<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<'_, S> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
@@ -86,7 +118,8 @@ mod tests {
             }
             Ok::<_, Infallible>(http::Response::new(Empty::<bytes::Bytes>::new()))
         });
-        let stream = TokioIo::new(Sips::new(stream, is_crowded));
+        let (seats, link) = (Seats::new(1), Link::default());
+        let stream = TokioIo::new(Sips::new(stream, &seats, &link, is_crowded));
         http1::Builder::new().half_close(true).serve_connection(stream, service).await.unwrap();
         assert_eq!(chunks.borrow().iter().sum::<usize>(), size_bytes);
         chunks.into_inner()

@@ -2,12 +2,17 @@
 //! bases of deltas get what those leave of the goal, by the kernel's count, so the allocator's own waste counts too.
 //!
 //! A base that is let go costs a read of the disk, and nothing else. See `journal/memory.md`.
+//!
+//! Over the goal, the allocator also keeps no free pages. If that and the bases are not enough, idle scans are closed.
+
+mod free_pages;
 
 use crate::{Config, inbox::Inbox};
+use free_pages::FreePages;
 use oncekv_node::{Event, TICK};
 use procfs::process::Process;
 use std::{convert::Infallible, future::pending, ops::RangeInclusive};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// The rest of 512 MiB is for what comes faster than bases go.
 const GOAL_BYTES: u64 = 440 << 20;
@@ -26,11 +31,17 @@ pub async fn divide(config: &Config, mut bases_bytes: u64, inbox: &Inbox) -> Inf
     if !is_ours_to_divide(config, bases_bytes) {
         return pending().await;
     }
+    let mut free_pages = FreePages::default();
     loop {
         sleep(TICK).await;
         // It fails while the node is out of file handles.
         let Ok(pages) = Process::myself().and_then(|process| process.statm()) else { continue };
-        let share_bytes = next_share(bases_bytes, pages.resident * procfs::page_size());
+        let resident_bytes = pages.resident * procfs::page_size();
+        let (is_over, share_bytes) = (resident_bytes > GOAL_BYTES, next_share(bases_bytes, resident_bytes));
+        free_pages.steer(is_over, Instant::now()).await;
+        if is_over && bases_bytes == *BASES_BYTES.start() {
+            inbox.post(Event::MemoryIsShort);
+        }
         if std::mem::replace(&mut bases_bytes, share_bytes) != share_bytes {
             inbox.post(Event::RoomForBases { bytes: share_bytes });
         }

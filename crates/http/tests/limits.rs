@@ -221,6 +221,22 @@ async fn a_first_page_holds_its_scans_large_values_and_a_cursor_that_has_lost_on
 }
 
 #[tokio::test]
+async fn only_so_many_requests_with_long_heads_are_under_way_and_others_go_on() {
+    let server = Server::start(Limits::default()).await;
+    let long = format!("PUT /v1/kv/a HTTP/1.1\r\nCookie: {}\r\nX:", "c".repeat(20_000));
+    let mut unfinished = Vec::new();
+    // Those that keep their buffers, and those with a seat for their head.
+    for _ in 0..512 + 256 {
+        unfinished.push(server.begin(&long, 1).await);
+    }
+    until(|| server.gate.body_bytes() == unfinished.len()).await;
+    assert_eq!(status(&server.ask("PUT /v1/kv/a", &[0; 100_000]).await), "200");
+    assert_eq!(status(&server.ask(&long, b"x").await), "429");
+    unfinished.pop();
+    assert_eq!(status(&server.ask(&long, b"x").await), "200");
+}
+
+#[tokio::test]
 async fn a_forged_cursor_reaches_neither_another_prefix_nor_the_system() {
     let mut server = Server::start(Limits::default()).await;
     for number in 0..20 {

@@ -102,6 +102,7 @@ impl Core {
             Event::Computed(id) => self.cx.env(|env| env.waiters.on_computed(id)),
             Event::FormatsStored(formats) => self.cx.env(|env| env.formats.on_stored(formats)),
             Event::RoomForBases { bytes } => self.services.leader.make_room_for_bases(bytes),
+            Event::MemoryIsShort => self.cx.env(|env| self.services.parts.free_memory(env)),
             Event::Tick => {
                 self.cx.with(|replicas, env| self.on_tick(replicas, env))?;
                 let has_requests = !self.requests.is_idle();

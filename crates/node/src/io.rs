@@ -77,6 +77,8 @@ pub enum Event {
     RoomForBases {
         bytes: u64,
     },
+    /// The process has more memory than it should, though the bases have given what they can.
+    MemoryIsShort,
     Tick,
     /// Begins a clean stop: the node hands over its ranges, and finishes its requests.
     Stop,

@@ -274,6 +274,12 @@ impl Cluster {
         self.start(node);
     }
 
+    pub fn run_short_of_memory(&mut self, node: usize) {
+        if let Some(life) = self.life(node) {
+            self.tell(life, Event::MemoryIsShort);
+        }
+    }
+
     /// Begins a clean stop.
     pub fn stop(&mut self, node: usize) {
         tracing::info!("stop n{node}");

@@ -23,6 +23,8 @@ pub const MAX_OPEN: usize = 1 << 16;
 pub const KEEP_EVERY: Duration = Duration::from_secs(1);
 /// How often all parts are looked through for broken pins.
 const SWEEP_TICKS: u64 = 50;
+/// How long a part may be unused while memory is short. A page that is being sent, or a backup, uses its scan more often.
+const LIFE_WHILE_SHORT: Duration = Duration::from_secs(8);
 
 struct Part {
     view: View,
@@ -78,6 +80,19 @@ impl Parts {
             if env.peers.tick().is_multiple_of(SWEEP_TICKS) {
                 let broken = open.iter().filter(|(_, part)| !env.store.is_pinned(part.pin));
                 Vec::from_iter(broken.map(|(&id, _)| id)).iter().for_each(|id| _ = open.pop(id));
+            }
+        });
+    }
+
+    /// Closes idle parts, for as long as any keeps changes in memory that the index has let go of.
+    pub fn free_memory(&self, env: &mut Env) {
+        self.open.with(|open| {
+            while let Some((_, part)) = open.peek_lru()
+                && env.now.moment - part.used_at > LIFE_WHILE_SHORT
+                && env.store.pins_cost_memory()
+            {
+                env.store.unpin(part.pin);
+                open.pop_lru();
             }
         });
     }

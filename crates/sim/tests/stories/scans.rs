@@ -218,3 +218,31 @@ fn scans_that_have_begun_finish_while_new_ones_swamp_the_disks() {
         cluster.script = Default::default();
     });
 }
+
+#[test]
+fn a_node_that_is_short_of_memory_closes_only_scans_that_are_idle_and_cost_some() {
+    let mut shape = Shape::default();
+    (shape.settings.storage.memtable_bytes, shape.settings.storage.snapshot_bytes) = (48 << 10, 1 << 20);
+    tell(shape, |cluster| {
+        let open = |cluster: &mut Cluster| page(cluster.call(0, first_page())).cursor.unwrap();
+        let survives = |cluster: &mut Cluster, cursor| {
+            (0..3).for_each(|node| cluster.run_short_of_memory(node));
+            cluster.sleep(ms(100));
+            cluster.call(0, next_page(cursor)).is_ok()
+        };
+        fill(cluster, 0, 0..KEYS, 500);
+        let (cheap, left) = (open(cluster), open(cluster));
+        cluster.sleep(secs(10));
+        assert!(survives(cluster, cheap.clone()), "it keeps no memory yet");
+        let mut in_use = cheap;
+        for _ in 0..4 {
+            fill(cluster, 0, 0..KEYS, 500);
+            cluster.sleep(secs(2));
+            in_use = page(cluster.call(0, next_page(in_use))).cursor.unwrap();
+            open(cluster);
+        }
+        cluster.sleep(secs(5));
+        assert!(!survives(cluster, left));
+        assert!(survives(cluster, in_use));
+    });
+}

@@ -107,6 +107,10 @@ impl Garbage {
             || self.pins.memory_bytes() > settings.snapshot_bytes / 4 * 3
     }
 
+    pub fn pins_cost_memory(&self, settings: &Settings) -> bool {
+        self.pins.memory_bytes() > settings.snapshot_bytes / 16
+    }
+
     /// Breaks pins until they hold no more than `most_bytes` of the disk, and no more memory than is allowed.
     pub fn limit_pins(&mut self, most_bytes: u64, settings: &Settings) {
         self.most_pinned_bytes = most_bytes;

@@ -181,6 +181,11 @@ impl Store {
         self.garbage.pins_are_crowded(&self.settings)
     }
 
+    /// Whether pins hold enough memory to be worth closing when that is short.
+    pub fn pins_cost_memory(&self) -> bool {
+        self.garbage.pins_cost_memory(&self.settings)
+    }
+
     pub fn is_pinned(&self, id: PinId) -> bool {
         self.garbage.is_pinned(id)
     }
