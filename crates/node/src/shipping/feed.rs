@@ -172,9 +172,11 @@ impl Parcel {
                 entries.truncate((index - after.index - 1) as usize);
                 // Only what a voter lacks says where the log has to end. Any other member can wait.
                 if group.range().voters().any(|voter| voter == to) {
-                    match relays {
-                        true => steer::give_up_relay(replicas, message.range, index),
-                        false => steer::give_way(replicas, env, message.range, index),
+                    if relays {
+                        steer::give_up_relay(replicas, message.range, index);
+                    } else if group.matched(to) == index.previous() {
+                        // No sooner: a successor needs all that comes before, and may take only a part of each message.
+                        steer::give_way(replicas, env, message.range, index);
                     }
                 }
             }

@@ -3,20 +3,24 @@
 use crate::{fill, members, route, spoil, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Change, Error, Key, Request, Response, Space, Value};
+use oncekv_types::{Change, DeleteSpan, Error, Key, Request, Response, Space, Span, Value};
 use oncekv_wire::{Body, GroupMessage, Message};
 
 /// Leaves a put in the leader's log alone, and reboots the followers, which will then take that log as their floor.
 /// `small_puts` come before it.
 fn strand_a_put(cluster: &mut Cluster, small_puts: usize) -> ([usize; 3], Value) {
-    let nodes @ [leader, one, other] = members(cluster, "k");
+    let nodes @ [leader, ..] = members(cluster, "k");
     cluster.isolate(leader, Cut::Drop);
     for _ in 0..small_puts {
         let small = cluster.write("small", Some(100));
         cluster.submit(leader, Request::Write(small));
         cluster.sleep(ms(20));
     }
-    let write = cluster.write("k", Some(1 << 20));
+    (nodes, put_and_reboot_the_followers(cluster, nodes, 1 << 20))
+}
+
+fn put_and_reboot_the_followers(cluster: &mut Cluster, [leader, one, other]: [usize; 3], size_bytes: usize) -> Value {
+    let write = cluster.write("k", Some(size_bytes));
     let Change::Put { value, .. } = write.change.clone() else { unreachable!("it has a size") };
     cluster.submit(leader, Request::Write(write));
     cluster.sleep(ms(100));
@@ -24,15 +28,25 @@ fn strand_a_put(cluster: &mut Cluster, small_puts: usize) -> ([usize; 3], Value)
         cluster.cut_power(follower);
         cluster.start(follower);
     }
-    (nodes, value)
+    value
 }
 
-/// The same, and the leader is killed with that put's value damaged.
+/// Strands a put, and kills the leader with that put's value damaged.
 fn strand_a_damaged_put(cluster: &mut Cluster, small_puts: usize) -> [usize; 3] {
     let (nodes @ [leader, ..], value) = strand_a_put(cluster, small_puts);
-    cluster.kill(leader);
-    assert_eq!(cluster.machines[leader].media().damage_value(&mut cluster.dice, value.bytes()), 1);
+    kill_and_damage(cluster, leader, &value);
     nodes
+}
+
+fn kill_and_damage(cluster: &mut Cluster, node: usize, value: &Value) {
+    cluster.kill(node);
+    assert_eq!(cluster.machines[node].media().damage_value(&mut cluster.dice, value.bytes()), 1);
+}
+
+fn lose_all_entries(cluster: &mut Cluster) {
+    cluster.script.censor = Some(Box::new(
+        |_, _, message| matches!(message, Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) if !entries.is_empty()),
+    ));
 }
 
 /// Had its value been intact, the put would have committed, since it is the followers' floor.
@@ -79,10 +93,30 @@ fn the_entries_before_a_damaged_one_are_offered_again_if_they_are_lost_on_the_wa
     tell(Shape::default(), |cluster| {
         let nodes = strand_a_damaged_put(cluster, 1);
         cluster.end_faults();
-        cluster.script.censor = Some(Box::new(
-            |_, _, message| matches!(message, Message::Group(GroupMessage { body: Body::Append { entries, .. }, .. }) if !entries.is_empty()),
-        ));
+        lose_all_entries(cluster);
         cluster.sleep(secs(3));
+        cluster.end_faults();
+        write_past_the_damage(cluster, nodes);
+    });
+}
+
+/// A follower with a small disk takes only a few of a prefix's steps at a time, however many it is offered.
+#[test]
+fn a_leader_hands_on_all_that_comes_before_a_damaged_entry() {
+    let mut shape = Shape::tiny();
+    shape.settings.range_max_bytes = 1 << 30;
+    tell(shape, |cluster| {
+        let nodes @ [leader, ..] = members(cluster, "k");
+        lose_all_entries(cluster);
+        for name in (0..30).map(|number| format!("gone/{number}")) {
+            let start = Key::new(Space::User, &name);
+            let span = Span { end: start.successor(), start };
+            let step = DeleteSpan { span, idempotency_key: name, permit: None, expiry: None };
+            cluster.submit(leader, Request::DeleteSpan(step));
+        }
+        cluster.sleep(ms(50));
+        let value = put_and_reboot_the_followers(cluster, nodes, 20_000);
+        kill_and_damage(cluster, leader, &value);
         cluster.end_faults();
         write_past_the_damage(cluster, nodes);
     });
