@@ -12,6 +12,9 @@ where an old replica couldn't show a receipt, the new node wrote with no key at 
 looks under both names, so it may straddle `finish-upgrade`. Where no receipt can be read, the write goes under the name all the same, and
 succeeds only if the object is then as it would leave it.
 
+A later check of the clients found the same, and two more effects of receipts that can't be read. The repeat of an applied edit of a
+multipart value got 429 or 413, so such edits now wait for format 4. A completion that overlapped another got 404, and now gets 409.
+
 **Rejected.** The bare id for good: forked workers' writes to one object would all share it, and their retries would get 504. Treating
 the id just as 0.3.0 does until then: forked workers' writes would be dropped.
 

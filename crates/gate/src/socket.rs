@@ -47,6 +47,8 @@ pub(crate) struct Link {
     pub haste: Alarm,
     moved_bytes: AtomicUsize,
     answered: AtomicBool,
+    /// An earlier request was answered on it.
+    is_reused: AtomicBool,
     reads_again: AtomicBool,
     unflushed: AtomicBool,
     has_buffers: AtomicBool,
@@ -63,6 +65,13 @@ pub(crate) struct Link {
     writer: AtomicWaker,
     has_backlog: AtomicBool,
     backlog_sent: Notify,
+}
+
+impl crate::Caller {
+    /// Whether this request is not the first on its connection.
+    pub fn has_reused_connection(&self) -> bool {
+        self.link.is_reused.load(Relaxed)
+    }
 }
 
 impl Link {
@@ -97,7 +106,9 @@ impl Link {
     }
 
     pub fn begin_request(&self) {
-        self.answered.store(false, Relaxed);
+        if self.answered.swap(false, Relaxed) {
+            self.is_reused.store(true, Relaxed);
+        }
         self.reads_again.store(false, Relaxed);
     }
 

@@ -10,8 +10,8 @@ use futures_util::TryStreamExt;
 use oncekv_codec::Digests;
 use oncekv_gate::{Download, Reservation};
 use oncekv_types::{
-    Change, Condition, Error, Fingerprint, Item, Key, Limit, MAX_VALUE_BYTES, Misfit, Outcome, Patch, Value, Versions,
-    Write, is_derived,
+    Change, Condition, Error, Fingerprint, Format, Item, Key, Limit, MAX_VALUE_BYTES, Misfit, Outcome, Patch, Value,
+    Versions, Write, is_derived,
 };
 
 /// Each try that fails has met another write. Once the value is whole, other edits fail none.
@@ -31,7 +31,10 @@ impl Large {
     /// As [`Large::write`], for a patch. Call it on what [`Large::for_edit`] gave.
     pub async fn edit(&self, write: Write, patch: Patch) -> Result<Outcome, Error> {
         match self.write(Write { change: Change::Patch(patch.clone()), ..write.clone() }).await? {
-            Outcome::Misfit(Misfit::TooLarge) => Box::pin(self.edit_pieces(write, patch)).await,
+            // A node of release 0.3.0 would refuse the repeat of an edit that was applied.
+            Outcome::Misfit(Misfit::TooLarge) if self.gate.format() >= Format::FOURTH => {
+                Box::pin(self.edit_pieces(write, patch)).await
+            }
             outcome => Ok(outcome),
         }
     }

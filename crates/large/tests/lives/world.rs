@@ -104,7 +104,7 @@ fn routes(store: &MemStore, within: &Span) -> Vec<Route> {
 pub struct Process {
     pub link: Arc<Link>,
     pub large: Large,
-    gate: Arc<Gate>,
+    pub gate: Arc<Gate>,
 }
 
 impl Process {

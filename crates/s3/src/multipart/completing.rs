@@ -32,15 +32,16 @@ impl Call<'_> {
             if is_first {
                 // Its receipt is in the same range as a completion's, and expires no later.
                 timer.leave_mark().await?;
-            } else if target.large.first_write().await.map_err(failed)?.is_some()
-                || timer.large.first_write().await.map_err(failed)?.is_none()
-            {
-                return Err(s3_error!(NoSuchUpload, "an earlier attempt was cut short, and may have completed it"));
-            } else if counted_etag != etag {
-                return Err(s3_error!(
-                    OperationAborted,
-                    "a completion with other parts is under way, or was cut short"
-                ));
+            } else {
+                let is_applied = target.large.first_write().await.map_err(failed)?.is_some();
+                let is_timed = timer.large.first_write().await.map_err(failed)?.is_some();
+                // A replica of release 0.3.0 shows no receipts.
+                if is_applied || (!is_timed && !self.is_beside_old_nodes()) {
+                    return Err(s3_error!(NoSuchUpload, "an earlier attempt was cut short, and may have completed it"));
+                }
+                if !is_timed || counted_etag != etag {
+                    return Err(s3_error!(OperationAborted, "another completion is under way, or was cut short"));
+                }
             }
             let completion = format!("{name} {etag}");
             record.attributes.insert(COMPLETION.into(), completion);

@@ -9,16 +9,17 @@
 //! | First | `Written` | `Answered`, by a retry that was signed no earlier | It is another call, and writes unless it is barred |
 //! | Retry | `Answered` | `Written` | It doesn't write |
 //!
-//! One that doesn't write gets success only if the object is as it would leave it. Otherwise its outcome is unknown.
+//! Not every retry says that it is one: see [`Call::is_resent`]. One that doesn't write gets success only if the object is as it would leave it.
+//! Otherwise its outcome is unknown.
 
 use super::Target;
 use crate::{
-    call::Call,
+    call::{Call, is_from},
     digests::md5_hex,
     error::{custom, failed},
 };
 use futures_util::future::try_join_all;
-use http::StatusCode;
+use http::{StatusCode, header};
 use oncekv_large::{ATTEMPTS_WITHIN, is_reserved};
 use oncekv_types::{Attributes, Change, Condition, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Request, Response};
 use s3s::{S3Error, S3Result};
@@ -28,12 +29,14 @@ use std::time::{Duration, Instant, SystemTime};
 const PERIOD: Duration = Duration::from_secs(20);
 const PERIODS: u64 = ATTEMPTS_WITHIN.as_secs() / PERIOD.as_secs();
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 enum Mark {
     /// The call may have been applied, whatever the name's receipt says.
     Written,
     /// The call may have been told of success.
     Answered,
+    /// A first attempt that libcurl may send twice came on such a connection. It is named by its very second.
+    Sent { is_reused: bool },
 }
 
 /// One attempt, and what it found when it arrived. That may expire while its body does.
@@ -90,7 +93,8 @@ impl Call<'_> {
         let signed = signed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let mut own =
             SharedId { named, name, is_retry, signed, arrived: Instant::now(), was_taken, is_blind, was_barred: false };
-        own.was_barred = match is_retry {
+        own.is_retry = is_retry || self.is_resent(&own).await?;
+        own.was_barred = match own.is_retry {
             true => self.is_barred(&own).await?,
             false => was_taken && self.mark_and_look(&own).await?,
         };
@@ -102,6 +106,25 @@ impl Call<'_> {
         let number = self.header("amz-sdk-request")?.split(';').find_map(|it| it.trim().strip_prefix("attempt="))?;
         let id = self.header("amz-sdk-invocation-id").filter(|id| (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len()));
         Some((id?, number.parse::<u32>().ok()? > 1))
+    }
+
+    /// If a connection that it had used before breaks with no answer, libcurl, inside the SDK for C++, sends the same bytes
+    /// on a new one. So of two first attempts that were signed in one second, with one on each kind of connection, the
+    /// later counts as a retry. Forked workers do the same as each other, and so use the same kind.
+    async fn is_resent(&self, own: &SharedId) -> S3Result<bool> {
+        if !is_from(&self.headers, &["aws-sdk-cpp/"]) || self.headers.contains_key(header::EXPECT) {
+            return Ok(false);
+        }
+        let is_reused = self.caller.has_reused_connection();
+        let mark = |is_reused| self.mark(own, Mark::Sent { is_reused }, own.signed.as_secs());
+        match mark(is_reused).leave_mark().await {
+            // Deletes must go on.
+            Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => {}
+            left => left?,
+        }
+        // A node of release 0.3.0 leaves no mark.
+        let may_be_unmarked = !is_reused && self.is_beside_old_nodes();
+        Ok(own.was_taken && (may_be_unmarked || mark(!is_reused).large.first_write().await.map_err(failed)?.is_some()))
     }
 
     pub async fn write_with_shared_id(
@@ -153,7 +176,13 @@ impl Call<'_> {
     }
 
     fn mark(&self, own: &SharedId, mark: Mark, period: u64) -> Target {
-        self.target(own.named.key.clone(), Some(format!("{mark:?} {period}\n{}", own.name)))
+        let kind = match mark {
+            Mark::Written => "written",
+            Mark::Answered => "answered",
+            Mark::Sent { is_reused: true } => "reused",
+            Mark::Sent { is_reused: false } => "new",
+        };
+        self.target(own.named.key.clone(), Some(format!("{kind} {period}\n{}", own.name)))
     }
 
     /// The SDK will try again, and by then what stopped this attempt may have expired.

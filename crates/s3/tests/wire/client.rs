@@ -62,6 +62,7 @@ impl Server {
             unsigned: BTreeMap::new(),
             body: Vec::new(),
             time,
+            reuses_connection: false,
         };
         self.admin.iter().fold(request, Request::signed_by)
     }
@@ -90,6 +91,7 @@ pub struct Request {
     signed: BTreeMap<String, String>,
     unsigned: BTreeMap<String, String>,
     body: Vec<u8>,
+    reuses_connection: bool,
 }
 
 fn signing_time(time: SystemTime) -> String {
@@ -125,6 +127,10 @@ impl Request {
     pub fn unsigned_header(mut self, name: &str, value: impl ToString) -> Self {
         self.unsigned.insert(name.into(), value.to_string());
         self
+    }
+
+    pub fn on_used_connection(self) -> Self {
+        Self { reuses_connection: true, ..self }
     }
 
     pub fn body(self, body: impl Into<Vec<u8>>) -> Self {
@@ -192,6 +198,13 @@ impl Request {
         let (method, path, query) = (self.method, self.path, self.query.join("&"));
         let head = format!("{method} {path}?{query} HTTP/1.1\r\n{headers}\r\n");
         let (mut socket, mut answer) = (TcpStream::connect(self.address).await.unwrap(), String::new());
+        if self.reuses_connection {
+            socket.write_all(b"HEAD / HTTP/1.1\r\nhost: any\r\n\r\n").await.unwrap();
+            let mut first = Vec::new();
+            while !first.ends_with(b"\r\n\r\n") {
+                first.push(socket.read_u8().await.unwrap());
+            }
+        }
         let bytes = [head.as_bytes(), &self.body].concat();
         let (before, after) = bytes.split_at(bytes.len() - usize::from(meanwhile.is_some()));
         socket.write_all(before).await.unwrap();

@@ -65,6 +65,20 @@ async fn forked_calls_at_once_with_other_bodies_all_succeed() {
     assert_eq!((&*outcome(&put(25)).await, &*server.get("/docs/a").await.body), ("200", "z"));
 }
 
+#[tokio::test]
+async fn a_first_attempt_that_libcurl_sends_again_is_a_retry_and_a_forked_call_is_not() {
+    for (first_reuses, second_reuses) in [(true, false), (false, true), (true, true), (false, false)] {
+        let server = Server::open().await;
+        let delete = attempt(&server, "DELETE", 1).unsigned_header("user-agent", "aws-sdk-cpp/1.11.920");
+        let delete = |reuses| if reuses { delete.clone().on_used_connection() } else { delete.clone() };
+        assert_eq!(outcome(&delete(first_reuses)).await, "204");
+        server.put("/docs/a", "later").await;
+        let wanted =
+            if first_reuses == second_reuses { ["204", "404 NoSuchKey"] } else { ["504 InternalError", "200"] };
+        assert_eq!([outcome(&delete(second_reuses)).await, server.get("/docs/a").await.outcome()], wanted);
+    }
+}
+
 /// A known issue. The second sending has the same bytes as a forked worker's call, which must apply.
 #[tokio::test]
 #[should_panic = "it applied twice"]
