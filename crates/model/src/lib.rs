@@ -40,6 +40,9 @@ pub struct Bounds {
     /// Clean stops in which a replica parks
     #[arg(long, default_value_t = 0)]
     pub parkings: u8,
+    /// Times that a trustee releases a parked replica. That one may then also start again with no reboot
+    #[arg(long, default_value_t = 0)]
+    pub releases: u8,
     /// Times that a replica, which may be any, knowingly loses the end of its log. Use it with --forks 0
     #[arg(long, default_value_t = 0)]
     pub losses: u8,
@@ -74,6 +77,10 @@ pub enum Flaw {
     SuspendInOneStep,
     /// A trustee vouches for a parked disk more than once
     VouchAgain,
+    /// A voter that is not the trustee releases a parked replica
+    AnyoneReleases,
+    /// A released replica needs only one voter's word even after a reboot
+    ReleaseAnyDisk,
     /// Doubt ends although a majority has lost entries
     IgnoreGaps,
     /// An empty disk reports no gap

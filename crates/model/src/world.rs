@@ -14,6 +14,7 @@ pub mod sometimes {
     pub const FENCED: &str = "a predecessor is fenced";
     pub const WITHOUT_NON_VOTER: &str = "doubt ends without a non-voter";
     pub const BY_TRUSTEE: &str = "doubt ends on a trustee's word";
+    pub const AS_RELEASED: &str = "doubt ends as the trustee has released the replica";
     pub const HELD_BY_GAPS: &str = "doubt lasts as a majority has lost entries";
     pub const FLOOR_SINKS: &str = "a review lowers a floor";
     pub const RELAYED: &str = "a relay is taken";
@@ -35,6 +36,7 @@ pub struct World {
     forks: u8,
     reboots: u8,
     parkings: u8,
+    releases: u8,
     losses: u8,
     wipes: u8,
     spoils: u8,
@@ -62,7 +64,9 @@ pub enum Event {
     Change(usize),
     Fork { of: usize, empty: bool },
     Reboot(usize),
+    Restart(usize),
     Park { disk: usize, trustee: usize },
+    Release { disk: usize, parked: usize },
     Lose { disk: usize, kept: usize },
     Wipe(usize),
     Spoil { disk: usize, intact: usize },
@@ -168,6 +172,9 @@ impl Model for Bounds {
             events.extend((disk.is_leader() && world.writes < self.writes).then_some(Event::Write(at)));
             events.extend(disk.may_change(self).then_some(Event::Change(at)));
             events.extend((world.reboots < self.reboots || disk.is_stopping()).then_some(Event::Reboot(at)));
+            events.extend((self.releases > 0 && disk.is_stopping()).then_some(Event::Restart(at)));
+            let released = (0..REPLICAS).filter(|&it| world.releases < self.releases && disk.may_release(it, self));
+            events.extend(released.map(|parked| Event::Release { disk: at, parked }));
             events.extend((world.reviews < self.reviews && disk.may_review()).then_some(Event::Review(at)));
             if world.losses < self.losses {
                 events.extend((0..=disk.log.len()).map(|kept| Event::Lose { disk: at, kept }));
@@ -215,6 +222,11 @@ impl Model for Bounds {
             Event::Reboot(disk) => {
                 world.reboots += u8::from(!world.disks[disk].is_stopping());
                 world.reboot(disk, self);
+            }
+            Event::Restart(disk) => world.disks[disk].restart(self),
+            Event::Release { disk, parked } => {
+                world.releases += 1;
+                world.disks[disk].release(parked, self);
             }
             Event::Park { disk, trustee } => {
                 world.parkings += 1;
@@ -271,6 +283,7 @@ impl Model for Bounds {
                 world.disks.iter().any(|disk| disk.role == Role::Ended)
             }),
             Property::sometimes(sometimes::BY_TRUSTEE, |_, world: &World| world.shows(Feat::ClearedByTrustee)),
+            Property::sometimes(sometimes::AS_RELEASED, |_, world: &World| world.shows(Feat::ClearedAsReleased)),
             Property::sometimes(sometimes::WITHOUT_NON_VOTER, |_, world: &World| {
                 world.shows(Feat::ClearedWithoutNonVoter)
             }),

@@ -44,6 +44,11 @@ fn nor_when_a_replica_parks() {
 }
 
 #[test]
+fn nor_when_its_trustee_releases_it() {
+    holds("--parkings 1 --releases 1 --replica 1 --writes 0 --elections 0", &[FENCED, BY_TRUSTEE, AS_RELEASED]);
+}
+
+#[test]
 fn replicas_that_know_of_their_losses_forget_no_commit() {
     holds("--forks 0 --losses 2", &[HELD_BY_GAPS]);
 }
@@ -70,6 +75,7 @@ fn the_model_finds_each_flaw() {
         "--flaw no-fence",
         "--flaw suspend-in-one-step --replica 1",
         "--flaw vouch-again --parkings 1 --writes 0 --replica 1",
+        "--flaw release-any-disk --parkings 1 --releases 1 --writes 0 --replica 1",
         "--flaw ignore-gaps --forks 0 --losses 2",
         "--flaw empty-without-gap --forks 0 --wipes 2",
         "--flaw trust-alone --changes grow --replica 0",

@@ -52,4 +52,7 @@ pub struct Parked {
     /// The end of the log at that time.
     #[n(2)]
     pub last: Position,
+    /// Format 4. The voter that could have been the trustee too, had it been up. It stands in once the trustee has released the replica.
+    #[n(3)]
+    pub deputy: Option<ReplicaId>,
 }

@@ -33,7 +33,16 @@ impl Fence {
 
     /// Takes an incarnation later than any that it knows this replica to have had.
     pub fn renew(&mut self, epoch: Epoch) {
-        self.known.learn(self.me, self.own().next(epoch));
+        self.renew_with_trustee(epoch, None);
+    }
+
+    pub fn renew_with_trustee(&mut self, epoch: Epoch, trustee: Option<ReplicaId>) {
+        self.known.learn(self.me, self.own().next(epoch).entrusted_to(trustee));
+    }
+
+    /// A replica that has parked with this one, and that it has not released.
+    pub fn entrusted(&self) -> Option<(ReplicaId, Incarnation)> {
+        self.known.iter().find(|(_, incarnation)| incarnation.trustee() == Some(self.me))
     }
 
     pub fn previous(&self, replica: ReplicaId) -> Incarnation {

@@ -6,8 +6,8 @@
 //! committed one alone.
 
 use crate::{Parked, Surroundings, consensus::Consensus};
-use oncekv_types::{Descriptor, Member, ReplicaId, Term, Unique};
-use oncekv_wire::{Body, LogState};
+use oncekv_types::{Descriptor, Epoch, Member, ReplicaId, Term, Unique};
+use oncekv_wire::{Body, Incarnation, LogState};
 use std::collections::{BTreeMap, BTreeSet};
 
 const ASK_EVERY_TICKS: u64 = 3;
@@ -111,11 +111,20 @@ impl Inquiry {
         self.replies.get(&member).is_some_and(|(_, log)| log.has_gap)
     }
 
-    /// Whether the trustee has said that nobody has acted as this replica since it parked.
-    pub fn is_vouched_for(&self, parked: &Parked) -> bool {
-        self.replies.get(&parked.trustee).is_some_and(|(_, log)| log.asker_was == parked.incarnation)
-            && may_vouch(&self.range, self.me, parked.trustee)
-            && !self.is_changing(parked.trustee)
+    /// Whether a voter has shown that nobody has acted as this replica since it parked, and that nobody can without asking it.
+    ///
+    /// At first only the trustee can. Once that has released the replica, a copy of its disk must ask every voter. So its deputy
+    /// can then too, but either only for the one disk that is still in the `epoch` in which it parked.
+    pub fn is_vouched_for(&self, &Parked { trustee, incarnation, deputy, .. }: &Parked, epoch: Epoch) -> bool {
+        let knows_release = |voter| incarnation.is_held_by(epoch) && self.last_knew(voter, incarnation.released());
+        self.last_knew(trustee, incarnation)
+            || deputy.is_some_and(|deputy| knows_release(trustee) || knows_release(deputy))
+    }
+
+    fn last_knew(&self, voter: ReplicaId, incarnation: Incarnation) -> bool {
+        self.replies.get(&voter).is_some_and(|(_, log)| log.asker_was == incarnation)
+            && may_vouch(&self.range, self.me, voter)
+            && !self.is_changing(voter)
     }
 
     /// Asks those that have not replied, and those whose gap may have closed since, if it is time to.

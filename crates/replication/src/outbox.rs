@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 /// A record for the node's log.
 pub enum Durable {
-    Ballot(Ballot),
+    Ballot(Box<Ballot>),
     Entry { position: Position, commit: LogIndex, command: Bytes },
 }
 
@@ -46,7 +46,7 @@ impl Outbox {
         mut write: impl FnMut(Durable) -> Lsn,
     ) {
         if let Some(ballot) = ballot {
-            self.ballot_lsn = write(Durable::Ballot(ballot.clone()));
+            self.ballot_lsn = write(Durable::Ballot(Box::new(ballot.clone())));
             self.last_lsn = self.ballot_lsn;
             self.ballot = ballot;
         }

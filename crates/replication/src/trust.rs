@@ -11,6 +11,7 @@
 //!
 //! A replica that stops cleanly while a voter is down *parks*: it goes into doubt at once, and names one voter as its
 //! trustee. After the restart, that one's word is enough if it shows that nobody has acted as the replica meanwhile.
+//! If the third voter returns first, the trustee *releases* the replica, which then needs it no more than any other does.
 //!
 //! All that rests on someone else still having what this replica forgot. A replica that *knows* that it has lost synced
 //! entries has a *gap*, until its log has reached a floor. If the replicas with gaps make a majority, a committed entry
@@ -184,7 +185,11 @@ impl Trust {
                 Some(self.floor)
             }
             // It has forgotten nothing, so the floor that it had still holds.
-            State::InDoubt(inquiry) if self.parked.is_some_and(|parked| inquiry.is_vouched_for(&parked)) => None,
+            State::InDoubt(inquiry)
+                if self.parked.is_some_and(|parked| inquiry.is_vouched_for(&parked, around.epoch())) =>
+            {
+                None
+            }
             _ => {
                 self.inquiry_mut()?.ask(raft, around);
                 return None;

@@ -52,7 +52,7 @@ fn a_ballot() {
         proven: POSITION,
         cleared: Epoch(6),
         incarnations,
-        parked: Some(Parked { trustee: ReplicaId(7), incarnation, last: POSITION }),
+        parked: Some(Parked { deputy: None, trustee: ReplicaId(7), incarnation, last: POSITION }),
         emptied: None,
     });
     insta::assert_snapshot!(golden);

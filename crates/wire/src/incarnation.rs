@@ -12,24 +12,45 @@ pub struct Incarnation {
     /// The epoch of the node that took the number. `None` if two did, and then neither may keep it.
     #[n(1)]
     holder: Option<Epoch>,
+    /// Format 4. Of one that was taken to park: the voter that may vouch for the disk, until it gives that up.
+    #[n(2)]
+    trustee: Option<ReplicaId>,
 }
 
 impl Incarnation {
     /// For a replica that has never been in doubt.
     pub fn first(epoch: Epoch) -> Self {
-        Self { number: 1, holder: Some(epoch) }
+        Self { number: 1, holder: Some(epoch), trustee: None }
     }
 
     /// Later than this one, and than any first one.
     pub fn next(self, epoch: Epoch) -> Self {
-        Self { number: self.number.max(1).saturating_add(1), holder: Some(epoch) }
+        Self { number: self.number.max(1).saturating_add(1), holder: Some(epoch), trustee: None }
+    }
+
+    pub fn entrusted_to(self, trustee: Option<ReplicaId>) -> Self {
+        Self { trustee, ..self }
+    }
+
+    pub fn trustee(self) -> Option<ReplicaId> {
+        self.trustee
+    }
+
+    /// Later than this one, if that has a trustee, and earlier than the next.
+    pub fn released(self) -> Self {
+        self.entrusted_to(None)
+    }
+
+    pub fn is_held_by(self, epoch: Epoch) -> bool {
+        self.holder == Some(epoch)
     }
 
     /// What someone who has heard of both knows.
     pub fn join(self, other: Self) -> Self {
         match self.number.cmp(&other.number) {
             Ordering::Less => other,
-            Ordering::Equal if self != other => Self { holder: None, ..self },
+            Ordering::Equal if self.holder != other.holder => Self { holder: None, ..self.released() },
+            Ordering::Equal if self != other => self.released(),
             Ordering::Equal | Ordering::Greater => self,
         }
     }

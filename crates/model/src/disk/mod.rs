@@ -32,13 +32,20 @@ pub struct Incarnation {
     pub number: u8,
     /// The epoch that took it. Zero if two did.
     holder: u8,
+    /// Of one that was taken to park, until the trustee has released it.
+    trustee: Option<u8>,
 }
 
 impl Incarnation {
+    fn released(self) -> Self {
+        Self { trustee: None, ..self }
+    }
+
     pub fn join(self, other: Self) -> Self {
         match self.number.cmp(&other.number) {
             std::cmp::Ordering::Less => other,
-            std::cmp::Ordering::Equal if self != other => Self { holder: 0, ..self },
+            std::cmp::Ordering::Equal if self.holder != other.holder => Self { holder: 0, ..self.released() },
+            std::cmp::Ordering::Equal if self != other => self.released(),
             _ => self,
         }
     }
@@ -91,6 +98,7 @@ pub struct Message {
 pub enum Feat {
     ClearedWithoutNonVoter,
     ClearedByTrustee,
+    ClearedAsReleased,
     HeldByGaps,
     LoweredFloor,
     TookRelay,
@@ -130,7 +138,7 @@ fn changes(log: &[(u8, Entry)]) -> u8 {
 impl Disk {
     /// It has never been in doubt. In the first term replica 0 leads, and an entry before the log is committed.
     pub fn new(replica: usize, known: Set) -> Self {
-        let first = Incarnation { number: 1, holder: 1 };
+        let first = Incarnation { number: 1, holder: 1, trustee: None };
         Self {
             replica,
             term: 1,

@@ -19,6 +19,7 @@ pub struct Reply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Parked {
     trustee: usize,
+    deputy: Option<usize>,
     incarnation: Incarnation,
 }
 
@@ -77,7 +78,7 @@ impl Disk {
         self.review = None;
         if bounds.flaw != Some(Flaw::NoFence) {
             let own = &mut self.incarnations[self.replica];
-            *own = Incarnation { number: own.number + 1, holder: self.epoch };
+            *own = Incarnation { number: own.number + 1, holder: self.epoch, trustee: None };
         }
     }
 
@@ -93,6 +94,11 @@ impl Disk {
         if self.inquiry().is_some_and(|inquiry| inquiry.audience(self.replica, bounds) == 0) {
             self.role = Role::Follower;
         }
+    }
+
+    /// It starts with its witness.
+    pub fn restart(&mut self, bounds: &Bounds) {
+        self.reboot(self.epoch, bounds);
     }
 
     /// It has to reboot next.
@@ -124,9 +130,26 @@ impl Disk {
 
     pub fn park(&mut self, trustee: usize, bounds: &Bounds) {
         self.doubt(None, bounds);
+        let may_stand_in = |&other: &usize| {
+            other != trustee && other != self.replica && self.members(bounds).may_vouch(self.replica, other)
+        };
+        let deputy = (0..REPLICAS).find(may_stand_in).filter(|_| bounds.releases > 0);
+        self.incarnations[self.replica].trustee = deputy.and(Some(trustee as u8));
         let inquiry = Inquiry { generation: self.generation(), ..Inquiry::default() };
-        let parked = Some(Parked { trustee, incarnation: self.incarnations[self.replica] });
+        let parked = Some(Parked { trustee, deputy, incarnation: self.incarnations[self.replica] });
         self.role = Role::InDoubt { inquiry, parked, stopping: true };
+    }
+
+    pub fn may_release(&self, parked: usize, bounds: &Bounds) -> bool {
+        let may_be_any = bounds.flaw == Some(Flaw::AnyoneReleases) && parked != self.replica;
+        self.takes_part()
+            && self.incarnations[parked].trustee.is_some_and(|it| may_be_any || it as usize == self.replica)
+    }
+
+    pub fn release(&mut self, parked: usize, bounds: &Bounds) {
+        let mut incarnations = self.incarnations;
+        incarnations[parked] = incarnations[parked].released();
+        self.learn(&incarnations, bounds);
     }
 
     pub fn may_review(&self) -> bool {
@@ -166,11 +189,17 @@ impl Disk {
         let unheard = those(|replica| inquiry.replies[replica].is_none()) & inquiry.audience(me, bounds);
         let awaited = if members.has_quorum(only(me)) { unheard } else { unheard & (members.voters() | changing) };
         let gaps = only(me) | those(|replica| inquiry.replies[replica].is_some_and(|reply| reply.has_gap));
-        let vouches = |Parked { trustee, incarnation }| {
-            let stays = members.may_vouch(me, trustee) && changing & only(trustee) == 0;
+        let last_knew = |voter: usize, incarnation| {
+            let stays = members.may_vouch(me, voter) && changing & only(voter) == 0;
             let is_unused = |reply: Reply| reply.asker_was == incarnation || bounds.flaw == Some(Flaw::VouchAgain);
-            stays && inquiry.replies[trustee].is_some_and(is_unused)
+            stays && inquiry.replies[voter].is_some_and(is_unused)
         };
+        let is_released = |Parked { trustee, deputy, incarnation }| {
+            let is_same_disk = incarnation.holder == self.epoch || bounds.flaw == Some(Flaw::ReleaseAnyDisk);
+            let knows = |voter| is_same_disk && last_knew(voter, incarnation.released());
+            deputy.is_some_and(|deputy| knows(trustee) || knows(deputy))
+        };
+        let parked = if let Role::InDoubt { parked, .. } = self.role { parked } else { None };
         if awaited == 0 {
             if self.has_gap && members.has_quorum(gaps) && bounds.flaw != Some(Flaw::IgnoreGaps) {
                 self.feat = Some(Feat::HeldByGaps);
@@ -178,8 +207,10 @@ impl Disk {
             }
             self.feat = (unheard != 0).then_some(Feat::ClearedWithoutNonVoter);
             self.take_floor(&inquiry);
-        } else if matches!(self.role, Role::InDoubt { parked: Some(parked), .. } if vouches(parked)) {
+        } else if parked.is_some_and(|parked| last_knew(parked.trustee, parked.incarnation)) {
             self.feat = Some(Feat::ClearedByTrustee);
+        } else if parked.is_some_and(is_released) {
+            self.feat = Some(Feat::ClearedAsReleased);
         } else {
             return;
         }

@@ -2,7 +2,7 @@
 
 use super::{Group, Received, Ticked};
 use crate::{Parked, Proposal, Surroundings, inquiry::may_vouch};
-use oncekv_types::{Descriptor, LogIndex, NodeId, Position, ReplicaId, Term};
+use oncekv_types::{Descriptor, Format, LogIndex, NodeId, Position, ReplicaId, Term};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Incarnations, LogState, RELAY_TERM};
 use rand::Rng;
 
@@ -63,6 +63,7 @@ impl Group {
         if let Some(range) = &descriptor {
             self.learn_members(range);
         }
+        self.release_parked(from, node, around);
         match body {
             _ if yields => {}
             Body::Fenced => {}
@@ -181,19 +182,40 @@ impl Group {
         }
     }
 
-    /// Ends this incarnation, and begins the next in doubt.
-    fn doubt(&mut self, trustee: Option<ReplicaId>, around: &impl Surroundings) {
+    /// A trustee hears the third voter again, while the replica that parked with it is away. Those two make no majority as
+    /// long as it may vouch, so it gives that up.
+    fn release_parked(&mut self, from: ReplicaId, node: NodeId, around: &impl Surroundings) {
+        let Some((parked, incarnation)) = self.fence.entrusted() else { return };
+        let range = self.range();
+        let is_away = range.members.iter().any(|member| member.replica == parked && !around.is_up(member.node));
+        if is_away && around.is_able(node) && may_vouch(range, parked, from) && !self.is_in_doubt() {
+            let mut released = self.fence.known().clone();
+            released.learn(parked, incarnation.released());
+            self.learn_incarnations(&released, around);
+            // It only carries the incarnations.
+            self.raft.say(from, Body::Fenced);
+        }
+    }
+
+    /// Ends this incarnation, and begins the next in doubt. To park, it needs a trustee, and to be released, a deputy too.
+    fn doubt(&mut self, parking: Option<(ReplicaId, Option<ReplicaId>)>, around: &impl Surroundings) {
         // What it has said but not yet persisted would go out under the new incarnation.
         self.raft.take_messages();
         self.resign();
-        self.fence.renew(around.epoch());
-        let parked = trustee.map(|trustee| Parked { trustee, incarnation: self.fence.own(), last: self.last() });
+        let named = parking.and_then(|(trustee, deputy)| deputy.and(Some(trustee)));
+        self.fence.renew_with_trustee(around.epoch(), named);
+        let parked = parking.map(|(trustee, deputy)| Parked {
+            trustee,
+            deputy,
+            incarnation: self.fence.own(),
+            last: self.last(),
+        });
         self.trust.doubt(&self.raft, around.tick(), parked);
         self.inquire(around);
     }
 
     /// The voter that it should park with in a clean stop, if another has crashed or stalled. Parking spares it the wait for that
-    /// one after a reboot. In return it has to hear from the trustee after any restart.
+    /// one after a reboot. In return it has to hear from the trustee after any restart, unless that releases it.
     ///
     /// `is_stopping` says that a node has begun a clean stop of its own, or has finished one.
     pub fn trustee(&self, around: &impl Surroundings, is_stopping: impl Fn(NodeId) -> bool) -> Option<ReplicaId> {
@@ -207,8 +229,11 @@ impl Group {
     }
 
     /// It takes no further part until its node has restarted.
-    pub fn park(&mut self, trustee: ReplicaId, around: &impl Surroundings) {
-        self.doubt(Some(trustee), around);
+    pub fn park(&mut self, trustee: ReplicaId, active: Format, around: &impl Surroundings) {
+        let mut others = self.raft.others().into_iter().map(|member| member.replica).filter(|&other| other != trustee);
+        let deputy = others.find(|&other| may_vouch(self.range(), self.replica(), other));
+        // Nodes of 0.3.0 would drop the trustee's name from the incarnation, and so release the replica in that one's place.
+        self.doubt(Some((trustee, deputy.filter(|_| active >= Format::FOURTH))), around);
     }
 
     /// Whether it is in doubt with no other voter to ask. Its node must then ask every node that it knows.

@@ -65,6 +65,7 @@ transcripts![
     yielding_ends,
     suspension,
     parking,
+    release,
     relay,
     relay_overwritten,
     give_way,

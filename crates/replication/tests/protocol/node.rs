@@ -137,7 +137,7 @@ impl Node {
 impl Disk {
     fn write(&mut self, record: Durable) {
         match record {
-            Durable::Ballot(ballot) => self.ballot = Some(ballot),
+            Durable::Ballot(ballot) => self.ballot = Some(*ballot),
             Durable::Entry { position, commit, command } => {
                 self.entries.retain(|(old, _)| old.index < position.index);
                 self.entries.push((position, command));

@@ -177,6 +177,44 @@ fn a_cleanly_stopped_disk_is_vouched_for_only_once() {
 }
 
 #[test]
+fn once_the_crashed_node_is_back_a_cleanly_stopped_one_needs_no_trustee_and_a_copy_of_it_has_none() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        let image = park(cluster, [a, b, c]);
+        cluster.start(c);
+        time_to_write(cluster, c, "other");
+        cluster.isolate(a, Cut::Drop);
+        cluster.start(b);
+        assert!(time_to_write(cluster, b, "other") < secs(6));
+        let written = version(cluster.put(b, "k", 9000));
+
+        cluster.kill(c);
+        cluster.swap_disk(b, Some(image));
+        cluster.heal_network();
+        cluster.start(b);
+        for node in [a, b] {
+            assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
+        }
+        cluster.end_faults();
+        cluster.wait_until_healthy();
+        assert_eq!(version(cluster.get(b, "k")), written);
+    });
+}
+
+/// An open bug: see `journal/bugs/parked-waits-for-trustee.md`.
+#[test]
+#[should_panic(expected = "no put succeeded")]
+fn two_serve_though_the_trustee_died_before_the_crashed_node_was_back() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        park(cluster, [a, b, c]);
+        cluster.kill(a);
+        [b, c].into_iter().for_each(|node| cluster.start(node));
+        time_to_write(cluster, b, "k");
+    });
+}
+
+#[test]
 fn any_two_of_three_serve_after_all_have_stopped_cleanly_in_turn() {
     for absent in 0..3 {
         tell(Shape::default(), |cluster| {
