@@ -17,11 +17,10 @@ the write's expiry: a write that only waited for the disk would get 503, though 
 **Cost.** A leader that can't renew its lease refuses stored keys' writes with 503, also those that other nodes took. Each such write costs
 two more lookups in small maps.
 
+An entry that was proposed under the lease could still commit after the 204. That has [a fix of its own](revoked-write-commits-late.md).
+
 **Still open.**
 
-- An entry that was proposed under the lease may commit after the 204, if its range has no majority just then. The revocation would have to
-  commit an entry in every range, and learn each one's span from its leader. That needs a new call, which nodes of 0.3.0 lack, and makes
-  every revocation wait for every range.
 - Half of the nodes, if forgotten while they are cut off and running, renew each other's leases. They see what they would if the other half
   had died, in which case they must go on. The others see what they would if that half had died, in which case a revocation must work.
   Asking for a larger share of vouchers only moves the line, since any share can be forgotten. But only nodes without replicas can be, so they
