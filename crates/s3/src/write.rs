@@ -63,7 +63,7 @@ impl Call<'_> {
         let key = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
         let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source).await?);
         let is_onto_itself = from == key;
-        let has_bare_key = self.is_beside_old_nodes() && !is_onto_itself && self.header("idempotency-key").is_some();
+        let has_bare_key = !is_onto_itself && self.copy_has_bare_key(&key, &conditions).await?;
         let idempotency_key = match has_bare_key {
             true => self.idempotency_key()?,
             false => self.idempotency_key_for(|| format!("{}\n{}", self.asked(), from.name()))?,
@@ -80,6 +80,15 @@ impl Call<'_> {
         let (e_tag, last_modified) = (etag(&digests), timestamp(modified_unix_ms));
         let result = with_checksum!(CopyObjectResult { e_tag, last_modified, ..Default::default() }, digests);
         Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
+    }
+
+    /// Release 0.3.0 names a copy by its chosen key alone. So must we during an upgrade, and for the repeats of such copies.
+    async fn copy_has_bare_key(&self, key: &Key, conditions: &Conditions) -> S3Result<bool> {
+        if self.header("idempotency-key").is_none() {
+            return Ok(false);
+        }
+        let bare = self.object_target(key.clone(), self.idempotency_key()?, conditions, false, None).await?;
+        Ok(self.is_beside_old_nodes() || bare.large.receipt(0).await.map_err(failed)?.is_some())
     }
 
     /// Returns the copy's digests and time.

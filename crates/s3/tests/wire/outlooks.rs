@@ -24,7 +24,9 @@ async fn old_put(server: &Server, idempotency_key: Option<&str>) {
 
 #[tokio::test]
 async fn a_retry_meets_what_a_node_of_the_last_release_has_applied() {
-    for (format, is_copy) in [(Format::THIRD, false), (Format::THIRD, true), (Format::FOURTH, false)] {
+    for (format, is_copy) in
+        [(Format::THIRD, false), (Format::THIRD, true), (Format::FOURTH, false), (Format::FOURTH, true)]
+    {
         let (server, _) = start(Outlook { format, ..Default::default() }).await;
         server.put("/docs/source", "first").await;
         old_put(&server, Some("same")).await;

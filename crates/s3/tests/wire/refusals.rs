@@ -5,6 +5,7 @@ use crate::{
     retries::outcome,
     uploads::upload,
 };
+use oncekv_types::{Error, Span};
 
 /// Under a chosen key, and under an SDK's.
 const KEYS: [fn(Request) -> Request; 2] = [|it| it.header("idempotency-key", "job"), |it| it.call("job")];
@@ -61,4 +62,17 @@ async fn a_completion_stays_refused_when_its_condition_or_its_part_becomes_fit()
             assert_eq!(outcome(&complete.call("another")).await, "200");
         }
     }
+}
+
+/// A known issue. A full store takes no put, and so keeps no receipt of one.
+#[tokio::test]
+#[should_panic = "it was judged anew"]
+async fn a_refusal_is_kept_on_a_full_store() {
+    let server = Server::open().await;
+    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").call("job");
+    server.store.fail_puts(Span::all(), Error::NoSpace);
+    assert_eq!(outcome(&copy).await, "404 NoSuchKey");
+    server.store.fail(None);
+    server.put("/docs/a", "first").await;
+    assert_eq!(outcome(&copy).await, "404 NoSuchKey", "it was judged anew");
 }
