@@ -16,3 +16,6 @@ simulator's own `verify` does the same.
 A node that is down and has no replica is still not checked.
 
 **Tests.** The story `verify_finds_the_damage_on_a_node_with_no_replica`, and `verify_has_a_node_with_no_replica_check_its_files` in the cluster tests.
+
+**Why [the checks of one key](verify-prefix-skips-nodes.md) stay.** This request could reach every node, but only from release 0.4.0 on. Without those checks,
+`verify --prefix` would fail throughout an upgrade, or pass with a node of 0.3.0 unchecked. They can go once no release upgrades from 0.3.0.

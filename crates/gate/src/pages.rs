@@ -10,7 +10,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-/// Once an answer has begun it can't become a 429 or a 503, so later pages wait out their causes for this long.
+/// Once an answer has begun it can't become a 429 or a 503, so later pages wait out their causes: an overload for as
+/// long as it lasts, and the lack of a majority for this long.
 const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
 /// Within the 8 s for which the store keeps an unused scan even while memory is short.
 const TOUCH_EVERY: Duration = Duration::from_secs(5);
@@ -116,14 +117,14 @@ impl Source {
     }
 
     async fn fetch_midway(self, cursor: Cursor, wanted: u64) -> Result<Fetched, Error> {
-        let deadline = Instant::now() + MIDWAY_PATIENCE;
+        let mut deadline = Instant::now() + MIDWAY_PATIENCE;
         loop {
             match self.fetch(|page| Request::NextPage { cursor: cursor.clone(), page }, wanted, true).await {
-                Err(Error::Overloaded(_) | Error::Unavailable) if Instant::now() < deadline => {
-                    tokio::time::sleep(Duration::from_millis(50)).await;
-                }
+                Err(Error::Overloaded(_)) => deadline = Instant::now() + MIDWAY_PATIENCE,
+                Err(Error::Unavailable) if Instant::now() < deadline => {}
                 fetched => return fetched.map(|(fetched, _)| fetched),
             }
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::{KEYS, SIZE, world::*};
 use oncekv_gate::{Caller, Gate, Limits, Start};
 use oncekv_large::{Cohort, Manifest, ScanKeepAlives, collect_now};
-use oncekv_types::{Change, Condition, Error, Key, Scan, Service, Space, Span, Value};
+use oncekv_types::{Change, Condition, Error, Key, Limit, Scan, Service, Space, Span, Value};
 use std::sync::Arc;
 
 fn folder(name: &str) -> Span {
@@ -260,5 +260,22 @@ async fn a_batch_keeps_its_scan_open_and_none_is_read_ahead_of_a_large_value() {
             count += batch.entries.len();
         }
         assert_eq!(count, 31);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_has_begun_outwaits_any_overload_but_not_a_lost_majority() {
+    for (error, goes_on) in [(Error::Overloaded(Limit::Memory), true), (Error::Unavailable, false)] {
+        let node = Process::alone();
+        node.put(&bytes(1, SIZE)).await.unwrap();
+        let (gate, service): (_, Arc<dyn Service>) =
+            (Gate::new(Limits::default(), std::env::temp_dir()), node.link.clone());
+        let start = Start::New(Scan { span: Span::all(), folders: None });
+        let mut pages = gate.scan(&service, &Caller::default(), start, false, None).await.unwrap();
+        node.store().fail(Some(error));
+        pages.next().await.unwrap();
+        pass(100).await;
+        node.store().fail(None);
+        assert_eq!(pages.next().await.map(|batch| batch.is_some()), if goes_on { Ok(true) } else { Err(error) });
     }
 }
