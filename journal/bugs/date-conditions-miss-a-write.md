@@ -23,6 +23,8 @@ after an overwrite gets 200 or 412, where it got 304 or 200. One in a thousand v
 `Last-Modified` doesn't hold for it. A client that passes the `Date` of a read from the very second of a later write can still get 304, as
 HTTP allows.
 
+**Since then.** A key's second write in one second [is no longer dated in the next](objects-dated-ahead.md).
+
 **Tests.** The stories in `dates.rs`, `a_date_that_was_read_holds_only_until_the_next_write`, and
 `a_date_does_not_let_a_write_past_another_of_the_same_second`. That one expected a date 2 s after an overwrite to pass, and now expects 412
 at 5 s and 200 at 20 s.

@@ -2,7 +2,7 @@
 //! gave, so it works on any node and never expires.
 
 use crate::{
-    attributes::{etag, timestamp},
+    attributes::{etag, now_unix_ms, timestamp},
     call::{Call, Reply},
     store::Listing,
 };
@@ -51,11 +51,13 @@ impl Naming {
     }
 
     fn objects(&self, listing: &Listing, format: Format, owner: Option<Owner>) -> Option<ObjectList> {
+        // s5cmd passes over what is dated ahead, as an object can be after a clock was fast.
+        let now_unix_ms = now_unix_ms();
         let objects = listing.items().map(|(key, item)| Object {
             key: Some(self.encode(self.plain(key))),
             e_tag: Some(etag(item, format)),
             size: Some(oncekv_large::size_bytes(item) as i64),
-            last_modified: timestamp(item.modified_unix_ms),
+            last_modified: timestamp(item.modified_unix_ms.min(now_unix_ms)),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: owner.clone(),
             ..Default::default()

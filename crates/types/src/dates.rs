@@ -33,12 +33,11 @@ impl Replaced {
         item.map_or(Self::Nothing, |item| Self::Dated { unix_ms: item.modified_unix_ms })
     }
 
-    /// The time for a write that is made now. It is less than two seconds ahead, unless the replaced one is.
+    /// The time for a write that is made now. It is in the present second, unless the replaced one is ahead of that.
     pub fn next_unix_ms(self, now_unix_ms: u64) -> u64 {
         let second = now_unix_ms / 1000;
         match self {
             Self::Nothing => now_unix_ms & !1,
-            Self::Dated { unix_ms } if unix_ms / 1000 == second => (second + 1) * 1000 + 1,
             Self::Dated { unix_ms } if (second..second + MOST_AHEAD_S).contains(&(unix_ms / 1000)) => {
                 unix_ms / 1000 * 1000 + SHARED_MS
             }

@@ -7,7 +7,7 @@ use crate::records;
 use oncekv_storage::{Result, Store, View};
 use oncekv_types::{Key, MOST_AHEAD_S, Moment, Replaced, SETTLES_WITHIN_S, Span, checksum};
 use rustc_hash::FxHashMap;
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
 const RECENT_FOR: Duration = Duration::from_secs(SETTLES_WITHIN_S);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -109,7 +109,8 @@ impl PastDates {
 
     /// For a key that shows no value: what a put in effect replaces, and the earliest time with which it may be dated.
     ///
-    /// A date that may be another key's only moves that time. To share its second would spoil the put's own `Last-Modified`.
+    /// A date that may be another key's is shared only in the present second, as that spoils the put's own `Last-Modified`.
+    /// One that is ahead moves that time past it.
     pub fn before(&mut self, key: &Key, today: Today) -> (Replaced, u64) {
         self.tidy(today);
         let (mut is_unsure, mut others_unix_ms) = (today.moment < self.crowded_until, 0);
@@ -123,7 +124,11 @@ impl PastDates {
             None if is_unsure => Replaced::Unknown,
             None => Replaced::Nothing,
         };
-        (replaced, today.unix_ms.max((others_unix_ms / 1000 + 1) * 1000))
+        match (others_unix_ms / 1000).cmp(&(today.unix_ms / 1000)) {
+            Ordering::Greater => (replaced, (others_unix_ms / 1000 + 1) * 1000),
+            Ordering::Less => (replaced, today.unix_ms),
+            Ordering::Equal => (replaced.max(Replaced::Dated { unix_ms: others_unix_ms }), today.unix_ms),
+        }
     }
 
     fn tidy(&mut self, today: Today) {

@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import re
+import time
 from datetime import UTC, datetime
 
 import pytest
@@ -103,6 +104,7 @@ def test_conditions(s3, bucket):
         with refused("NoSuchKey"):
             call(**a, IfMatch='"none"')
     first = s3.put_object(**a, Body=b"1", IfNoneMatch="*")["ETag"]
+    time.sleep(1)  # A date that two objects share holds for neither.
     second = s3.put_object(**a, Body=b"2", IfMatch=first)["ETag"]
     for call in (s3.put_object, s3.get_object, s3.delete_object):
         with refused("PreconditionFailed"):

@@ -3,6 +3,7 @@
 use crate::client::Server;
 use oncekv_types::{Change, Condition, Key, Outcome, Request, Response, Service, Space, Value, Write};
 use std::time::{Duration, SystemTime};
+use time::{OffsetDateTime, format_description::well_known::Iso8601};
 
 #[tokio::test]
 async fn a_header_that_would_change_a_write_is_never_ignored() {
@@ -82,8 +83,10 @@ async fn a_date_that_was_read_holds_only_until_the_next_write() {
             assert_eq!(get("if-unmodified-since", date).await.outcome(), "412 PreconditionFailed");
         }
         seen.push(server.get("/docs/a").await.header("last-modified").unwrap().into());
-        // Two writes in a second can still be told apart.
-        if count < 2 {
+        let dated = httpdate::parse_http_date(&seen[count]).unwrap();
+        assert!(dated <= SystemTime::now(), "{seen:?}");
+        // The first write of a second can be told from all others.
+        if !seen[..count].contains(&seen[count]) {
             assert_eq!(get("if-modified-since", &seen[count]).await.outcome(), "304");
         }
     }
@@ -175,4 +178,16 @@ async fn a_copy_may_name_its_source_in_plain_utf_8() {
     server.put("/docs/caf%C3%A9", "text").await;
     let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/café").send().await;
     assert_eq!((&*copy.outcome(), &*server.get("/docs/b").await.body), ("200", "text"));
+}
+
+#[tokio::test]
+async fn a_listing_shows_no_date_that_is_ahead() {
+    let server = Server::open().await;
+    let modified_unix_ms = Some(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 50_000);
+    let change = Change::Put { value: Value::default(), attributes: Default::default(), modified_unix_ms, guard: None };
+    let (key, condition) = (Key::user("docs/a").unwrap(), Condition::default());
+    let write = Write { key, change, condition, idempotency_key: None, permit: None };
+    server.store.call(Request::Write(write)).await.unwrap();
+    let listed = OffsetDateTime::parse(server.get("/docs").await.element("LastModified").unwrap(), &Iso8601::DEFAULT);
+    assert!(listed.unwrap() <= SystemTime::now());
 }
