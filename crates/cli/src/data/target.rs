@@ -30,8 +30,8 @@ pub struct NewFile {
     name: OsString,
     hidden_name: Option<String>,
     replaces: bool,
-    /// The old file, if the new one can't be given its rights.
-    refilled: Option<File>,
+    /// The new file can't be given the old one's rights.
+    refills: bool,
     pub file: File,
 }
 
@@ -49,9 +49,11 @@ impl NewFile {
         let mode = Mode::from(if replaces { 0o600 } else { 0o666 });
         let file = openat(&folder, &hidden_name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL, mode)?.into();
         let mut new =
-            Self { folder, name: name.into(), hidden_name: Some(hidden_name), replaces, refilled: None, file };
+            Self { folder, name: name.into(), hidden_name: Some(hidden_name), replaces, refills: false, file };
         if replaces && new.open_old(OFlags::RDONLY).and_then(|old| copy_rights(&old, &new.file)).is_err() {
-            new.refilled = Some(new.open_to_refill()?);
+            // To fail early. By the end, another file may have the name.
+            new.open_to_refill()?;
+            new.refills = true;
         }
         Ok(new)
     }
@@ -73,8 +75,11 @@ impl NewFile {
         if self.replaces {
             self.file.sync_data()?;
         }
-        if let Some(old) = self.refilled.take() {
-            return self.refill(old);
+        if self.refills {
+            match self.open_to_refill() {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                old => return self.refill(old?),
+            }
         }
         match renameat(&self.folder, self.hidden_name.as_ref().expect("it is unfinished"), &self.folder, &self.name) {
             // It is a mount point, or another user's in a sticky folder.

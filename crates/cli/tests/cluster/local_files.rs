@@ -1,6 +1,9 @@
 //! Commands meet local files that are shared, mapped or slow.
 
-use crate::harness::Cluster;
+use crate::{
+    harness::Cluster,
+    relay::{Relay, Verdict},
+};
 use oncekv_types::MAX_VALUE_BYTES;
 use rustix::{
     fs::{XattrFlags, getxattr, setxattr},
@@ -12,6 +15,7 @@ use std::{
     net::TcpListener,
     os::unix::fs::{MetadataExt, PermissionsExt, chown},
     process::{Command, Stdio},
+    sync::atomic::{AtomicBool, Ordering},
     thread,
     time::Duration,
 };
@@ -74,6 +78,33 @@ fn a_download_refills_a_file_that_no_rename_can_replace() {
     fs::hard_link(cluster.path("team/file"), cluster.path("yesterday")).unwrap();
     assert!(get("team/file").contains("hard links"));
     assert_eq!(cluster.read("yesterday"), "old");
+}
+
+#[test]
+fn a_download_refills_the_file_that_has_the_name_at_its_end() {
+    if !getuid().is_root() {
+        return eprintln!("skipped: only root can make another user's file");
+    }
+    let ((relay, cluster), value) = (Relay::with_cluster(), "new".repeat(100_000));
+    cluster.node(1).put("k", value.as_str());
+    cluster.write("file", "old");
+    let (file, backup, has_begun) = (cluster.path("file"), cluster.path("backup"), AtomicBool::new(false));
+    chown(&file, Some(0), Some(2000)).unwrap();
+    // An editor saves the file while the download is broken off.
+    relay.set(move |line| {
+        if !line.starts_with("GET /v1/kv/k") {
+            return Verdict::Pass;
+        }
+        if !has_begun.swap(true, Ordering::Relaxed) {
+            return Verdict::CutAfter(100_000);
+        }
+        fs::rename(&file, &backup).and_then(|()| fs::write(&file, "saved")).unwrap();
+        Verdict::Pass
+    });
+    let mut get = Command::new("setpriv");
+    get.arg("--bounding-set=-chown,-fowner").arg(&cluster.binary).args(["get", "--endpoint", &relay.url, "k", "file"]);
+    assert!(get.current_dir(cluster.path("")).status().unwrap().success());
+    assert!(cluster.read("file") == value && cluster.read("backup") == "old");
 }
 
 #[test]
