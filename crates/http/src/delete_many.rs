@@ -17,8 +17,8 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 impl Api {
     pub(crate) async fn delete_many(&self, call: &Call, upload: Upload) -> Result<Reply, Failure> {
         call.grant.require(Role::ReadWrite)?;
-        let idempotency_key = receive::idempotency_key(call)?;
         let (bytes, _reservation) = self.receive(call, upload).await?;
+        let idempotency_key = receive::idempotency_key(call)?;
         // Counted before they are parsed, or millions of empty strings would take many times the body's memory.
         let Counted { keys, versions } = parse(&bytes)?;
         if keys.len() > MAX_DELETE_KEYS {

@@ -55,6 +55,7 @@ struct Call {
     service: Arc<dyn Service>,
     /// By the cluster's clock.
     arrived: std::time::SystemTime,
+    began: tokio::time::Instant,
 }
 
 impl Call {
@@ -131,7 +132,14 @@ impl Api {
         let grant = self.access.authenticate(&head.headers).await?;
         receive::check_headers(&head)?;
         let (service, arrived) = (grant.guard(&self.service), self.gate.time_of_day());
-        let call = Call { query: Query::parse(uri.query())?, head, service, grant, arrived };
+        let call = Call {
+            query: Query::parse(uri.query())?,
+            head,
+            service,
+            grant,
+            arrived,
+            began: tokio::time::Instant::now(),
+        };
         call.caller().answer_under(&call.grant);
         if !matches!(path, "/v1/scan" | "/v1/routes" | "/v1/status" | "/v1/delete-prefix") {
             call.query.finish()?;

@@ -3,13 +3,14 @@
 use crate::{Api, Call, failure::Failure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, header, request::Parts};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header, request::Parts};
 use http_body_util::BodyStream;
 use hyper::body::{Body as _, Frame};
 use oncekv_api::{ATTRIBUTES, IDEMPOTENCY_KEY, MAX_PARTS, NOW, RESTORE, RESTORE_PARTS};
 use oncekv_gate::{Reservation, Upload};
 use oncekv_large::{
-    ATTEMPTS_WITHIN, Body, ClaimError, Claims, DIGEST_HEADERS, Large, MAX_LARGE_BYTES, MAX_PUT_BYTES, Staged,
+    ATTEMPTS_WITHIN, Body, ClaimError, Claims, DIGEST_HEADERS, FIRST_LOOK_WITHIN, Large, MAX_LARGE_BYTES,
+    MAX_PUT_BYTES, Staged,
 };
 use oncekv_types::{Key, MAX_IDEMPOTENCY_KEY_BYTES, MAX_VALUE_BYTES, Write};
 use std::{io, time::Duration};
@@ -47,6 +48,7 @@ pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, F
     headers.get(name).map(decode).transpose().map_err(|_| Failure::bad("bad_header", format!("{name} is not UTF-8")))
 }
 
+/// Call it once the keys to write are known.
 pub fn idempotency_key(call: &Call) -> Result<Option<String>, Failure> {
     let headers = &call.head.headers;
     match text(headers, IDEMPOTENCY_KEY)? {
@@ -57,6 +59,11 @@ pub fn idempotency_key(call: &Call) -> Result<Option<String>, Failure> {
             let message = "the Date is over five minutes old, so another attempt may have been applied and forgotten";
             let (name, now) = now_header(call);
             Err(Failure::bad("bad_header", format!("{message}; nothing changed")).with(name, now))
+        }
+        Some(_) if call.began.elapsed() > FIRST_LOOK_WITHIN => {
+            let message =
+                "the body took over 35 s, so another attempt may have been applied and forgotten; send fewer keys";
+            Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message))
         }
         text => Ok(text.map(String::from)),
     }

@@ -434,3 +434,23 @@ async fn a_stop_lets_a_request_finish() {
     let ((), text) = tokio::join!(server.gate.drain(Duration::from_secs(30)), finish);
     assert_eq!(status(&text), "200");
 }
+
+#[tokio::test]
+async fn a_batch_whose_body_may_have_outlasted_its_receipts_deletes_nothing() {
+    let (server, body) = (Server::start(Limits::default()).await, r#"{"keys":["a"]}"#);
+    for (header, seconds, answers) in
+        [("Idempotency-Key", 36, ["503", "200"]), ("Idempotency-Key", 1, ["204", "404"]), ("Other", 36, ["204", "404"])]
+    {
+        server.store(user("a"), 1).await;
+        let mut socket = TcpStream::connect(server.address).await.unwrap();
+        let head = format!("Authorization: Bearer {}\r\nContent-Length: {}\r\n{header}: k", server.token, body.len());
+        let head = format!("POST /v1/delete HTTP/1.1\r\n{head}\r\nConnection: close\r\nExpect: 100-continue\r\n\r\n");
+        socket.write_all(head.as_bytes()).await.unwrap();
+        socket.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(seconds)).await;
+        tokio::time::resume();
+        socket.write_all(body.as_bytes()).await.unwrap();
+        assert_eq!([status(&answer(socket).await), status(&server.ask("GET /v1/kv/a", b"").await)], answers);
+    }
+}

@@ -17,8 +17,9 @@ use tokio::time::{Instant, sleep};
 /// For this long, a receipt makes other attempts repeats.
 pub const ATTEMPTS_WITHIN: Duration = Duration::from_secs(300);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
-/// A receipt lasts 35 s longer than the five minutes in which an attempt may arrive.
-const FIRST_LOOK_WITHIN: Duration = Duration::from_secs(35);
+/// A receipt lasts 35 s longer than the five minutes in which an attempt may arrive. A request whose body names its keys
+/// can't look for theirs, so that body must be whole by then.
+pub const FIRST_LOOK_WITHIN: Duration = Duration::from_secs(35);
 
 type Rounds = dyn Fn(usize) -> Option<String> + Send + Sync;
 

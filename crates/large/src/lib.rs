@@ -32,7 +32,7 @@ mod rounds;
 mod scans;
 mod write;
 
-pub use attempts::ATTEMPTS_WITHIN;
+pub use attempts::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN};
 pub use audit::{Audit, AuditStep};
 pub use body::{Body, Digest, ReceiveError};
 pub use bundle::{CommitError, Seal, Staged};

@@ -15,6 +15,7 @@ use oncekv_gate::Caller;
 use oncekv_large::{Digest, Large};
 use oncekv_types::{Key, Space, Span};
 use s3s::{S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
+use tokio::time::Instant;
 
 pub type Reply<T> = S3Result<S3Response<T>>;
 
@@ -24,6 +25,7 @@ pub struct Call<'a> {
     pub caller: Caller,
     pub uri: Uri,
     pub headers: HeaderMap,
+    pub arrived: Instant,
     pub trailers: Option<TrailingHeaders>,
     pub extensions: Extensions,
 }
@@ -31,11 +33,11 @@ pub struct Call<'a> {
 impl<'a> Call<'a> {
     pub fn split<T>(store: &'a Store, request: S3Request<T>) -> (Self, T) {
         let S3Request { input, mut extensions, .. } = request;
-        let Sent { uri, headers } = extensions.remove().expect("it was prepared for the library");
+        let Sent { uri, headers, arrived } = extensions.remove().expect("it was prepared for the library");
         let Signed { trailers, .. } = extensions.remove().expect("its signature was checked");
         let grant = extensions.remove().expect("admission leaves a grant");
         let caller = extensions.remove().expect("the gate names the caller");
-        (Self { store, grant, caller, uri, headers, trailers, extensions }, input)
+        (Self { store, grant, caller, uri, headers, arrived, trailers, extensions }, input)
     }
 
     /// Checks the XML that the library has parsed, if there was any.

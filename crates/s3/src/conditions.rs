@@ -140,6 +140,7 @@ impl Call<'_> {
         if let Some(condition) = conditions.exact() {
             return applied(self.write_object(target, 0, change, condition).await?)?.ok_or_else(precondition_failed);
         }
+        self.take_bare_name(target).await?;
         let mut first_refusal = None;
         for round in 0..ATTEMPTS {
             let current = self.store.head(&target.key).await?;
@@ -248,6 +249,6 @@ pub fn applied(outcome: Outcome) -> S3Result<Option<u64>> {
 }
 
 pub fn mismatch() -> S3Error {
-    let message = "this idempotency key was first used with another body";
+    let message = "this idempotency key was first used with another body or condition";
     error::custom(StatusCode::UNPROCESSABLE_ENTITY, "IdempotentParameterMismatch", message)
 }

@@ -23,6 +23,7 @@ impl Call<'_> {
         if objects.len() > MAX_BATCH_KEYS {
             return Err(s3_error!(MalformedXML, "a batch may name at most {MAX_BATCH_KEYS} objects"));
         }
+        self.refuse_if_unwatched()?;
 
         let outcomes = join_all(objects.iter().map(|object| self.delete_listed(bucket, object))).await;
         let statuses = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()?.status_code());

@@ -20,6 +20,7 @@ use s3s::{
     s3_error,
 };
 use std::sync::Arc;
+use tokio::time::Instant;
 
 const LIBRARY_HEADERS: [&str; 4] = ["content-length", "range", "x-amz-checksum-type", "x-amz-mp-object-size"];
 const COPY_SOURCE: &str = "x-amz-copy-source";
@@ -29,6 +30,7 @@ const COPY_SOURCE: &str = "x-amz-copy-source";
 pub struct Sent {
     pub uri: Uri,
     pub headers: HeaderMap,
+    pub arrived: Instant,
 }
 
 pub fn for_library(request: Request<Body>, address: &Address) -> S3Result<Request<Body>> {
@@ -56,8 +58,11 @@ pub fn for_library(request: Request<Body>, address: &Address) -> S3Result<Reques
         (xml, body) = XmlBody::new(body);
         head.extensions.insert(xml);
     }
-    let sent =
-        Sent { uri: std::mem::replace(&mut head.uri, uri), headers: std::mem::replace(&mut head.headers, headers) };
+    let sent = Sent {
+        uri: std::mem::replace(&mut head.uri, uri),
+        headers: std::mem::replace(&mut head.headers, headers),
+        arrived: Instant::now(),
+    };
     head.extensions.insert(sent);
     Ok(Request::from_parts(head, body))
 }
@@ -75,7 +80,7 @@ impl S3Access for Admission {
         let extensions = request.extensions_mut();
         let signed: &Signed = extensions.get().expect("its signature was checked");
         let (_, grant) = self.access.look_up(&signed.key_id).await.map_err(denied)?;
-        let Sent { uri, headers } = extensions.get().expect("it was prepared for the library");
+        let Sent { uri, headers, .. } = extensions.get().expect("it was prepared for the library");
         support::check(&operation, uri, headers)?;
 
         if matches!(&*operation, "CreateBucket" | "PutBucketCors" | "DeleteObjects" | "CompleteMultipartUpload") {

@@ -10,11 +10,12 @@ use crate::{
     digests::md5_hex,
     error::{self, failed},
     screen,
+    write::put,
 };
 use http::StatusCode;
-use oncekv_large::{ATTEMPTS_WITHIN, Large, ReceiveError};
+use oncekv_large::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN, Large, ReceiveError};
 use oncekv_types::{
-    Attributes, Change, Condition, Format, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Version, Write,
+    Attributes, Change, Condition, Format, Item, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Value, Version, Write,
 };
 use s3s::{S3Error, S3Result, s3_error};
 use shared_ids::SharedId;
@@ -62,6 +63,16 @@ impl Call<'_> {
         Ok(self.idempotency_key()?.map(with_asked))
     }
 
+    /// For a call whose body names its keys, so that nobody could look for their receipts while that arrived.
+    pub fn refuse_if_unwatched(&self) -> S3Result {
+        let has_id = ["idempotency-key", "amz-sdk-invocation-id"].iter().any(|name| self.headers.contains_key(*name));
+        if has_id && self.arrived.elapsed() > FIRST_LOOK_WITHIN {
+            let message = "the body took over 35 s, so another attempt may have been applied and forgotten";
+            return Err(s3_error!(ServiceUnavailable, "{message}; send fewer keys"));
+        }
+        Ok(())
+    }
+
     /// Whether the client's next request may go to a node of release 0.3.0, and so must find things named as by that.
     pub fn is_beside_old_nodes(&self) -> bool {
         self.store.gate.format() < Format::FOURTH
@@ -95,7 +106,7 @@ impl Call<'_> {
     }
 
     fn target_under(&self, key: Key, idempotency_keys: Vec<String>) -> Target {
-        Target { large: self.large().keyed(&key, idempotency_keys), key, shared_id: None }
+        Target { large: self.large().keyed(&key, idempotency_keys), key, shared_id: None, bare_name: None }
     }
 
     /// For a put, a copy or a delete of an object. `size_bytes` is that of its body.
@@ -113,11 +124,26 @@ impl Call<'_> {
             true => self.shared_id(&key, if is_in_rounds { ATTEMPTS } else { 1 }, size_bytes).await?,
             false => None,
         };
+        let is_chosen = self.headers.contains_key("idempotency-key");
+        let bare_name = idempotency_key.clone().filter(|_| is_in_rounds && is_chosen);
         let target = match is_in_rounds {
             true => self.target_in_rounds(key, idempotency_key),
             false => self.target(key, idempotency_key),
         };
-        Ok(Target { shared_id, ..target })
+        Ok(Target { shared_id, bare_name, ..target })
+    }
+
+    /// Rounds have names of their own. So before them, a call takes the name that one with no rounds would write under.
+    pub async fn take_bare_name(&self, target: &Target) -> S3Result {
+        let Some(name) = target.bare_name.clone() else { return Ok(()) };
+        let mark = put(Value::new(format!("in rounds\n{name}").into()), Attributes::new());
+        match self.target(target.key.clone(), Some(name)).write(0, mark, Condition::version(Version::default())).await {
+            Ok(Outcome::ConditionFailed { .. }) => Ok(()),
+            Ok(_) => Err(mismatch()),
+            // The store refuses for room only what it has no receipt for.
+            Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// The digests and the time that an applied copy was answered with. The digests go with the version that it wrote.
@@ -142,6 +168,8 @@ pub struct Target {
     pub key: Key,
     pub large: Large,
     pub shared_id: Option<Box<SharedId>>,
+    /// The client's own idempotency key, if the call writes in rounds. It may have given it to another call too.
+    bare_name: Option<String>,
 }
 
 impl Target {

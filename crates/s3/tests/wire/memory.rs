@@ -88,3 +88,23 @@ async fn a_long_list_of_buckets_needs_its_share_of_the_memory() {
     drop(held);
     assert_eq!(server.get("/").await.body.matches("<Bucket>").count(), 1001);
 }
+
+#[tokio::test]
+async fn a_batch_whose_body_may_have_outlasted_its_receipts_deletes_nothing() {
+    let server = Server::open().await;
+    for (is_keyed, seconds, is_refused) in [(true, 36, true), (true, 1, false), (false, 36, false)] {
+        server.put("/docs/0", "later").await;
+        until("no body is under way", || server.gate.body_bytes() == 0).await;
+        let batch = if is_keyed { batch(&server, 1).call("same") } else { batch(&server, 1) };
+        let (go_on, held) = std::sync::mpsc::channel();
+        let send = batch.sign().0.send_with_pause(Some(move || held.recv().unwrap()));
+        let answer = tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(send));
+        until("the body has begun", || server.gate.body_bytes() > 0).await;
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(seconds)).await;
+        tokio::time::resume();
+        go_on.send(()).unwrap();
+        assert_eq!(answer.await.unwrap().outcome(), if is_refused { "503 ServiceUnavailable" } else { "200" });
+        assert_eq!(server.get("/docs/0").await.body == "later", is_refused);
+    }
+}

@@ -254,3 +254,16 @@ async fn a_retry_under_an_id_that_may_repeat_does_not_apply_again_if_its_body_ou
     }
     assert_eq!(server.get("/docs/a").await.body, "later");
 }
+
+#[tokio::test]
+async fn one_idempotency_key_lets_one_of_two_puts_apply_though_only_one_has_a_condition() {
+    let server = Server::open().await;
+    for (key, conditional) in [("one", "first"), ("two", "second")] {
+        server.put("/docs/a", "old").await;
+        for (body, answer) in [("first", "200"), ("second", "422 IdempotentParameterMismatch"), ("first", "200")] {
+            let put = server.request("PUT", "/docs/a").header("idempotency-key", key).body(body);
+            assert_eq!(outcome(&if body == conditional { put.header("if-match", "*") } else { put }).await, answer);
+            assert_eq!(server.get("/docs/a").await.body, "first");
+        }
+    }
+}
