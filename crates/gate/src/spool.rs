@@ -2,12 +2,19 @@
 //!
 //! They are never synced, and most are gone before the kernel would write them out. Together they take no more than
 //! they leave free, and on a large disk far less. Downloads leave half of that to uploads, which can't wait in memory.
+//!
+//! A body may wait here for long after its key is deleted and purged. So each file is encrypted, with a key of its own
+//! that is only ever in memory.
 
 use bytes::{BufMut, Bytes};
+use chacha20::{
+    ChaCha20, KeyIvInit,
+    cipher::{StreamCipher, StreamCipherSeek},
+};
 use oncekv_types::ValueBuffer;
 use std::{
     fs::File,
-    io::{self, ErrorKind, Seek, Write},
+    io::{self, ErrorKind, Write},
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::{
@@ -21,6 +28,8 @@ use tokio::sync::Semaphore;
 const LIMIT_BYTES: u64 = 2 << 30;
 const FREE_SHARE: u64 = 4;
 const THREADS: usize = 4;
+/// No budget counts the buffer in which bytes are encrypted or decrypted.
+const STEP_BYTES: usize = 64 << 10;
 
 fn limit_bytes(free_bytes: u64) -> u64 {
     LIMIT_BYTES.max(free_bytes / FREE_SHARE).min(free_bytes)
@@ -37,6 +46,7 @@ pub(crate) struct Spooled {
     spool: Arc<Spool>,
     /// It is made at its first use, on a thread that may block.
     file: Option<File>,
+    key: [u8; 32],
     len_bytes: usize,
     claimed_bytes: usize,
 }
@@ -47,7 +57,7 @@ impl Spool {
     }
 
     pub fn empty(self: &Arc<Self>) -> Spooled {
-        Spooled { spool: self.clone(), file: None, len_bytes: 0, claimed_bytes: 0 }
+        Spooled { spool: self.clone(), file: None, key: rand::random(), len_bytes: 0, claimed_bytes: 0 }
     }
 
     async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
@@ -85,8 +95,11 @@ impl Spooled {
             if bytes.len() > self.room_bytes() && !self.claim(bytes.len(), 1) {
                 return Err(ErrorKind::StorageFull.into());
             }
-            self.file()?.write_all(&bytes)?;
-            self.len_bytes += bytes.len();
+            for mut step in bytes.chunks(STEP_BYTES).map(Vec::from) {
+                self.crypt(self.len_bytes, &mut step)?;
+                self.file()?.write_all(&step)?;
+                self.len_bytes += step.len();
+            }
             Ok(self)
         };
         spool.run(write).await
@@ -96,21 +109,31 @@ impl Spooled {
         let spool = self.spool.clone();
         let read = move || {
             let mut value = ValueBuffer::with_capacity(self.len_bytes);
-            self.file()?.rewind()?;
-            let read_bytes = io::copy(self.file()?, &mut value.end().writer())?;
-            if read_bytes == self.len_bytes as u64 { Ok(value.finish()) } else { Err(ErrorKind::UnexpectedEof.into()) }
+            for from in (0..self.len_bytes).step_by(STEP_BYTES) {
+                value.end().put_slice(&self.read_at(from, STEP_BYTES.min(self.len_bytes - from))?);
+            }
+            Ok(value.finish())
         };
         spool.run(read).await
     }
 
     pub async fn read_part(mut self, from: usize, len_bytes: usize) -> io::Result<(Self, Bytes)> {
         let spool = self.spool.clone();
-        let read = move || {
-            let mut part = vec![0; len_bytes];
-            self.file()?.read_exact_at(&mut part, from as u64)?;
-            Ok((self, part.into()))
-        };
-        spool.run(read).await
+        spool.run(move || self.read_at(from, len_bytes).map(|part| (self, part.into()))).await
+    }
+
+    fn read_at(&mut self, from: usize, len_bytes: usize) -> io::Result<Vec<u8>> {
+        let mut part = vec![0; len_bytes];
+        self.file()?.read_exact_at(&mut part, from as u64)?;
+        self.crypt(from, &mut part)?;
+        Ok(part)
+    }
+
+    /// Encrypts or decrypts the file's bytes `from` there on. None is written twice, so the key needs no nonce.
+    fn crypt(&self, from: usize, bytes: &mut [u8]) -> io::Result<()> {
+        let mut cipher = ChaCha20::new(&self.key.into(), &Default::default());
+        let done = cipher.try_seek(from as u64).and_then(|()| cipher.try_apply_keystream(bytes));
+        done.map_err(|_| ErrorKind::FileTooLarge.into())
     }
 
     fn file(&mut self) -> io::Result<&mut File> {
@@ -129,6 +152,23 @@ impl Drop for Spooled {
 mod tests {
     use super::*;
     use oncekv_types::MAX_VALUE_BYTES;
+
+    #[tokio::test]
+    async fn a_file_shows_nothing_of_the_body_that_it_gives_back() {
+        let body = Bytes::from("a deleted value. ".repeat(10_000));
+        let mut files = Vec::new();
+        for _ in 0..2 {
+            let spooled = Spool::new(std::env::temp_dir()).empty().append(body.slice(..1001)).await.unwrap();
+            let mut spooled = spooled.append(body.slice(1001..)).await.unwrap();
+            let mut stored = vec![0; body.len()];
+            spooled.file().unwrap().read_exact_at(&mut stored, 0).unwrap();
+            assert!(!stored.windows(13).any(|bytes| bytes == b"deleted value"));
+            files.push(stored);
+            let (spooled, part) = spooled.read_part(999, 70_001).await.unwrap();
+            assert!(part == body.slice(999..71_000) && spooled.read().await.unwrap() == body);
+        }
+        assert!(files[0] != files[1], "two files have one key");
+    }
 
     #[test]
     fn a_large_disk_has_room_for_a_download_in_every_seat_and_a_small_one_is_not_filled() {
