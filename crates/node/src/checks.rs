@@ -2,7 +2,8 @@
 //!
 //! Those reads don't show that a restart would find the same, so a check ends only after a checkup of the store too.
 //! That takes in the whole disk, so one serves for a series of checks. A node that has no part in any is asked for the
-//! checkup alone, since it may get a replica at any time.
+//! checkup alone, since it may get a replica at any time. A repair may come after the checkup, so each check also waits
+//! until those that it has read are durable.
 
 use crate::{
     cx::Cx,
@@ -97,11 +98,16 @@ impl Checks {
         let this = self.clone();
         self.cx.spawn(async move {
             let read = this.read_all(id, pin, view, span).await;
-            this.cx.env(|env| {
+            let checkpoint = this.cx.env(|env| {
                 env.store.unpin(pin);
-                env.waiters.on_news();
+                env.store.secure_repairs()
             });
-            read.inspect_err(|_| this.results.with(|results| results.retain(|(other, _)| *other != id)))
+            while this.cx.env(|env| env.store.checkpointed() < checkpoint) {
+                this.cx.tick().await;
+            }
+            let ended = read.and_then(|()| this.update(id, |shown| shown.finished = true));
+            this.cx.env(|env| env.waiters.on_news());
+            ended.inspect_err(|_| this.results.with(|results| results.retain(|(other, _)| *other != id)))
         });
     }
 
@@ -121,7 +127,7 @@ impl Checks {
             let reading = self.cx.env(|env| env.store.is_pinned(pin).then(|| env.store.read_uncached(wanted)));
             let values = self.cx.values(reading.ok_or(Error::ScanGone)?).await;
             progress.damaged += values.iter().filter(|value| value.is_none()).count() as u64;
-            self.update(id, |shown| *shown = progress)?;
+            self.update(id, |shown| *shown = CheckProgress { finished: false, ..progress })?;
         }
         Ok(())
     }

@@ -29,6 +29,8 @@ pub struct Inspection {
     pub value_file_bytes: u64,
     pub keys: u64,
     pub live_bytes: u64,
+    /// Values that the node had yet to fetch from its peers. A copy brings keys first, so they are no faults.
+    pub values_to_fetch: u64,
     pub faults: u64,
     /// The first few faults.
     pub examples: Vec<String>,
@@ -111,6 +113,7 @@ impl Inspection {
             self.live_bytes += record.item.size_bytes();
             for (blob, slot) in record.blobs() {
                 let own = regions.by_ref().take(slot.place.extents().len()).collect();
+                self.values_to_fetch += u64::from(slot.place.is_nowhere());
                 if let Some(fault) = fault(&slot.place.0, blob.fingerprint, own)? {
                     let what = if blob.version == record.item.blob().version { "" } else { "its base: " };
                     self.note_fault(format_args!("{:?}: {what}{fault}", key.name()));
@@ -128,7 +131,7 @@ fn extents(record: &Record) -> impl Iterator<Item = &Extent> {
 /// `regions` were read from the blob's extents.
 fn fault(site: &Site, fingerprint: Fingerprint, regions: Vec<Result<Bytes>>) -> Result<Option<String>> {
     Ok(match site {
-        Site::Nowhere => Some("the value is absent".into()),
+        Site::Nowhere => None,
         Site::Inline(bytes) => {
             Value::checked(bytes.clone(), fingerprint).is_none().then(|| "the value fails its checksum".into())
         }

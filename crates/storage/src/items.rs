@@ -5,6 +5,7 @@
 
 use crate::{
     Result,
+    checkpoint::Checkpoints,
     format::Table,
     garbage::Garbage,
     index::Index,
@@ -30,6 +31,9 @@ pub struct Health {
     damaged_total: u64,
     /// Of the latest blobs that were found damaged.
     damaged_keys: VecDeque<Key>,
+    /// Whether a key has been repaired since `repairs_checkpoint` was asked for.
+    has_new_repairs: bool,
+    repairs_checkpoint: u64,
 }
 
 impl Health {
@@ -48,6 +52,14 @@ impl Health {
 
     pub fn damaged_keys(&self) -> impl Iterator<Item = &Key> {
         self.damaged_keys.iter()
+    }
+
+    /// The number of a checkpoint that covers every repair so far. Repairs are in no journal.
+    pub fn secure_repairs(&mut self, checkpoints: &mut Checkpoints) -> u64 {
+        if std::mem::take(&mut self.has_new_repairs) {
+            self.repairs_checkpoint = checkpoints.request();
+        }
+        self.repairs_checkpoint
     }
 
     fn on_damage(&mut self, key: &Key) {
@@ -135,6 +147,7 @@ impl Items<'_> {
         let missing = new.is_some_and(Record::needs_repair);
         if missing != old.is_some_and(Record::needs_repair) {
             self.index.flip(Table::Damaged, key.raw(), missing);
+            self.health.has_new_repairs |= !missing;
             self.health.missing_keys =
                 if missing { self.health.missing_keys + 1 } else { self.health.missing_keys - 1 };
         }

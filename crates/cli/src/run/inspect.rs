@@ -1,4 +1,4 @@
-//! Checks a stopped node's folder. It fails if anything there is damaged.
+//! Checks a stopped node's folder. It fails if anything there is damaged, or has yet to arrive.
 
 use crate::output::{bytes, counted, printable, progress, say};
 use anyhow::{Result, ensure};
@@ -26,13 +26,20 @@ impl Options {
         drop(bar);
         say(if json { serde_json::to_string(&report)? } else { describe(&report).join("\n") })?;
         ensure!(report.found.faults == 0, "the folder is damaged. Start the node, and its peers will repair it");
+        ensure!(
+            report.found.values_to_fetch == 0,
+            "the node stopped while it was catching up. Start it, and it will go on"
+        );
         Ok(())
     }
 }
 
 fn describe(FolderReport { name, cluster, found }: &FolderReport) -> Vec<String> {
-    let verdict =
-        if found.faults == 0 { "INTACT".into() } else { format!("DAMAGED, {}", counted(found.faults, "fault")) };
+    let verdict = match (found.faults, found.values_to_fetch) {
+        (0, 0) => "INTACT".into(),
+        (0, values) => format!("INCOMPLETE, with no damage but {} still to fetch", counted(values, "value")),
+        (faults, _) => format!("DAMAGED, {}", counted(faults, "fault")),
+    };
     let mut lines = vec![format!("{verdict}: node {} of cluster {}", printable(name), printable(cluster))];
     lines.extend(found.examples.iter().map(|fault| format!("  {}", printable(fault))));
     lines.extend([

@@ -48,6 +48,10 @@ impl StoreHandle {
         self.0.request_checkpoint()
     }
 
+    pub fn secure_repairs(&mut self) -> u64 {
+        self.0.secure_repairs()
+    }
+
     pub fn request_checkup(&mut self) -> u64 {
         self.0.request_checkup()
     }

@@ -3,7 +3,7 @@
 use crate::{fill, members, spoil, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Damage, Load, Shape, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Error, Response};
+use oncekv_types::{Error, Request, Response, Span};
 
 fn uncached() -> Shape {
     let mut shape = Shape::default();
@@ -107,6 +107,36 @@ fn no_damage_outlasts_a_verify_that_passes() {
             restart_all_and_read(cluster);
         });
     }
+}
+
+#[test]
+fn a_repair_that_verify_has_passed_outlasts_a_crash() {
+    tell(uncached(), |cluster| {
+        version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(1));
+        let (node, mut series) = (cluster.status(0).unwrap().nodes[1].name.clone(), None);
+        let node = oncekv_types::NodeId::of(&node);
+        let mut count_damage = |cluster: &mut Cluster| {
+            let span = Span::prefix(oncekv_types::Key::new(oncekv_types::Space::User, "k"));
+            let Ok(Response::CheckStarted { check, .. }) = cluster.call(0, Request::StartCheck(span)) else { panic!() };
+            let series = Some(*series.get_or_insert(check));
+            cluster.eventually("the check goes on", |it| match it.call(0, Request::PollCheck { node, check, series }) {
+                Ok(Response::Check(progress)) if progress.finished => Ok(progress.damaged),
+                other => Err(format!("{other:?}")),
+            })
+        };
+        // The series has had its checkup by the time of the repair.
+        assert_eq!(count_damage(cluster), 0);
+        let damaged = cluster.number(node);
+        spoil(cluster, 0, "k", &[damaged]);
+        assert_eq!(count_damage(cluster), 1);
+        cluster.eventually("no repair", |it| (count_damage(it) == 0).then_some(()).ok_or_else(String::new));
+        cluster.kill(damaged);
+        cluster.start(damaged);
+        cluster.wait_until_healthy();
+        cluster.verify().unwrap();
+        assert_eq!(cluster.metrics(damaged).disk.damaged_values_total, 0);
+    });
 }
 
 #[test]

@@ -377,6 +377,11 @@ impl Store {
         Written { bytes: written.bytes + index_bytes, index_bytes, ..written }
     }
 
+    /// Every repair so far is durable once [`Store::checkpointed`] reaches the result.
+    pub fn secure_repairs(&mut self) -> u64 {
+        self.health.secure_repairs(&mut self.checkpoints)
+    }
+
     fn items(&mut self) -> Items<'_> {
         let Self { index, space, garbage, health, log, .. } = self;
         Items { index, space, garbage, health, batch: log.journal().synced().batch }

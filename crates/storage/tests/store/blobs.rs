@@ -91,3 +91,14 @@ fn a_blob_that_died_after_it_was_located_is_not_taken_for_damaged() {
     rig.damage(&base);
     assert_eq!((rig.read([stale]), rig.store.is_missing_any()), (vec![None], false));
 }
+
+#[test]
+fn a_value_that_has_yet_to_be_fetched_is_no_damage() {
+    let (mut rig, _) = rig_with_base();
+    let item = rig.record(&key(0)).item;
+    rig.store.put(&key(1), None, item, None, Place::default());
+    rig.checkpoint();
+    let mut inspection = Inspection::default();
+    inspection.run(&*rig.disk, |_| {}).unwrap();
+    assert_eq!((inspection.faults, inspection.values_to_fetch), (0, 1), "{inspection:?}");
+}
