@@ -21,6 +21,12 @@ fn a_rolling_upgrade_from_0_3_0_fails_no_request() -> Result<()> {
 
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
+fn no_check_passes_by_the_laxer_rules_of_0_3_0() -> Result<()> {
+    bench(1).upgrade_a_zone_slowly(&release("0.3.0"))
+}
+
+#[test]
+#[ignore = "run by `cargo xtask releases`"]
 fn a_rolling_upgrade_from_0_2_0_fails_no_request() -> Result<()> {
     bench(1).upgrade(&release("0.2.0"), false)
 }

@@ -61,6 +61,15 @@ impl Cluster {
         Options { endpoint: vec![url.into()], timeout: timeout.into(), ..self.options.clone() }.connect()
     }
 
+    /// As they were given.
+    pub fn endpoints(&self) -> &[String] {
+        &self.options.endpoint
+    }
+
+    pub fn timeout(&self) -> Duration {
+        *self.options.timeout
+    }
+
     /// Prints a result, for programs or for people.
     pub fn report(&self, json: impl Serialize, text: impl Display) -> Result<()> {
         if self.json { output::say(serde_json::to_string(&json)?) } else { output::say(text) }

@@ -10,9 +10,10 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use oncekv_history::Outcome;
-use oncekv_types::Format;
+use oncekv_types::{Format, Health};
 use rand::RngExt;
 use std::{
+    collections::BTreeSet,
     path::Path,
     sync::{
         Arc,
@@ -133,6 +134,45 @@ impl Bench {
             trial.cluster.install(last, &self.binary);
             trial.cluster.start(last)?;
             trial.settle()?;
+            trial.client.read_back("faults/")
+        })
+    }
+
+    /// The first zone is away until its replicas have been rebuilt in the others, and placement stays on `earlier`.
+    /// Asked at a node of that release, `status --check` must not pass until they have spread again.
+    pub fn upgrade_a_zone_slowly(&self, earlier: &Path) -> Result<()> {
+        Bench { binary: earlier.into(), ..self.clone() }.trial(Shape { zones: 3, ..Shape::small(6) }, |trial| {
+            trial.binary.clone_from(&self.binary);
+            trial.client.must_make_bucket()?;
+            trial.client.must_write_all(&puts("faults/http/doc/", 200, 200_000))?;
+            let nodes = trial.settle()?.nodes;
+            let zone = |url: &String| nodes.iter().find(|node| node.http_url == *url).map(|node| &node.zone);
+            let count_in_two = |client: &Client| {
+                let routes = client.at(2).routes()?;
+                anyhow::Ok(
+                    routes.iter().filter(|it| BTreeSet::from_iter(it.replicas.iter().map(zone)).len() < 3).count(),
+                )
+            };
+            let passes = |client: &Client, node| {
+                anyhow::Ok(client.at(node).command(&self.binary, &["status", "--check"]).output()?.status.success())
+            };
+            [0, 3].into_iter().try_for_each(|node| trial.cluster.stop(node))?;
+            trial.until(|client| {
+                (client.at(2).status()?.health == Health::Healthy).then_some(()).context("no repair")
+            })?;
+            trial.until(|client| (count_in_two(client)? > 0).then_some(()).context("the routes are old"))?;
+            ensure!(!passes(&trial.client, 2)?, "the check passed with ranges in two zones, and no upgraded node");
+
+            trial.cluster.install(0, &self.binary);
+            trial.cluster.start(0)?;
+            trial.cluster.start(3)?;
+            trial.until(|client| passes(client, 2)?.then_some(()).context("the check fails"))?;
+            // The asked node's routes may trail by a moment.
+            trial.wait(Duration::from_secs(2))?;
+            ensure!(count_in_two(&trial.client)? == 0, "the check passed with ranges in two zones");
+            let purge = trial.client.at(0).command(&self.binary, &["purge", "--accept-bounds"]).output()?;
+            says(&String::from_utf8_lossy(&purge.stdout), "n2 runs an earlier release")?;
+            ensure!(!purge.status.success(), "a purge passed for nodes of an earlier release");
             trial.client.read_back("faults/")
         })
     }

@@ -303,17 +303,39 @@ pub fn status_from_reports(
     nodes: Vec<NodeInfo>,
     reports: Vec<Report>,
 ) -> ClusterStatus {
+    let status = judge_reports(settings, routes, nodes, Vec::new(), reports);
+    let health = if status.health == Health::Healthy { Health::Degraded } else { status.health };
+    ClusterStatus { health, complete: false, ..status }
+}
+
+/// Holds a `status` that is by old rules to this release's too. The other arguments are as for [`status_from_reports`].
+pub fn judge_again(
+    status: &mut ClusterStatus,
+    settings: Settings,
+    routes: &RouteTable,
+    nodes: Vec<NodeInfo>,
+    reports: Vec<Report>,
+) {
+    let draining = status.nodes.iter().filter(|node| node.draining).map(|node| NodeId::of(&node.name)).collect();
+    status::tighten(status, judge_reports(settings, routes, nodes, draining, reports));
+}
+
+fn judge_reports(
+    settings: Settings,
+    routes: &RouteTable,
+    nodes: Vec<NodeInfo>,
+    draining: Vec<NodeId>,
+    reports: Vec<Report>,
+) -> ClusterStatus {
     let now = Moment::default();
     let mut coordinator = Coordinator::new(now, Unique::default(), settings, routes);
     while !coordinator.seeds.is_empty() {
         coordinator.take_seeds(now);
     }
-    coordinator.set_roster(now, nodes, Vec::new());
+    coordinator.set_roster(now, nodes, draining);
     for report in reports {
         let slot = coordinator.atlas.nodes.slot(now, report.info.id());
         coordinator.take(now, slot, report, true);
     }
-    let status = status::of_atlas(&coordinator.atlas, now, &coordinator.settings, &[], &|_| None);
-    let health = if status.health == Health::Healthy { Health::Degraded } else { status.health };
-    ClusterStatus { health, complete: false, ..status }
+    status::of_atlas(&coordinator.atlas, now, &coordinator.settings, &[], &|_| None)
 }

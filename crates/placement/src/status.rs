@@ -10,7 +10,8 @@ use crate::{
     range::{Range, SETTLING_TIME},
 };
 use oncekv_types::{
-    ClusterStatus, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, Outage, REPLICAS, RangeId, Span, Tally,
+    ClusterStatus, Descriptor, Health, Key, Moment, NodeId, NodeInfo, NodeStatus, Outage, REPLICAS, RangeId, Span,
+    Tally,
 };
 use std::{collections::BTreeSet, time::Duration};
 
@@ -49,7 +50,6 @@ struct Census<'a> {
     /// In the order of their ids.
     rows: Vec<Row<'a>>,
     voters_wanted: usize,
-    /// Whether the nodes that are to stay, up or down, are in enough zones for each replica to have its own.
     has_zones: bool,
     /// Whether every range so far has a leader.
     all_led: bool,
@@ -76,6 +76,38 @@ pub(crate) fn of_atlas(
     }
     census.count_gap(reached, &Key::END, splitting);
     census.finish()
+}
+
+/// Whether the nodes that are to stay, up or down, are in enough zones for each replica to have its own.
+pub fn has_zones<'a>(nodes: impl Iterator<Item = &'a NodeStatus>) -> bool {
+    nodes.filter(|node| !node.draining).map(|node| &node.zone).collect::<BTreeSet<_>>().len() >= REPLICAS
+}
+
+/// Whether the loss of a zone that has several of its voters would stop the range.
+pub fn needs_one_zone<Zone: PartialEq>(range: &Descriptor, zone: impl Fn(NodeId) -> Zone) -> bool {
+    let shares_zone = |voter| range.voters().any(|node| node != voter && zone(node) == zone(voter));
+    range.voters().any(|voter| shares_zone(voter) && !range.has_quorum(|node| zone(node) != zone(voter)))
+}
+
+/// Makes a status from an earlier release's placement no better than `own`, which is by this one's rules.
+pub(crate) fn tighten(status: &mut ClusterStatus, own: ClusterStatus) {
+    for seen in own.nodes {
+        if let Some(node) = status.nodes.iter_mut().find(|node| node.name == seen.name) {
+            node.safe_to_stop &= seen.safe_to_stop;
+            // That release passes on only the figures that it knows.
+            if seen.up {
+                node.metrics = seen.metrics;
+            }
+        }
+    }
+    status.ranges_at_risk = status.ranges_at_risk.max(own.ranges_at_risk);
+    status.ranges_in_too_few_zones = own.ranges_in_too_few_zones;
+    // Only placement can tell an outage from a hand-over or a split.
+    if status.unreadable_values() > 0 {
+        status.health = Health::Unavailable;
+    } else if status.health == Health::Healthy && own.health != Health::Healthy {
+        status.health = Health::Degraded;
+    }
 }
 
 impl<'a> Row<'a> {
@@ -122,9 +154,8 @@ impl<'a> Census<'a> {
     fn new(now: Moment, mut rows: Vec<Row<'a>>) -> Self {
         rows.sort_by_key(|row| row.node.id);
         let hosts = rows.iter().map(|row| &row.status.host).collect::<BTreeSet<_>>().len();
-        let zones = rows.iter().filter(|row| !row.status.draining).map(|row| &row.status.zone);
-        let has_zones = zones.collect::<BTreeSet<_>>().len() >= REPLICAS;
-        let status = ClusterStatus { complete: true, ..ClusterStatus::default() };
+        let has_zones = has_zones(rows.iter().map(|row| &row.status));
+        let status = ClusterStatus { complete: true, ranges_in_too_few_zones: Some(0), ..ClusterStatus::default() };
         Self { now, status, rows, voters_wanted: hosts.min(REPLICAS), has_zones, all_led: true, outages: Vec::new() }
     }
 
@@ -162,10 +193,7 @@ impl<'a> Census<'a> {
         let row = |node| of(node).map(|replica| &self.rows[replica.row]);
         let can_sync = |node| row(node).is_some_and(|row| row.status.up && !row.node.metrics.disk.stalled);
         let takes_puts = descriptor.voters().filter_map(row).all(Row::takes_puts) && descriptor.has_quorum(can_sync);
-        let zone = |node| row(node).map(|row| &row.status.zone);
-        let shares_zone = |voter| descriptor.voters().any(|node| node != voter && zone(node) == zone(voter));
-        let is_zone_vital = |voter| shares_zone(voter) && !descriptor.has_quorum(|node| zone(node) != zone(voter));
-        if self.has_zones && descriptor.voters().any(is_zone_vital) {
+        if self.has_zones && needs_one_zone(descriptor, |node| row(node).map(|row| &row.status.zone)) {
             *self.status.ranges_in_too_few_zones.get_or_insert(0) += 1;
         }
 
@@ -179,7 +207,6 @@ impl<'a> Census<'a> {
         };
         let spare = |&gone: &NodeId| staying.iter().any(|&leader| leader != gone && leads_without(leader, gone));
         let spare = Vec::from_iter(descriptor.nodes().filter(spare));
-        let needs_everyone = !serves || !descriptor.has_quorum(is_confirmed);
         for replica in &replicas {
             let Row { status, in_flux: node_in_flux, .. } = &mut self.rows[replica.row];
             *node_in_flux |= in_flux;
@@ -187,8 +214,7 @@ impl<'a> Census<'a> {
             status.live_bytes += tally.bytes;
             status.stored_bytes += tally.stored_bytes;
             status.leaders += u64::from(led && range.route.leader == Some(replica.node));
-            let spared = led && spare.contains(&replica.node);
-            status.safe_to_stop &= !needs_everyone && (spared || !replica.confirmed);
+            status.safe_to_stop &= serves && spare.contains(&replica.node) && (led || !replica.confirmed);
         }
         self.all_led &= led || in_flux;
         let status = &mut self.status;
@@ -239,7 +265,7 @@ impl<'a> Census<'a> {
         let all_whole = self.rows.iter().all(|row| row.is_whole(self.now));
         status.nodes = self.rows.into_iter().map(|row| row.status).collect();
         let puts_taken = status.ranges_refusing_puts == 0 && !status.has_just_refused_puts();
-        let is_exposed = status.has_broken_link() || status.ranges_in_too_few_zones.is_some();
+        let is_exposed = status.has_broken_link() || status.depends_on_one_zone();
         let is_well = self.all_led && puts_taken && all_whole && !is_exposed && !status.has_expired_certificate();
         status.health = match (status.ranges_unavailable + status.unreadable_values(), status.ranges_at_risk) {
             (0, 0) if is_well => Health::Healthy,

@@ -160,7 +160,7 @@ pub struct ClusterStatus {
     /// What the live bytes come to after compression.
     #[n(15)]
     pub stored_bytes: u64,
-    /// Ranges that the loss of one zone would stop, though the cluster has three. Absent if there are none.
+    /// Ranges that the loss of one zone would stop, though the cluster has three. Releases before 0.4.0 don't say.
     #[n(16)]
     pub ranges_in_too_few_zones: Option<u64>,
 }
@@ -317,6 +317,15 @@ impl DiskMetrics {
 }
 
 impl ClusterStatus {
+    /// Whether its verdicts may be those of a release before 0.4.0, which overlooks more.
+    pub fn is_by_old_rules(&self) -> bool {
+        self.ranges_in_too_few_zones.is_none()
+    }
+
+    pub fn depends_on_one_zone(&self) -> bool {
+        self.ranges_in_too_few_zones.is_some_and(|ranges| ranges > 0)
+    }
+
     /// Whether a node that is up can make no new connection.
     pub fn has_expired_certificate(&self) -> bool {
         let has_expired = |node: &NodeStatus| node.metrics.front_ends.certificate_seconds_left.is_some_and(|it| it < 0);

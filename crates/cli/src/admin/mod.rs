@@ -9,10 +9,13 @@ pub mod purge;
 pub mod recover;
 pub mod status;
 pub mod upgrade;
+mod upgraded;
 pub mod verify;
 
 use crate::connect::Cluster;
 use anyhow::{Result, bail};
+use oncekv_api::RouteHints;
+use oncekv_client::Method;
 use oncekv_types::{NodeId, NodeInfo, Request, Response, Route, Span};
 
 /// The ranges within a span and all the nodes, as one node knows them.
@@ -39,6 +42,10 @@ impl Map {
     fn name(&self, node: NodeId) -> String {
         self.nodes.iter().find(|info| info.id() == node).map_or(node.to_string(), |info| info.name.clone())
     }
+}
+
+async fn cluster_id(cluster: &Cluster) -> Result<Option<String>> {
+    Ok(cluster.client.call_json::<RouteHints>(Method::GET, "/v1/routes?prefix=0", None::<&()>).await?.cluster)
 }
 
 fn describe(span: &Span) -> String {

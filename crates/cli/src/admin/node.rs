@@ -1,5 +1,6 @@
 //! `node`: takes a node out of service, for a while or for good.
 
+use super::upgraded;
 use crate::{
     connect::Cluster,
     output::{bytes, counted, progress, time, warn},
@@ -130,7 +131,7 @@ async fn follow_drain(cluster: &Cluster, name: &str) -> Result<()> {
 async fn can_stop(cluster: &Cluster, name: &str, wait: Duration) -> Result<()> {
     let began = Instant::now();
     loop {
-        let status = cluster.client.status().await?;
+        let (status, _) = upgraded::status(cluster).await?;
         let safe = find(&status, name)?.safe_to_stop && status.complete;
         if safe || began.elapsed() >= wait {
             let text = match safe {

@@ -1,6 +1,6 @@
 //! `status`: the verdict, then what is wrong, then what to do next, then the figures.
 
-use super::findings::Findings;
+use super::{findings::Findings, upgraded};
 use crate::{
     connect::Cluster,
     output::{bytes, counted, table},
@@ -24,7 +24,7 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let status = settled(cluster, SETTLING_TIME, is_unexplained).await?;
+        let (status, _) = settled(cluster, SETTLING_TIME, is_unexplained).await?;
         cluster.report(&status, render(&status))?;
         ensure!(status.health != Health::Unavailable, "some keys are unavailable");
         ensure!(status.health == Health::Healthy || !self.check, "the cluster is degraded");
@@ -37,21 +37,22 @@ fn is_unexplained(status: &ClusterStatus) -> bool {
     status.health != Health::Healthy
         && status.ranges_at_risk + status.ranges_refusing_puts == 0
         && !status.has_just_refused_puts()
-        && status.ranges_in_too_few_zones.is_none()
+        && !status.depends_on_one_zone()
+        && !upgraded::is_in_doubt(status)
         && status.nodes.iter().all(|node| node.up)
 }
 
-/// Asks again, for up to `patience`, while the status is one that may be about to pass.
+/// Asks again, for up to `patience`, while the status is one that may be about to pass. See [`upgraded::status`].
 pub async fn settled(
     cluster: &Cluster,
     patience: Duration,
     may_pass: fn(&ClusterStatus) -> bool,
-) -> Result<ClusterStatus> {
+) -> Result<(ClusterStatus, Cluster)> {
     let began = Instant::now();
     loop {
-        let status = cluster.client.status().await?;
+        let (status, asked) = upgraded::status(cluster).await?;
         if !may_pass(&status) || began.elapsed() >= patience {
-            return Ok(status);
+            return Ok((status, asked));
         }
         tokio::time::sleep(POLL).await;
     }
@@ -78,7 +79,7 @@ fn verdict(status: &ClusterStatus) -> String {
         _ if status.has_just_refused_puts() => format!("DEGRADED: {ranges}; large puts find no space{short}"),
         _ if status.has_expired_certificate() => format!("DEGRADED: {ranges}; a certificate has expired{short}"),
         _ if status.has_broken_link() => format!("DEGRADED: {ranges}; a link between nodes is broken{short}"),
-        (Health::Degraded, 0, 0) if status.ranges_in_too_few_zones.is_some() => {
+        (Health::Degraded, 0, 0) if status.depends_on_one_zone() => {
             format!("DEGRADED: {ranges}; all accept writes, but not all are spread over three zones")
         }
         (Health::Degraded, 0, 0) => {

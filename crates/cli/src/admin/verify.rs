@@ -6,6 +6,7 @@ use super::{
     audit::{LOST_PIECES, find_broken},
     describe,
     status::settled,
+    upgraded::{ASK_ANOTHER, is_in_doubt},
 };
 use crate::{
     connect::Cluster,
@@ -66,7 +67,8 @@ struct Check {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let status = settled(cluster, SETTLING_TIME, would_fail).await?;
+        let (status, cluster) = &settled(cluster, SETTLING_TIME, would_fail).await?;
+        ensure!(!is_in_doubt(status), "the asked node's release can't check large values; {ASK_ANOTHER}");
         let hopeless = status.ranges_unavailable > 0 && self.prefix.is_none();
         ensure!(
             !hopeless,

@@ -12,7 +12,7 @@ use crate::{
 };
 use bytes::Bytes;
 use futures_util::future::join_all;
-use oncekv_placement::{Coordinator, keepers::Quarters, status_from_reports};
+use oncekv_placement::{Coordinator, judge_again, keepers::Quarters, status_from_reports};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Reading, Result};
 use oncekv_types::{
@@ -205,12 +205,16 @@ impl Coordination {
         self.writes.write(Write { key, change, condition, idempotency_key: None, permit: None }).await.map(drop)
     }
 
-    /// From placement if it can be reached, or else straight from the nodes that can.
+    /// From placement if it can be reached, or else straight from the nodes that can. From both, while placement runs on
+    /// an earlier release.
     pub async fn status(&self) -> Served<Response> {
         let (op, deadline) = (Op::Client(Request::Status), self.cx.now() + STATUS_WITHIN);
-        if let Some((_, reply)) = survive(self.router.call(&Key::default(), Who::Leader, deadline, op).await)? {
-            return response(reply);
-        }
+        let reply = survive(self.router.call(&Key::default(), Who::Leader, deadline, op).await)?;
+        let by_old_rules = match reply.map(|(_, reply)| response(reply)).transpose()? {
+            Some(Response::Status(status)) if status.is_by_old_rules() => Some(*status),
+            Some(response) => return Ok(response),
+            None => None,
+        };
         let nodes: Vec<_> =
             self.cx.env(|env| env.peers.iter().map(|(_, info)| info).chain([&env.settings.info]).cloned().collect());
         let (deadline, mut reports) = (self.cx.now() + POLL_WITHIN, Vec::new());
@@ -219,7 +223,13 @@ impl Coordination {
                 reports.push(*report);
             }
         }
-        let status = self.cx.env(|env| status_from_reports(settings(env), &env.routes, nodes, reports));
+        let status = self.cx.env(|env| match by_old_rules {
+            Some(mut status) => {
+                judge_again(&mut status, settings(env), &env.routes, nodes, reports);
+                status
+            }
+            None => status_from_reports(settings(env), &env.routes, nodes, reports),
+        });
         Ok(Response::Status(Box::new(status)))
     }
 

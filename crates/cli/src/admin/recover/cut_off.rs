@@ -2,11 +2,9 @@
 //!
 //! No node can tell those from dead ones. This command may reach them all the same, at their addresses for clients.
 
-use crate::connect::Cluster;
+use crate::{admin::cluster_id, connect::Cluster};
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
-use oncekv_api::RouteHints;
-use oncekv_client::Method;
 use oncekv_types::{NodeInfo, Request, Response, Span};
 use std::time::Duration;
 use tokio::time::timeout;
@@ -35,10 +33,6 @@ pub async fn ensure_stopped(cluster: &Cluster, unreachable: &[String]) -> Result
         running.join(", ")
     );
     Ok(())
-}
-
-async fn cluster_id(cluster: &Cluster) -> Result<Option<String>> {
-    Ok(cluster.client.call_json::<RouteHints>(Method::GET, "/v1/routes?prefix=0", None::<&()>).await?.cluster)
 }
 
 /// The node that answers comes last.
