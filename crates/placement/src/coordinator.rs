@@ -313,9 +313,11 @@ pub fn judge_again(
     status: &mut ClusterStatus,
     settings: Settings,
     routes: &RouteTable,
-    nodes: Vec<NodeInfo>,
+    mut nodes: Vec<NodeInfo>,
     reports: Vec<Report>,
 ) {
+    // The zone of one that was forgotten must not count.
+    nodes.retain(|info| status.nodes.iter().any(|node| node.name == info.name));
     let draining = status.nodes.iter().filter(|node| node.draining).map(|node| NodeId::of(&node.name)).collect();
     status::tighten(status, judge_reports(settings, routes, nodes, draining, reports));
 }
