@@ -1,6 +1,6 @@
 # A leader with a damaged entry resigned before a successor could be elected
 
-**Found by** the simulator, in four seeds of 66,000 on `fd585eb`: 35862, 51746, 56732 and 63319. The first 29,200 had shown nothing.
+**Found by** the simulator, in about one seed of 13,000 on `fd585eb`: 35862, 51746, 56732, 63319, 68431, 74173 and later ones. The first 29,200 had shown nothing.
 
 **How it showed.** A range stayed unavailable with all its nodes up. Every 5 s the same replica was elected, logged that an uncommitted value
 was damaged, and resigned.
@@ -19,4 +19,4 @@ cut off proposes no step.
 
 **The cost.** One more round trip before such a leader resigns.
 
-**Test.** `a_leader_hands_on_all_that_comes_before_a_damaged_entry`. The four seeds pass with this change alone.
+**Test.** `a_leader_hands_on_all_that_comes_before_a_damaged_entry`. Those seeds pass with this change alone.

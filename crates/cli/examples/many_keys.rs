@@ -114,6 +114,8 @@ struct Ledger {
     puts: Vec<Duration>,
     gets: Vec<Duration>,
     hot_gets: Vec<Duration>,
+    /// From when each request was sent. A loop that has fallen behind sends long after the request was due.
+    answers: Vec<Duration>,
 }
 
 struct Run {
@@ -158,6 +160,7 @@ impl Run {
             }
             let mut numbers = std::iter::repeat_with(|| rand::random_range(1..self.options.keys));
             let number = numbers.find(|&number| self.ledger().busy.insert(number)).expect("it never ends");
+            let sent = Instant::now();
             if rand::random_bool(self.options.gets) {
                 self.check(number).await?;
                 self.ledger().gets.push(due.elapsed());
@@ -165,6 +168,7 @@ impl Run {
                 self.overwrite(number).await?;
                 self.ledger().puts.push(due.elapsed());
             }
+            self.ledger().answers.push(sent.elapsed());
             self.ledger().busy.remove(&number);
         }
         Ok(())
@@ -188,9 +192,10 @@ async fn churn(options: Churn) -> Result<()> {
     let run = Arc::new(Run { options, client, ledger, began: Instant::now() });
     let workers = (0..run.options.workers).map(|worker| tokio::spawn(run.clone().work(worker)));
     let (ended, watched) = tokio::join!(try_join_all(workers), run.watch_hot_key());
-    let (seconds, ledger) = (run.began.elapsed().as_secs_f64(), std::mem::take(&mut *run.ledger()));
-    fs::write(&run.options.counts, ledger.overwrites)?;
-    for (kind, mut times) in [("puts", ledger.puts), ("gets", ledger.gets), ("hot gets", ledger.hot_gets)] {
+    let seconds = run.began.elapsed().as_secs_f64();
+    let Ledger { overwrites, puts, gets, hot_gets, answers, .. } = std::mem::take(&mut *run.ledger());
+    fs::write(&run.options.counts, overwrites)?;
+    for (kind, mut times) in [("puts", puts), ("gets", gets), ("hot gets", hot_gets), ("answers", answers)] {
         times.sort();
         if let (count, Some(slowest)) = (times.len(), times.last()) {
             let (rate, p50, p99) = (count as f64 / seconds, times[count / 2], times[count * 99 / 100]);
