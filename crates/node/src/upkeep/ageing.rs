@@ -6,11 +6,14 @@ use crate::{
     task::{Fail, Served},
 };
 use bytes::Bytes;
-use oncekv_replication::Command;
+use oncekv_replication::{Command, Proposal};
 use oncekv_types::{Generation, RangeId, Term};
 
 /// It ends early if the range or its leader changes.
 pub async fn age_receipts(cx: Cx, range: RangeId, generation: Generation, term: Term) -> Served<()> {
+    if cx.with(|replicas, _| replicas.get(range).is_some_and(has_unapplied_step)) {
+        return Ok(());
+    }
     let mut from = Bytes::new();
     loop {
         // The next round begins a lifetime after the last step. This one would then remove what that has just marked.
@@ -41,4 +44,10 @@ pub async fn age_receipts(cx: Cx, range: RangeId, generation: Generation, term: 
             _ => return Ok(()),
         }
     }
+}
+
+/// Such a step has yet to mark its receipts, and a new round would remove them straight after.
+fn has_unapplied_step(replica: &Replica) -> bool {
+    let mut commands = replica.group().unapplied(replica.group().last().index);
+    commands.any(|command| Proposal::decode(command).is_some_and(|it| matches!(it.command, Command::Age { .. })))
 }
