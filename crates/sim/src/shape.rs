@@ -54,6 +54,7 @@ impl Shape {
         let mut settings = Settings::new(NodeInfo::default(), 4096 * KIB);
         settings.storage = oncekv_storage::Settings {
             journal_bytes: 128 * KIB,
+            least_journal_bytes: 64 * KIB,
             min_segment_bytes: 64 * KIB,
             max_segment_bytes: 128 * KIB,
             batch_bytes: 48 * KIB,

@@ -13,6 +13,8 @@ pub struct Settings {
     /// A value up to this size would waste most of a block, so it lives in the journal and the index.
     pub inline_bytes: u64,
     pub journal_bytes: u64,
+    /// What a start makes do with, if the file system has no other room for it.
+    pub least_journal_bytes: u64,
     /// Files of values grow with the data, between these sizes.
     pub min_segment_bytes: u64,
     pub max_segment_bytes: u64,
@@ -66,6 +68,7 @@ impl Settings {
             capacity_bytes,
             inline_bytes: KIB,
             journal_bytes: if roomy { 64 * MIB } else { share(128, 2 * MIB, 32 * MIB) },
+            least_journal_bytes: 2 * MIB,
             min_segment_bytes: share(256, MIB, 4 * MIB),
             max_segment_bytes: share(64, 4 * MIB, 256 * MIB),
             batch_bytes: 4 * MIB,

@@ -107,6 +107,16 @@ impl Media {
         self.files.values().map(File::backed_bytes).sum::<u64>() + self.index.size_bytes
     }
 
+    pub fn files_of_values(&self) -> Vec<FileId> {
+        self.files.keys().copied().filter(|&file| file != FileId::Journal).collect()
+    }
+
+    /// The function says whether anything still keeps the index's tables as they are now.
+    pub fn watch_tables(&self) -> impl Fn() -> bool + use<> {
+        let tables = Arc::downgrade(&self.index);
+        move || tables.strong_count() > 0
+    }
+
     pub fn journal_blocks(&self) -> Vec<Bytes> {
         self.files.get(&FileId::Journal).into_iter().flat_map(|file| file.blocks.iter().flatten().cloned()).collect()
     }

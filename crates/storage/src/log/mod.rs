@@ -14,6 +14,7 @@ pub(crate) mod mark;
 mod queue;
 pub(crate) mod replay;
 pub(crate) mod seal;
+pub(crate) mod shorten;
 
 pub use crate::model::{Batch, Entry, GroupLog, Note, Placed};
 use crate::{

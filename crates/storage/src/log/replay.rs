@@ -38,7 +38,7 @@ pub fn replay(
     witnessed: u64,
     groups: &mut Groups,
 ) -> Result<Replayed> {
-    let Found { batches: found, synced, headers: mut still_needed, lacks_annex } = find_batches(disk, last, files)?;
+    let Found { batches: found, synced, headers: mut still_needed, lacks_annex, .. } = find_batches(disk, last, files)?;
     let synced = synced.max(witnessed);
     let mut replayed = last.replay_from.batch;
     for batch in found.into_values() {
@@ -58,6 +58,8 @@ pub struct Found {
     pub batches: BTreeMap<u64, Batch>,
     /// The last batch that a header, or the mark, knows to have been synced.
     pub synced: u64,
+    /// Where those in the journal lie, in order, as offset and length.
+    pub(super) journal_headers: Vec<(u32, u32)>,
     /// The blocks of those that lie in annexes.
     headers: Vec<Extent>,
     /// The file of an annex is missing, or has been cut short since it was named.
@@ -92,7 +94,7 @@ pub fn find_batches(disk: &dyn Disk, last: &Checkpoint, files: &[FileInfo]) -> R
             .ok_or_else(|| DiskError::Io("no block of the journal can be read; check the device".into()))
     };
     let mut found = Found::default();
-    found.search(&read_journal()?, usize::MAX, last)?;
+    found.journal_headers = found.search(&read_journal()?, usize::MAX, last)?;
 
     let named = found.batches.values().filter_map(|batch| batch.annex).chain(last.annexes.iter().copied());
     let named = named.map(|annex| (annex.segment, annex.seen_bytes.unwrap_or(0))).sorted();

@@ -9,14 +9,14 @@ use crate::{
     budget::Budget,
     checkpoint::Checkpoints,
     cleanup::Cleanup,
-    disk::{BLOCK_BYTES, Disk, FileId, Job, Region, SegmentId},
+    disk::{BLOCK_BYTES, Disk, DiskError, FileId, Job, Region, SegmentId},
     format::Table,
     index::Index,
     items::Health,
     log::{
         Groups, Journal, Log,
         replay::{Replayed, replay},
-        seal,
+        seal, shorten,
     },
     read::Reads,
     salvage::{Loss, Rebuild},
@@ -31,7 +31,22 @@ const WARM_KEYS_AT_ONCE: usize = 2048;
 
 impl Store {
     /// Blocks. `fresh_epoch` and `salt` are random, and the epoch is used only if the disk can't be proved current.
-    pub fn open(
+    pub fn open(settings: Settings, disk: Arc<dyn Disk>, fresh_epoch: Epoch, salt: u64, now: Moment) -> Result<Self> {
+        let opened = Self::try_open(settings.clone(), disk.clone(), fresh_epoch, salt, now);
+        if !matches!(opened, Err(DiskError::Full)) {
+            return opened;
+        }
+        let (index, journal_bytes) = (Index::new(disk.tables()), settings.least_journal_bytes);
+        let last = index.view().checkpoint()?;
+        if last.journal_bytes <= journal_bytes || Loss::load(index.view())?.is_total() {
+            return opened;
+        }
+        tracing::warn!("the file system is full; the journal stays short until a start finds more room");
+        shorten::give_back_now(&*disk, &last, journal_bytes)?;
+        Self::try_open(Settings { journal_bytes, ..settings }, disk, fresh_epoch, salt, now)
+    }
+
+    fn try_open(
         mut settings: Settings,
         disk: Arc<dyn Disk>,
         fresh_epoch: Epoch,

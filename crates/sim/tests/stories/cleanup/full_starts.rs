@@ -2,7 +2,7 @@
 
 use crate::{fill, tell, version};
 use oncekv_sim::{Damage, Load, Shape, secs};
-use oncekv_storage::disk::LostSpan;
+use oncekv_storage::disk::{Job, LostSpan};
 
 /// After damage to the index, any dead block may be the last copy of a value. Seed 53953 of release 0.3.0 came to this.
 #[test]
@@ -25,4 +25,43 @@ fn a_node_with_a_damaged_index_starts_on_a_disk_that_files_of_zeros_have_filled(
         version(cluster.get(1, &Load::key(0)));
         cluster.machines[1].restore_room();
     });
+}
+
+/// Another program has taken all that is free. The values lie in the index, so there is no dead block to give back, and
+/// some of the last puts are in the journal's far end.
+fn start_on_a_full_disk(journal_bytes: u64) {
+    let mut shape = Shape { nodes: 1, founders: 1, ..Shape::tiny() };
+    (shape.settings.storage.journal_bytes, shape.settings.range_max_bytes) = (journal_bytes, 1 << 30);
+    tell(shape, |cluster| {
+        let written = Vec::from_iter((0..40).map(|number| version(cluster.put(0, &Load::key(number), 500))));
+        cluster.kill(0);
+        let mut media = cluster.machines[0].media();
+        for file in media.files_of_values() {
+            media.perform(Job::Remove(file));
+        }
+        media.room_bytes = media.used_bytes();
+        drop(media);
+
+        cluster.start(0);
+        cluster.sleep(secs(10));
+        assert!(cluster.machines[0].is_up());
+        cluster.delete(0, &Load::key(0)).unwrap();
+        cluster.cut_power(0);
+        cluster.start(0);
+        cluster.sleep(secs(10));
+        (1..40).for_each(|number| assert_eq!(version(cluster.get(0, &Load::key(number))), written[number]));
+        cluster.machines[0].restore_room();
+    });
+}
+
+#[test]
+fn a_node_with_no_dead_block_left_starts_with_a_shorter_journal() {
+    start_on_a_full_disk(512 << 10);
+}
+
+/// A known issue. A real host would try again until there is room.
+#[test]
+#[should_panic(expected = "n0 ended with \"the file system is full\"")]
+fn so_does_one_whose_journal_is_the_shortest() {
+    start_on_a_full_disk(64 << 10);
 }
