@@ -14,6 +14,7 @@ pub async fn drop_bases(cx: &Cx, repair: &ValueRepair, leader: &Leader, span: Sp
     let (view, limits) =
         cx.env(|env| (env.store.view().clone(), (50 * env.settings.step_keys, 4 * env.settings.message_bytes)));
     let (deltas, next) = cx.unless_stalled(cx.read_index(&view, move |view| list(view, span, limits))).await??;
+    drop(view);
     let rewritten = join_all(deltas.iter().map(|(key, base)| drop_base(cx, repair, leader, key, *base))).await;
     let keys = rewritten.into_iter().map(|rewritten| rewritten.map(u64::from)).sum::<Served<_>>()?;
     Ok(Step { keys, next })

@@ -156,6 +156,8 @@ impl CatchUp {
                 let step = move |view: &View| (compare(view, &mut span, &mut items, limit), span, items);
                 let differences;
                 (differences, span, items) = self.cx.read_index(&view, step).await;
+                // What follows may wait for a merge, whose replaced tables this would keep.
+                drop(view);
                 self.adopt(copy, differences?).await?;
             }
             from = next;

@@ -94,6 +94,7 @@ impl Orphans {
             // Reading them off the loop first brings them into the index's cache.
             let (view, ahead) = (self.cx.env(|env| env.store.view().clone()), span.clone());
             self.cx.read_index(&view, move |view: &View| view.items(&ahead).take(keys).count()).await;
+            drop(view);
             let more = self.cx.with(|replicas, env| {
                 let unchanged = env.routes.find(&span.start).is_some_and(|route| route.range == *range);
                 if !unchanged || replicas.owners_within(span).next().is_some() {

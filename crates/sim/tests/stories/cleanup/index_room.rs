@@ -1,7 +1,7 @@
 //! Loads that grow the index, on disks that have no room for that.
 
 use crate::{fill, index_loss::items, members, tell, version};
-use oncekv_sim::{Cluster, Load, Shape, secs};
+use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{Answer, Change, Error, Limit, Request, Response, Span, Write};
 use std::time::Duration;
 
@@ -91,6 +91,30 @@ fn a_purge_rewrites_no_receipt_while_an_index_is_short_of_room() {
     });
 }
 
+/// A real merge takes as much room again as the tables that are kept.
+#[test]
+fn a_copy_that_waits_for_a_merge_keeps_no_tables_that_were_replaced() {
+    let mut shape = shape();
+    shape.settings.step_keys = 1000;
+    tell(shape, |cluster| {
+        cluster.swap_disk(2, None);
+        shrink_disk(cluster, 2);
+        cluster.sleep(secs(3));
+        (0..400).for_each(|number| put_long_row(cluster, number));
+        cluster.start(2);
+        let mut watched = std::collections::VecDeque::new();
+        for _ in 0..100 {
+            cluster.sleep(ms(100));
+            watched.push_back((cluster.metrics(2).disk.checkpoints_total, cluster.machines[2].media().watch_tables()));
+            if let Some((checkpoints, is_kept)) = (watched.len() > 5).then(|| watched.pop_front()).flatten() {
+                assert!(watched[0].0 <= checkpoints || !is_kept(), "replaced tables are still kept");
+            }
+        }
+        (0..400).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
+        await_put(cluster);
+    });
+}
+
 fn put_long_row(cluster: &mut Cluster, number: usize) {
     let mut write = cluster.write(&Load::key(number), Some(1));
     let Change::Put { attributes, .. } = &mut write.change else { panic!("it has a value") };
@@ -102,7 +126,8 @@ fn put_long_row(cluster: &mut Cluster, number: usize) {
 fn a_merge_of_copies_is_refused_before_their_rows_fill_the_disk() {
     const KEYS: usize = 500;
     let mut shape = shape();
-    shape.settings.repair_after = secs(600);
+    (shape.settings.repair_after, shape.settings.placement.heavy_load_bytes_per_s) = (secs(600), 1 << 40);
+    (shape.settings.step_keys, shape.settings.storage.capacity_bytes) = (1000, 16 << 20);
     tell(shape, |cluster| {
         cluster.kill(2);
         shrink_disk(cluster, 2);
@@ -121,7 +146,8 @@ fn a_merge_of_copies_is_refused_before_their_rows_fill_the_disk() {
             cluster.call(0, rescue.request())
         };
         assert_eq!(merge_on_n2(cluster), Err(Error::NoSpace));
-        assert_room_for_checkpoints(cluster, 2);
+        cluster.sleep(secs(5));
+        assert_eq!(cluster.coverage.times("disk: job refused for lack of space"), 0);
 
         cluster.kill(2);
         cluster.machines[2].settings.storage.capacity_bytes = cluster.shape.settings.storage.capacity_bytes;
