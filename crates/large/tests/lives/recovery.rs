@@ -50,6 +50,19 @@ async fn a_value_whose_record_is_open_again_outlives_every_kind_of_cleanup() {
     }
 }
 
+/// A known issue. Nothing else leads from the pieces to their key.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its pieces are gone")]
+async fn a_value_whose_record_is_lost_keeps_its_pieces() {
+    let (node, value) = (Process::alone(), bytes(1, SIZE));
+    node.put(&value).await.unwrap();
+    pass(1).await;
+    node.delete(internal_keys(&node).remove(0)).await;
+    assert!(node.get().await == value && broken(&node).await == [key()]);
+    node.collect_for(60).await;
+    assert!(node.internal_keys() >= KEYS - 1, "its pieces are gone");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_value_that_has_come_back_waits_for_its_new_readers() {
     let (node, value) = (Process::start(), bytes(1, SIZE));
