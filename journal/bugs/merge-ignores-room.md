@@ -8,10 +8,11 @@ log's reserve, if those blocks happened to be ready.
 **Cause.** Catch-up had learnt to look at the index's room, and the merge had not. For values it relied on the store's refusal, which spares the reserve only
 from those who must wait for blocks.
 
-**Fix.** Before each page, a merge waits for the index's room, and is refused if the index stays short and lacks one of the rows. It is refused too if it needs
+**Fix.** Before each 16 rows, a merge waits for the index's room, and is refused if the index stays short and lacks one of the rows. It is refused too if it needs
 values and half of the log's reserve is gone. Nothing is given up, and it can be run again with more room.
 
-**Wrong guess.** We first blamed the story, and gave it a smaller disk and a node of its own choice. That version stays, as `so_is_one_on_a_disk_that_is_too_small`.
+**Wrong guesses.** One look for each page was too few: a page may have 2 MiB of rows. With small pages, the refusal of small values had hidden the bug.
+And we first blamed the story, and gave it a smaller disk and a node of its own choice. That version stays, as `so_is_one_on_a_disk_that_is_too_small`.
 
 **What stays.** Other copies' receipts are added in one step at the end, with no look at the room.
 

@@ -21,7 +21,7 @@ Applying never reads the origin, so old and new nodes still agree. In a merge:
 
 **Wrong guess.** Giving a guess the lowest position was the first design. It can't tell a row that came after the guess from one that undoes it.
 
-**What stays.** If every copy has lost a receipt, nothing can know its repeat. Receipts of earlier releases are merged as before.
+**What stays.** If every copy has lost a receipt, nothing can know its repeat, so [it is refused](repeat-whose-receipt-all-lost.md). Receipts of earlier releases are merged as before.
 
 **Cost.** About 10 bytes for each receipt.
 

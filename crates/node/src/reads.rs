@@ -9,7 +9,7 @@ use crate::{
     excerpts,
     memory::{Line, Memory, Need, Reservation},
     recovery::ValueRepair,
-    replicas::{Replicas, receipts, settle},
+    replicas::{Replicas, lost_receipts, receipts, settle},
     task::{FIND_WITHIN, Served, survive},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
@@ -106,8 +106,11 @@ pub async fn get(
 pub async fn receipt(cx: &Cx, key: Key, idempotency_key: String) -> Served<Response> {
     confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
     cx.with(|replicas, env| {
-        let start = &replicas.serving(&key).ok_or_else(|| env.elsewhere(&key))?.range().span.start;
-        let found = receipts::find(env.store.view(), start, &key, &idempotency_key)?;
+        let range = replicas.serving(&key).ok_or_else(|| env.elsewhere(&key))?.range();
+        if lost_receipts::may_include(env, range, &key, &idempotency_key)? {
+            return Err(Error::Unavailable.into());
+        }
+        let found = receipts::find(env.store.view(), &range.span.start, &key, &idempotency_key)?;
         Ok(found.map_or(Response::Done, |it| Response::Receipt(it.first_write())))
     })
 }

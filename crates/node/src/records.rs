@@ -22,6 +22,8 @@ enum Tag {
     Clock = b'c' as isize,
     /// Under the id 0: the latest date of any value or delete that its replicas have had.
     LatestDate = b'd' as isize,
+    /// Under the id 0: the time of day at which a start last found that the index had lost receipts.
+    ReceiptsLost = b'l' as isize,
     /// By node: a [`SavedPeer`].
     Peer = b'p' as isize,
     /// By range: a [`SavedReplica`].
@@ -107,6 +109,14 @@ pub fn load_latest_date(view: &View) -> Result<u64> {
 
 pub fn save_latest_date(store: &mut Store, unix_ms: u64) {
     store.shelve(Shelf::Node, &Tag::LatestDate.key(0), &unix_ms);
+}
+
+pub fn load_receipts_lost_at(view: &View) -> Result<Option<u64>> {
+    Ok(Tag::ReceiptsLost.load(view)?.pop())
+}
+
+pub fn save_receipts_lost_at(store: &mut Store, unix_ms: u64) {
+    store.shelve(Shelf::Node, &Tag::ReceiptsLost.key(0), &unix_ms);
 }
 
 pub fn load_recovered(view: &View) -> Result<Vec<Descriptor>> {

@@ -5,7 +5,12 @@ use crate::{
     cx::Cx,
     env::Env,
     records::page,
-    replicas::{self, Replicas, force::has_complete_copy, receipts, remains::Remains},
+    replicas::{
+        self, Replicas,
+        force::has_complete_copy,
+        lost_receipts, receipts,
+        remains::{Remains, Row},
+    },
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared, survive},
 };
 use bytes::Bytes;
@@ -15,7 +20,7 @@ use oncekv_placement::rescue::{LEAP, era};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Room, View};
 use oncekv_types::{
-    Descriptor, Error, Format, Generation, Item, Key, NodeId, Position, RangeId, ReplicaState, Response, Route, Span,
+    Descriptor, Error, Format, Generation, NodeId, Position, RangeId, ReplicaState, Response, Route, Span,
 };
 use oncekv_wire::{Message, Op, Refusal, Reply};
 use std::{
@@ -28,6 +33,8 @@ use std::{
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// For news of a range that has just been forced on another node.
 const ROUTE_WITHIN: Duration = Duration::from_secs(3);
+/// The index's room is looked at again after so many, since attributes and tails make a row long.
+const ROWS_AT_ONCE: usize = 16;
 
 /// Those with a leader too, so that no old copy is forced over keys that another range still serves.
 pub fn replica_states(replicas: &Replicas) -> Response {
@@ -96,6 +103,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
     let sources = Vec::from_iter(others.iter().copied().filter(|&node| !has_log || lost.member(node).is_some()));
     let mut remains = Remains::default();
     while !cx.with(|replicas, _| has_complete_copy(replicas, &lost.span)) {
+        remains.set_receipts_aside(Vec::from_iter(cx.env(|env| lost_receipts::caveat(env, &lost.span))?));
         for &member in &sources {
             // Going on without a member that the operator counts on would give up what only it has.
             match survive(gather(cx, repair, member, &lost.span, &mut remains).await)? {
@@ -223,15 +231,18 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
             return Err(Fail::Lost);
         };
         cx.warm(items.iter().map(|(key, _)| key)).await?;
-        if !await_index_room(cx, span, &items).await? {
-            return Ok(Stored::NotAll);
-        }
-        still_wanted()?;
         // An earlier release sends neither.
         let as_of = as_of.into_iter().flatten().chain(std::iter::repeat(None));
         remains.set_aside(unreadable.unwrap_or_default());
-        let rows = items.into_iter().zip(as_of).map(|((key, item), as_of)| (key, item, as_of)).collect();
-        let needed = cx.with(|replicas, env| remains.adopt(replicas, env, span, rows))?;
+        let rows = Vec::from_iter(items.into_iter().zip(as_of).map(|((key, item), as_of)| (key, item, as_of)));
+        let mut needed = Vec::new();
+        for rows in rows.chunks(ROWS_AT_ONCE) {
+            if !await_index_room(cx, span, rows).await? {
+                return Ok(Stored::NotAll);
+            }
+            still_wanted()?;
+            needed.extend(cx.with(|replicas, env| remains.adopt(replicas, env, span, rows.to_vec()))?);
+        }
         // Blocks that happen to be ready would take the values, though they are the log's reserve.
         let lacks_room = !needed.is_empty() && !cx.env(|env| has_room_for_values(env, span));
         if lacks_room || repair.copy(member, needed, still_wanted).await? == Stored::NotAll {
@@ -244,16 +255,14 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
 }
 
 /// Whether the index can take the rows that it lacks. The cluster's own are few, and have to be on hand.
-async fn await_index_room(cx: &Cx, span: &Span, items: &[(Key, Item)]) -> Served<bool> {
+async fn await_index_room(cx: &Cx, span: &Span, rows: &[Row]) -> Served<bool> {
     while !Span::system().covers(span) {
         match cx.env(|env| env.store.room_in_index()) {
-            Room::Now if cx.env(|env| env.store.allows_step(items.len())) => break,
+            Room::Now if cx.env(|env| env.store.allows_step(rows.len())) => break,
             Room::Now | Room::Soon => cx.tick().await,
             Room::Never => {
                 let view = cx.env(|env| env.store.view().clone());
-                return Ok(items
-                    .iter()
-                    .try_fold(true, |all, (key, _)| view.item(key).map(|own| all && own.is_some()))?);
+                return rows.iter().try_fold(true, |all, (key, ..)| Ok(all && view.item(key)?.is_some()));
             }
         }
     }
@@ -267,8 +276,10 @@ fn has_room_for_values(env: &Env, span: &Span) -> bool {
 /// Serves [`Op::ListRemainingReceipts`].
 pub async fn list_remaining_receipts(cx: &Cx, span: Span, from: Bytes) -> Served<Reply> {
     let (view, limit) = cx.env(|env| (env.store.view().clone(), env.settings.step_keys));
+    let caveat = cx.env(|env| lost_receipts::caveat(env, &span))?.filter(|_| from.is_empty());
     let list = move |view: &View| page(receipts::within(view, &span, &from), limit);
-    let (receipts, next) = cx.read_index(&view, list).await?;
+    let (mut receipts, next) = cx.read_index(&view, list).await?;
+    receipts.extend(caveat);
     Ok(Reply::Receipts { receipts, next })
 }
 

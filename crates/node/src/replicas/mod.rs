@@ -16,6 +16,7 @@ pub mod force;
 mod gaps;
 mod holds;
 mod leftovers;
+pub mod lost_receipts;
 pub mod membership;
 mod merge;
 mod meter;

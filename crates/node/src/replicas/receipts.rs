@@ -52,6 +52,11 @@ fn anonymous_key(start: &Key, receipt_key: &[u8]) -> Vec<u8> {
     filed_under(start, &[&[ANONYMOUS], &sha256(&[b"name", receipt_key])[..DIGEST_BYTES]].concat())
 }
 
+/// It is no receipt's key, and goes wherever the range's anonymous ones go.
+pub(super) fn before_anonymous(start: &Key) -> Vec<u8> {
+    filed_under(start, &[ANONYMOUS])
+}
+
 /// A step's receipt names the key at which the next begins. This hides that from whoever doesn't know the receipt's
 /// own name, or shows it again.
 fn mask(mut receipt: Receipt, receipt_key: &[u8]) -> Receipt {
@@ -84,7 +89,7 @@ pub(super) fn anonymize(store: &mut Store, start: &Key, name: &ReceiptName) -> R
 
 /// Gives the anonymous receipts of the range that begins at `from` to the one that begins at `to`. Returns their old keys.
 pub(super) fn copy_anonymous(store: &mut Store, from: &Key, to: &Key) -> Result<Vec<Bytes>> {
-    let (view, first) = (store.view().clone(), filed_under(from, &[ANONYMOUS]));
+    let (view, first) = (store.view().clone(), before_anonymous(from));
     let copy = |row: Result<(Bytes, Receipt)>| {
         let (old_key, receipt) = row?;
         records::save_receipt(store, &filed_under(to, &old_key[first.len() - 1..]), &receipt);

@@ -3,7 +3,7 @@
 //! Each one whose keys may be wrong goes back to copying. It then serves nothing and can't lead, compares its keys
 //! with its leader's, and fetches only the values that it lacks. The others go on as they were.
 
-use super::{Replica, receipts, settle, table::Replicas};
+use super::{Replica, lost_receipts, receipts, settle, table::Replicas};
 use crate::{
     env::Env,
     records::{self, SavedReplica},
@@ -50,6 +50,7 @@ pub(super) fn finish(replicas: &mut Replicas, env: &mut Env, touched: &[Span]) -
              intact replica on any node, preview `oncekv recover`"
         );
     }
+    lost_receipts::note(replicas, env);
     env.store.writable(replicas.custody).forget_loss();
     replicas.checkpoint_now(env)
 }

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     env::Env,
     replicas::{
-        Fate, Replica, Replicas,
+        Fate, Replica, Replicas, lost_receipts,
         settle::{self, Admitted},
     },
     task::ANSWER_WITHIN,
@@ -250,6 +250,11 @@ impl Round {
         // Behind a split in the log it would be void, and its value would be written again in the new range.
         if !replica.group().takes_proposals() || replica.is_losing(key, env.now.moment) {
             return Verdict::Wait(Limit::RangeChange);
+        }
+        if let Some(text) = &command.idempotency_key
+            && lost_receipts::may_include(env, replica.range(), key, text) != Ok(false)
+        {
+            return Verdict::End(Fate::Refused(Error::Unavailable));
         }
         let short_index = env.short_index_in(replica.range()).filter(|_| *range != RangeId::SYSTEM);
         let Some(stored_bytes) = command.stored_bytes() else {

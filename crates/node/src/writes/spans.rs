@@ -10,7 +10,7 @@ use crate::{
     cx::Cx,
     env::Env,
     reads,
-    replicas::{Fate, Replicas, receipts},
+    replicas::{Fate, Replicas, lost_receipts, receipts},
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Fail, Served},
 };
@@ -61,6 +61,10 @@ async fn take_step(cx: &Cx, delete: DeleteSpan, permit_has_lapsed: impl Fn(Momen
         Continue(plan) => plan,
     };
     // Nothing waits between these checks and the proposal.
+    let SpanDeletion { step, idempotency_key, .. } = &plan.deletion;
+    if cx.env(|env| lost_receipts::may_include(env, &plan.range, &step.start, idempotency_key))? {
+        return Err(Error::Unavailable.into());
+    }
     if cx.env(|env| has_expired(env, delete.expiry) || permit_has_lapsed(env.now.moment)) {
         return Err(Error::Unavailable.into());
     }

@@ -584,6 +584,53 @@ fn nor_a_repeated_put_that_a_restart_has_replayed_without_its_receipt() {
     });
 }
 
+/// Node 0 may instead have been away, and have lost other rows.
+#[test]
+fn a_write_that_may_repeat_one_whose_receipt_every_copy_has_lost_is_refused_until_that_would_have_expired() {
+    for was_away in [false, true] {
+        let mut shape = uncached();
+        shape.settings.repair_after = secs(600);
+        tell(shape, |cluster| {
+            load(cluster);
+            if was_away {
+                cluster.kill(0);
+                time_to_write(cluster, 1, "other");
+            }
+            let put = keyed(cluster.write("k", Some(100)));
+            version(cluster.call(1, put.clone()));
+            let later = version(cluster.put(1, "k", 9000));
+            cluster.sleep(secs(40));
+            let own = if was_away { items(0..8) } else { all_receipts() };
+            lose_and_merge_on_n0(cluster, [own, all_receipts(), all_receipts()]);
+            cluster.wait_until_healthy();
+            cluster.kill(0);
+            time_to_write(cluster, 1, "other");
+            assert_eq!(cluster.call(1, put), Err(Error::Unavailable));
+            assert_eq!(version(cluster.get(1, "k")), later);
+            cluster.start(0);
+            cluster.sleep(cluster.shape.settings.receipt_life);
+            let new = keyed(cluster.write("new", Some(100)));
+            version(cluster.call(1, new));
+        });
+    }
+}
+
+/// A known issue. The repeat is in the logs already, and no copy can tell it from a first attempt.
+#[test]
+#[should_panic(expected = "it has applied twice")]
+fn a_repeat_from_just_before_every_copy_lost_its_receipt_does_not_apply() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        let put = keyed(cluster.write("k", Some(100)));
+        version(cluster.call(0, put.clone()));
+        let later = version(cluster.put(0, "k", 9000));
+        cluster.sleep(secs(40));
+        cluster.call(0, put).unwrap();
+        lose_and_merge_on_n0(cluster, [all_receipts(), all_receipts(), all_receipts()]);
+        assert_eq!(version(cluster.get(0, "k")), later, "it has applied twice");
+    });
+}
+
 #[test]
 fn a_merge_keeps_the_later_of_two_receipts_under_one_name() {
     let mut shape = uncached();
