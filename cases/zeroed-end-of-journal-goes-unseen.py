@@ -1,7 +1,9 @@
-"""A single node acknowledges 20 puts, and its machine reboots. The journal's blocks with the last ten have become
-zeros. The node must refuse those keys rather than deny them. With `control` nothing is damaged. It takes about 15 s.
+"""A single node acknowledges 20 puts, and its machine reboots before the journal's mark is written. The journal's
+blocks with the last ten have become zeros. The node must refuse those keys rather than deny them. With `control` the
+damage is the same, and the reboot comes 3 s later. It takes about 15 s.
 """
 
+import os
 import sys
 import time
 
@@ -15,11 +17,15 @@ def main():
     cluster.stop(1), cluster.start(1), cluster.healthy()
     for number in range(20):
         values |= cluster.fill([f"doc/{number:02}"], 5000)
+    time.sleep(3 if "control" in sys.argv else 0)
     cluster.reboot(1)
     with open(cluster.folder(1) / "journal", "r+b") as journal:
         journal.seek(journal.read().index(b"doc/10") // 4096 * 4096)
+        journal.write(bytes(256 << 10))
         if "control" not in sys.argv:
-            journal.write(bytes(256 << 10))
+            # Or it would be a race whether the node had got to it.
+            journal.seek(-2 * 4096, os.SEEK_END)
+            journal.write(bytes(4096))
     cluster.start(1)
     time.sleep(8)
     denied = cluster.wrong(values)

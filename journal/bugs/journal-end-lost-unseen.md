@@ -24,7 +24,8 @@ something must follow *before the acknowledgement*. And a short annex was forgiv
 | A second sync before each acknowledgement | It closes the window, and doubles every put's wait for the disk |
 
 **What stays open.** Damage to only the batches of the last 0.6 s before a power cut. The last batch's can't be told from a torn write by anything that the same
-sync wrote. `cases/zeroed-end-of-journal-goes-unseen` reboots at once, and still shows it.
+sync wrote. `cases/zeroed-end-of-journal-goes-unseen` still shows it. It now erases the mark, which would otherwise be a race, and its control has the same damage 3 s later.
+With a reboot after 0.7 s, a real node refuses the keys, where it used to deny them.
 
 **Cost.** A block of the ring, two writes of 4 KiB a second under load, and one read for each annex and checkpoint. Release 0.3.0 skips the mark and the lengths, so
 there is no new format. The test `larger_batches_are_written_once` now counts the marks too.
