@@ -31,3 +31,4 @@ A command with a wrong address fails after its `--timeout`, 10 s by default.
 
 `a_first_request_waits_for_a_node_that_is_restarting` in `crates/client/tests/attempts.rs`;
 `an_endpoint_that_was_long_silent_is_tried_again` in `crates/client/src/routes.rs`.
+Each fails with its part of the fix undone.

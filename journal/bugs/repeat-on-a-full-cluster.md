@@ -17,3 +17,4 @@ answer is 504.
 field, so until the upgrade ends a repeat may still get 507.
 
 **Tests.** The story `a_repeat_gets_its_first_answer_from_a_full_cluster`, and `a_large_repeat_needs_no_room`.
+Each fails with its part of the fix undone: the forwarder's read, and the large put's.

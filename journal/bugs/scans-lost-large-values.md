@@ -20,3 +20,4 @@ and the keep-alives would have had to stay for clusters that are half upgraded.
 **Tests.** Those of `large/tests/lives/readers.rs` on pages, claims and cursors, and
 `a_first_page_holds_its_scans_large_values_and_a_cursor_that_has_lost_one_gets_410`. The test of a scan from page to page no longer expects its
 keep-alive to go with the last page, which was the bug.
+The test of a first page fails if that page begins no keep-alive.

@@ -12,10 +12,11 @@ Every other attempt leaves a mark and then looks for the other kind: `crates/s3/
 turned away leaves a mark for the SDK's next attempt, since the receipt may be gone by then.
 
 **Fixes that failed.** The first one added a third kind of mark, for puts of 1 MiB or more, at the cost of a write for each. It left
-copies and shorter puts open. Having each retry take the names of all earlier attempts needs no reads, but makes 16 writes of each
+copies and shorter puts open. The second dated a turned-away retry's mark by the client's clock. After a slow attempt the SDK sets
+its clock ahead by half of that time, 344 s here, and its next one missed the mark. So it now goes by the cluster's. Having each retry take the names of all earlier attempts needs no reads, but makes 16 writes of each
 retry, and so feeds an overload. Refusing every slow retry would stop one whose first attempt never arrived, for good.
 
-**Cost.** A retry makes 19 reads of receipts when it arrives, and 17 more and a small write before it succeeds. A first attempt makes one
+**Cost.** A retry makes 24 reads of receipts when it arrives, and 22 more and a small write before it succeeds. A first attempt makes one
 read, as before, unless another call has its name. Forked workers' bodies of one size share a name if their headers have no digest. Then
 a retry gets 504 even if its own first attempt never arrived.
 

@@ -23,11 +23,13 @@ use http::{StatusCode, header};
 use oncekv_large::{ATTEMPTS_WITHIN, is_reserved};
 use oncekv_types::{Attributes, Change, Condition, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Request, Response};
 use s3s::{S3Error, S3Result};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-/// Marks are named by the client's time, in such periods. So each lasts five minutes, though a receipt can't be renewed.
+/// Marks are named by their time, in such periods. So each lasts five minutes, though a receipt can't be renewed.
 const PERIOD: Duration = Duration::from_secs(20);
 const PERIODS: u64 = ATTEMPTS_WITHIN.as_secs() / PERIOD.as_secs();
+/// A node's clock may be a minute ahead before the others overrule it.
+const SKEW_PERIODS: u64 = 3;
 
 #[derive(Clone, Copy)]
 enum Mark {
@@ -47,7 +49,6 @@ pub struct SharedId {
     is_retry: bool,
     /// Since 1970, by the client's clock.
     signed: Duration,
-    arrived: Instant,
     was_taken: bool,
     /// A replica of release 0.3.0 was asked, and can't tell whether the name is taken.
     is_blind: bool,
@@ -58,11 +59,6 @@ impl SharedId {
     /// Whether a refusal of this attempt may be untrue of its call.
     pub fn may_have_applied(&self) -> bool {
         self.is_retry && (self.was_taken || self.was_barred)
-    }
-
-    fn period(&self, mark: Mark) -> u64 {
-        let since_signed = if let Mark::Written = mark { self.arrived.elapsed() } else { Duration::ZERO };
-        (self.signed + since_signed).as_secs() / PERIOD.as_secs()
     }
 }
 
@@ -91,8 +87,7 @@ impl Call<'_> {
         let named = self.target_under(key.clone(), names);
         let signed = self.signed_at().unwrap_or_else(|| self.store.gate.time_of_day());
         let signed = signed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let mut own =
-            SharedId { named, name, is_retry, signed, arrived: Instant::now(), was_taken, is_blind, was_barred: false };
+        let mut own = SharedId { named, name, is_retry, signed, was_taken, is_blind, was_barred: false };
         own.is_retry = is_retry || self.is_resent(&own).await?;
         own.was_barred = match own.is_retry {
             true => self.is_barred(&own).await?,
@@ -162,17 +157,25 @@ impl Call<'_> {
             return Ok(true);
         }
         let mark = if own.is_retry { Mark::Answered } else { Mark::Written };
-        self.mark(own, mark, own.period(mark)).leave_mark().await?;
+        self.mark(own, mark, self.period(own, mark)).leave_mark().await?;
         self.is_barred(own).await
     }
 
     async fn is_barred(&self, own: &SharedId) -> S3Result<bool> {
         let mark = if own.is_retry { Mark::Written } else { Mark::Answered };
-        let period = own.period(mark);
-        let periods =
-            if own.is_retry { period.saturating_sub(PERIODS)..=period + 1 } else { period..=period + PERIODS };
+        let period = self.period(own, mark);
+        let periods = match own.is_retry {
+            true => period.saturating_sub(PERIODS + SKEW_PERIODS)..=period + SKEW_PERIODS,
+            false => period..=period + PERIODS,
+        };
         let looks = periods.map(|period| async move { self.mark(own, mark, period).large.first_write().await });
         Ok(try_join_all(looks).await.map_err(failed)?.iter().any(Option::is_some))
+    }
+
+    /// `Written` goes by the cluster's clock, since an SDK shifts its own after a slow attempt.
+    fn period(&self, own: &SharedId, mark: Mark) -> u64 {
+        let now = || self.store.gate.time_of_day().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        (if let Mark::Written = mark { now() } else { own.signed }).as_secs() / PERIOD.as_secs()
     }
 
     fn mark(&self, own: &SharedId, mark: Mark, period: u64) -> Target {
@@ -187,7 +190,7 @@ impl Call<'_> {
 
     /// The SDK will try again, and by then what stopped this attempt may have expired.
     pub(super) async fn leave_unknown(&self, own: &SharedId) -> S3Error {
-        let _or_the_receipt_must_do = self.mark(own, Mark::Written, own.period(Mark::Written)).leave_mark().await;
+        let _or_the_receipt_must_do = self.mark(own, Mark::Written, self.period(own, Mark::Written)).leave_mark().await;
         unknown()
     }
 

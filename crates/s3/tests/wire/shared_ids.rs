@@ -33,7 +33,8 @@ async fn a_retried_copy_or_short_put_that_outlasts_the_receipt_does_not_apply_ag
         };
         assert_eq!(outcome(&write(1)).await, "200");
         server.put("/docs/a", "later").await;
-        assert_eq!(outlasting_receipts(&server, write(2), 2).await, "504 InternalError");
+        assert_eq!(outlasting_receipts(&server, write(2).signed_ago(400), 2).await, "504 InternalError");
+        // The SDK has shifted its clock meanwhile.
         assert_eq!(outcome(&write(3)).await, "504 InternalError");
         assert_eq!(server.get("/docs/a").await.body, "later");
     }
