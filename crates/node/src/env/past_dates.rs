@@ -84,9 +84,10 @@ impl PastDates {
         Some(self.latest_unix_ms).filter(|&unix_ms| unix_ms > 0)
     }
 
-    /// Whether a value that was not written lately can still have a date that has yet to pass.
-    pub fn shows_a_fast_clock(&self, today: Today) -> bool {
-        today.has_yet_to_pass(self.latest_unix_ms.saturating_sub(2000))
+    /// Whether a record that only the disk has may have a date that has yet to pass. Those since the last checkpoint began
+    /// are in memory.
+    pub fn may_be_ahead_on_disk(&self, today: Today) -> bool {
+        today.has_yet_to_pass(self.saved_unix_ms)
     }
 
     pub fn note_stored(&mut self, dated_unix_ms: u64, today: Today) {
@@ -149,5 +150,17 @@ impl PastDates {
         self.of_keys.retain(|_, deletion| stays(deletion, is_crowded));
         self.of_spans.retain(|(_, deletion)| stays(deletion, false));
         self.tidied_len = self.of_keys.len();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpointed_date_counts_until_its_second_has_passed() {
+        let dates = PastDates { latest_unix_ms: 55_300, saved_unix_ms: 55_300, ..PastDates::default() };
+        let counts = |unix_ms| dates.may_be_ahead_on_disk(Today { moment: Moment::default(), unix_ms });
+        assert_eq!([0, 54_500, 55_900, 56_000].map(counts), [true, true, true, false]);
     }
 }

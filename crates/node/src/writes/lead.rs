@@ -131,11 +131,11 @@ impl Leader {
         outcome
     }
 
-    async fn date(&self, key: &Key, since: Moment) -> oncekv_storage::Result<Dated> {
-        if self.cx.env(|env| env.past_dates.shows_a_fast_clock(env.today())) {
-            Box::pin(self.cx.warm([key])).await?;
+    async fn date(&self, key: &Key, since: Moment) -> Served<Dated> {
+        if self.cx.env(|env| env.past_dates.may_be_ahead_on_disk(env.today())) {
+            Box::pin(self.cx.unless_stalled(self.cx.warm([key]))).await.map_err(|_| self.cx.elsewhere(key))??;
         }
-        self.cx.with(|replicas, env| self.dates.with(|dates| dates.begin(replicas, env, key, since)))
+        Ok(self.cx.with(|replicas, env| self.dates.with(|dates| dates.begin(replicas, env, key, since)))?)
     }
 
     fn spawn_rounds(self: &Arc<Self>, key: Key) {

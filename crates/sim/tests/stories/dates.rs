@@ -3,6 +3,7 @@
 use crate::{members, tell, version};
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{Answer, Condition, DeleteSpan, Item, Key, Outcome, Request, Response, Span, Write};
+use oncekv_wire::{Body, Message};
 
 fn read(cluster: &mut Cluster, node: usize) -> Item {
     match cluster.get(node, "k") {
@@ -261,10 +262,19 @@ fn a_clock_that_is_set_back_dates_no_put_before_a_deleted_value() {
 fn a_new_leader_dates_a_put_after_one_that_it_has_yet_to_apply() {
     tell(Shape::default(), |cluster| {
         let [leader, follower, third] = members(cluster, "k");
+        cluster.script.censor = Some(Box::new(move |from, _, message| {
+            let has_entries = |body: &Body| matches!(body, Body::Append { entries, .. } if !entries.is_empty());
+            from == leader && matches!(message, Message::Group(it) if !has_entries(&it.body))
+        }));
         cluster.machines[leader].wall_skew_ms = 50_000;
         let first_unix_ms = date_of(cluster.put(leader, "k", 100));
+        cluster.sleep(ms(100));
         cluster.kill(leader);
+        cluster.script = Default::default();
+        // A put that is sent to the dead leader waits for the next term's first commit anyway.
+        cluster.sleep(ms(20));
         let puts = [follower, third].map(|node| {
+            cluster.machines[node].disk_time = ms(50)..ms(60);
             let write = cluster.write("k", Some(100));
             cluster.submit(node, Request::Write(write))
         });
