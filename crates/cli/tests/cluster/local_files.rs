@@ -15,7 +15,6 @@ use std::{
     net::TcpListener,
     os::unix::fs::{MetadataExt, PermissionsExt, chown},
     process::{Command, Stdio},
-    sync::atomic::{AtomicBool, Ordering},
     thread,
     time::Duration,
 };
@@ -85,26 +84,29 @@ fn a_download_refills_the_file_that_has_the_name_at_its_end() {
     if !getuid().is_root() {
         return eprintln!("skipped: only root can make another user's file");
     }
-    let ((relay, cluster), value) = (Relay::with_cluster(), "new".repeat(100_000));
+    let ((relay, cluster), value) = (Relay::with_cluster(), "new".repeat(MAX_VALUE_BYTES / 2));
     cluster.node(1).put("k", value.as_str());
-    cluster.write("file", "old");
-    let (file, backup, has_begun) = (cluster.path("file"), cluster.path("backup"), AtomicBool::new(false));
-    chown(&file, Some(0), Some(2000)).unwrap();
-    // An editor saves the file while the download is broken off.
+    cluster.write("team/file", "old");
+    let folder = cluster.path("team");
+    chown(folder.join("file"), Some(0), Some(2000)).unwrap();
     relay.set(move |line| {
-        if !line.starts_with("GET /v1/kv/k") {
-            return Verdict::Pass;
+        let folder = folder.clone();
+        let save_as_editors_do = move || {
+            while !fs::read_dir(&folder).unwrap().any(|file| file.unwrap().metadata().unwrap().len() > 3) {
+                thread::sleep(Duration::from_millis(10));
+            }
+            fs::rename(folder.join("file"), folder.join("backup")).unwrap();
+            fs::write(folder.join("file"), "saved").unwrap();
+        };
+        match line.starts_with("GET /v1/kv/k") {
+            true => Verdict::PauseAfter(MAX_VALUE_BYTES as u64, Box::new(save_as_editors_do)),
+            false => Verdict::Pass,
         }
-        if !has_begun.swap(true, Ordering::Relaxed) {
-            return Verdict::CutAfter(100_000);
-        }
-        fs::rename(&file, &backup).and_then(|()| fs::write(&file, "saved")).unwrap();
-        Verdict::Pass
     });
     let mut get = Command::new("setpriv");
     get.arg("--bounding-set=-chown,-fowner").arg(&cluster.binary).args(["get", "--endpoint", &relay.url, "k", "file"]);
-    assert!(get.current_dir(cluster.path("")).status().unwrap().success());
-    assert!(cluster.read("file") == value && cluster.read("backup") == "old");
+    assert!(get.current_dir(cluster.path("team")).status().unwrap().success());
+    assert!(cluster.read("team/file") == value && cluster.read("team/backup") == "old");
 }
 
 #[test]

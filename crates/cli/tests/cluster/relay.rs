@@ -12,6 +12,8 @@ pub enum Verdict {
     Pass,
     /// The answer breaks off after this many bytes.
     CutAfter(u64),
+    /// The rest of the answer waits for this to run.
+    PauseAfter(u64, Box<dyn FnOnce() + Send>),
     /// The node hears nothing.
     Answer(u16, serde_json::Value),
 }
@@ -61,9 +63,10 @@ impl Relay {
 fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
     let (mut request, mut line) = (BufReader::new(client.try_clone()?), String::new());
     request.read_line(&mut line)?;
-    let most_bytes = match rule(&line) {
-        Verdict::Pass => u64::MAX,
-        Verdict::CutAfter(bytes) => bytes,
+    let (most_bytes, pause) = match rule(&line) {
+        Verdict::Pass => (u64::MAX, None),
+        Verdict::CutAfter(bytes) => (bytes, None),
+        Verdict::PauseAfter(bytes, run) => (bytes, Some(run)),
         Verdict::Answer(status, body) => {
             let head = format!("HTTP/1.1 {status} \r\nConnection: close\r\nContent-Length: {}", body.to_string().len());
             client.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
@@ -75,5 +78,9 @@ fn pass_on(mut client: TcpStream, port: u16, rule: Rule) -> io::Result<()> {
     let mut answer = node.try_clone()?.take(most_bytes);
     thread::spawn(move || (io::copy(&mut request, &mut node), node.shutdown(Shutdown::Both)));
     io::copy(&mut answer, &mut client)?;
+    if let Some(run) = pause {
+        run();
+        io::copy(answer.get_mut(), &mut client)?;
+    }
     client.shutdown(Shutdown::Both)
 }
