@@ -20,7 +20,7 @@ use futures_channel::oneshot::{self, Receiver, Sender};
 use oncekv_replication::{Surroundings, WriteCommand};
 use oncekv_storage::Room;
 use oncekv_types::{
-    BLOCK_BYTES, ClusterTime, Condition, Error, KEEP_ALIVES, Limit, Moment, RangeId, Space, Term, Value, Version,
+    BLOCK_BYTES, ClusterTime, Condition, Error, KEEP_ALIVES, Key, Limit, Moment, RangeId, Space, Term, Value, Version,
 };
 use oncekv_wire::ShortIndex;
 use std::{
@@ -80,6 +80,8 @@ struct Round {
     waits_for_room: bool,
     /// What holds up the puts of each range that has been looked at.
     ranges: BTreeMap<RangeId, Option<Limit>>,
+    /// What holds up a put of each key. The key's puts must commit in the order of their dates.
+    keys: BTreeMap<Key, Limit>,
 }
 
 pub struct Admission {
@@ -161,6 +163,9 @@ impl Admission {
                 self.limit = limit;
                 waiting.waits_for = Some(limit);
                 if !is_overdue {
+                    if waiting.write.command.put.is_some() {
+                        round.keys.insert(waiting.write.command.key.clone(), limit);
+                    }
                     passed_over.push(waiting);
                     continue;
                 }
@@ -281,6 +286,9 @@ impl Round {
             return Verdict::Wait(Limit::Space);
         }
         if let Some(limit) = *self.ranges.entry(*range).or_insert_with(|| limit_on_puts(replica, env)) {
+            return Verdict::Wait(limit);
+        }
+        if let Some(&limit) = self.keys.get(key) {
             return Verdict::Wait(limit);
         }
         if self.waits_for_room && disk_bytes > 0 {

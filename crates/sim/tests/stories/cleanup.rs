@@ -8,7 +8,7 @@ mod keep_alives;
 use crate::{fill, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Condition, Error, Key, PageSize, Request, Response, Scan, Space, Span, Write};
+use oncekv_types::{Condition, Error, Key, Outcome, PageSize, Request, Response, Scan, Space, Span, Write};
 
 #[test]
 fn a_full_disk_refuses_puts_serves_the_rest_and_recovers_unaided() {
@@ -315,5 +315,36 @@ fn a_node_does_not_count_as_fuller_for_having_given_space_back() {
         let shrinks = cluster.run_until(secs(20), |cluster| disk(cluster).capacity_bytes < least_bytes);
         assert!(!shrinks, "{:?}", disk(cluster));
         assert!(disk(cluster).used_bytes < before.used_bytes);
+    });
+}
+
+#[test]
+fn a_put_that_waits_for_room_is_not_passed_by_one_that_is_dated_later() {
+    tell(Shape::tiny(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        let large_bytes = cluster.shape.settings.storage.capacity_bytes as usize / 8;
+        let mut pairs = 0;
+        for _ in 0..40 {
+            cluster.sleep(secs(1));
+            let _to_use_up_room = cluster.put(leader, "other", large_bytes);
+            let puts = [large_bytes, 10].map(|size| {
+                let write = cluster.write("k", Some(size));
+                let put = cluster.submit(leader, Request::Write(write));
+                cluster.sleep(ms(2));
+                put
+            });
+            let answers = puts.map(|put| cluster.wait(put));
+            if answers.iter().all(Result::is_ok) {
+                let [large, small] = answers.map(|answer| match answer {
+                    Ok(Response::Written(Outcome::Stored { modified_unix_ms, .. })) => modified_unix_ms / 1000,
+                    other => panic!("{other:?}"),
+                });
+                let Ok(Response::Found { item, .. }) = cluster.get(leader, "k") else { panic!("it is gone") };
+                let replaced = if item.fingerprint.size_bytes == 10 { large } else { small };
+                assert!(!item.is_unmodified_since(replaced), "{replaced} {item:?}");
+                pairs += 1;
+            }
+        }
+        assert!(pairs > 20, "{pairs}");
     });
 }
