@@ -234,3 +234,20 @@ fn leaps_of_a_leader_s_clock_end_no_receipt() {
         assert_eq!(version(cluster.call(0, write)), first);
     });
 }
+
+/// An open bug: see `journal/bugs/deletes-pile-up-beside-stalled-disks.md`.
+#[test]
+#[should_panic(expected = "it was proposed")]
+fn a_leader_whose_followers_disks_have_stalled_proposes_no_delete() {
+    tell(Shape::default(), |cluster| {
+        let [leader, follower, third] = members(cluster, "k");
+        let written = version(cluster.put(leader, "k", 100));
+        for node in [follower, third] {
+            cluster.machines[node].stalled_until = cluster.now + secs(30);
+        }
+        assert_eq!(cluster.put(leader, "other", 100), Err(Error::OutcomeUnknown));
+        assert_eq!(cluster.delete(leader, "k"), Err(Error::Overloaded(Limit::Followers)), "it was proposed");
+        cluster.sleep(secs(30));
+        assert_eq!(version(cluster.get(leader, "k")), written);
+    });
+}
