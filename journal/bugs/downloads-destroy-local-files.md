@@ -34,3 +34,4 @@ kept. After `kill -9` a hidden `.oncekv-*` file stays.
 
 In `crates/cli/tests/cluster/transfers.rs`: `a_broken_download_leaves_the_old_file`,
 `a_download_replaces_only_the_name_that_it_is_given` and `cp_goes_on_past_a_folder_that_it_cant_read`.
+The first fails if a download writes straight to its file.

@@ -24,4 +24,4 @@ a retry gets 504 even if its own first attempt never arrived.
 worker's call in the same second, and that must apply. No rule can tell them apart.
 
 **Tests.** `crates/s3/tests/wire/shared_ids.rs`, whose last test is expected to fail;
-`a_retry_under_an_id_that_may_repeat_does_not_apply_again_if_its_body_outlasts_the_receipt`; and the fault scenario `shared-ids`.
+`a_retry_under_an_id_that_may_repeat_does_not_apply_again_if_its_body_outlasts_the_receipt`; and the fault scenario `shared-ids`, which fails if a taken name goes unseen.

@@ -30,3 +30,4 @@ A file that is being appended to can't be told from one that is being rewritten,
 ## Which test shows it
 
 `an_upload_is_one_state_of_its_file` in `crates/cli/tests/cluster/transfers.rs`.
+It fails if a change of the file's time is ignored.
