@@ -1,4 +1,4 @@
-# A leader goes on proposing deletes while both followers' disks have stalled
+# A leader went on proposing deletes while both followers' disks had stalled
 
 **Found by** a later check of the core, by reading. The simulator then showed it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Deletes go past stuck puts, so that they can free a full disk. A leader asked only that a majority be up, and a stalled node is.
 
-**Open.** No fix has been tried. In `Round::judge`, a write that stores no bytes should wait while no majority is able.
+**Fix.** A write that stores no bytes waits, and can be refused, while no majority has a working disk.
 
-**Test.** The story `a_leader_whose_followers_disks_have_stalled_proposes_no_delete` is expected to fail.
+**Cost.** Such a delete gets 429 after 3 s, where it might have succeeded within 8 s.
+
+**Test.** The story `a_leader_whose_followers_disks_have_stalled_proposes_no_delete`.

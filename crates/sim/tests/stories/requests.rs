@@ -235,9 +235,7 @@ fn leaps_of_a_leader_s_clock_end_no_receipt() {
     });
 }
 
-/// An open bug: see `journal/bugs/deletes-pile-up-beside-stalled-disks.md`.
 #[test]
-#[should_panic(expected = "it was proposed")]
 fn a_leader_whose_followers_disks_have_stalled_proposes_no_delete() {
     tell(Shape::default(), |cluster| {
         let [leader, follower, third] = members(cluster, "k");
