@@ -174,13 +174,14 @@ impl Access {
         }
         let remove = |keys: &mut crate::Records<Record>| keys.remove(id).map(drop).ok_or(AccessError::NoSuchKey);
         let removed = self.keys.change(&*caller.guard(&self.service), remove).await;
+        if removed.is_ok() {
+            tracing::info!(id, "access key revoked");
+        }
         if matches!(removed, Ok(()) | Err(AccessError::NoSuchKey)) {
             self.keys.settle().await?;
             crate::barrier::pass_all_ranges(&*self.service).await?;
         }
-        removed?;
-        tracing::info!(id, "access key revoked");
-        Ok(())
+        removed
     }
 
     fn check(&self, spec: &KeySpec) -> Result<(), AccessError> {
