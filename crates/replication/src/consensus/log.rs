@@ -42,6 +42,15 @@ impl Consensus {
         self.raft.store().get(index)
     }
 
+    /// Of any entry up to the last, even one that has only just been proposed or received.
+    pub fn command(&self, index: LogIndex) -> Option<&Bytes> {
+        let new = &self.raft.raft_log.unstable;
+        match index.0.checked_sub(new.offset) {
+            Some(at) => new.entries.get(at as usize).map(|entry| &entry.data),
+            None => self.entry(index).map(|(_, command)| command),
+        }
+    }
+
     /// Does nothing unless the log holds that very entry.
     pub fn commit_to(&mut self, position: Position) {
         self.raft.raft_log.maybe_commit(position.index.0, position.term.0);

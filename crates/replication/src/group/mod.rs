@@ -262,7 +262,7 @@ impl Group {
 
     /// The commands after the last applied one, up to `index`.
     pub fn unapplied(&self, index: LogIndex) -> impl Iterator<Item = &Bytes> {
-        self.applied().index.following_to(index).map(|index| self.raft.entry(index).expect("the log holds it").1)
+        self.applied().index.following_to(index).map(|index| self.raft.command(index).expect("the log holds it"))
     }
 
     /// The next entry that is both committed and synced. The caller applies it at once.

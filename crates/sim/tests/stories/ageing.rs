@@ -1,8 +1,8 @@
-//! Rounds that age receipts, in a range that can't commit.
+//! Rounds that age receipts, and fall due at a bad moment.
 
 use crate::{members, tell, version};
-use oncekv_sim::{Shape, secs};
-use oncekv_types::{Error, Request, Write};
+use oncekv_sim::{Shape, ms, secs, us};
+use oncekv_types::{DeleteSpan, Error, Key, Request, Space, Span, Write};
 use oncekv_wire::{Body, Message};
 
 #[test]
@@ -28,5 +28,24 @@ fn a_receipt_lasts_though_two_rounds_fell_due_before_its_write_committed() {
         let later = version(cluster.put(leader, "k", 200));
         assert_eq!(version(cluster.call(leader, put)), first);
         assert_eq!(version(cluster.get(leader, "k")), later);
+    });
+}
+
+#[test]
+fn a_round_may_fall_due_in_the_turn_that_proposes_a_prefix_s_step() {
+    let mut shape = Shape::default();
+    shape.settings.receipt_life = ms(100);
+    tell(shape, |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        for turn in 0..50 {
+            let (span, idempotency_key) = (Span::prefix(Key::new(Space::User, "gone/")), turn.to_string());
+            let step = DeleteSpan { span, idempotency_key, permit: None, expiry: None };
+            let sent = cluster.submit(leader, Request::DeleteSpan(step));
+            // It wakes to a tick, and to whatever the step waited for.
+            cluster.sleep(us(100 * turn));
+            cluster.pause(leader, ms(250), false);
+            cluster.sleep(ms(500));
+            assert!(cluster.answer(sent).is_some_and(Result::is_ok));
+        }
     });
 }
