@@ -262,3 +262,10 @@ the node's peers, and only the status uses it.
 
 On 3f4fc9c this was the one seed of 100,000 that failed: [a node with a damaged index could not start](bugs/start-with-kept-blocks-on-a-full-disk.md)
 on a disk that files of zeros had filled.
+
+## 100,000 seeds on `fd585eb`
+
+Of seeds 0 to 99,999, all but seven passed, and none gave a wrong answer. The seven had [one cause](bugs/leader-gives-way-too-soon.md).
+
+Seed 1115 had once failed as `never quiet`, on a build whose source was not kept, and passed when it was replayed on the next. About 20,000 of these runs
+had that check, as did 2,200 earlier ones with small disks, and none failed it. So it is no longer listed as a known issue, though its cause was never found.
