@@ -26,11 +26,10 @@ const SEEDS_A_ROUND: usize = 5;
 pub async fn run(config: &Config, peers: &Peers) -> Result<Infallible> {
     let mut member = founding::find_member(config, peers).await?;
     peers.introduce(member.known.swap_remove(0));
-    let (began, own) = (Instant::now(), config.peer_address());
+    let began = Instant::now();
     loop {
         peers.link_failure().await;
-        let seeds = config.founders.iter().chain(&config.join).filter(|&seed| *seed != own);
-        let seeds = seeds.sample(&mut rand::rng(), SEEDS_A_ROUND).into_iter();
+        let seeds = config.other_seeds().sample(&mut rand::rng(), SEEDS_A_ROUND).into_iter();
         // An old record in placement may have replaced the address that a member gave when it called.
         tokio::join!(join_all(seeds.map(|seed| ask(peers, seed))), confirm(peers, peers.callers()));
         sleep((began.elapsed() / 4).clamp(LEAST_PAUSE, MOST_PAUSE)).await;

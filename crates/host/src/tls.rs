@@ -58,7 +58,9 @@ impl Certificates {
         }
         let loaded = Loaded::read(config)?;
         // One that can't even call its peers may wait for a better certificate. This one would take its name, and be of no use.
-        if let (as_callee, Ok(())) = loaded.verdicts(config)? {
+        if config.other_seeds().next().is_some()
+            && let (as_callee, Ok(())) = loaded.verdicts(config)?
+        {
             as_callee.context("peers could not call this node, as they would refuse tls.cert at its peer address")?;
         }
         let current = RwLock::new(Arc::new(loaded));

@@ -259,6 +259,12 @@ impl Config {
         self.peer.advertise.clone().unwrap_or(self.peer.listen.into())
     }
 
+    /// The addresses of other nodes that the settings give.
+    pub(crate) fn other_seeds(&self) -> impl Iterator<Item = &Address> {
+        let own = self.peer_address();
+        self.founders.iter().chain(&self.join).filter(move |&seed| *seed != own)
+    }
+
     /// Where clients reach this node.
     pub fn http_address(&self) -> Address {
         match &self.http.advertise {

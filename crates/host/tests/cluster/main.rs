@@ -471,6 +471,17 @@ async fn with_mutual_tls_only_the_clusters_own_certificates_get_in() {
     stop_all(&hosts).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_node_needs_no_certificate_for_its_peer_address() {
+    let mut plan = Plan::new(1);
+    let mut elsewhere = plan.config("elsewhere");
+    plan.secure(&mut elsewhere, "ours");
+    plan.nodes[0].tls = elsewhere.tls;
+    let hosts = plan.start().await;
+    save(&hosts[0]).await;
+    stop_all(&hosts).await;
+}
+
 /// Passes bytes on in small pieces, and flips a bit in each of the first three connections that carry a megabyte.
 async fn faulty_proxy(listener: tokio::net::TcpListener, target: SocketAddr, flips: Arc<Semaphore>) {
     while let Ok((caller, _)) = listener.accept().await {
