@@ -83,13 +83,16 @@ pub struct Identity {
     pub rank: Option<Rank>,
     #[cbor(n(7), default, skip_if = "Lineage::is_empty")]
     pub lineage: Lineage,
+    /// It was a member while format 4 was being required, or joined later. So it is later than any namesake that was neither.
+    #[cbor(n(8), default, skip_if = "std::ops::Not::not")]
+    pub is_confirmed: bool,
 }
 
 impl Identity {
     /// Of a folder that has never run.
     pub fn new(cluster: String, name: String, disk: DiskId) -> Self {
-        let (charter, offered_bytes, formats, rank, lineage) = Default::default();
-        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage }
+        let (charter, offered_bytes, formats, rank, lineage, is_confirmed) = Default::default();
+        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage, is_confirmed }
     }
 
     pub fn ensure_fits(&self, config: &Config) -> Result<()> {
@@ -226,7 +229,15 @@ impl Folder {
     pub fn enrol(&self, charter: Charter, formats: Formats, rank: Rank, lineage: Lineage) -> Result<()> {
         self.change(|identity| {
             let formats = identity.formats.merge(formats);
-            Some(Identity { charter: Some(charter), formats, rank: Some(rank), lineage, ..identity.clone() })
+            let is_confirmed = formats.required >= Format::FOURTH;
+            Some(Identity {
+                charter: Some(charter),
+                formats,
+                rank: Some(rank),
+                lineage,
+                is_confirmed,
+                ..identity.clone()
+            })
         })?;
         self.unmark()
     }
@@ -238,6 +249,10 @@ impl Folder {
 
     pub fn tag(&self) -> FolderTag {
         FolderTag { id: FolderId(self.identity.disk.0 as u64), rank: self.stored.lock().rank.unwrap_or_default() }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.stored.lock().is_confirmed
     }
 
     pub fn lineage(&self) -> Lineage {
@@ -255,7 +270,13 @@ impl Folder {
 
     /// Afterwards, a release that lacks the required format refuses the folder.
     pub fn store_formats(&self, formats: Formats) -> Result<()> {
-        self.change(|identity| Some(Identity { formats: identity.formats.merge(formats), ..identity.clone() }))
+        self.change(|identity| {
+            let formats = identity.formats.merge(formats);
+            // The format becomes active only once every member has stored this step. Any other folder skips it.
+            let is_confirmed =
+                identity.is_confirmed || (formats.active < Format::FOURTH && formats.required >= Format::FOURTH);
+            Some(Identity { formats, is_confirmed, ..identity.clone() })
+        })
     }
 
     fn change(&self, change: impl FnOnce(&Identity) -> Option<Identity>) -> Result<()> {
@@ -319,6 +340,20 @@ fn ensure_unused(path: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_is_confirmed_only_if_the_end_of_the_upgrade_waited_for_it() {
+        for is_member in [false, true] {
+            let root = tempfile::tempdir().unwrap();
+            let folder = Folder::claim(&Config::new("n1", "test", root.path())).unwrap();
+            folder.store_formats(Formats::at(Format::THIRD)).unwrap();
+            if is_member {
+                folder.store_formats(Formats { required: Format::FOURTH, active: Format::THIRD }).unwrap();
+            }
+            folder.store_formats(Formats::at(Format::FOURTH)).unwrap();
+            assert_eq!(read_identity(root.path()).unwrap().unwrap().is_confirmed, is_member);
+        }
+    }
 
     #[test]
     fn a_full_file_system_stops_a_start_only_if_the_identity_is_in_doubt() {

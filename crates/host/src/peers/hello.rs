@@ -52,6 +52,9 @@ pub struct Card {
     pub accepted: bool,
     #[cbor(n(6), default, skip_if = "Lineage::is_empty")]
     pub lineage: Lineage,
+    /// As in its [identity](crate::folder::Identity).
+    #[cbor(n(7), default, skip_if = "std::ops::Not::not")]
+    pub is_confirmed: bool,
 }
 
 impl Card {
@@ -60,10 +63,13 @@ impl Card {
     ///
     /// One that has heard of a later format was in the cluster later. Releases before 0.4.0 give no rank, and drop it. So
     /// while those may run, and between equal ranks, it counts for more that a working cluster has accepted the process.
+    /// A predecessor may learn the format when it returns, but is never confirmed. Nor is an older copy of one folder, which may
+    /// well have taken the original's place.
     pub fn outranks(&self, other: &Self) -> bool {
+        let are_copies = self.info.folder.map(|it| it.id) == other.info.folder.map(|it| it.id);
         let claim = |card: &Self| {
             let (format, rank) = (card.formats.active, card.info.rank());
-            (format, (format >= Format::FOURTH).then_some(rank), card.accepted, rank)
+            (card.is_confirmed && !are_copies, format, (format >= Format::FOURTH).then_some(rank), card.accepted, rank)
         };
         match claim(self).cmp(&claim(other)) {
             Ordering::Equal if self.accepted => self.uptime < other.uptime,
@@ -288,6 +294,7 @@ mod tests {
             formats: FORMATS,
             accepted: true,
             lineage,
+            is_confirmed: false,
         }
     }
 
@@ -325,6 +332,19 @@ mod tests {
             let predecessor = Card { formats: Formats::at(Format(3)), accepted: false, ..ranked(9) };
             assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
         }
+    }
+
+    #[test]
+    fn nor_once_the_predecessor_has_been_let_in_and_has_learnt_of_format_4() {
+        let predecessor = Card { formats: Formats::at(Format::FOURTH), ..ranked(9) };
+        let copy = Card { is_confirmed: true, accepted: false, ..predecessor.clone() };
+        let folder = Some(FolderTag { id: FolderId(8), rank: Rank(0) });
+        for active in [Format::THIRD, Format::FOURTH] {
+            let formats = Formats { required: Format::FOURTH, active };
+            let successor = Card { info: NodeInfo { folder, ..node_info() }, formats, ..copy.clone() };
+            assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
+        }
+        assert!(predecessor.outranks(&copy));
     }
 
     #[test]

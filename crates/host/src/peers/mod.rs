@@ -121,6 +121,7 @@ impl Peers {
         Card {
             info: NodeInfo { folder: Some(self.folder.tag()), ..self.info.clone() },
             lineage: self.folder.lineage().at(formats),
+            is_confirmed: self.folder.is_confirmed(),
             boot: self.boot,
             uptime: self.began.elapsed(),
             release: Release::this(),
