@@ -22,8 +22,8 @@ The rule went through the model first, with `--releases`. The model finds a stal
 | Make n3 the trustee | n2 and n1 would then wait in place of n2 and n3 |
 | No parking | Every clean reboot within a minute of a crash would wait, which is the commoner case |
 
-**Cost.** If n3 comes back and crashes again while n2 reboots, n2 now waits for it, as for any node that dies while it is down. The same goes for a
-link between n2 and n3 that is broken. Each incarnation in a message takes 16 more bytes of memory, and none on the wire.
+**Cost.** If n3 comes back and crashes again while n2 reboots, n2 now waits for it, as for any node that dies while it is down.
+Each incarnation in a message takes 16 more bytes of memory, and none on the wire.
 
 **Still open.** If n1 dies before it has heard n3 again, so that all three are down, n2 and n3 wait for it. No rule can end that wait and keep parking. Suppose that
 they served, and that n1 was only cut off. They commit a put, n3 dies, and n2 goes back to a copy of its parked disk, which is one fault. n1 and that copy now see just what they would

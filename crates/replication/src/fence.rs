@@ -13,6 +13,8 @@ pub struct Fence {
     known: Incarnations,
     /// For each replica whose incarnation has changed since this process started, the one before the latest.
     previous: BTreeMap<ReplicaId, Incarnation>,
+    /// The last parking with this replica during which it has found another voter absent too.
+    beside_absence: Option<Incarnation>,
 }
 
 impl Fence {
@@ -20,7 +22,7 @@ impl Fence {
         if known.of(me) == Incarnation::default() {
             known.learn(me, Incarnation::first(epoch));
         }
-        Self { me, known, previous: BTreeMap::new() }
+        Self { me, known, previous: BTreeMap::new(), beside_absence: None }
     }
 
     pub fn known(&self) -> &Incarnations {
@@ -43,6 +45,12 @@ impl Fence {
     /// A replica that has parked with this one, and that it has not released.
     pub fn entrusted(&self) -> Option<(ReplicaId, Incarnation)> {
         self.known.iter().find(|(_, incarnation)| incarnation.trustee() == Some(self.me))
+    }
+
+    /// Whether the third voter is absent now, or has been at any earlier call for this parking.
+    pub fn has_missed_third(&mut self, parking: Incarnation, is_absent: bool) -> bool {
+        self.beside_absence = is_absent.then_some(parking).or(self.beside_absence);
+        self.beside_absence == Some(parking)
     }
 
     pub fn previous(&self, replica: ReplicaId) -> Incarnation {

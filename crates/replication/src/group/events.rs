@@ -183,9 +183,14 @@ impl Group {
     }
 
     /// A trustee hears the third voter again, while the replica that parked with it is away. Those two make no majority as
-    /// long as it may vouch, so it gives that up.
+    /// long as it may vouch, so it gives that up. But if it never missed the third, only their link is broken, and they make none anyway.
     fn release_parked(&mut self, from: ReplicaId, node: NodeId, around: &impl Surroundings) {
         let Some((parked, incarnation)) = self.fence.entrusted() else { return };
+        let mut others = self.range().members.iter().filter(|member| member.replica != parked && member.role.stays());
+        let is_absent = others.any(|member| !around.is_able(member.node));
+        if !self.fence.has_missed_third(incarnation, is_absent) {
+            return;
+        }
         let range = self.range();
         let is_away = range.members.iter().any(|member| member.replica == parked && !around.is_up(member.node));
         if is_away && around.is_able(node) && may_vouch(range, parked, from) && !self.is_in_doubt() {

@@ -201,6 +201,23 @@ fn once_the_crashed_node_is_back_a_cleanly_stopped_one_needs_no_trustee_and_a_co
     });
 }
 
+#[test]
+fn a_replica_that_parks_beside_a_broken_link_keeps_its_trustee() {
+    tell(Shape::default(), |cluster| {
+        let [a, b, c] = members(cluster, "k");
+        version(cluster.put(a, "k", 9000));
+        [(b, c), (c, b)].into_iter().for_each(|(from, to)| cluster.set_cut(from, to, Some(Cut::Drop)));
+        cluster.sleep(secs(6));
+        stop(cluster, b);
+        time_to_write(cluster, a, "k");
+        cluster.sleep(secs(5));
+        reboot(cluster, b);
+        cluster.sleep(secs(10));
+        cluster.kill(c);
+        time_to_write(cluster, a, "k");
+    });
+}
+
 /// An open bug: see `journal/bugs/parked-waits-for-trustee.md`.
 #[test]
 #[should_panic(expected = "no put succeeded")]
