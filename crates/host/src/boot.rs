@@ -163,6 +163,7 @@ impl Site {
         if !node.footing().is_alone || self.folder.lineage().with_epoch(epoch, random).is_none() {
             return Ok(());
         }
+        peers.set_footing(node.footing());
         thread::sleep(grace);
         let store = || {
             let stored =

@@ -183,9 +183,8 @@ mod tests {
     use socket2::{SockFilter, SockRef};
     use tokio::io::AsyncReadExt;
 
-    #[tokio::test]
-    async fn a_lane_whose_packets_are_all_lost_ends_the_others_from_that_peer() {
-        let root = tempfile::tempdir().unwrap();
+    /// Returns n1, and the control and log lanes that n2 has opened to it.
+    async fn two_lanes(root: &tempfile::TempDir) -> (Arc<Peers>, TcpStream, TcpStream) {
         let [callee, caller] = ["n1", "n2"].map(|name| {
             let config = Config::new(name, "test", root.path().join(name));
             Peers::new(&config, None, Uptime::start(), Folder::claim(&config).unwrap().into())
@@ -200,8 +199,21 @@ mod tests {
             hello::exchange(&mut tcp, &greeting).await.unwrap().unwrap();
             tcp
         };
-        let (mut control, log) = (open(Lane::Control).await, open(Lane::Log).await);
+        (callee.clone(), open(Lane::Control).await, open(Lane::Log).await)
+    }
 
+    #[tokio::test]
+    async fn a_peer_that_the_node_has_forgotten_must_call_again() {
+        let root = tempfile::tempdir().unwrap();
+        let (callee, mut control, _log) = two_lanes(&root).await;
+        callee.forget(oncekv_types::NodeId::of("n2"));
+        timeout(Duration::from_secs(30), control.read_u8()).await.expect("its lane stays open").unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn a_lane_whose_packets_are_all_lost_ends_the_others_from_that_peer() {
+        let root = tempfile::tempdir().unwrap();
+        let (_callee, mut control, log) = two_lanes(&root).await;
         let drop_all = SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
         SockRef::from(&log).attach_filter(&[drop_all]).unwrap();
         let ended = timeout(Duration::from_secs(60), control.read_u8()).await.expect("the dead lane went unnoticed");

@@ -165,8 +165,10 @@ impl Peers {
         self.state.lock().members.insert(member.id(), member);
     }
 
+    /// Ends its connections too, as the node meets a peer only when that opens one. It may have been only paused.
     pub fn forget(&self, member: NodeId) {
         let mut state = self.state.lock();
+        state.sessions.remove(&member).inspect(CancellationToken::cancel);
         state.members.remove(&member);
         state.recalled.remove(&member);
     }
@@ -192,7 +194,8 @@ impl Peers {
     }
 
     pub fn callers(&self) -> Vec<NodeInfo> {
-        self.state.lock().callers.values().cloned().collect()
+        let state = self.state.lock();
+        state.callers.values().filter(|caller| !caller.is_among(&state.footing.forgotten)).cloned().collect()
     }
 
     pub fn has_been_asked_by(&self, process: &Card) -> bool {

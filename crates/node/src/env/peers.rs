@@ -38,6 +38,8 @@ struct Peer {
     able_at: i64,
     /// Whether it has done so since pings began.
     has_been_able: bool,
+    /// Until then, its last ping shows that it runs.
+    calls_until: u64,
     /// Pongs to earlier pings than this are stale.
     least_serial: u64,
     /// What is to be sent to it waits for this node's disk.
@@ -276,8 +278,9 @@ impl Peers {
         }
     }
 
+    /// Does nothing while it shows signs of life.
     pub fn forget(&mut self, node: NodeId) {
-        if self.all.get(&node).is_some_and(|peer| !peer.up) {
+        if self.all.get(&node).is_some_and(|peer| !peer.up && self.tick >= peer.calls_until) {
             self.all.remove(&node);
             self.effects.push(Effect::Forget(node));
             self.unsaved.insert(node);
@@ -346,6 +349,7 @@ impl Peers {
     }
 
     pub fn on_ping(&mut self, from: NodeId, id: Unique, leapt_to: Option<ClusterTime>, missed: Vec<NodeId>) {
+        self.all.entry(from).and_modify(|peer| peer.calls_until = self.tick + DOWN_AFTER_TICKS);
         missed.iter().for_each(|&node| self.probe(node));
         self.links.note_missed(from, missed, self.tick);
         let reached = if_any(self.links.apart_from(from).filter(|&node| node != self.me && self.is_up(node)));

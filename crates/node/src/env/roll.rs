@@ -5,7 +5,7 @@ use crate::records;
 use oncekv_placement::keepers::{Keepers, Quarters, are_too_few};
 use oncekv_replication::Surroundings;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Epoch, ForgottenFolders, Format, NodeId};
+use oncekv_types::{Epoch, ForgottenFolders, Format, NodeId, NodeInfo};
 use std::collections::BTreeSet;
 
 pub struct Roll {
@@ -116,6 +116,13 @@ impl Roll {
 }
 
 impl Env {
+    /// Passes over a forgotten folder. The host may have called it, or a fellow's disk be from before the `forget`.
+    pub fn meet(&mut self, info: NodeInfo, first_hand: bool) {
+        if !info.is_among(&self.roll.forgotten) {
+            self.peers.meet(info, first_hand);
+        }
+    }
+
     /// None is ever taken back, not even if `recover` has set the system range back.
     pub fn add_forgotten(&mut self, folders: ForgottenFolders) {
         if !folders.is_subset(&self.roll.forgotten) {

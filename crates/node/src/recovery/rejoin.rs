@@ -158,9 +158,8 @@ pub(super) async fn meet_peers_of(cx: &Cx, fellow: NodeId, patience: Duration) -
     let named = nodes.iter().map(NodeInfo::id).collect();
     cx.env(|env| {
         for info in nodes {
-            // The fellow's disk may be from before a `forget`.
-            if !env.peers.knows(info.id()) && !info.is_among(env.roll.forgotten()) {
-                env.peers.meet(info, false);
+            if !env.peers.knows(info.id()) {
+                env.meet(info, false);
             }
         }
     });

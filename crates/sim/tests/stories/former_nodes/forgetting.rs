@@ -2,10 +2,10 @@
 
 use crate::{fill, tell, version};
 use oncekv_placement::rescue;
-use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
 use oncekv_types::{
-    Change, FolderId, FolderTag, ForgottenFolders, Format, Key, NodeId, Rank, Release, Request, Value, Write,
-    forgotten_folders_key, forgotten_key, format, node_key,
+    Change, FolderId, FolderTag, ForgottenFolders, Format, Key, NodeId, Rank, Release, Request, Response, Span, Value,
+    Write, forgotten_folders_key, forgotten_key, format, node_key,
 };
 
 fn change(cluster: &mut Cluster, key: Key, size_bytes: Option<usize>) {
@@ -27,6 +27,14 @@ fn drain_and_destroy(cluster: &mut Cluster) {
     cluster.sleep(secs(20));
     cluster.destroy(3);
     cluster.sleep(secs(5));
+}
+
+fn forget_folder(cluster: &mut Cluster, id: FolderId) {
+    let mut write = Write { key: forgotten_folders_key(), ..cluster.write("", Some(8)) };
+    let Change::Put { value, .. } = &mut write.change else { unreachable!() };
+    *value = Value::new(format::encode(&ForgottenFolders::from([id])));
+    cluster.call(1, Request::Write(write)).unwrap();
+    cluster.forget_the_dead().unwrap();
 }
 
 /// Node 0 may get another disk meanwhile.
@@ -63,16 +71,32 @@ fn an_old_disk_does_not_make_the_others_wait_for_a_folder_that_was_forgotten() {
         join(cluster, FolderId(7));
         drain_and_destroy(cluster);
         let image = cluster.image(0);
-        let mut write = Write { key: forgotten_folders_key(), ..cluster.write("", Some(8)) };
-        let Change::Put { value, .. } = &mut write.change else { unreachable!() };
-        *value = Value::new(format::encode(&ForgottenFolders::from([FolderId(7)])));
-        cluster.call(1, Request::Write(write)).unwrap();
-        cluster.forget_the_dead().unwrap();
+        forget_folder(cluster, FolderId(7));
         let written = version(cluster.put(0, "k", 9000));
         cluster.sleep(secs(10));
 
         cold_start(cluster, |cluster| drop(cluster.swap_disk(0, Some(image))));
         (0..3).for_each(|node| assert_eq!(version(cluster.get(node, "k")), written));
+    });
+}
+
+#[test]
+fn nor_does_that_folder_itself_if_it_calls_while_they_start() {
+    tell(Shape::tiny(), |cluster| {
+        join(cluster, FolderId(7));
+        cluster.set_draining(3, true);
+        cluster.sleep(secs(20));
+        cluster.cut_power(3);
+        cluster.sleep(secs(5));
+        forget_folder(cluster, FolderId(7));
+        cluster.sleep(secs(10));
+        cold_start(cluster, |cluster| {
+            (0..3).for_each(|node| cluster.set_cut(node, 3, Some(Cut::Drop)));
+            cluster.start(3);
+        });
+        assert!(!knows(cluster, 0, 3));
+        cluster.destroy(3);
+        version(cluster.put(0, "k", 100));
     });
 }
 
@@ -114,4 +138,27 @@ fn forget_without_a_mark(founders: &[&str], format: Format) {
         cold_start(cluster, |_| {});
         assert_eq!(version(cluster.get(0, "k")), written);
     });
+}
+
+#[test]
+fn a_joiner_that_cannot_be_called_at_first_is_not_taken_for_forgotten() {
+    let mut shape = Shape::tiny();
+    shape.settings.founders = Some(["n0", "n1", "n2"].map(NodeId::of).into());
+    tell(shape, |cluster| {
+        let joiner = cluster.join();
+        (0..3).for_each(|node| cluster.set_cut(node, joiner, Some(Cut::Drop)));
+        for _ in 0..30 {
+            cluster.sleep(ms(500));
+            assert!(knows(cluster, 0, joiner) || knows(cluster, 1, joiner) || knows(cluster, 2, joiner));
+        }
+        cluster.heal_network();
+        cluster.sleep(secs(10));
+        assert!(cluster.wait_until_healthy().nodes.iter().all(|node| node.up));
+        version(cluster.put(joiner, "k", 100));
+    });
+}
+
+fn knows(cluster: &mut Cluster, node: usize, other: usize) -> bool {
+    let Ok(Response::Routes { nodes, .. }) = cluster.call(node, Request::Routes(Span::system())) else { return false };
+    nodes.iter().any(|info| info.id() == cluster.id(other))
 }
