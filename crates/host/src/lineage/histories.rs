@@ -109,14 +109,24 @@ impl Side {
     }
 }
 
+fn was_dropped(side: &Side) -> bool {
+    side.past.iter().any(|it| matches!(it.0, Deed::RunOldRelease | Deed::JoinUnderOldRelease))
+}
+
+/// A copy of a lone node catches up if the cluster grew from the run in which it was made, and calls in time.
+fn assert_copy_is_let_in(real: &Side, rng: &mut StdRng) {
+    let (copy, mut grown) = (Side { epoch: Epoch(rng.random()), ..real.clone() }, real.clone());
+    grown.act(Deed::Join, rng);
+    grown.act(Deed::FinishUpgrade, rng);
+    assert_eq!(meet(&copy, &grown, rng), OneHistory, "a copy is kept out: {grown:?}");
+}
+
 /// Returns the verdict on `side`.
 fn meet(side: &Side, other: &Side, rng: &mut StdRng) -> Kinship {
     let caller = other.nodes.choose(rng).unwrap();
     let own = side.called_by(caller, rng);
     let (verdict, story) = (own.kinship(caller), || format!("{side:?} is called by {other:?}"));
     let has_grown = |side: &Side, other| side.since_parting(other).any(|deed| deed == Deed::Join);
-    let was_dropped =
-        |side: &Side| side.past.iter().any(|it| matches!(it.0, Deed::RunOldRelease | Deed::JoinUnderOldRelease));
     if side.since_parting(other).next().is_some() && other.is_sealed() {
         assert_ne!(verdict, OneHistory, "two histories link: {}", story());
     }
@@ -149,6 +159,13 @@ fn a_copy_and_its_joiners_never_link_with_a_sealed_cluster_or_have_it_written_of
             real.act(*deeds.choose(rng).unwrap(), rng);
             for (own, former) in iproduct!(&real.nodes, &real.former) {
                 assert_ne!(own.kinship(former), Outgrown, "a former node has it written off: {real:?}");
+                // See the case `old-disk-turned-away-for-good` for the others.
+                if !was_dropped(&real) && (!former.is_empty() || own.steps.iter().all(|&step| step == ROOT)) {
+                    assert_eq!(own.kinship(former), OneHistory, "an old disk is kept out: {real:?}");
+                }
+            }
+            if real.is_alone() && real.nodes[0].ends_alone() {
+                assert_copy_is_let_in(&real, &mut StdRng::seed_from_u64(!seed));
             }
             match &mut copy {
                 None if real.is_alone() && rng.random() => {

@@ -31,6 +31,8 @@ impl Peers {
             Kinship::OneHistory => return Ok(()),
             Kinship::Outgrown => self.write_off(Refusal::Outgrown(other.info.clone().into()).to_string()),
             Kinship::Outgrows => return Err(Refusal::Outgrown(self.info.clone().into())),
+            // A joiner has its cluster's id a moment before its lineage.
+            Kinship::Apart if self.folder.charter().is_none() => {}
             Kinship::Apart => self.note_doubt(other),
         }
         // This node may be the one that is wrong, so it must not have the caller end itself as a stranger.
@@ -46,8 +48,9 @@ impl Peers {
             tracing::error!(
                 peer = other.info.name,
                 address = other.info.peer_address,
-                "this node has turned away a node of its cluster, since one of the two has served without the other. \
-                 Stop whichever was removed, or is an old copy from when the cluster had one node, or has joined such a copy"
+                "this node has turned away a node of its cluster, since one of the two may have served without the other. \
+                 Stop whichever was removed, or is an old copy from when the cluster had one node, or has joined such a copy. \
+                 Erase a disk that was put back as it was before `finish-upgrade`"
             );
         }
     }
@@ -102,5 +105,23 @@ impl Peers {
             tracing::warn!(error = format!("{error:#}"), "cannot store the node's lineage, so a peer has to wait");
             Refusal::NotReady
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, folder::Folder, uptime::Uptime};
+    use oncekv_types::{Epoch, Format};
+
+    #[test]
+    fn a_joiner_that_has_yet_to_store_its_lineage_doubts_no_member() {
+        let root = tempfile::tempdir().unwrap();
+        let config = Config::new("n2", "test", root.path());
+        let joiner = Peers::new(&config, None, Uptime::start(), Folder::claim(&config).unwrap().into());
+        let grown = Lineage::default().with_epoch(Epoch(1), 2).unwrap().before_a_join(3).unwrap();
+        let member = Card { lineage: grown.at(Formats::at(Format::FOURTH)), ..joiner.card() };
+        assert!(matches!(joiner.ensure_one_history(&member), Err(Refusal::NotReady)));
+        assert!(joiner.state.lock().doubted.is_empty());
     }
 }
