@@ -12,7 +12,8 @@ Of two different folders, a confirmed one wins. That also orders two folders fro
 **What was rejected.** A new rank at that step: peers' records would have the old one, so only the time of day would order the next successor.
 Comparing copies of one folder by it: an older copy may have taken the original's place.
 
-**A wrong guess.** At first the format still counted before that. But a successor may stop before it has heard that the format is active.
+**Wrong guesses.** At first the format still counted before that, though a successor may stop before it has heard that the format is active. And the real processes
+still failed then: the rule for [a holder that can't be called](unreachable-successor-flaps.md) compared ranks alone. It now goes by the same order.
 
 **The cost.** One byte in the identity and in the greeting.
 

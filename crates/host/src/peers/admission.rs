@@ -95,7 +95,7 @@ impl Peers {
     /// A later folder with the caller's name that answers no probe, as behind a firewall, but whose messages keep coming.
     async fn successor_that_calls(&self, caller: &Card) -> Option<Card> {
         let holder = self.state.lock().holders.get(&caller.info.id()).cloned();
-        let holder = holder.filter(|holder| holder.card.info.rank() > caller.info.rank())?;
+        let holder = holder.filter(|holder| holder.card.is_later_folder_than(caller))?;
         let heard = || Some(holder.messages.upgrade()?.load(Relaxed));
         heard()?;
         sleep(LAST_WORDS_TIME).await;

@@ -78,6 +78,11 @@ impl Card {
         }
     }
 
+    /// Whether it outranks the other for a reason that holds even if its process has ended since.
+    pub fn is_later_folder_than(&self, other: &Self) -> bool {
+        self.info.rank() > other.info.rank() && self.outranks(other)
+    }
+
     /// Two nodes talk in the later of their active formats, provided that both their releases can be in the cluster.
     pub fn agree(&self, other: &Card) -> Result<(), Refusal> {
         let formats = self.formats.merge(other.formats);
@@ -343,6 +348,7 @@ mod tests {
             let formats = Formats { required: Format::FOURTH, active };
             let successor = Card { info: NodeInfo { folder, ..node_info() }, formats, ..copy.clone() };
             assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
+            assert!(!predecessor.is_later_folder_than(&successor));
         }
         assert!(predecessor.outranks(&copy));
     }
