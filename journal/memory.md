@@ -52,4 +52,4 @@ Fewer than 4,096 requests at once would save more, but that many slow uploads wo
 
 With that, the largest node reached 486 MiB in the cases of [Performance](../docs/performance.md), and 436 on 24 machines.
 
-That is not a proof. The bases can give 96 MiB, and a crowd that fills every other limit at once would take more. [A later fix](bugs/mixed-crowd-memory.md) makes the allocator and idle scans give way too.
+That is not a proof. The bases can give 96 MiB, and a crowd that fills every other limit at once would take more. [A later fix](bugs/mixed-crowd-memory.md) makes the allocator, bodies and idle scans give way too.

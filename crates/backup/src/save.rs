@@ -28,8 +28,8 @@ const PAGE_KEYS: u64 = 10_000;
 /// Changed values that are neighbours are read in one request, up to this much.
 const RUN_BYTES: u64 = 2 << 20;
 const RUNS_AT_ONCE: usize = 8;
-/// A cursor is gone after a minute unused.
-const TOUCH_EVERY: Duration = Duration::from_secs(5);
+/// A node that is short of memory may end a new scan after 3 s unused.
+const TOUCH_EVERY: Duration = Duration::from_secs(2);
 
 /// What is the same for all the archives of a backup.
 pub struct Job {

@@ -47,7 +47,6 @@ pub(crate) fn patience(bytes: usize) -> Duration {
 }
 
 pub(crate) struct Budget {
-    total_bytes: usize,
     state: Mutex<State>,
     /// Sends those who wait elsewhere.
     draining: CancellationToken,
@@ -85,7 +84,12 @@ impl Budget {
             waited: Duration::ZERO,
             slowest: (Duration::ZERO, Instant::now()),
         });
-        Arc::new(Self { total_bytes, state, draining })
+        Arc::new(Self { state, draining })
+    }
+
+    /// Those who hold more keep it, and others wait until enough of that is given back.
+    pub fn resize(&self, total_bytes: usize) {
+        self.state().ledger.resize(total_bytes.max(LEAST_BYTES));
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -102,7 +106,8 @@ impl Budget {
 
     /// What is free beyond half of the budget. Guesses are taken from this, so that they never cause a wait.
     pub fn spare_bytes(&self) -> usize {
-        (self.total_bytes / 2).saturating_sub(self.used_bytes())
+        let ledger = &self.state().ledger;
+        (ledger.total_bytes() / 2).saturating_sub(ledger.used_bytes())
     }
 
     /// An empty reservation. Its place in line is that of this moment, whenever it grows.
@@ -152,7 +157,7 @@ impl Reservation {
         let budget = &self.budget;
         while timeout(LOOK_AGAIN, &mut granted).await.is_err() {
             let State { ledger, transfers, .. } = &mut *budget.state();
-            let allowed_bytes = ledger.bytes_beside_next().min(budget.total_bytes / 2);
+            let allowed_bytes = ledger.bytes_beside_next().min(ledger.total_bytes() / 2);
             transfers.review(ledger, allowed_bytes);
             let stands_still = began.max(ledger.moved).elapsed() >= STANDSTILL;
             if stands_still || began.elapsed() >= patience || budget.draining.is_cancelled() {

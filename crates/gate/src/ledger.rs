@@ -80,6 +80,15 @@ impl Ledger {
         Self { total_bytes, used, shares, lines, turn, orders, queued, queued_bytes, next_ticket, moved }
     }
 
+    pub fn total_bytes(&self) -> usize {
+        self.total_bytes
+    }
+
+    pub fn resize(&mut self, total_bytes: usize) {
+        self.total_bytes = total_bytes;
+        self.serve();
+    }
+
     pub fn draw(&mut self) -> Ticket {
         self.next_ticket += 1;
         Ticket(self.next_ticket)
@@ -193,7 +202,7 @@ impl Ledger {
 
     fn take_in_turn(&mut self, line: Line, ticket: Ticket, bytes: usize) -> bool {
         let others_bytes = self.used.in_turn_bytes - self.share(ticket).in_turn_bytes;
-        let fits = bytes <= self.in_turn_limit_bytes() - others_bytes;
+        let fits = bytes <= self.in_turn_limit_bytes().saturating_sub(others_bytes);
         if fits {
             self.set(ticket, Share { in_turn_bytes: bytes, out_of_turn_bytes: 0 });
             self.set_queued(ticket, line == Line::Uploads);

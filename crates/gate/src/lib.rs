@@ -146,6 +146,17 @@ impl Gate {
         self.turned_away.swap(0, Ordering::Relaxed)
     }
 
+    /// While the whole node is short of memory, bodies get the least that they can do with.
+    pub fn give_way(&self, mut is_short: watch::Receiver<bool>) {
+        let (budget, usual_bytes) = (self.budget.clone(), self.limits.memory_bytes);
+        is_short.mark_changed();
+        tokio::spawn(async move {
+            while is_short.changed().await.is_ok() {
+                budget.resize(if *is_short.borrow() { 0 } else { usual_bytes });
+            }
+        });
+    }
+
     pub fn body_bytes(&self) -> usize {
         self.budget.used_bytes()
     }

@@ -6,7 +6,11 @@ use crate::{
 };
 use bytes::Bytes;
 use oncekv_types::{Cursor, Error, PIECES, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
-use std::{sync::Arc, time::Duration};
+use std::{
+    iter::{once, repeat},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -15,6 +19,8 @@ use tokio_util::task::AbortOnDropHandle;
 const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
 /// Within the 8 s for which the store keeps an unused scan even while memory is short.
 const TOUCH_EVERY: Duration = Duration::from_secs(5);
+/// It keeps one for 3 s, unless that has been used again after its first second.
+const FIRST_TOUCH_AFTER: Duration = Duration::from_millis(1500);
 /// The guess for a page with values is this share of the spare memory: 4 MiB on an idle node.
 const VALUES_SHARE: usize = 16;
 /// Most folders are small, so a scan's first page of keys gets little: 256 KiB on an idle node. A listing is read again
@@ -232,8 +238,8 @@ impl Gate {
 /// A scan does not count as unused while its pages are being sent, however long one takes.
 async fn keep_open(service: Arc<dyn Service>, cursor: Cursor) {
     let page = PageSize { entries: 1, values: false, room_bytes: 0 };
-    loop {
-        tokio::time::sleep(TOUCH_EVERY).await;
+    for pause in once(FIRST_TOUCH_AFTER).chain(repeat(TOUCH_EVERY)) {
+        tokio::time::sleep(pause).await;
         let _or_the_next_page_fails = service.call(Request::NextPage { cursor: cursor.clone(), page }).await;
     }
 }

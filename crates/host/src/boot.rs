@@ -211,11 +211,11 @@ impl Site {
         let folder = self.folder.clone();
         let store = move |formats| folder.store_formats(formats);
         let bases_bytes = self.settings(self.capacity_bytes()).base_cache_bytes;
+        let _dividing = memory::divide(&self.config, bases_bytes, inbox.clone(), self.door.memory_is_short.clone())?;
         tokio::select! {
             biased;
             ousting = peers.ousted() => Err(self.give_way(ousting)),
             Err(stranded) = discovery::run(&self.config, peers) => Err(stranded),
-            never = memory::divide(&self.config, bases_bytes, &inbox) => match never {},
             Err(error) = formats::store_forever(peers.formats.subscribe(), self.folder.formats(), store, &inbox) => Err(error),
             ended = AbortOnDropHandle::new(tokio::spawn(driver.run())) => ended?,
         }

@@ -105,6 +105,11 @@ impl Host {
         self.door.outlook.subscribe()
     }
 
+    /// Whether the front ends should hold as little as they can.
+    pub fn memory_is_short(&self) -> watch::Receiver<bool> {
+        self.door.memory_is_short.subscribe()
+    }
+
     /// When the node's last absence ended, for [`Service::call_sent_after`].
     pub fn back_at(&self) -> watch::Receiver<Moment> {
         self.door.back_at.subscribe()

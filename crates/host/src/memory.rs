@@ -3,22 +3,37 @@
 //!
 //! A base that is let go costs a read of the disk, and nothing else. See `journal/memory.md`.
 //!
-//! Over the goal, the allocator also keeps no free pages. If that and the bases are not enough, idle scans are closed.
+//! Over the goal, the allocator also keeps no free pages. If that and the bases are not enough, memory is *short*: bodies
+//! get less, and idle scans are closed. Both states outlast their cause, since large values come in bursts, and what is
+//! handed out between two would be there when the next one comes.
 
 mod free_pages;
 
-use crate::{Config, inbox::Inbox};
+use crate::{Config, inbox::Inbox, threads};
 use free_pages::FreePages;
 use oncekv_node::{Event, TICK};
 use procfs::process::Process;
-use std::{convert::Infallible, future::pending, ops::RangeInclusive};
-use tokio::time::{Instant, sleep};
+use std::{
+    io,
+    ops::RangeInclusive,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// The rest of 512 MiB is for what comes faster than bases go.
 const GOAL_BYTES: u64 = 440 << 20;
+/// A steady load swings about the goal by less.
+const SHORT_ABOVE_BYTES: u64 = 460 << 20;
 const BASES_BYTES: RangeInclusive<u64> = 32 << 20..=128 << 20;
-/// Each tick makes up this share of the difference, since freed memory takes a second to show.
-const STEPS: i64 = 4;
+/// Above half of the goal. A burst of large values can take 100 MiB within a tick.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// Each look makes up this share of the difference, since freed memory takes a second to show.
+const STEPS: i64 = 20;
+/// Giving memory back ends the excess, but not the load that made it.
+const OVER_FOR: Duration = Duration::from_secs(5);
+const SHORT_FOR: Duration = Duration::from_secs(15);
 
 /// The goal is for the default sizes. An operator who has set one has divided the memory by hand.
 fn is_ours_to_divide(config: &Config, bases_bytes: u64) -> bool {
@@ -26,45 +41,114 @@ fn is_ours_to_divide(config: &Config, bases_bytes: u64) -> bool {
     sizes.iter().all(Option::is_none) && BASES_BYTES.contains(&bases_bytes)
 }
 
-/// Keeps telling the node what its bases may take, if that is ours to say.
-pub async fn divide(config: &Config, mut bases_bytes: u64, inbox: &Inbox) -> Infallible {
-    if !is_ours_to_divide(config, bases_bytes) {
-        return pending().await;
+/// Divides the memory, if that is ours to do, until the guard is dropped. It has a thread of its own, since a task would
+/// wait behind the very crowd that takes the memory.
+pub fn divide(config: &Config, bases_bytes: u64, inbox: Inbox, is_short: watch::Sender<bool>) -> io::Result<DropGuard> {
+    let stop = CancellationToken::new();
+    let guard = stop.clone().drop_guard();
+    if is_ours_to_divide(config, bases_bytes) {
+        threads::spawn("memory", move || watch_over(bases_bytes, &inbox, &is_short, &stop))?;
     }
-    let mut free_pages = FreePages::default();
-    loop {
-        sleep(TICK).await;
+    Ok(guard)
+}
+
+fn watch_over(bases_bytes: u64, inbox: &Inbox, shortage: &watch::Sender<bool>, stop: &CancellationToken) {
+    let (mut division, mut free_pages) = (Division::new(bases_bytes, Instant::now()), FreePages::default());
+    while !stop.is_cancelled() {
         // It fails while the node is out of file handles.
-        let Ok(pages) = Process::myself().and_then(|process| process.statm()) else { continue };
-        let resident_bytes = pages.resident * procfs::page_size();
-        let (is_over, share_bytes) = (resident_bytes > GOAL_BYTES, next_share(bases_bytes, resident_bytes));
-        free_pages.steer(is_over, Instant::now()).await;
-        if is_over && bases_bytes == *BASES_BYTES.start() {
+        let Ok(pages) = Process::myself().and_then(|process| process.statm()) else {
+            sleep(TICK);
+            continue;
+        };
+        let (resident_bytes, now, before_bytes) =
+            (pages.resident * procfs::page_size(), Instant::now(), division.bases_bytes);
+        division.look(resident_bytes, now);
+        let is_short = division.is_short(now);
+        shortage.send_if_modified(|was_short| std::mem::replace(was_short, is_short) != is_short);
+        if is_short {
             inbox.post(Event::MemoryIsShort);
         }
-        if std::mem::replace(&mut bases_bytes, share_bytes) != share_bytes {
-            inbox.post(Event::RoomForBases { bytes: share_bytes });
+        if division.bases_bytes != before_bytes {
+            inbox.post(Event::RoomForBases { bytes: division.bases_bytes });
         }
+        free_pages.keep(!division.is_over(now));
+        sleep(if resident_bytes > GOAL_BYTES / 2 { LOOK_EVERY } else { TICK });
     }
 }
 
-fn next_share(share_bytes: u64, resident_bytes: u64) -> u64 {
-    let spare_bytes = GOAL_BYTES as i64 - resident_bytes as i64;
-    share_bytes.saturating_add_signed(spare_bytes / STEPS).clamp(*BASES_BYTES.start(), *BASES_BYTES.end())
+struct Division {
+    bases_bytes: u64,
+    over_until: Instant,
+    short_until: Instant,
+}
+
+impl Division {
+    fn new(bases_bytes: u64, now: Instant) -> Self {
+        Self { bases_bytes, over_until: now, short_until: now }
+    }
+
+    fn look(&mut self, resident_bytes: u64, now: Instant) {
+        let (least_bytes, most_bytes) = BASES_BYTES.into_inner();
+        if resident_bytes > GOAL_BYTES {
+            self.over_until = now + OVER_FOR;
+            if resident_bytes > SHORT_ABOVE_BYTES || self.bases_bytes == least_bytes {
+                self.short_until = now + SHORT_FOR;
+            }
+        }
+        let most_bytes = if self.is_short(now) { self.bases_bytes } else { most_bytes };
+        let spare_bytes = GOAL_BYTES as i64 - resident_bytes as i64;
+        self.bases_bytes = self.bases_bytes.saturating_add_signed(spare_bytes / STEPS).clamp(least_bytes, most_bytes);
+    }
+
+    fn is_over(&self, now: Instant) -> bool {
+        now < self.over_until || self.is_short(now)
+    }
+
+    fn is_short(&self, now: Instant) -> bool {
+        now < self.short_until
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// Looks for a minute, with this many MiB beside the bases at each look. Returns the peak of the last half, in MiB.
+    fn run(division: &mut Division, now: &mut Instant, rest_mib: impl Fn(u32) -> u64) -> u64 {
+        let look = |number| {
+            let resident_bytes = (rest_mib(number) << 20) + division.bases_bytes;
+            *now += LOOK_EVERY;
+            division.look(resident_bytes, *now);
+            resident_bytes >> 20
+        };
+        Vec::from_iter((0..3000).map(look))[1500..].iter().copied().max().unwrap()
+    }
+
     #[test]
     fn bases_settle_at_what_the_rest_leaves() {
-        let mut share_bytes = 56 << 20;
+        let mut now = Instant::now();
+        let mut division = Division::new(56 << 20, now);
         for (rest_mib, share_mib) in [(100, 128), (360, 80), (600, 32), (340, 100), (100, 128)] {
-            for _ in 0..20 {
-                share_bytes = next_share(share_bytes, (rest_mib << 20) + share_bytes);
-            }
+            run(&mut division, &mut now, |_| rest_mib);
+            let share_bytes = division.bases_bytes;
             assert!(share_bytes.abs_diff(share_mib << 20) < 1 << 20, "{share_bytes} beside {rest_mib} MiB");
+            assert_eq!(division.is_short(now), rest_mib == 600);
         }
+    }
+
+    #[test]
+    fn bases_leave_room_for_the_next_burst() {
+        let mut now = Instant::now();
+        let mut division = Division::new(56 << 20, now);
+        let peak_mib = run(&mut division, &mut now, |look| if look % 50 < 10 { 430 } else { 290 });
+        assert!(peak_mib <= 470 && division.is_short(now), "{peak_mib} MiB");
+    }
+
+    #[test]
+    fn a_steady_load_at_the_goal_is_not_short() {
+        let mut now = Instant::now();
+        let mut division = Division::new(90 << 20, now);
+        run(&mut division, &mut now, |look| 340 + u64::from(look % 20));
+        assert!(division.bases_bytes > 80 << 20 && !division.is_short(now));
     }
 }

@@ -77,7 +77,7 @@ pub enum Event {
     RoomForBases {
         bytes: u64,
     },
-    /// The process has more memory than it should, though the bases have given what they can.
+    /// The process has lately had more memory than it should, and more than the bases could make up for.
     MemoryIsShort,
     Tick,
     /// Begins a clean stop: the node hands over its ranges, and finishes its requests.

@@ -45,6 +45,7 @@ impl Options {
 
         let gate = Gate::new(limits(&config), config.dir.clone());
         gate.follow(host.outlook());
+        gate.give_way(host.memory_is_short());
         let service = gate.date_calls(host.service(), host.back_at());
         let access = match admin {
             Some(admin) => Access::required(service.clone(), admin),

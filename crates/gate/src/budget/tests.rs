@@ -229,3 +229,23 @@ async fn a_slow_download_gives_way_to_a_long_line_but_not_to_a_short_one() {
         assert_eq!(caller.link.should_spool(&std::task::Context::from_waker(std::task::Waker::noop())), gives_way);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn bodies_get_less_while_the_node_is_short_of_memory() {
+    let gate = crate::Gate::new(crate::Limits::default(), std::env::temp_dir());
+    let is_short = tokio::sync::watch::Sender::new(false);
+    gate.give_way(is_short.subscribe());
+    let held = fill(&gate.budget, 16 * MIB).await;
+    assert_eq!(held.len(), 7);
+
+    is_short.send_replace(true);
+    sleep(Duration::from_millis(1)).await;
+    assert!(gate.reserve(16 * MIB).await.is_err(), "more is held than there is now");
+    assert!(gate.reserve(MIB).await.is_ok(), "small bodies still go out of turn");
+    drop(held);
+    let held = fill(&gate.budget, 16 * MIB).await;
+    assert_eq!(held.len(), 3);
+
+    let (waited, _) = tokio::join!(gate.reserve(16 * MIB), async { is_short.send_replace(false) });
+    assert!(waited.is_ok(), "one who waits is served as soon as the shortage ends");
+}

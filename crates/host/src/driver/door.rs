@@ -20,6 +20,7 @@ pub struct Door {
     /// When the node's last absence ended.
     pub back_at: watch::Sender<Moment>,
     pub outlook: watch::Sender<Outlook>,
+    pub memory_is_short: watch::Sender<bool>,
     pub cluster_id: watch::Sender<Option<u128>>,
 }
 
@@ -30,6 +31,7 @@ impl Door {
             inbox: Default::default(),
             back_at: Default::default(),
             outlook: Default::default(),
+            memory_is_short: Default::default(),
             cluster_id: Default::default(),
         }
     }

@@ -1,28 +1,29 @@
-//! Has jemalloc give its free pages back at once while memory is short.
+//! Has jemalloc give its free pages back at once while the node is over its goal.
 //!
 //! It keeps them for a second otherwise, since a fresh page costs a fault. Under large values they come to over 100 MiB.
 
-use std::{ffi::CString, time::Duration};
-use tokio::{task::spawn_blocking, time::Instant};
-
-/// Giving them back ends the shortage, but not the load that made it.
-const SPARING_FOR: Duration = Duration::from_secs(5);
+use std::ffi::CString;
 
 #[derive(Default)]
 pub struct FreePages {
-    /// While none are kept: until when, and for how many milliseconds they were kept before.
-    sparing: Option<(Instant, isize)>,
+    /// While none are kept: for how many milliseconds they were kept before.
+    usual_ms: Option<isize>,
 }
 
 impl FreePages {
-    pub async fn steer(&mut self, is_short: bool, now: Instant) {
-        let keep_for = async |ms| spawn_blocking(move || swap_decay_ms(ms)).await.ok().flatten();
-        self.sparing = match self.sparing {
-            Some((_, usual_ms)) if is_short => Some((now + SPARING_FOR, usual_ms)),
-            None if is_short => keep_for(0).await.map(|usual_ms| (now + SPARING_FOR, usual_ms)),
-            Some((until, usual_ms)) if now >= until => keep_for(usual_ms).await.and(None),
+    /// To stop keeping them takes a while.
+    pub fn keep(&mut self, keeps: bool) {
+        self.usual_ms = match self.usual_ms {
+            None if !keeps => swap_decay_ms(0),
+            Some(usual_ms) if keeps => swap_decay_ms(usual_ms).and(None),
             same => same,
         };
+    }
+}
+
+impl Drop for FreePages {
+    fn drop(&mut self) {
+        self.keep(true);
     }
 }
 
@@ -46,13 +47,13 @@ fn swap_decay_ms(ms: isize) -> Option<isize> {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn no_free_pages_are_kept_from_a_shortage_until_a_while_after_it() {
+    #[test]
+    fn free_pages_are_kept_again_for_as_long_as_they_were_before() {
         swap_decay_ms(1234);
-        let (mut pages, began) = (FreePages::default(), Instant::now());
-        for (second, is_short, ms) in [(0, false, 1234), (1, true, 0), (4, true, 0), (8, false, 0), (9, false, 1234)] {
-            pages.steer(is_short, began + Duration::from_secs(second)).await;
-            assert_eq!(swap_decay_ms(ms), Some(ms), "at {second} s");
+        let mut pages = FreePages::default();
+        for (keeps, ms) in [(true, 1234), (false, 0), (false, 0), (true, 1234)] {
+            pages.keep(keeps);
+            assert_eq!(swap_decay_ms(ms), Some(ms));
         }
     }
 }

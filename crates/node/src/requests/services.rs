@@ -153,7 +153,7 @@ impl Services {
             Op::ReadPart { part, span, folders, size, is_first } => {
                 self.parts.read(PartRead { caller: from, part, span, folders, size, is_first }).await
             }
-            Op::KeepPart(part) => self.parts.keep(part).map(|_| DONE),
+            Op::KeepPart(part) => self.parts.follow(part).map(|()| DONE),
             Op::ClosePart(part) => Ok(self.parts.close(part).map(|()| DONE)?),
             Op::OpenSource { range, replica, least_index, since } => {
                 self.snapshots.open(range, replica, least_index, since).await

@@ -25,11 +25,15 @@ pub const KEEP_EVERY: Duration = Duration::from_secs(1);
 const SWEEP_TICKS: u64 = 50;
 /// How long a part may be unused while memory is short. A page that is being sent, or a backup, uses its scan more often.
 const LIFE_WHILE_SHORT: Duration = Duration::from_secs(8);
+/// The same, until it is followed. Most listings are left after one page, and each keeps the changes made around it.
+const FIRST_LIFE_WHILE_SHORT: Duration = Duration::from_secs(3);
 
 struct Part {
     view: View,
     pin: PinId,
     used_at: Moment,
+    /// Its scan has been used again, over [`KEEP_EVERY`] after it began.
+    is_followed: bool,
     /// Those that have yet to be confirmed.
     claims: Option<Vec<Claim>>,
 }
@@ -87,13 +91,19 @@ impl Parts {
     /// Closes idle parts, for as long as any keeps changes in memory that the index has let go of.
     pub fn free_memory(&self, env: &mut Env) {
         self.open.with(|open| {
-            while let Some((_, part)) = open.peek_lru()
-                && env.now.moment - part.used_at > LIFE_WHILE_SHORT
-                && env.store.pins_cost_memory()
-            {
-                env.store.unpin(part.pin);
-                open.pop_lru();
+            let now = env.now.moment;
+            let idle = open.iter().rev().take_while(|(_, part)| now - part.used_at > FIRST_LIFE_WHILE_SHORT);
+            let mut closed = Vec::new();
+            for (&id, part) in idle {
+                if !env.store.pins_cost_memory() {
+                    break;
+                }
+                if !part.is_followed || now - part.used_at > LIFE_WHILE_SHORT {
+                    env.store.unpin(part.pin);
+                    closed.push(id);
+                }
             }
+            closed.iter().for_each(|id| _ = open.pop(id));
         });
     }
 
@@ -129,7 +139,7 @@ impl Parts {
             if open.len() >= MAX_OPEN {
                 open.pop_lru().into_iter().for_each(|(_, part)| env.store.unpin(part.pin));
             }
-            open.put(id, Part { view, pin, used_at: env.now.moment, claims });
+            open.put(id, Part { view, pin, used_at: env.now.moment, is_followed: false, claims });
         });
         id
     }
@@ -195,8 +205,14 @@ impl Parts {
         reads::values(&self.cx, &self.repair, items, blobs).await
     }
 
+    /// Its scan is still in use.
+    pub fn follow(&self, id: Unique) -> Served<()> {
+        self.open.with(|open| open.peek_mut(&id).into_iter().for_each(|part| part.is_followed = true));
+        self.keep(id).map(drop)
+    }
+
     /// Counts as a use. Fails once its values may no longer be readable.
-    pub fn keep(&self, id: Unique) -> Served<View> {
+    fn keep(&self, id: Unique) -> Served<View> {
         self.cx.env(|env| {
             self.open.with(|open| {
                 let part = open.get_mut(&id).filter(|part| env.store.is_pinned(part.pin)).ok_or(Error::ScanGone)?;

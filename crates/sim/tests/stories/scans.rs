@@ -246,3 +246,26 @@ fn a_node_that_is_short_of_memory_closes_only_scans_that_are_idle_and_cost_some(
         assert!(survives(cluster, in_use));
     });
 }
+
+#[test]
+fn a_node_that_is_short_of_memory_closes_a_scan_sooner_if_it_was_left_after_its_first_page() {
+    let mut shape = Shape::default();
+    (shape.settings.storage.memtable_bytes, shape.settings.storage.snapshot_bytes) = (48 << 10, 1 << 20);
+    tell(shape, |cluster| {
+        let open = |cluster: &mut Cluster| page(cluster.call(0, first_page())).cursor.unwrap();
+        fill(cluster, 0, 0..KEYS, 500);
+        let followed = open(cluster);
+        cluster.sleep(secs(2));
+        let followed = page(cluster.call(0, next_page(followed))).cursor.unwrap();
+        let left = open(cluster);
+        for _ in 0..4 {
+            fill(cluster, 0, 0..KEYS, 500);
+            open(cluster);
+        }
+        cluster.sleep(ms(3500));
+        (0..3).for_each(|node| cluster.run_short_of_memory(node));
+        cluster.sleep(ms(100));
+        assert!(cluster.call(0, next_page(left)).is_err());
+        assert!(cluster.call(0, next_page(followed)).is_ok());
+    });
+}
