@@ -31,26 +31,59 @@ The kernel's count already decided what the bases get. Above its goal, the alloc
 over. Once the bases have given all that they can, scans that have been unused for 8 s are closed, for as long as scans keep over 16 MiB.
 A head of over 16 KiB waits for one of 256 seats before more of it is read, unless its connection is among the 512 that keep their buffers.
 
-The case then reached 435 MiB, and 471 when it ran for 100 s. The long heads took 387.
+The long heads then took 387 MiB, and the case 435, in a development build on four cores.
 
-This is still no proof: the limits add up to more than 512 MiB, and the node reacts to its count ten times a second.
+## That was not enough
+
+A release build on 32 cores gave twice the answers or more, and reached 518 and 650 MiB. Its profile, at peaks of 513:
+
+| MiB | The node with the clients | Another |
+|---|---|---|
+| Bodies, and values from peers | 125 | 26 |
+| Connections | 85 | 0 |
+| The index's recent changes, and scans' snapshots of them | 85 | 125 |
+| Bases | 31 | 87 |
+| Large values being rebuilt or compressed | 0 | 75 |
+| The index's cached blocks | 40 | 39 |
+| The allocator's records, and gaps in its pages | 45 | 37 |
+
+The count swings by up to 100 MiB within a second, and the bases took back in each dip what they had given at the peak. So the mean was at the
+goal, and the peaks above it. And scans were closed only at a moment when the bases were at their least, which was seldom. What scans that were left
+keep also grows with the rate of writes.
+
+Now a shortage is a state that lasts 15 s, and also begins at 460 MiB, whatever the bases have. During it the bases can't grow, bodies get
+56 MiB, and a scan that was left after its first page lasts 3 s. The count is read every 20 ms by a thread of its own, not every 100 ms by a task among the crowd's.
+
+Five runs of a release build on 32 cores then reached 462 to 486 MiB. But the machine was busy, and gave only 54,000 to 76,000 answers a run, against 142,000 and 160,000
+in the runs that failed. At such rates the old code often passes too: it reached 538 at 100,000 answers. Side by side, with attributes four times as long, the old code reached 491
+and the new 474.
+
+This is still no proof: the limits add up to more than 512 MiB, and the node only reacts to its count.
 
 ## Fixes that failed, and wrong guesses
 
-The idea was to shrink the budget for bodies when the kernel's count runs high, as the bases do. With `limits.memory` at 64 MiB
-and the bases at 32 MiB from the start, the peak was still 510 MiB, so that was not built. Without the edits it was 504, and
+A smaller budget for bodies is no fix by itself, while free pages are kept. With `limits.memory` at 64 MiB
+and the bases at 32 MiB from the start, the peak was still 510 MiB. Without the edits it was 504, and
 without the 3,000 small writers 513. These are single runs of a development build, on four busy cores.
 
+The number of cores was not the cause. There are four arenas on any machine, and all threads' caches held 4 to 6 MiB. Without them the peak was 511 MiB, against 538 beside it.
+
 A ledger of all that requests hold would not have helped: it sees neither the free pages nor the scans' snapshots. Keeping no free pages at any
-time would cost every large value its page faults. Closing idle scans after 2 s, as when their pins are crowded, would end backups to slow destinations.
+time would cost every large value its page faults. Closing all idle scans after 2 s, as when their pins are crowded, would end backups to slow destinations.
 
 ## What it cost
 
-Above 440 MiB, page faults. A cursor that is unused for 8 s can then get 410. A page that is being sent touches its scan every 5 s, not 15.
+Above 440 MiB, page faults. During a shortage, large requests wait longer or get 429, and a cursor can get 410 after 8 s unused, or after 3 s if it is new.
+That can end a backup by release 0.3.0 in its first seconds, if its destination stalls.
+A page that is being sent touches its scan after 1.5 s and then every 5 s, not 15. A backup does every 2 s. Speed was not measured.
 In a crowd, a request with a very long head can wait, or get 429.
 
 ## Which test shows it
 
-`no_free_pages_are_kept_from_a_shortage_until_a_while_after_it` in `crates/host/src/memory/free_pages.rs`, the story
-`a_node_that_is_short_of_memory_closes_only_scans_that_are_idle_and_cost_some`, and
-`only_so_many_requests_with_long_heads_are_under_way_and_others_go_on` in `crates/http/tests/limits.rs`.
+| Test | Shows |
+|---|---|
+| `bases_leave_room_for_the_next_burst` in `crates/host/src/memory.rs` | That a shortage lasts, and the bases don't grow in it |
+| `crates/host/tests/memory.rs` | That a running node reads its count, switches the allocator, and tells its front ends |
+| `bodies_get_less_while_the_node_is_short_of_memory` in `crates/gate/src/budget/tests.rs` | The smaller budget |
+| The two stories `a_node_that_is_short_of_memory_closes_...` | Which scans are closed |
+| `only_so_many_requests_with_long_heads_are_under_way_and_others_go_on` in `crates/http/tests/limits.rs` | Long heads |
