@@ -68,6 +68,8 @@ without the 3,000 small writers 513. These are single runs of a development buil
 
 The number of cores was not the cause. There are four arenas on any machine, and all threads' caches held 4 to 6 MiB. Without them the peak was 511 MiB, against 538 beside it.
 
+Letting the bases go down to 8 MiB, not 32, gained nothing: five runs reached 462 to 506 MiB.
+
 A ledger of all that requests hold would not have helped: it sees neither the free pages nor the scans' snapshots. Keeping no free pages at any
 time would cost every large value its page faults. Closing all idle scans after 2 s, as when their pins are crowded, would end backups to slow destinations.
 
