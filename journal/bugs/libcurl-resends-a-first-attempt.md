@@ -17,6 +17,6 @@ answer until its second has passed, so that no later call can share it: one dele
 **Cost.** One more small write before each delete and copy of that SDK. Forked calls of one second, of which just one is the first on its
 connection, may get 504.
 
-**What stays open.** A proxy that pools its connections hides their kind. A range with no room for the mark goes without it.
+**What stays open.** A proxy hides the kind of connection, [unless it shows itself](libcurl-resends-that-went-unseen.md). A range with no room for the mark goes without it.
 
 **Test.** `a_first_attempt_that_libcurl_sends_again_is_a_retry_and_a_forked_call_is_not` in `crates/s3/tests/wire/shared_ids.rs`.

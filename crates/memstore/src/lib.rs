@@ -29,6 +29,8 @@ struct State {
     receipts: BTreeMap<(Key, String), FirstWrite>,
     scans: BTreeMap<Unique, Vec<(Key, ScanEntry)>>,
     calls: u64,
+    waiting_calls: u64,
+    most_waiting_calls: u64,
     failure: Option<(Span, Error)>,
     failure_of_puts: Option<(Span, Error)>,
     delay: Option<std::time::Duration>,
@@ -117,6 +119,11 @@ impl MemStore {
         self.state().calls
     }
 
+    /// A call that was dropped counts as waiting for good.
+    pub fn most_calls_at_once(&self) -> u64 {
+        self.state().most_waiting_calls
+    }
+
     pub fn open_scans(&self) -> usize {
         self.state().scans.len()
     }
@@ -134,6 +141,7 @@ impl Service for MemStore {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
         let names_key = !matches!(request, Request::Routes(_) | Request::ShareTable(..) | Request::Table { .. });
         let (state, node, delay) = (self.state.clone(), self.node, self.state().delay.filter(|_| names_key));
+        self.state().note_waiting();
         Box::pin(async move {
             match delay {
                 Some(delay) => tokio::time::sleep(delay).await,
@@ -145,7 +153,13 @@ impl Service for MemStore {
 }
 
 impl State {
+    fn note_waiting(&mut self) {
+        self.waiting_calls += 1;
+        self.most_waiting_calls = self.most_waiting_calls.max(self.waiting_calls);
+    }
+
     fn answer(&mut self, from: NodeId, request: Request) -> Answer {
+        self.waiting_calls -= 1;
         let reaches = |node| match self.cut_off.get(&from) {
             Some(island) => island.reachable.contains(&node),
             None => !self.cut_off.contains_key(&node),

@@ -115,5 +115,9 @@ pub fn timestamp(unix_ms: u64) -> Option<Timestamp> {
 }
 
 pub fn now_unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    unix_ms(SystemTime::now())
+}
+
+pub fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

@@ -15,7 +15,10 @@ use oncekv_gate::Caller;
 use oncekv_large::{Digest, Large};
 use oncekv_types::{Key, Space, Span};
 use s3s::{S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
+
+/// Each takes about 20 reads, and a batch is charged for one call a key.
+const MOST_LOOKS: usize = 32;
 
 pub type Reply<T> = S3Result<S3Response<T>>;
 
@@ -28,6 +31,8 @@ pub struct Call<'a> {
     pub arrived: Instant,
     pub trailers: Option<TrailingHeaders>,
     pub extensions: Extensions,
+    /// A permit for each key whose marks are being read.
+    pub looks: Semaphore,
 }
 
 impl<'a> Call<'a> {
@@ -37,7 +42,20 @@ impl<'a> Call<'a> {
         let Signed { trailers, .. } = extensions.remove().expect("its signature was checked");
         let grant = extensions.remove().expect("admission leaves a grant");
         let caller = extensions.remove().expect("the gate names the caller");
-        (Self { store, grant, caller, uri, headers, arrived, trailers, extensions }, input)
+        (
+            Self {
+                store,
+                grant,
+                caller,
+                uri,
+                headers,
+                arrived,
+                trailers,
+                extensions,
+                looks: Semaphore::new(MOST_LOOKS),
+            },
+            input,
+        )
     }
 
     /// Checks the XML that the library has parsed, if there was any.

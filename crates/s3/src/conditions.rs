@@ -137,6 +137,7 @@ impl Conditions {
 impl Call<'_> {
     /// Returns the time of a put. A retry gets the first answer, although the condition no longer holds.
     pub async fn write_if(&self, target: &Target, change: Change, conditions: &Conditions) -> S3Result<u64> {
+        self.refuse_if_renamed(target)?;
         if let Some(condition) = conditions.exact() {
             return applied(self.write_object(target, 0, change, condition).await?)?.ok_or_else(precondition_failed);
         }

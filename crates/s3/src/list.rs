@@ -2,16 +2,19 @@
 //! gave, so it works on any node and never expires.
 
 use crate::{
-    attributes::{etag, now_unix_ms, timestamp},
+    attributes::{etag, timestamp, unix_ms},
     call::{Call, Reply},
     store::Listing,
 };
 use base64::prelude::*;
 use oncekv_access::Role;
-use oncekv_types::{Folders, Format, Key, Space, Span};
+use oncekv_gate::Gate;
+use oncekv_types::{Folders, Key, Space, Span};
 use s3s::{S3Result, dto::*, s3_error};
 
 pub const MAX_ENTRIES: usize = 1000;
+/// A node's time of day may be this far behind that of a leader whose clock is right.
+const MOST_SLOW_MS: u64 = 3000;
 
 /// All keys share one account.
 pub fn owner() -> Option<Owner> {
@@ -50,14 +53,15 @@ impl Naming {
         Some(listing.folders().map(|key| CommonPrefix { prefix: Some(self.encode(self.plain(key))) }).collect())
     }
 
-    fn objects(&self, listing: &Listing, format: Format, owner: Option<Owner>) -> Option<ObjectList> {
+    fn objects(&self, listing: &Listing, gate: &Gate, owner: Option<Owner>) -> Option<ObjectList> {
         // s5cmd passes over what is dated ahead, as an object can be after a clock was fast.
-        let now_unix_ms = now_unix_ms();
+        let (format, now_unix_ms) = (gate.format(), unix_ms(gate.time_of_day()));
+        let shown = |unix_ms| if unix_ms > now_unix_ms + MOST_SLOW_MS { now_unix_ms } else { unix_ms };
         let objects = listing.items().map(|(key, item)| Object {
             key: Some(self.encode(self.plain(key))),
             e_tag: Some(etag(item, format)),
             size: Some(oncekv_large::size_bytes(item) as i64),
-            last_modified: timestamp(item.modified_unix_ms.min(now_unix_ms)),
+            last_modified: timestamp(shown(item.modified_unix_ms)),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: owner.clone(),
             ..Default::default()
@@ -89,7 +93,7 @@ impl Call<'_> {
             marker: Some(naming.encode(marker)),
             max_keys: input.max_keys.or(Some(MAX_ENTRIES as i32)),
             encoding_type: input.encoding_type,
-            contents: naming.objects(&listing, self.store.gate.format(), owner()),
+            contents: naming.objects(&listing, &self.store.gate, owner()),
             common_prefixes: naming.folders(&listing),
             is_truncated: Some(listing.more),
             next_marker: listing.last().map(|key| naming.encode(naming.plain(key))),
@@ -113,11 +117,7 @@ impl Call<'_> {
             max_keys: input.max_keys.or(Some(MAX_ENTRIES as i32)),
             encoding_type: input.encoding_type,
             key_count: Some(listing.entries.len() as i32),
-            contents: naming.objects(
-                &listing,
-                self.store.gate.format(),
-                owner().filter(|_| input.fetch_owner == Some(true)),
-            ),
+            contents: naming.objects(&listing, &self.store.gate, owner().filter(|_| input.fetch_owner == Some(true))),
             common_prefixes: naming.folders(&listing),
             is_truncated: Some(listing.more),
             next_continuation_token: listing.last().map(|key| BASE64_URL_SAFE_NO_PAD.encode(naming.plain(key))),

@@ -63,12 +63,16 @@ impl Call<'_> {
         let key = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
         let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source).await?);
         let is_onto_itself = from == key;
-        let has_bare_key = !is_onto_itself && self.copy_has_bare_key(&key, &conditions).await?;
+        // Release 0.3.0 names a copy by its chosen key alone. So must we during an upgrade, and for the repeats of such copies.
+        let may_be_bare = !is_onto_itself && self.header("idempotency-key").is_some();
+        let has_old_name = may_be_bare && self.is_beside_old_nodes();
+        let has_bare_key = has_old_name || (may_be_bare && self.was_put_before_upgrade(&key, &conditions).await?);
         let idempotency_key = match has_bare_key {
             true => self.idempotency_key()?,
             false => self.idempotency_key_for(|| format!("{}\n{}", self.asked(), from.name()))?,
         };
-        let target = self.object_target(key, idempotency_key, &conditions, is_onto_itself, None).await?;
+        let mut target = self.object_target(key, idempotency_key, &conditions, is_onto_itself, None).await?;
+        target.has_old_name |= has_old_name;
         let (digests, modified_unix_ms) = match self.copy(&from, &target, &conditions).await {
             Ok(copied) => copied,
             Err(refusal) => match self.first_copy(&target, refusal).await? {
@@ -82,13 +86,11 @@ impl Call<'_> {
         Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
     }
 
-    /// Release 0.3.0 names a copy by its chosen key alone. So must we during an upgrade, and for the repeats of such copies.
-    async fn copy_has_bare_key(&self, key: &Key, conditions: &Conditions) -> S3Result<bool> {
-        if self.header("idempotency-key").is_none() {
-            return Ok(false);
-        }
+    /// Whether the bare key has a receipt that may be a copy's. From format 4 on, that of a put has a digest.
+    async fn was_put_before_upgrade(&self, key: &Key, conditions: &Conditions) -> S3Result<bool> {
         let bare = self.object_target(key.clone(), self.idempotency_key()?, conditions, false, None).await?;
-        Ok(self.is_beside_old_nodes() || bare.large.receipt(0).await.map_err(failed)?.is_some())
+        let first = bare.large.receipt(0).await.map_err(failed)?;
+        Ok(first.is_some_and(|first| first.body.is_some() && first.digest.is_none()))
     }
 
     /// Returns the copy's digests and time.

@@ -78,6 +78,14 @@ impl Call<'_> {
         self.store.gate.format() < Format::FOURTH
     }
 
+    /// An attempt that has begun since the upgrade ended has another name, so the store would take both.
+    pub fn refuse_if_renamed(&self, target: &Target) -> S3Result {
+        match target.has_old_name && !self.is_beside_old_nodes() {
+            true => Err(s3_error!(ServiceUnavailable, "the cluster's upgrade ended during this attempt; try again")),
+            false => Ok(()),
+        }
+    }
+
     /// All in the headers that bears on what a write leaves, or on whether it may, but for a copy's source.
     pub fn asked(&self) -> String {
         let starts =
@@ -106,7 +114,8 @@ impl Call<'_> {
     }
 
     fn target_under(&self, key: Key, idempotency_keys: Vec<String>) -> Target {
-        Target { large: self.large().keyed(&key, idempotency_keys), key, shared_id: None, bare_name: None }
+        let large = self.large().keyed(&key, idempotency_keys);
+        Target { large, key, shared_id: None, bare_name: None, has_old_name: false }
     }
 
     /// For a put, a copy or a delete of an object. `size_bytes` is that of its body.
@@ -130,7 +139,8 @@ impl Call<'_> {
             true => self.target_in_rounds(key, idempotency_key),
             false => self.target(key, idempotency_key),
         };
-        Ok(Target { shared_id, bare_name, ..target })
+        let has_old_name = shared_id.as_ref().is_some_and(|own| own.has_old_name);
+        Ok(Target { shared_id, bare_name, has_old_name, ..target })
     }
 
     /// Rounds have names of their own. So before them, a call takes the name that one with no rounds would write under.
@@ -170,6 +180,8 @@ pub struct Target {
     pub shared_id: Option<Box<SharedId>>,
     /// The client's own idempotency key, if the call writes in rounds. It may have given it to another call too.
     bare_name: Option<String>,
+    /// It is named as by release 0.3.0, since an upgrade was under way when it arrived.
+    pub has_old_name: bool,
 }
 
 impl Target {

@@ -45,6 +45,7 @@ enum Mark {
 pub struct SharedId {
     /// Writes under the name.
     pub named: Target,
+    pub has_old_name: bool,
     name: String,
     is_retry: bool,
     /// Since 1970, by the client's clock.
@@ -76,19 +77,22 @@ impl Call<'_> {
             md5_hex(format!("{id}\n{body:?}\n{:?}\n{}", self.header("x-amz-copy-source"), self.asked()).as_bytes());
         let mut names: Vec<_> = (0..rounds).map(|round| format!("{round}\n{name}")).collect();
         // Release 0.3.0 names a write by its id alone. A call may be retried across the end of an upgrade.
-        let is_old_name = self.is_beside_old_nodes() && rounds == 1;
-        let other_name = if is_old_name { std::mem::replace(&mut names[0], id.into()) } else { id.into() };
+        let has_old_name = self.is_beside_old_nodes() && rounds == 1;
+        let other_name = if has_old_name { std::mem::replace(&mut names[0], id.into()) } else { id.into() };
         let read = |name| self.store.service.call(Request::receipt(key.clone(), name));
-        let found =
-            try_join_all([Some(names[0].clone()), is_retry.then_some(other_name)].into_iter().flatten().map(read));
+        // libcurl resends only what has had no byte of an answer. An empty body gets no `100 Continue`.
+        let is_continued = self.headers.contains_key(header::EXPECT) && size_bytes.is_some_and(|bytes| bytes > 0);
+        let may_be_resent = !is_retry && is_from(&self.headers, &["aws-sdk-cpp/"]) && !is_continued;
+        let other_name = (is_retry || may_be_resent).then_some(other_name);
+        let found = try_join_all([Some(names[0].clone()), other_name].into_iter().flatten().map(read));
         let found = found.await.map_err(failed)?;
         let was_taken = found.iter().any(|it| matches!(it, Response::Receipt(_)));
         let is_blind = !was_taken && found.iter().any(|it| !matches!(it, Response::Done));
         let named = self.target_under(key.clone(), names);
         let signed = self.signed_at().unwrap_or_else(|| self.store.gate.time_of_day());
         let signed = signed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let mut own = SharedId { named, name, is_retry, signed, was_taken, is_blind, was_barred: false };
-        own.is_retry = is_retry || self.is_resent(&own).await?;
+        let mut own = SharedId { named, has_old_name, name, is_retry, signed, was_taken, is_blind, was_barred: false };
+        own.is_retry = is_retry || (may_be_resent && self.is_resent(&own).await?);
         own.was_barred = match own.is_retry {
             true => self.is_barred(&own).await?,
             false => was_taken && self.mark_and_look(&own).await?,
@@ -106,12 +110,15 @@ impl Call<'_> {
     /// If a connection that it had used before breaks with no answer, libcurl, inside the SDK for C++, sends the same bytes
     /// on a new one. So of two first attempts that were signed in one second, with one on each kind of connection, the
     /// later counts as a retry. Forked workers do the same as each other, and so use the same kind.
+    /// A proxy's connection tells nothing of the client's, so there any two count as one call.
     async fn is_resent(&self, own: &SharedId) -> S3Result<bool> {
-        if !is_from(&self.headers, &["aws-sdk-cpp/"]) || self.headers.contains_key(header::EXPECT) {
-            return Ok(false);
-        }
         let is_reused = self.caller.has_reused_connection();
         let mark = |is_reused| self.mark(own, Mark::Sent { is_reused }, own.signed.as_secs());
+        let was_sent =
+            async |is_reused| mark(is_reused).large.first_write().await.map(|it| it.is_some()).map_err(failed);
+        if own.was_taken && self.is_through_proxy() && was_sent(is_reused).await? {
+            return Ok(true);
+        }
         match mark(is_reused).leave_mark().await {
             // Deletes must go on.
             Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => {}
@@ -119,7 +126,13 @@ impl Call<'_> {
         }
         // A node of release 0.3.0 leaves no mark.
         let may_be_unmarked = !is_reused && self.is_beside_old_nodes();
-        Ok(own.was_taken && (may_be_unmarked || mark(!is_reused).large.first_write().await.map_err(failed)?.is_some()))
+        Ok(own.was_taken && (may_be_unmarked || was_sent(!is_reused).await?))
+    }
+
+    /// The SDK for C++ sends none of these itself. nginx adds only the last, unless it is told to.
+    fn is_through_proxy(&self) -> bool {
+        let added = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
+        added.iter().any(|name| self.headers.contains_key(*name)) || self.header("connection") == Some("close")
     }
 
     pub async fn write_with_shared_id(
@@ -162,6 +175,7 @@ impl Call<'_> {
     }
 
     async fn is_barred(&self, own: &SharedId) -> S3Result<bool> {
+        let _turn = self.looks.acquire().await.expect("it is never closed");
         let mark = if own.is_retry { Mark::Written } else { Mark::Answered };
         let period = self.period(own, mark);
         let periods = match own.is_retry {

@@ -94,6 +94,13 @@ pub struct Request {
     reuses_connection: bool,
 }
 
+async fn skip_head(socket: &mut TcpStream) {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(socket.read_u8().await.unwrap());
+    }
+}
+
 fn signing_time(time: SystemTime) -> String {
     let mut text = Vec::new();
     Timestamp::from(time).format(TimestampFormat::DateTime, &mut text).unwrap();
@@ -189,25 +196,26 @@ impl Request {
         self.send_with_pause(None::<fn()>).await
     }
 
-    /// `meanwhile` runs before the last byte is sent.
+    /// `meanwhile` runs before the last byte is sent, and after any `100 Continue`.
     pub async fn send_with_pause(mut self, meanwhile: Option<impl FnOnce()>) -> Answer {
         self.unsigned.entry("content-length".into()).or_insert(self.body.len().to_string());
         self.unsigned.retain(|_, text| !text.is_empty());
-        self.unsigned.entry("connection".into()).or_insert("close".into());
+        // A plain `close` would look like a proxy's.
+        self.unsigned.entry("connection".into()).or_insert("te, close".into());
         let headers: String = self.signed.iter().chain(&self.unsigned).map(|(n, v)| format!("{n}: {v}\r\n")).collect();
         let (method, path, query) = (self.method, self.path, self.query.join("&"));
         let head = format!("{method} {path}?{query} HTTP/1.1\r\n{headers}\r\n");
         let (mut socket, mut answer) = (TcpStream::connect(self.address).await.unwrap(), String::new());
         if self.reuses_connection {
             socket.write_all(b"HEAD / HTTP/1.1\r\nhost: any\r\n\r\n").await.unwrap();
-            let mut first = Vec::new();
-            while !first.ends_with(b"\r\n\r\n") {
-                first.push(socket.read_u8().await.unwrap());
-            }
+            skip_head(&mut socket).await;
         }
         let bytes = [head.as_bytes(), &self.body].concat();
         let (before, after) = bytes.split_at(bytes.len() - usize::from(meanwhile.is_some()));
         socket.write_all(before).await.unwrap();
+        if meanwhile.is_some() && self.unsigned.contains_key("expect") {
+            skip_head(&mut socket).await;
+        }
         meanwhile.into_iter().for_each(|run| run());
         socket.write_all(after).await.unwrap();
         socket.read_to_string(&mut answer).await.unwrap();

@@ -74,6 +74,15 @@ async fn only_a_few_large_signed_chunks_are_under_way_at_once() {
 }
 
 #[tokio::test]
+async fn a_retried_batch_does_not_read_the_marks_of_all_its_keys_at_once() {
+    let server = Server::open().await;
+    let retry = batch(&server, 200).call("same").unsigned_header("user-agent", "aws-sdk-java/2.31.0");
+    let answer = retry.header("amz-sdk-request", "attempt=2").send().await;
+    assert_eq!(answer.body.matches("<Deleted>").count(), 200);
+    assert!(server.store.most_calls_at_once() < 1500, "{}", server.store.most_calls_at_once());
+}
+
+#[tokio::test]
 async fn a_long_list_of_buckets_needs_its_share_of_the_memory() {
     let server = Server::open().await;
     let buckets = (0..1000).map(|number| format!(r#""customer-{number}":{{"created_unix_ms":1}}"#));

@@ -3,8 +3,11 @@
 use crate::{
     client::Server,
     retries::{attempt, outcome},
+    shared_ids::from_libcurl,
 };
-use oncekv_types::{Change, Condition, Format, Key, Outlook, Request, Service, Value, Write};
+use oncekv_types::{Change, Condition, Format, Guard, Key, Outlook, Request, Service, Value, Write};
+use std::time::SystemTime;
+use time::{OffsetDateTime, format_description::well_known::Iso8601};
 use tokio::sync::watch;
 
 async fn start(outlook: Outlook) -> (Server, watch::Sender<Outlook>) {
@@ -16,7 +19,14 @@ async fn start(outlook: Outlook) -> (Server, watch::Sender<Outlook>) {
 /// As a node of release 0.3.0 writes: under the call's bare key, or with none through the HTTP API.
 async fn old_put(server: &Server, idempotency_key: Option<&str>) {
     let value = Value::new("first".into());
-    let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
+    // This only keeps a digest out of the receipt.
+    server.put("/docs/source", "first").await;
+    let guard = Some(Box::new(Guard {
+        key: Key::user("docs/source").unwrap(),
+        fingerprint: value.fingerprint(),
+        digest: None,
+    }));
+    let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard };
     let (key, idempotency_key) = (Key::user("docs/a").unwrap(), idempotency_key.map(String::from));
     let write = Write { key, change, condition: Condition::default(), idempotency_key, permit: None };
     server.store.call(Request::Write(write)).await.unwrap();
@@ -28,7 +38,6 @@ async fn a_retry_meets_what_a_node_of_the_last_release_has_applied() {
         [(Format::THIRD, false), (Format::THIRD, true), (Format::FOURTH, false), (Format::FOURTH, true)]
     {
         let (server, _) = start(Outlook { format, ..Default::default() }).await;
-        server.put("/docs/source", "first").await;
         old_put(&server, Some("same")).await;
         server.put("/docs/a", "later").await;
         let copy = server.request("PUT", "/docs/a").header("x-amz-copy-source", "docs/source");
@@ -52,6 +61,52 @@ async fn a_retry_at_a_node_of_the_last_release_meets_what_this_one_has_applied()
     // A forked call is still a separate write.
     assert_eq!(outcome(&attempt(&server, "PUT", 1).body("first")).await, "200");
     assert_eq!(server.get("/docs/a").await.body, "first");
+}
+
+#[tokio::test]
+async fn a_copy_is_no_repeat_of_a_put_or_a_delete_that_had_its_key() {
+    for (method, body) in [("PUT", "first"), ("PUT", "other"), ("DELETE", "")] {
+        let server = Server::open().await;
+        server.put("/docs/source", "first").await;
+        let keyed = |method| server.request(method, "/docs/a").header("idempotency-key", "job");
+        keyed(method).body(body).send().await;
+        server.put("/docs/a", "later").await;
+        assert_eq!(outcome(&keyed("PUT").header("x-amz-copy-source", "docs/source")).await, "200");
+        assert_eq!(server.get("/docs/a").await.body, "first");
+    }
+}
+
+#[tokio::test]
+async fn a_resend_after_an_upgrade_meets_the_attempt_before_it() {
+    let (server, outlook) = start(Outlook { format: Format::THIRD, ..Default::default() }).await;
+    let delete = from_libcurl(&server, "DELETE");
+    assert_eq!(outcome(&delete.clone().on_used_connection()).await, "204");
+    server.put("/docs/a", "later").await;
+    outlook.send_replace(Outlook::default());
+    assert_eq!(outcome(&delete).await, "504 InternalError");
+    assert_eq!(server.get("/docs/a").await.body, "later");
+}
+
+#[tokio::test]
+async fn an_attempt_that_outlasts_an_upgrade_does_not_write_under_its_old_name() {
+    let (server, outlook) = start(Outlook { format: Format::THIRD, ..Default::default() }).await;
+    let slow = attempt(&server, "PUT", 1).body("x").unsigned_header("expect", "100-continue").sign().0;
+    let answer = slow.send_with_pause(Some(|| _ = outlook.send_replace(Outlook::default()))).await;
+    assert_eq!([answer.outcome(), server.get("/docs/a").await.outcome()], ["503 ServiceUnavailable", "404 NoSuchKey"]);
+    assert_eq!(outcome(&attempt(&server, "PUT", 2).body("x")).await, "200");
+}
+
+#[tokio::test]
+async fn a_node_whose_clock_is_slow_lists_no_object_as_older_than_it_is() {
+    let (server, _) = start(Outlook { clock_correction_seconds: 600, ..Default::default() }).await;
+    let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 602;
+    let (value, modified_unix_ms) = (Value::default(), Some(seconds * 1000));
+    let change = Change::Put { value, attributes: Default::default(), modified_unix_ms, guard: None };
+    let (key, condition) = (Key::user("docs/a").unwrap(), Condition::default());
+    let write = Write { key, change, condition, idempotency_key: None, permit: None };
+    server.store.call(Request::Write(write)).await.unwrap();
+    let listed = OffsetDateTime::parse(server.get("/docs").await.element("LastModified").unwrap(), &Iso8601::DEFAULT);
+    assert_eq!(listed.unwrap().unix_timestamp(), seconds as i64);
 }
 
 #[tokio::test]

@@ -7,6 +7,11 @@ use crate::{
 use std::time::Duration;
 use tokio::time::sleep;
 
+/// A first attempt of the SDK for C++.
+pub fn from_libcurl(server: &Server, method: &'static str) -> Request {
+    attempt(server, method, 1).unsigned_header("user-agent", "aws-sdk-cpp/1.11.920")
+}
+
 /// Sends it, and has all receipts expire once the server has made that many calls to the store for it.
 async fn outlasting_receipts(server: &Server, request: Request, calls: u64) -> String {
     let before = server.store.calls();
@@ -70,13 +75,39 @@ async fn forked_calls_at_once_with_other_bodies_all_succeed() {
 async fn a_first_attempt_that_libcurl_sends_again_is_a_retry_and_a_forked_call_is_not() {
     for (first_reuses, second_reuses) in [(true, false), (false, true), (true, true), (false, false)] {
         let server = Server::open().await;
-        let delete = attempt(&server, "DELETE", 1).unsigned_header("user-agent", "aws-sdk-cpp/1.11.920");
+        let delete = from_libcurl(&server, "DELETE");
         let delete = |reuses| if reuses { delete.clone().on_used_connection() } else { delete.clone() };
         assert_eq!(outcome(&delete(first_reuses)).await, "204");
         server.put("/docs/a", "later").await;
         let wanted =
             if first_reuses == second_reuses { ["204", "404 NoSuchKey"] } else { ["504 InternalError", "200"] };
         assert_eq!([outcome(&delete(second_reuses)).await, server.get("/docs/a").await.outcome()], wanted);
+    }
+}
+
+#[tokio::test]
+async fn libcurl_s_resend_of_an_empty_put_is_a_retry() {
+    let server = Server::open().await;
+    let put = from_libcurl(&server, "PUT").unsigned_header("expect", "100-continue");
+    assert_eq!(outcome(&put.clone().on_used_connection()).await, "200");
+    server.put("/docs/a", "later").await;
+    assert_eq!((&*outcome(&put).await, &*server.get("/docs/a").await.body), ("504 InternalError", "later"));
+}
+
+#[tokio::test]
+async fn libcurl_s_resend_through_a_proxy_is_a_retry_on_any_connection() {
+    for (name, text, reuses) in [("connection", "close", false), ("x-forwarded-for", "192.0.2.1", true)] {
+        let server = Server::open().await;
+        let delete = |seconds| {
+            let delete = from_libcurl(&server, "DELETE").signed_ago(seconds).unsigned_header(name, text);
+            if reuses { delete.on_used_connection() } else { delete }
+        };
+        let (forked, delete) = (delete(5), delete(0));
+        for separate in [&forked, &delete] {
+            assert_eq!([outcome(separate).await, server.get("/docs/a").await.outcome()], ["204", "404 NoSuchKey"]);
+            server.put("/docs/a", "later").await;
+        }
+        assert_eq!((&*outcome(&delete).await, &*server.get("/docs/a").await.body), ("504 InternalError", "later"));
     }
 }
 

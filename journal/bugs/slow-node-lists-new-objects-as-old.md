@@ -1,0 +1,16 @@
+# A node with a slow clock listed new objects as old
+
+**Found by** a later check of the fixes to S3's retries and dates.
+
+**How it showed.** Through a follower that was ten minutes slow, `mc rm --older-than 5m` deleted an object that had just been put. No release had this.
+
+**Cause.** Listings [show the present in place of a date that is ahead](objects-dated-ahead.md), and took that from the node's own clock.
+
+**Fix.** They take it from most nodes' clocks, as a leader does. Those overrule a clock that is 2 s slow, so a date up to 3 s ahead may be right, and
+is shown as it is. Without that margin, a listed date was still a second off.
+
+**Rejected.** Showing every date as it is: after one fast clock, s5cmd would pass over other new objects too.
+
+**Cost.** s5cmd passes over an object in the last 3 s before its date.
+
+**Test.** `a_node_whose_clock_is_slow_lists_no_object_as_older_than_it_is` in `crates/s3/tests/wire/outlooks.rs`.
