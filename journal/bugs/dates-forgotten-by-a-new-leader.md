@@ -32,6 +32,8 @@ first story of a new leader passed without the fix, since its put went to the de
 15 minutes, new objects can be dated ahead until it has caught up. Each applied put costs one more comparison. For up to a second after a
 checkpoint begins, a put of a key that is not cached reads its record before it is proposed, and not meanwhile.
 
+**Since then.** Only a deleted value's date [stands for other keys](one-date-ahead-moves-all-others.md).
+
 **Tests.** The stories `the_date_of_a_deleted_value_outlives_a_restart_of_every_node`, `so_does_the_margin_after_a_delete`,
 `a_copy_of_a_range_brings_the_date_of_a_deleted_value`, `a_clock_that_is_set_back_dates_no_put_before_a_deleted_value` and
 `a_new_leader_dates_a_put_after_one_that_it_has_yet_to_apply`; and `a_checkpointed_date_counts_until_its_second_has_passed`.

@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 enum Tag {
     /// Under the id 0: by how many milliseconds the cluster's time is ahead of this node's time of day.
     Clock = b'c' as isize,
-    /// Under the id 0: the latest date of any value or delete that its replicas have had.
+    /// Under the id 0: the latest date of any value that its replicas have had, and that of any deleted value or delete.
     LatestDate = b'd' as isize,
     /// Under the id 0: the time of day at which a start last found that the index had lost receipts.
     ReceiptsLost = b'l' as isize,
@@ -103,11 +103,11 @@ pub fn save_clock_lead_ms(store: &mut Store, lead_ms: i64) {
     store.shelve(Shelf::Node, &Tag::Clock.key(0), &lead_ms);
 }
 
-pub fn load_latest_date(view: &View) -> Result<u64> {
-    Ok(view.shelved(Shelf::Node, &Tag::LatestDate.key(0))?.unwrap_or(0))
+pub fn load_latest_dates(view: &View) -> Result<(u64, u64)> {
+    Ok(view.shelved(Shelf::Node, &Tag::LatestDate.key(0))?.unwrap_or_default())
 }
 
-pub fn save_latest_date(store: &mut Store, unix_ms: u64) {
+pub fn save_latest_dates(store: &mut Store, unix_ms: (u64, u64)) {
     store.shelve(Shelf::Node, &Tag::LatestDate.key(0), &unix_ms);
 }
 

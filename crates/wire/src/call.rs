@@ -199,7 +199,7 @@ pub enum Reply {
         /// If so, it lists only the keys that were written after `since`.
         #[n(2)]
         changes_only: Option<Outline>,
-        /// No value that the range has had is dated later. Release 0.3.0 doesn't say.
+        /// No value that was deleted from the range is dated later. Release 0.3.0 doesn't say.
         #[n(3)]
         latest_unix_ms: Option<u64>,
     },

@@ -1,7 +1,8 @@
 //! Keeps the dates that the index can't show a leader, above all those of deleted values, since a put follows them too.
 //!
 //! Invariant: no date of a value that this node's replicas have had is forgotten. It is kept for its key, or for a span,
-//! or once it has passed, for all keys. A checkpoint saves the latest of all dates, and a copy of a range brings it along.
+//! or once it has passed, for all keys. A checkpoint saves the latest of those that were deleted, and a copy of a range brings
+//! it along. A value that is still there has its date in its record, and so moves no other key's.
 
 use crate::records;
 use oncekv_storage::{Result, Store, View};
@@ -58,9 +59,12 @@ pub struct PastDates {
     of_spans: Vec<(Span, Deletion)>,
     /// The latest of those that have left both. It matters once the clock is set back.
     passed_unix_ms: u64,
-    /// Of any value or delete. It is 0 before the first.
-    latest_unix_ms: u64,
-    saved_unix_ms: u64,
+    /// Of any value. It is 0 before the first.
+    stored_unix_ms: u64,
+    /// Of any deleted value, or delete.
+    deleted_unix_ms: u64,
+    /// Those two, as of the last checkpoint.
+    saved_unix_ms: (u64, u64),
     crowded_until: Moment,
     tidy_at: Moment,
     tidied_len: usize,
@@ -68,43 +72,46 @@ pub struct PastDates {
 
 impl PastDates {
     pub(super) fn load(view: &View, now: Moment) -> Result<Self> {
-        let saved_unix_ms = records::load_latest_date(view)?;
-        let of_spans = Vec::from_iter((saved_unix_ms > 0).then(|| (Span::all(), Deletion::new(saved_unix_ms, now))));
-        Ok(Self { of_spans, latest_unix_ms: saved_unix_ms, saved_unix_ms, ..Self::default() })
+        let saved_unix_ms @ (stored_unix_ms, deleted_unix_ms) = records::load_latest_dates(view)?;
+        let mut dates = Self { stored_unix_ms, deleted_unix_ms, saved_unix_ms, ..Self::default() };
+        dates.of_spans.extend(dates.latest_unix_ms().map(|unix_ms| (Span::all(), Deletion::new(unix_ms, now))));
+        Ok(dates)
     }
 
     /// For a checkpoint that is about to start.
     pub fn save(&mut self, store: &mut Store) {
-        if std::mem::replace(&mut self.saved_unix_ms, self.latest_unix_ms) != self.latest_unix_ms {
-            records::save_latest_date(store, self.latest_unix_ms);
+        let latest = (self.stored_unix_ms, self.deleted_unix_ms);
+        if std::mem::replace(&mut self.saved_unix_ms, latest) != latest {
+            records::save_latest_dates(store, latest);
         }
     }
 
+    /// Of any deleted value, or delete.
     pub fn latest_unix_ms(&self) -> Option<u64> {
-        Some(self.latest_unix_ms).filter(|&unix_ms| unix_ms > 0)
+        Some(self.deleted_unix_ms).filter(|&unix_ms| unix_ms > 0)
     }
 
     /// Whether a record that only the disk has may have a date that has yet to pass. Those since the last checkpoint began
     /// are in memory.
     pub fn may_be_ahead_on_disk(&self, today: Today) -> bool {
-        today.has_yet_to_pass(self.saved_unix_ms)
+        today.has_yet_to_pass(self.saved_unix_ms.0)
     }
 
     pub fn note_stored(&mut self, dated_unix_ms: u64, today: Today) {
-        today.raise(&mut self.latest_unix_ms, dated_unix_ms);
+        today.raise(&mut self.stored_unix_ms, dated_unix_ms);
     }
 
     pub fn note_deleted(&mut self, key: &Key, dated_unix_ms: u64, today: Today) {
         self.tidy(today);
-        today.raise(&mut self.latest_unix_ms, dated_unix_ms);
-        today.raise(&mut self.latest_unix_ms, today.unix_ms);
+        today.raise(&mut self.deleted_unix_ms, dated_unix_ms);
+        today.raise(&mut self.deleted_unix_ms, today.unix_ms);
         self.of_keys.insert(checksum(key.raw()), Deletion::new(dated_unix_ms, today.moment));
     }
 
-    /// A replica here skips entries, and copies the span from a node whose latest date is this.
+    /// A replica here skips entries, and copies the span from a node whose latest deleted date is this.
     pub fn note_copy(&mut self, span: Span, latest_unix_ms: u64, today: Today) {
         self.tidy(today);
-        today.raise(&mut self.latest_unix_ms, latest_unix_ms);
+        today.raise(&mut self.deleted_unix_ms, latest_unix_ms);
         self.of_spans.push((span, Deletion::new(latest_unix_ms, today.moment)));
     }
 
@@ -159,7 +166,7 @@ mod tests {
 
     #[test]
     fn a_checkpointed_date_counts_until_its_second_has_passed() {
-        let dates = PastDates { latest_unix_ms: 55_300, saved_unix_ms: 55_300, ..PastDates::default() };
+        let dates = PastDates { saved_unix_ms: (55_300, 0), ..PastDates::default() };
         let counts = |unix_ms| dates.may_be_ahead_on_disk(Today { moment: Moment::default(), unix_ms });
         assert_eq!([0, 54_500, 55_900, 56_000].map(counts), [true, true, true, false]);
     }

@@ -185,6 +185,10 @@ impl CatchUp {
 
     /// Takes the leader's items, and fetches the values that they need.
     async fn adopt(&self, copy: &Copy, differences: Vec<Difference>) -> Served<()> {
+        self.cx.env(|env| {
+            let (today, items) = (env.today(), differences.iter().flat_map(|(_, item)| item));
+            items.for_each(|item| env.past_dates.note_stored(item.modified_unix_ms, today));
+        });
         let mut needed = Vec::new();
         for step in in_steps(differences) {
             let step = self.those_that_fit(copy, step, takes_room).await?;

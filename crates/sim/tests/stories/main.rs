@@ -7,6 +7,7 @@ mod catch_up;
 mod cleanup;
 mod damage;
 mod dates;
+mod dates_ahead;
 mod deltas;
 mod discoveries;
 mod edits;

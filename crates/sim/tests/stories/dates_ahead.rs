@@ -1,0 +1,43 @@
+//! A date that is ahead passes to no other key. s5cmd leaves out of a listing what is dated after it began.
+
+use crate::{members, tell};
+use oncekv_sim::{Cluster, Shape, secs};
+use oncekv_types::{Outcome, Response};
+
+fn put(cluster: &mut Cluster, node: usize, key: &str) -> u64 {
+    cluster.eventually("no put", |cluster| cluster.put(node, key, 100).map_err(|error| error.to_string()));
+    match cluster.get(node, key) {
+        Ok(Response::Found { item, .. }) => item.modified_unix_ms / 1000,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// One value is dated 55 s ahead, and every node restarts with a right clock.
+fn put_beside_a_date_that_is_ahead(is_deleted: bool) {
+    tell(Shape::default(), |cluster| {
+        let [leader, ..] = members(cluster, "k");
+        cluster.machines[leader].wall_skew_ms = 55_000;
+        let ahead = put(cluster, leader, "k");
+        cluster.machines[leader].wall_skew_ms = 0;
+        if is_deleted {
+            assert_eq!(cluster.delete(leader, "k"), Ok(Response::Written(Outcome::Deleted)));
+        }
+        cluster.nodes().for_each(|node| cluster.stop(node));
+        assert!(cluster.run_until(secs(20), |cluster| cluster.machines.iter().all(|machine| !machine.is_up())));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        assert!(put(cluster, 0, "l") < ahead, "another key took the date");
+        assert!(put(cluster, 0, "k") >= ahead);
+    });
+}
+
+#[test]
+fn a_value_that_is_dated_ahead_moves_no_other_key_s_date() {
+    put_beside_a_date_that_is_ahead(false);
+}
+
+/// A known issue. After a start, nothing says which key the deleted value had.
+#[test]
+#[should_panic = "another key took the date"]
+fn nor_does_one_that_was_deleted() {
+    put_beside_a_date_that_is_ahead(true);
+}
