@@ -7,7 +7,7 @@ and brought the value back.
 
 **Cause.** Receipts last 335 to 670 s, and no node looked at how old a request says that it is.
 
-**Fix.** A keyed write is refused if its `Date`, or the time of its S3 signature, is over five minutes old. Any other attempt was applied
+**Fix.** A keyed write is refused if its `Date`, or the time of its S3 signature, is over five minutes old. Any later attempt was applied
 after it was sent, so within those five minutes the receipt still stands.
 
 The Rust client dates each keyed attempt by the cluster's clock, which comes with routes and with that refusal. Until it has heard that it

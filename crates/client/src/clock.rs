@@ -6,7 +6,7 @@ use crate::{
     identity::ASK,
     payload::Payload,
     routes::Url,
-    setback::Setback,
+    setback::{Doubt, Setback},
     transport::{Call, Transport},
 };
 use http::{HeaderMap, HeaderValue};
@@ -31,11 +31,13 @@ impl Clock {
         }
     }
 
-    pub fn date_for(&self, call: &Call) -> Option<HeaderValue> {
+    /// After an attempt that may have been applied, all have its date, since its receipt is the one that they must meet.
+    pub fn date_for(&self, call: &Call, doubt: Option<Doubt>) -> Option<HeaderValue> {
         call.headers.contains_key(IDEMPOTENCY_KEY).then(|| {
             let reading = *self.reading();
             let now = reading.map(|(theirs, ours)| theirs + ours.elapsed().unwrap_or(Duration::ZERO));
-            httpdate::fmt_http_date(now.unwrap_or_else(SystemTime::now)).try_into().expect("a date is plain text")
+            let date = now.unwrap_or_else(SystemTime::now) - doubt.map_or(Duration::ZERO, |doubt| doubt.age());
+            httpdate::fmt_http_date(date.max(SystemTime::UNIX_EPOCH)).try_into().expect("a date is plain text")
         })
     }
 }

@@ -73,6 +73,10 @@ impl Doubt {
 
     /// Whether the store may soon forget that attempt, so that another could take effect a second time.
     pub fn is_too_old(&self) -> bool {
-        self.0.elapsed().max(self.1.elapsed().unwrap_or_default()) >= LONGEST_REPEAT
+        self.age() >= LONGEST_REPEAT
+    }
+
+    pub fn age(&self) -> Duration {
+        self.0.elapsed().max(self.1.elapsed().unwrap_or_default())
     }
 }

@@ -160,7 +160,7 @@ impl Transport {
             let answer = tokio::select! {
                 biased;
                 () = until_too_old(earlier) => return Err(Error::OutcomeUnknown(TOO_OLD.into())),
-                answer = self.attempt(&choice.url, call, began, &finish) => answer,
+                answer = self.attempt(&choice.url, call, began, earlier, &finish) => answer,
             };
             if let Some(pass) = pass {
                 match &answer {
@@ -236,6 +236,7 @@ impl Transport {
         url: &Url,
         call: &Call,
         began: Instant,
+        doubt: Option<Doubt>,
         finish: impl Fn(Response<Incoming>, Url) -> F,
     ) -> Result<T, Setback> {
         let vet = async || {
@@ -251,6 +252,7 @@ impl Transport {
         };
         let checks = vet().await?;
         let (mut request, progress) = self.request(url, call)?;
+        request.headers_mut().extend(self.clock.date_for(call, doubt).map(|date| (header::DATE, date)));
         let connection = capture_connection(&mut request);
         let size = call.body.size().unwrap_or(u64::MAX);
         let deposed = async {
@@ -322,7 +324,6 @@ impl Transport {
         let headers = request.headers_mut();
         *headers = call.headers.clone();
         headers.extend(call.body.stated_size().map(|size| (header::CONTENT_LENGTH, size.into())));
-        headers.extend(self.clock.date_for(call).map(|date| (header::DATE, date)));
         headers.extend(self.authorization.clone().map(|token| (header::AUTHORIZATION, token)));
         headers.extend(self.cluster.get().map(|id| (const { HeaderName::from_static(CLUSTER) }, id.clone())));
         Ok((request, progress))

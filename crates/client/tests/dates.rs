@@ -7,8 +7,8 @@ use http_body_util::Full;
 use oncekv_client::Client;
 use oncekv_gate::{Gate, Limits, Upload};
 use std::{
-    sync::{Arc, Mutex},
-    time::{Duration, SystemTime},
+    sync::{Arc, Mutex, OnceLock},
+    time::{Duration, Instant, SystemTime},
 };
 use tokio::net::TcpListener;
 
@@ -52,4 +52,23 @@ async fn a_stream_is_not_refused_for_a_slow_clock() {
     let (client, statuses) = start(Duration::from_secs(3600), true).await;
     client.put_stream("a", Some(4), || Ok(stream::iter([Ok(Bytes::from("text"))]))).exactly_once().await.unwrap();
     assert_eq!(*statuses.lock().unwrap(), [200]);
+}
+
+#[tokio::test]
+async fn a_retry_has_the_date_of_the_attempt_that_may_have_been_applied() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::builder(&format!("http://{}", listener.local_addr().unwrap())).build().unwrap();
+    let (sender, dates) = std::sync::mpsc::channel();
+    let first = Arc::new(OnceLock::new());
+    let respond = move |request: Request<Upload>| {
+        let date = request.headers().get("date").map(|it| httpdate::parse_http_date(it.to_str().unwrap()).unwrap());
+        date.into_iter().for_each(|date| sender.send(date).unwrap());
+        let is_in_doubt = date.is_some() && first.get_or_init(Instant::now).elapsed() < Duration::from_secs(3);
+        let head = Response::builder().status(if is_in_doubt { 504 } else { 200 }).header("etag", "\"v1\"");
+        std::future::ready(head.body(Full::new(Bytes::from(r#"{"routes":[]}"#))).unwrap())
+    };
+    Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into()).listen(listener, None, respond);
+    client.put("a", "text").exactly_once().await.unwrap();
+    let dates = Vec::from_iter(dates.try_iter());
+    assert!(dates.len() > 1 && dates.iter().all(|&date| date <= dates[0] + Duration::from_secs(1)), "{dates:?}");
 }
