@@ -123,7 +123,8 @@ impl Drop for NewFile {
 /// `path` is the user's own choice, so it may be a link, a pipe or a device.
 pub async fn save_download(download: &mut Download, path: &Path) -> Result<()> {
     let is_stream = STREAMS.iter().any(|stream| path.starts_with(stream));
-    let is_replaceable = path.is_file() || (path.symlink_metadata().is_err() && !path.to_string_lossy().ends_with('/'));
+    let names_folder = ["/", "/."].iter().any(|end| path.to_string_lossy().ends_with(end));
+    let is_replaceable = path.is_file() || (path.symlink_metadata().is_err() && !names_folder);
     if is_stream || !is_replaceable {
         return copy_download(download, File::create(path)?).await;
     }
