@@ -46,7 +46,7 @@ use std::{
     path::Path,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
     thread::JoinHandle,
@@ -77,6 +77,8 @@ struct Shared {
     latest: Mutex<Arc<Snapshot>>,
     /// No table that is written is much longer.
     table_bytes: AtomicUsize,
+    /// Merges wait while more than this is in tables that are not listed.
+    most_unlisted_bytes: AtomicU64,
     /// What a merge may take of the file system, if it must leave some for commits.
     room_for_merges: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     /// Once set, nothing more is written.
@@ -163,6 +165,7 @@ impl Index {
             merges,
             merge_ended: Condvar::new(),
             table_bytes: MOST_TABLE_BYTES.into(),
+            most_unlisted_bytes: u64::MAX.into(),
             room_for_merges: OnceLock::new(),
             broken: OnceLock::new(),
         });
@@ -179,8 +182,12 @@ impl Index {
 
     /// The part of its size that is in tables which it no longer lists, or doesn't yet.
     pub fn unlisted_bytes(&self) -> u64 {
-        let snapshot = self.shared.latest.lock().clone();
-        self.size_bytes().saturating_sub(snapshot.0.iter().map(Run::len_bytes).sum())
+        self.shared.unlisted_bytes()
+    }
+
+    /// A snapshot keeps the tables that merges replace, so those could double the index. They wait instead.
+    pub fn limit_replaced(&self, bytes: u64) {
+        self.shared.most_unlisted_bytes.store(bytes, Relaxed);
     }
 
     /// Until a merge has got through a table, that takes room beside its merged part. So a small disk needs small ones.
@@ -302,6 +309,11 @@ impl Drop for Index {
 }
 
 impl Shared {
+    fn unlisted_bytes(&self) -> u64 {
+        let snapshot = self.latest.lock().clone();
+        self.folder.size_bytes().saturating_sub(snapshot.0.iter().map(Run::len_bytes).sum())
+    }
+
     fn check(&self) -> Result<(), DiskError> {
         self.broken.get().cloned().map_or(Ok(()), Err)
     }

@@ -20,11 +20,14 @@ use std::{
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// Each table is laid out in memory and synced in one piece, and the log's writes wait behind that.
 const TABLE_BYTES: (u64, u64) = (2 << 20, 16 << 20);
+
+/// The store has them give way after two seconds.
+const SNAPSHOTS_GO_WITHIN: Duration = Duration::from_secs(4);
 
 type Entries = Box<dyn Iterator<Item = Result<Entry, DiskError>> + Send>;
 
@@ -113,6 +116,19 @@ impl Shared {
             if self.state.lock().stack.slots().len() <= policy::CROWDED_RUNS {
                 thread::sleep(sync_time);
             }
+            self.await_removal_of_replaced()?;
+        }
+        Ok(())
+    }
+
+    /// It gives up in the end, since a commit may be waiting for this merge, and a snapshot's owner for that commit.
+    fn await_removal_of_replaced(&self) -> Result<(), DiskError> {
+        let deadline = Instant::now() + SNAPSHOTS_GO_WITHIN;
+        while self.unlisted_bytes() > self.most_unlisted_bytes.load(Relaxed) {
+            if Instant::now() > deadline || self.state.lock().closed {
+                return Err(DiskError::Full);
+            }
+            thread::sleep(Duration::from_millis(10));
         }
         Ok(())
     }
@@ -186,6 +202,22 @@ mod tests {
         assert!(stepped.index.size_bytes() < before_bytes && stepped.index.unlisted_bytes() > 0);
         stepped.tidy(false);
         assert_eq!((stepped.index.size_bytes() / 100_000, stepped.index.unlisted_bytes()), (21, 0));
+    }
+
+    #[test]
+    fn a_merge_does_not_double_the_index_under_a_snapshot() {
+        let scratch = tempfile::tempdir().unwrap();
+        let stepped = with_small_tables(&scratch.path().join("index"));
+        let (before_bytes, snapshot) = (stepped.index.size_bytes(), stepped.index.tables());
+        stepped.index.limit_replaced(500_000);
+        assert_eq!(stepped.index.compact(), Err(DiskError::Full));
+        assert!(stepped.index.size_bytes() < before_bytes + (1 << 20));
+        drop((snapshot, stepped));
+        // This one has a thread that removes tables.
+        let index = Index::open(real(), &scratch.path().join("index"), 0).unwrap();
+        index.limit_tables(256 << 10);
+        index.limit_replaced(500_000);
+        index.compact().unwrap();
     }
 
     #[test]

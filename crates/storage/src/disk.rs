@@ -223,8 +223,9 @@ pub trait Disk: Send + Sync {
     /// Has commits and merges spread their writes out, to this many bytes a second in all. Quick.
     fn pace_index(&self, _bytes_per_s: Option<u64>) {}
 
-    /// Has commits and merges write files of about this size at most. Quick.
-    fn limit_index_tables(&self, _table_bytes: u64) {}
+    /// Has commits and merges write files of about this size at most, and merges wait while the tables that they have
+    /// replaced take more than `replaced_bytes`. Quick.
+    fn limit_index_tables(&self, _table_bytes: u64, _replaced_bytes: u64) {}
 
     /// Lets the index's files have what the cluster's active format has. Quick.
     fn set_format(&self, _active: Format) {}

@@ -271,8 +271,9 @@ impl Disk for RealDisk {
         self.index.set_pace(bytes_per_s);
     }
 
-    fn limit_index_tables(&self, table_bytes: u64) {
+    fn limit_index_tables(&self, table_bytes: u64, replaced_bytes: u64) {
         self.index.limit_tables(table_bytes);
+        self.index.limit_replaced(replaced_bytes);
     }
 
     fn set_format(&self, active: Format) {

@@ -43,7 +43,17 @@ impl Figures {
         self.room_bytes < self.reserve_bytes / 2
     }
 
-    fn trickle_bytes(&self) -> i64 {
+    /// What is left before even changes that remove rows wait.
+    pub fn spare_bytes(&self) -> i64 {
+        self.room_bytes - self.reserve_bytes / 4
+    }
+
+    /// Past this, merges wait for snapshots to give way. Those then have to: see [`Squeeze::limit_snapshots`].
+    pub fn most_replaced_bytes(&self) -> u64 {
+        (self.replaced_bytes as i64 + self.spare_bytes()).max(self.reserve_bytes / 8) as u64
+    }
+
+    pub fn trickle_bytes(&self) -> i64 {
         TRICKLE_BYTES.min(self.reserve_bytes / 96)
     }
 
@@ -138,7 +148,7 @@ impl Squeeze {
 
     /// Steps show in the figures only once they have been applied, so those of one tick must fit together.
     pub fn allows_step(&mut self, index: Figures, bytes: u64) -> bool {
-        let fits = (self.promised_bytes + bytes) as i64 <= index.room_bytes - index.reserve_bytes / 4;
+        let fits = (self.promised_bytes + bytes) as i64 <= index.spare_bytes();
         let allowed = fits || (self.promised_bytes == 0 && !self.awaits_merge(index));
         self.promised_bytes += if allowed { bytes } else { 0 };
         allowed

@@ -22,7 +22,7 @@ impl Store {
 
     pub(super) fn keep_index_in_its_room(&mut self) {
         let figures = self.index_figures();
-        self.disk.limit_index_tables(figures.reserve_bytes as u64 / TABLES_IN_RESERVE);
+        self.disk.limit_index_tables(figures.reserve_bytes as u64 / TABLES_IN_RESERVE, figures.most_replaced_bytes());
         self.cleanup.squeeze.tick(self.now, figures, &mut self.checkpoints, &mut self.jobs);
         self.cleanup.squeeze.limit_snapshots(self.now, figures, &mut self.garbage);
     }
@@ -48,6 +48,12 @@ impl Store {
             Some(since) if self.now - since > self.settings.stall_after => Room::Never,
             _ => Room::Soon,
         }
+    }
+
+    /// Whether rows of this size may be added in one step, and still leave room for a checkpoint. A few always may.
+    pub fn index_can_take(&self, bytes: u64) -> bool {
+        let figures = self.index_figures();
+        bytes as i64 <= figures.spare_bytes().max(figures.trickle_bytes())
     }
 
     /// If so, even changes that remove rows should wait. That ends unaided.
