@@ -223,6 +223,9 @@ pub enum Reply {
         /// For [`Op::ListRemains`]: the items in the same stretch whose values the callee lacks.
         #[cbor(n(3), decode_with = "format::strict")]
         unreadable: Option<Vec<(Key, Item, Option<AsOf>)>>,
+        /// For [`Op::ListRemains`]: as in [`Reply::Source`].
+        #[n(4)]
+        latest_unix_ms: Option<u64>,
     },
     #[n(7)]
     Receipts {

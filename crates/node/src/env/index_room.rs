@@ -7,7 +7,7 @@ use oncekv_types::Descriptor;
 use oncekv_wire::ShortIndex;
 
 /// What a receipt takes beyond its key and its idempotency key.
-const RECEIPT_BYTES: usize = 64;
+pub const RECEIPT_BYTES: usize = 64;
 
 impl Env {
     /// Has this node's answers to pings say how its index stands now.

@@ -16,6 +16,7 @@ mod waits;
 
 use crate::{Effect, Now, Settings, Start, task::Fail};
 use clock::Clock;
+pub use index_room::RECEIPT_BYTES;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
 use oncekv_storage::{Result, Store, disk::Disk};

@@ -33,6 +33,7 @@ use std::{
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// For news of a range that has just been forced on another node.
 const ROUTE_WITHIN: Duration = Duration::from_secs(3);
+const ROOM_WITHIN: Duration = Duration::from_secs(3);
 /// The index's room is looked at again after so many, since attributes and tails make a row long.
 const ROWS_AT_ONCE: usize = 16;
 
@@ -116,6 +117,7 @@ async fn force(cx: &Cx, repair: &ValueRepair, lost: Descriptor, survivors: Optio
             break;
         }
     }
+    await_room_for_receipts(cx, &lost.span, &remains).await?;
     borrow_missing(cx, repair, &lost, &others, &mut remains).await?;
     let range = cx.with(|replicas, env| replicas::force::refound(replicas, env, &lost, latest, &mut remains))?;
     if let Some(survivors) = &survivors {
@@ -225,11 +227,15 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
     }
     let mut from = Some(span.start.clone());
     while let Some(start) = from {
-        let Reply::Items { items, next, as_of, unreadable } =
+        let Reply::Items { items, next, as_of, unreadable, latest_unix_ms } =
             repair.ask(member, Op::ListRemains(span.from(&start)), 0).await?
         else {
             return Err(Fail::Lost);
         };
+        if let Some(unix_ms) = latest_unix_ms.filter(|_| start == span.start) {
+            let today = cx.env(|env| env.today());
+            cx.env(|env| env.past_dates.note_copy(span.clone(), unix_ms, today));
+        }
         cx.warm(items.iter().map(|(key, _)| key)).await?;
         // An earlier release sends neither.
         let as_of = as_of.into_iter().flatten().chain(std::iter::repeat(None));
@@ -269,6 +275,19 @@ async fn await_index_room(cx: &Cx, span: &Span, rows: &[Row]) -> Served<bool> {
     Ok(true)
 }
 
+/// They all enter the index in the step that refounds the range. A checkpoint or a merge may yet make the room.
+async fn await_room_for_receipts(cx: &Cx, span: &Span, remains: &Remains) -> Served<()> {
+    let bytes = cx.env(|env| remains.new_receipt_bytes(env.store.view()))?;
+    let deadline = cx.now() + ROOM_WITHIN;
+    while !Span::system().covers(span) && !cx.env(|env| env.store.index_can_take(bytes)) {
+        if cx.now() > deadline {
+            return Err(Error::NoSpace.into());
+        }
+        cx.tick().await;
+    }
+    Ok(())
+}
+
 fn has_room_for_values(env: &Env, span: &Span) -> bool {
     Span::system().covers(span) || env.store.has_blocks_for_repairs()
 }
@@ -292,5 +311,6 @@ pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
     let (unreadable, intact): (Vec<_>, Vec<_>) = records.into_iter().partition(|(_, record)| record.needs_repair());
     let unreadable = unreadable.into_iter().map(|(key, record)| (key, record.item, record.as_of)).collect();
     let (items, as_of) = intact.into_iter().map(|(key, record)| ((key, record.item), record.as_of)).unzip();
-    Ok(Reply::Items { items, next, as_of: Some(as_of), unreadable: Some(unreadable) })
+    let latest_unix_ms = cx.env(|env| env.past_dates.latest_unix_ms());
+    Ok(Reply::Items { items, next, as_of: Some(as_of), unreadable: Some(unreadable), latest_unix_ms })
 }

@@ -137,6 +137,7 @@ impl Snapshots {
                     next,
                     as_of: None,
                     unreadable: None,
+                    latest_unix_ms: None,
                 })
             }
         };

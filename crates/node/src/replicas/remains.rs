@@ -6,10 +6,13 @@
 //! A receipt that is a *guess* (see [`Origin`]) goes with the row that it made, and gives way to any copy's certain one.
 
 use super::{receipts, table::Replicas};
-use crate::{env::Env, records};
+use crate::{
+    env::{Env, RECEIPT_BYTES},
+    records,
+};
 use bytes::Bytes;
 use oncekv_replication::WriteCommand;
-use oncekv_storage::{Located, Place, Record, Result, Store};
+use oncekv_storage::{Located, Place, Record, Result, Store, View};
 use oncekv_types::{AsOf, Item, Key, Outcome, Response, Setback, Setbacks, Span, Version};
 use oncekv_wire::{Origin, Receipt};
 use std::collections::{BTreeMap, BTreeSet};
@@ -191,6 +194,13 @@ impl Remains {
         if let Some((name, receipt)) = self.receipt_for(write).filter(|(_, receipt)| is_bare(receipt)) {
             records::save_receipt(store, name, receipt);
         }
+    }
+
+    /// What the other copies' receipts would add to the index.
+    pub fn new_receipt_bytes(&self, view: &View) -> Result<u64> {
+        self.receipts.keys().try_fold(0, |bytes, name| {
+            Ok(bytes + records::receipt(view, name)?.map_or(name.len() + RECEIPT_BYTES, |_| 0) as u64)
+        })
     }
 
     /// Takes those that outrank this copy's. Call it once the log's last writes have been applied.

@@ -632,6 +632,30 @@ fn a_repeat_from_just_before_every_copy_lost_its_receipt_does_not_apply() {
 }
 
 #[test]
+fn a_merge_brings_the_date_of_a_deleted_value_that_only_other_copies_have_seen() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        cluster.sleep(secs(40));
+        cluster.kill(0);
+        time_to_write(cluster, 1, "other");
+        // That is too little to be overruled.
+        [1, 2].into_iter().for_each(|node| cluster.machines[node].wall_skew_ms = 55_000);
+        cluster.sleep(secs(1));
+        version(cluster.put(1, "k", 100));
+        let Ok(Response::Found { item, .. }) = cluster.get(1, "k") else { panic!("it is absent") };
+        let seen = item.modified_unix_ms / 1000;
+        cluster.delete(1, "k").unwrap();
+        [1, 2].into_iter().for_each(|node| cluster.stop(node));
+        assert!(cluster.run_until(secs(20), |cluster| cluster.machines.iter().all(|machine| !machine.is_up())));
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+        lose_and_merge_on_n0(cluster, [items(0..8), items(8..16), items(16..24)]);
+        version(cluster.put(0, "k", 100));
+        let Ok(Response::Found { item, .. }) = cluster.get(0, "k") else { panic!("it is absent") };
+        assert!(!item.is_unmodified_since(seen), "{seen} {item:?}");
+    });
+}
+
+#[test]
 fn a_merge_keeps_the_later_of_two_receipts_under_one_name() {
     let mut shape = uncached();
     (shape.settings.receipt_life, shape.settings.repair_after) = (secs(100), secs(600));

@@ -159,7 +159,13 @@ fn replies() {
             latest_unix_ms: None,
         },
         Reply::Changes { changes: vec![(key(), Some(item())), (key(), None)], next: Some(key()) },
-        Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None, unreadable: None },
+        Reply::Items {
+            items: vec![(key(), item())],
+            next: Some(key()),
+            as_of: None,
+            unreadable: None,
+            latest_unix_ms: None,
+        },
         Reply::Receipts { receipts: vec![("r".into(), receipt)], next: Some("s".into()) },
         Reply::Update(update()),
         Reply::Routes(vec![route()]),
@@ -228,7 +234,7 @@ fn a_log_with_a_gap() {
 fn remains_without_values_and_what_became_of_keys() {
     use oncekv_types::Setback;
     let (mut golden, unreadable) = (Golden::default(), Some(vec![(key(), item(), None)]));
-    golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable });
+    golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable, latest_unix_ms: None });
     golden.variants([Setback::Removed, Setback::Older, Setback::Guessed]);
     insta::assert_snapshot!(golden);
 }
@@ -236,7 +242,14 @@ fn remains_without_values_and_what_became_of_keys() {
 #[test]
 fn remains_with_when_they_were_current() {
     let as_of = Some(vec![Some(oncekv_types::AsOf { generation: Generation(3), index: LogIndex(70_000) })]);
-    let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of, unreadable: None };
+    let reply =
+        Reply::Items { items: vec![(key(), item())], next: None, as_of, unreadable: None, latest_unix_ms: None };
+    insta::assert_snapshot!(Golden::default().record(reply).to_string());
+}
+
+#[test]
+fn remains_with_the_latest_date() {
+    let reply = Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable: None, latest_unix_ms: Some(5) };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
 }
 

@@ -124,7 +124,17 @@ fn put_long_row(cluster: &mut Cluster, number: usize) {
 
 #[test]
 fn a_merge_of_copies_is_refused_before_their_rows_fill_the_disk() {
-    const KEYS: usize = 500;
+    merge_onto_a_small_disk(500, |cluster| (0..500).for_each(|number| put_long_row(cluster, number)));
+}
+
+#[test]
+fn or_before_their_receipts_do() {
+    merge_onto_a_small_disk(0, |cluster| {
+        (0..2000).for_each(|number| _ = keyed_delete(cluster, &format!("gone/{number:0900}")).unwrap());
+    });
+}
+
+fn merge_onto_a_small_disk(keys: u64, grow: fn(&mut Cluster)) {
     let mut shape = shape();
     (shape.settings.repair_after, shape.settings.placement.heavy_load_bytes_per_s) = (secs(600), 1 << 40);
     (shape.settings.step_keys, shape.settings.storage.capacity_bytes) = (1000, 16 << 20);
@@ -132,7 +142,7 @@ fn a_merge_of_copies_is_refused_before_their_rows_fill_the_disk() {
         cluster.kill(2);
         shrink_disk(cluster, 2);
         cluster.sleep(secs(3));
-        (0..KEYS).for_each(|number| put_long_row(cluster, number));
+        grow(cluster);
         cluster.sleep(secs(40));
         for node in cluster.nodes() {
             cluster.kill(node);
@@ -155,7 +165,7 @@ fn a_merge_of_copies_is_refused_before_their_rows_fill_the_disk() {
         cluster.start(2);
         cluster.sleep(secs(10));
         assert_eq!(merge_on_n2(cluster), Ok(Response::Done));
-        assert_eq!(cluster.wait_until_healthy().keys, KEYS as u64);
+        assert_eq!(cluster.wait_until_healthy().keys, keys);
     });
 }
 
