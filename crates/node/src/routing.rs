@@ -36,8 +36,8 @@ impl Lead {
 
 pub struct Router {
     cx: Cx,
-    /// Ranges whose leader has been asked after since the last tick.
-    located: Shared<BTreeSet<RangeId>>,
+    /// What has been asked after since the last tick: ranges by their first keys, and keys that have no route.
+    located: Shared<BTreeSet<Key>>,
 }
 
 impl Router {
@@ -117,10 +117,11 @@ impl Router {
         Err(if self.cx.env(|env| env.peers.is_up(node)) { Error::Unavailable } else { Error::ScanGone }.into())
     }
 
-    /// Asks the node for its route. Requests for one range share one inquiry a tick.
+    /// Asks the node for its route. Requests for one range share one inquiry a tick. A key with no route shares
+    /// none, since its neighbours' inquiries may never end.
     fn locate(&self, env: &mut Env, node: NodeId, key: &Key) {
-        let near = env.routes.at_or_before(key).map(|route| route.range.id).unwrap_or_default();
-        if self.located.with(|located| located.insert(near)) {
+        let subject = env.routes.find(key).map_or(key, |route| &route.range.span.start).clone();
+        if self.located.with(|located| located.insert(subject)) {
             env.call(node, Op::Locate(key.clone()));
         }
     }

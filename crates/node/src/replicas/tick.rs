@@ -38,11 +38,13 @@ impl Ticker {
         env: &mut Env,
         needed_after: impl Fn(RangeId) -> Option<LogIndex>,
     ) -> Result<Elections> {
+        let (now, each_second) = (env.now.moment, env.peers.tick().is_multiple_of(10));
         let changes = Some(env.routes.changes());
-        if self.routes_checked != changes || replicas.iter().any(|replica| replica.title() == Title::Superseded) {
+        // A late split can make a replica that is obsolete by the routes as they are.
+        let is_due = each_second || self.routes_checked != changes;
+        if is_due || replicas.iter().any(|replica| replica.title() == Title::Superseded) {
             self.routes_checked = changes.filter(|_| !membership::remove_obsolete(replicas, env));
         }
-        let (now, each_second) = (env.now.moment, env.peers.tick().is_multiple_of(10));
         let unproven = (now - std::mem::replace(&mut self.last_tick, now)).saturating_sub(LONGEST_TICK);
         let may_stand = !env.peers.own().stopping && !env.peers.own().stalled;
         let (mut elections, mut retained_bytes, mut has_surge) = (Elections::default(), 0, false);

@@ -2,9 +2,9 @@
 
 use crate::{fill, members, members_of, route, tell, time_to_write, version};
 use oncekv_replication::{Command, Proposal};
-use oncekv_sim::{Cluster, Cut, Damage, Load, Script, Shape, ms, secs};
+use oncekv_sim::{Cluster, Cut, Damage, Load, Media, Script, Shape, ms, secs};
 use oncekv_storage::disk::Job;
-use oncekv_types::{Descriptor, Epoch, Key, Order, RangeId, Request, Response, Space};
+use oncekv_types::{Descriptor, Epoch, Key, Order, RangeId, Request, Response, Space, Span};
 use oncekv_wire::{Body, FollowerState, GroupMessage, Message, Op, Reply};
 use std::{cell::Cell, rc::Rc, time::Duration};
 
@@ -289,6 +289,67 @@ fn a_follower_applies_a_split_of_its_snapshot_s_term_before_it_copies_the_lower_
 #[test]
 fn a_follower_applies_a_split_whose_range_its_leader_knows_before_it_copies_the_lower_half() {
     lose_the_only_disk_that_has_split(true);
+}
+
+/// Splits the users' range, and moves the upper half off a follower. Returns that node, and its disk from before.
+fn split_and_move(cluster: &mut Cluster) -> (usize, Media) {
+    let whole = prepare(cluster);
+    let (voters, [coordinator, ..]) = (members(cluster, LOW), members_of(cluster, &Key::default()));
+    let late = *voters[1..].iter().find(|&&node| node != coordinator).unwrap();
+    let (stranger, late_id) = (cluster.nodes().find(|node| !voters.contains(node)).unwrap(), cluster.id(late));
+    let before = cluster.image(late);
+    order(cluster, halve(&whole), |cluster| range_of(cluster, HIGH).id != whole.id);
+    let Descriptor { id: range, generation, .. } = range_of(cluster, HIGH);
+    let (add, remove) = (Some((cluster.id(stranger), Epoch::default())), Some(late_id));
+    order(cluster, Order::Move { range, generation, add, remove }, |cluster| {
+        range_of(cluster, HIGH).member(late_id).is_none()
+    });
+    cluster.sleep(secs(5));
+    (late, before)
+}
+
+fn four_patient_nodes() -> Shape {
+    let mut shape = Shape { nodes: 4, ..Shape::default() };
+    (shape.settings.suspend_after, shape.settings.repair_after) = (secs(600), secs(600));
+    shape
+}
+
+#[test]
+fn a_late_split_leaves_no_replica_of_a_range_that_the_node_is_known_to_have_left() {
+    tell(four_patient_nodes(), |cluster| {
+        let (late, before) = split_and_move(cluster);
+        let lower = range_of(cluster, LOW).id;
+        cluster.swap_disk(late, Some(before));
+        // It hears of the last route before it applies the split.
+        cluster.script.censor = Some(Box::new(move |_, to, message| to == late && concerns(message, lower)));
+        cluster.start(late);
+        cluster.sleep(secs(5));
+        let replicas = cluster.metrics(late).replicas;
+        cluster.script.censor = None;
+        cluster.sleep(secs(15));
+        assert_eq!(cluster.metrics(late).replicas, replicas);
+    });
+}
+
+#[test]
+fn requests_for_a_range_with_no_leader_keep_no_node_from_finding_the_next_range() {
+    tell(four_patient_nodes(), |cluster| {
+        let (late, _) = split_and_move(cluster);
+        let (lower, [leader, ..]) = (range_of(cluster, LOW).id, members(cluster, LOW));
+        // It hears nothing from placement, and so has only the routes of its own replicas.
+        let is_update = |message: &Message| matches!(message, Message::Return { result: Ok(Reply::Update(_)), .. });
+        cluster.script.censor =
+            Some(Box::new(move |_, to, message| concerns(message, lower) || (to == late && is_update(message))));
+        [leader, late].into_iter().for_each(|node| cluster.kill(node));
+        cluster.start(late);
+        cluster.sleep(secs(5));
+        let probe = |key| {
+            let start = Key::new(Space::User, key);
+            Request::StartCheck(Span { end: start.successor(), start })
+        };
+        let [_, upper] = [LOW, HIGH].map(|key| cluster.submit(late, probe(key)));
+        cluster.wait(upper).unwrap();
+    });
 }
 
 fn movement(cluster: &mut Cluster, add: Option<(usize, Epoch)>, remove: Option<usize>) -> Order {
