@@ -21,9 +21,19 @@ lead to proves the disk old, and the range then waits for `recover`.
 ranges have a second voter waits until the lost nodes start empty, or for another `recover`, which loses nothing more. No rule can spare it, since it sees just what
 its old copy sees behind a cut.
 
-Two stories asked for service there, and now assert the refusal and each way out. The simulator's operator now repeats a recovery in which a survivor
-rebooted. At first it cut the power at most twice, as a cut in one of every twenty ranges let no recovery of fifty ranges end in time. That shaped the fault,
-so the limit is gone. After a third reboot the operator takes the other way out, and starts the lost nodes empty. A story, which needs their disks, forces again until no reboot comes between.
+Two stories asked for service there, and now assert the refusal and each way out.
+
+The simulator's operator can no longer expect one recovery to leave every range serving, since a power cut in it stops those that it has forced so far. With a cut in one of
+twenty steps, a recovery of fifty ranges seldom gets through without one. Two tries at this made the test weaker: a limit of two power cuts, and then a time limit that began anew
+after each crash, with the lost nodes started empty after the third reboot. `sim/disaster.rs` now demands:
+
+1. As before the fix: with the same chance of a crash in the forcing of each lost range, and the lost nodes dead, a recovery gets through within 90 s in all.
+   Only if crashes end more than six tries does it get 15 s for each. The fixed limit was wrong there: each try waits 10 to 13 s by design, and a story of fifty ranges met eight crashes,
+   and missed 90 s with no range forced twice. Such stories had passed by the luck of their dice.
+2. A range that this has made is offered again only if one of its members has rebooted, and then with its copy kept.
+3. After up to two repeats with crashes in every step, a repeat leaves no range waiting within 90 s, the lost nodes still dead. Only the ranges that it forces again are spared crashes.
+
+Three random runs in ten skip the third step, so that nodes are also replaced or added while ranges wait.
 
 **Tests.** The stories in `sole_voters.rs`; the model's `--flaw trust-alone`; and random runs that go back to a disk from just after a recovery, with the
 planted bug `trust-a-sole-voter`.

@@ -9,7 +9,7 @@ use oncekv_types::{
 use std::{collections::BTreeSet, time::Duration};
 
 /// How long a cluster may take to get over anything.
-const RECOVERY: Duration = secs(90);
+pub(crate) const RECOVERY: Duration = secs(90);
 
 fn user_keys() -> Span {
     Span::prefix(Key::new(Space::User, ""))

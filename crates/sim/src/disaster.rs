@@ -5,17 +5,50 @@
 //! some of the disks that were given up start again, often while the survivors are silent. The lost nodes may also be
 //! started empty too early, and a survivor may go back to its disk of just after the recovery.
 
-use crate::{Cluster, Cut, Load, Media, faults::MAX_NODES, losses::Loss, ms, secs};
+use crate::{Cluster, Cut, Load, Media, checks::RECOVERY, faults::MAX_NODES, losses::Loss, ms, secs};
 use futures_util::FutureExt;
-use oncekv_placement::rescue::{self, Plan, Rescue};
-use oncekv_types::{NodeId, Request, Response};
-use std::time::Duration;
+use oncekv_placement::rescue::{self, LEAP, Plan, Rescue, era};
+use oncekv_types::{Descriptor, NodeId, Request, Response};
+use std::{collections::BTreeSet, time::Duration};
 
-const REBOOT: &str = "operator: a reboot during recovery";
-/// Each stops the ranges that its node alone has. The operator forces them again this often, and then takes the other way out.
-const REPEATS: u64 = 2;
-const CRASH: &str = "operator: a crash during recovery";
-const MOST_CRASHES: u64 = 1000;
+/// How often the operator forces ranges again with crashes in every step, before one try in which those ranges have none.
+const TROUBLED_REPEATS: usize = 2;
+
+/// After a crash, the operator pauses for 2 s, and the next preview waits out the dead nodes and the stuck ranges for 4 s
+/// each, and perhaps placement for 3 s. So no system fits many more than six such tries into [`RECOVERY`].
+const PER_INTERRUPTION: Duration = secs(15);
+
+/// What has happened since the operator began to recover.
+#[derive(Default)]
+struct Recovery {
+    /// When all replicas last agreed.
+    agreed: Duration,
+    losses: Vec<Loss>,
+    forced: Vec<Descriptor>,
+    rebooted: BTreeSet<NodeId>,
+    /// The tries that a crash has ended.
+    interruptions: u32,
+}
+
+impl Recovery {
+    /// Whether this recovery has made the range.
+    fn has_made(&self, range: &Descriptor) -> bool {
+        let is_from = |lost: &Descriptor| lost.span.covers(&range.span) && era(lost.generation) < era(range.generation);
+        // A preview gives a late generation to keys whose route is lost, but only a recovery numbers its members so.
+        range.members.iter().any(|member| member.replica.0 >= LEAP) && self.forced.iter().any(is_from)
+    }
+
+    fn has_rebooted_a_member(&self, range: &Descriptor) -> bool {
+        range.nodes().any(|node| self.rebooted.contains(&node))
+    }
+}
+
+/// The ranges during whose forcing a node may crash.
+#[derive(Clone, Copy, PartialEq)]
+enum Crashes {
+    InLostRanges,
+    InAll,
+}
 
 impl Cluster {
     pub(crate) fn suffer_disaster(&mut self) {
@@ -53,9 +86,13 @@ impl Cluster {
         self.check_history();
 
         self.sleep(rescue::WAIT);
-        let mut losses = Vec::new();
-        self.eventually("not recovered", |cluster| cluster.recover_or_start_the_lost(agreed, &mut losses));
-        let first = losses.len();
+        let mut recovery = Recovery { agreed, ..Recovery::default() };
+        self.recover_until(&mut recovery, |_| Ok(()));
+        // Otherwise ranges may still be waiting as the lost nodes are replaced.
+        if self.dice.chance(70) {
+            self.recover_after_reboots(&mut recovery);
+        }
+        let first = recovery.losses.len();
         let survivor = self.any_node();
         let image = self.dice.chance(50).then(|| self.image(survivor));
         let percent = self.dice.pick(&[50, 100]);
@@ -66,13 +103,11 @@ impl Cluster {
                 self.take_over(node);
             }
         }
-        self.eventually("not recovered", |cluster| {
-            cluster.recover_or_start_the_lost(agreed, &mut losses)?;
-            cluster.healthy_status()
-        });
+        self.recover_until(&mut recovery, |cluster| cluster.healthy_status().map(drop));
+        let Recovery { losses, rebooted, .. } = recovery;
         // A survivor that reboots beside a dead voter can stop ranges that were still serving at the preview.
         let late: Vec<_> = losses[first..].iter().map(|loss| &loss.span).collect();
-        assert!(late.is_empty() || self.coverage.runs(REBOOT) > 0, "second recovery: the first missed {late:?}");
+        assert!(late.is_empty() || !rebooted.is_empty(), "second recovery: the first missed {late:?}");
         self.coverage.add("operator: a range forced by a later recovery", (losses.len() - first) as u64);
         self.accept(&losses);
         self.work_for_a_while();
@@ -127,19 +162,37 @@ impl Cluster {
 
     /// Recovers whatever can't serve, and has the record go on from what is left.
     pub fn recover_and_accept(&mut self) {
-        let mut losses = Vec::new();
-        // A story needs the lost disks as they are, so it can only force again, until no reboot comes between.
-        loop {
-            let crashes = self.coverage.times(CRASH);
-            let is_done =
-                self.eventually("not recovered", |cluster| match cluster.recover(Duration::ZERO, &mut losses) {
-                    Err(_) if cluster.coverage.times(CRASH) > crashes => Ok(false),
-                    outcome => outcome.map(|()| true),
-                });
-            if is_done {
-                return self.accept(&losses);
+        let mut recovery = Recovery::default();
+        self.recover_until(&mut recovery, |_| Ok(()));
+        self.recover_after_reboots(&mut recovery);
+        self.accept(&recovery.losses);
+    }
+
+    /// A recovered range waits once its only voter has rebooted. Another recovery must end that, with the lost nodes dead.
+    fn recover_after_reboots(&mut self, recovery: &mut Recovery) {
+        if recovery.rebooted.is_empty() {
+            return;
+        }
+        self.coverage.hit("operator: a recovery is repeated after a reboot");
+        for _ in 0..self.dice.within(0..=TROUBLED_REPEATS) {
+            _ = self.recover(recovery, Crashes::InAll);
+        }
+        self.recover_until(recovery, |cluster| {
+            let left = cluster.preview_recovery()?;
+            left.is_empty().then_some(()).ok_or(format!("there is still {left:?}"))
+        });
+    }
+
+    /// Fails the run unless a recovery gets through, and `check` then passes, within one limit for all tries.
+    fn recover_until(&mut self, recovery: &mut Recovery, check: impl Fn(&mut Self) -> Result<(), String>) {
+        let (began, before) = (self.now, recovery.interruptions);
+        while let Err(excuse) = self.recover(recovery, Crashes::InLostRanges).and_then(|()| check(self)) {
+            let limit = RECOVERY.max(PER_INTERRUPTION * (recovery.interruptions - before));
+            if self.now - began > limit {
+                self.describe_nodes();
+                panic!("not recovered: after {limit:?}, {excuse}");
             }
-            assert!(crashes < MOST_CRASHES, "not recovered: after {crashes} crashes, there are still ranges to force");
+            self.sleep(ms(300));
         }
     }
 
@@ -150,7 +203,7 @@ impl Cluster {
     }
 
     /// Previews once, and goes ahead. Some nodes crash while they are being forced.
-    fn recover(&mut self, agreed: Duration, losses: &mut Vec<Loss>) -> Result<(), String> {
+    fn recover(&mut self, recovery: &mut Recovery, crashes: Crashes) -> Result<(), String> {
         let via = self.any_node();
         let plan = self.plan_recovery(via)?;
         if let Some(too_few) = plan.too_few.filter(|_| !plan.rescues.is_empty()) {
@@ -163,42 +216,37 @@ impl Cluster {
             }
             return Err(format!("{too_few:?}"));
         }
-        let reboots = self.coverage.times(REBOOT);
         for rescue in plan.rescues {
             let (node, kept) = (self.number(NodeId::of(&rescue.node)), rescue.kept.is_some());
             tracing::info!("force {rescue:?}");
+            let is_repeat = recovery.has_made(&rescue.range);
+            let may_wait = kept && recovery.has_rebooted_a_member(&rescue.range);
+            assert!(!is_repeat || may_wait, "second recovery: no reboot explains {rescue:?}");
             self.coverage.hit(if kept { "operator: a copy forced" } else { "operator: an empty range forced" });
             self.coverage
                 .add("operator: a range forced that has no member left", (!rescue.stays_with_a_member()).into());
-            losses.push(Loss { span: rescue.range.span.clone(), back_to: kept.then_some(agreed) });
+            recovery.losses.push(Loss { span: rescue.range.span.clone(), back_to: kept.then_some(recovery.agreed) });
+            recovery.forced.push(rescue.range.clone());
             let force = self.submit(node, rescue.request());
-            if self.dice.chance(10) {
+            if (!is_repeat || crashes == Crashes::InAll) && self.dice.chance(10) {
                 let delay = self.dice.spread(ms(1)..ms(300));
                 self.sleep(delay);
-                self.coverage.hit(CRASH);
+                self.coverage.hit("operator: a crash during recovery");
                 if self.dice.chance(50) {
                     self.kill(node);
                 } else {
-                    self.coverage.hit(REBOOT);
+                    self.coverage.hit("operator: a reboot during recovery");
+                    recovery.rebooted.insert(self.id(node));
                     self.cut_power(node);
                 }
                 self.start(node);
                 // A person takes longer than this to go on.
                 self.sleep(secs(2));
+                recovery.interruptions += u32::from(!matches!(self.answer(force), Some(Ok(_))));
             }
             self.wait(force).map_err(|error| format!("forcing {rescue:?} got {error:?}"))?;
         }
-        (self.coverage.times(REBOOT) == reboots).then_some(()).ok_or("a survivor has rebooted".into())
-    }
-
-    fn recover_or_start_the_lost(&mut self, agreed: Duration, losses: &mut Vec<Loss>) -> Result<(), String> {
-        for node in self.nodes() {
-            if self.machines[node].destroyed && self.coverage.times(REBOOT) > REPEATS {
-                self.coverage.hit("operator: a lost node starts empty, as survivors keep rebooting");
-                self.take_over(node);
-            }
-        }
-        self.recover(agreed, losses)
+        Ok(())
     }
 
     /// What `oncekv recover` would show, asked at any node.
