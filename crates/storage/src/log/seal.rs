@@ -1,7 +1,7 @@
 //! The journal's last block, which lies outside the ring and never changes.
 //!
 //! Zeros look like a journal with nothing in it, and only a witness knows better. After a reboot, it is the seal that
-//! shows a file that has been zeroed, replaced or cut short.
+//! shows a file that has been zeroed, overwritten or cut short. An earlier copy of the file has it too.
 
 use crate::{
     Result,

@@ -51,6 +51,18 @@ fn so_does_the_loss_of_only_the_last_headers_once_the_log_has_been_marked() {
     }
 }
 
+/// A known issue. The copy has the seal, and its own mark, so it looks as a power cut at its time would have left it.
+#[test]
+#[should_panic(expected = "it went unseen")]
+fn so_does_an_earlier_copy_in_its_place() {
+    let mut rig = with_puts();
+    let earlier = rig.disk.image().files[&FileId::Journal].clone();
+    assert!(rig.put(20..30, 5000));
+    rig.tick();
+    damage(&rig, |all| *all = earlier);
+    assert!(reboot(&mut rig), "it went unseen");
+}
+
 #[test]
 fn a_torn_mark_shows_no_loss() {
     let mut rig = with_puts();
