@@ -97,6 +97,12 @@ impl Options {
                 *more_in_logs.entry(&step.node).or_default() += more;
             }
         }
+        if plan.steps.iter().any(|step| step.merged) {
+            warn(
+                "If the damage took outcomes of idempotency keys, a merged range answers 503 to writes that have such a \
+                 key, as `oncekv put` does, until six minutes after the damage was found. That ends unaided.",
+            );
+        }
         let broken = broken_large_values(cluster).await;
         let recovered = counted(plan.steps.len() as u64, "range");
         cluster.report(

@@ -232,10 +232,13 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
         else {
             return Err(Fail::Lost);
         };
-        if let Some(unix_ms) = latest_unix_ms.filter(|_| start == span.start) {
-            let today = cx.env(|env| env.today());
-            cx.env(|env| env.past_dates.note_copy(span.clone(), unix_ms, today));
-        }
+        cx.env(|env| {
+            let today = env.today();
+            items.iter().for_each(|(_, item)| env.past_dates.note_stored(item.modified_unix_ms, today));
+            if let Some(unix_ms) = latest_unix_ms.filter(|_| start == span.start) {
+                env.past_dates.note_copy(span.clone(), unix_ms, today);
+            }
+        });
         cx.warm(items.iter().map(|(key, _)| key)).await?;
         // An earlier release sends neither.
         let as_of = as_of.into_iter().flatten().chain(std::iter::repeat(None));
