@@ -54,8 +54,8 @@ keep also grows with the rate of writes.
 Now a shortage is a state that lasts 15 s, and also begins at 460 MiB, whatever the bases have. During it the bases can't grow, bodies get
 56 MiB, and a scan that was left after its first page lasts 3 s. The count is read every 20 ms by a thread of its own, not every 100 ms by a task among the crowd's.
 
-Five runs of a release build on 32 cores then reached 462 to 486 MiB. But the machine was busy, and gave only 54,000 to 76,000 answers a run, against 142,000 and 160,000
-in the runs that failed. At such rates the old code often passes too: it reached 538 at 100,000 answers. Side by side, with attributes four times as long, the old code reached 491
+Thirteen runs of a release build on 32 cores then reached 456 to 492 MiB. But the machine was busy, and gave only 54,000 to 87,000 answers a run, against 142,000 and 160,000
+in the runs that failed. At such rates the old code often passes too: it reached 493 to 538 at 93,000 to 100,000 answers. Side by side, with attributes four times as long, the old code reached 491
 and the new 474.
 
 This is still no proof: the limits add up to more than 512 MiB, and the node only reacts to its count.
