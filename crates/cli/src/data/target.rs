@@ -30,8 +30,6 @@ pub struct NewFile {
     name: OsString,
     hidden_name: Option<String>,
     replaces: bool,
-    /// The new file can't be given the old one's rights.
-    refills: bool,
     pub file: File,
 }
 
@@ -48,14 +46,7 @@ impl NewFile {
         let hidden_name = format!(".oncekv-{:016x}", rand::random::<u64>());
         let mode = Mode::from(if replaces { 0o600 } else { 0o666 });
         let file = openat(&folder, &hidden_name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL, mode)?.into();
-        let mut new =
-            Self { folder, name: name.into(), hidden_name: Some(hidden_name), replaces, refills: false, file };
-        if replaces && new.open_old(OFlags::RDONLY).and_then(|old| copy_rights(&old, &new.file)).is_err() {
-            // To fail early. By the end, another file may have the name.
-            new.open_to_refill()?;
-            new.refills = true;
-        }
-        Ok(new)
+        Ok(Self { folder, name: name.into(), hidden_name: Some(hidden_name), replaces, file })
     }
 
     fn open_old(&self, access: OFlags) -> io::Result<File> {
@@ -75,7 +66,8 @@ impl NewFile {
         if self.replaces {
             self.file.sync_data()?;
         }
-        if self.refills {
+        // Only now, since the rights may have changed, or another file have got the name.
+        if self.replaces && self.open_old(OFlags::RDONLY).and_then(|old| copy_rights(&old, &self.file)).is_err() {
             match self.open_to_refill() {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 old => return self.refill(old?),
@@ -139,4 +131,25 @@ pub async fn copy_download(download: &mut Download, mut out: impl Write) -> Resu
         out.write_all(&bytes)?;
     }
     Ok(out.flush()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::PermissionsExt;
+
+    #[test]
+    fn a_chmod_during_a_download_stands() {
+        let name = format!("oncekv-test-{:016x}", rand::random::<u64>());
+        let path = std::env::temp_dir().join(&name);
+        let chmod = |mode| fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+        fs::write(&path, "old").unwrap();
+        chmod(0o644);
+        let new = NewFile::begin(File::open(std::env::temp_dir()).unwrap().into(), name.as_ref()).unwrap();
+        chmod(0o640);
+        new.finish().unwrap();
+        let after = path.metadata().unwrap();
+        fs::remove_file(&path).unwrap();
+        assert_eq!((after.mode() & 0o777, after.len()), (0o640, 0));
+    }
 }
