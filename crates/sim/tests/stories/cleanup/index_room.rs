@@ -158,6 +158,7 @@ fn merge_onto_a_small_disk(keys: u64, grow: fn(&mut Cluster)) {
         assert_eq!(merge_on_n2(cluster), Err(Error::NoSpace));
         cluster.sleep(secs(5));
         assert_eq!(cluster.coverage.times("disk: job refused for lack of space"), 0);
+        assert_room_for_checkpoints(cluster, 2);
 
         cluster.kill(2);
         cluster.machines[2].settings.storage.capacity_bytes = cluster.shape.settings.storage.capacity_bytes;
