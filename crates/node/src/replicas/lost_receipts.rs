@@ -4,7 +4,7 @@
 //! *caveat* with that time. Until the lost receipts would have expired, its leader then refuses each write that has an
 //! idempotency key and no receipt, as it can't tell a first attempt from a repeat.
 //!
-//! The caveat is filed as an anonymous receipt, so it is copied, split and aged as those are. Applying never reads it.
+//! The caveat is filed as an anonymous receipt, so it is copied, split and aged as those are. No outcome of an entry depends on it.
 
 use super::{receipts, table::Replicas};
 use crate::{env::Env, records};
@@ -37,6 +37,14 @@ pub fn caveat(env: &Env, span: &Span) -> Result<Option<(Bytes, Receipt)>> {
     }))
 }
 
+/// Of two caveats that meet as their ranges merge. Only this part is chosen, so that the row expires as in release 0.3.0.
+pub(super) fn later(one: Outcome, other: Outcome) -> Outcome {
+    std::cmp::max_by_key(one, other, |outcome| match outcome {
+        Outcome::Stored { modified_unix_ms, .. } => *modified_unix_ms,
+        _ => 0,
+    })
+}
+
 /// Whether a write may have been applied under this idempotency key, though the range has no receipt of it.
 pub fn may_include(env: &Env, range: &Descriptor, key: &Key, idempotency_key: &str) -> Result<bool> {
     if era(range.generation) == 0 {
@@ -48,5 +56,17 @@ pub fn may_include(env: &Env, range: &Descriptor, key: &Key, idempotency_key: &s
             Ok(receipts::find(view, start, key, idempotency_key)?.is_none())
         }
         _ => Ok(false),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merging_ranges_keep_the_later_caveat() {
+        let [old, new] =
+            [5, 9].map(|modified_unix_ms| Outcome::Stored { version: Version::default(), modified_unix_ms });
+        assert_eq!([later(old, new), later(new, old)], [new, new]);
     }
 }
