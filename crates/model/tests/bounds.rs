@@ -75,6 +75,7 @@ fn the_model_finds_each_flaw() {
         "--flaw no-fence",
         "--flaw suspend-in-one-step --replica 1",
         "--flaw vouch-again --parkings 1 --writes 0 --replica 1",
+        "--flaw anyone-releases --parkings 1 --releases 1 --writes 0 --replica 1",
         "--flaw release-any-disk --parkings 1 --releases 1 --writes 0 --replica 1",
         "--flaw ignore-gaps --forks 0 --losses 2",
         "--flaw empty-without-gap --forks 0 --wipes 2",

@@ -59,6 +59,17 @@ fn a_ballot() {
 }
 
 #[test]
+fn the_ballot_of_a_replica_that_can_be_released() {
+    let (trustee, deputy) = (ReplicaId(7), Some(ReplicaId(6)));
+    let incarnation = Incarnation::first(Epoch(9)).entrusted_to(Some(trustee));
+    let (mut incarnations, mut golden) = (Incarnations::default(), Golden::default());
+    incarnations.learn(ReplicaId(8), incarnation);
+    let parked = Some(Parked { trustee, deputy, incarnation, last: POSITION });
+    golden.record(Ballot { incarnations, parked, ..Ballot::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
 fn the_ballot_of_an_emptied_replica() {
     let mut golden = Golden::default();
     golden.record(Ballot { emptied: Some(true), ..Ballot::default() });
