@@ -5,7 +5,8 @@ use bytes::Bytes;
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
 use oncekv_storage::disk::{Job, LostSpan};
 use oncekv_types::{
-    Condition, Error, Key, LogIndex, Outcome, Position, Request, Response, Setback, Setbacks, Space, Version, Write,
+    Condition, Error, Health, Key, LogIndex, Outcome, Position, Request, Response, Setback, Setbacks, Space, Version,
+    Write,
 };
 use oncekv_wire::{Body, GroupMessage, Message, Op, Reply};
 use std::ops::Range;
@@ -613,6 +614,21 @@ fn a_write_that_may_repeat_one_whose_receipt_every_copy_has_lost_is_refused_unti
             version(cluster.call(1, new));
         });
     }
+}
+
+/// A known issue: see `journal/bugs/healthy-while-repeats-are-refused.md`.
+#[test]
+#[should_panic(expected = "the status hides it")]
+fn the_status_shows_that_a_merged_range_refuses_keyed_writes() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        cluster.sleep(secs(40));
+        lose_and_merge_on_n0(cluster, [all_receipts(), all_receipts(), all_receipts()]);
+        cluster.sleep(secs(30));
+        let put = keyed(cluster.write("k", Some(100)));
+        assert_eq!(cluster.call(0, put), Err(Error::Unavailable));
+        assert_ne!(cluster.status(0).unwrap().health, Health::Healthy, "the status hides it");
+    });
 }
 
 /// A known issue. The repeat is in the logs already, and no copy can tell it from a first attempt.
