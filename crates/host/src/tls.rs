@@ -121,7 +121,7 @@ impl Certificates {
     fn reload(&self) -> Result<()> {
         let (old, new) = (self.current.read().clone(), Loaded::read(&self.config)?);
         if (&old.own.cert, &old.authorities) != (&new.own.cert, &new.authorities) {
-            new.ensure_acceptable(&self.config)?;
+            new.ensure_may_replace(&old, &self.config)?;
             tracing::info!(days_left = new.seconds_left() / 86_400, "new certificates are in use");
             *self.current.write() = Arc::new(new);
         }
@@ -162,10 +162,12 @@ impl Loaded {
         self.end_unix_s - UnixTime::now().as_secs() as i64
     }
 
-    fn ensure_acceptable(&self, config: &Config) -> Result<()> {
+    fn ensure_may_replace(&self, old: &Self, config: &Config) -> Result<()> {
         ensure!(self.seconds_left() > 0, "they have expired");
         let (as_callee, as_caller) = self.verdicts(config)?;
-        as_callee.and(as_caller).context("peers would refuse tls.cert")
+        // A single node's need not name its peer address, unless the one in use lets others join it.
+        let takes_no_calls = config.other_seeds().next().is_none() && old.verdicts(config)?.0.is_err();
+        if takes_no_calls { as_caller } else { as_callee.and(as_caller) }.context("peers would refuse tls.cert")
     }
 
     /// Judges the node's certificate as its peers would: when they call it, and when it calls them.

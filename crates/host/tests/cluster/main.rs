@@ -447,6 +447,27 @@ async fn a_running_node_takes_up_a_renewed_certificate_and_no_bad_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn so_does_a_single_node_whose_certificate_is_for_its_clients_alone() {
+    let mut plan = Plan::new(1);
+    let mut elsewhere = plan.config("elsewhere");
+    plan.secure(&mut elsewhere, "ours");
+    let ours = plan.root.path().join("ours");
+    reissue(&elsewhere, &ours, 10);
+    plan.nodes[0].tls = elsewhere.tls;
+    let hosts = plan.start().await;
+    let certificates = hosts[0].certificates().unwrap();
+    renew_certificates(&ours, &[]).unwrap();
+    certificates.reload_soon();
+    let renewal = async {
+        while certificates.seconds_left() < 100 * 86_400 {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), renewal).await.expect("it has kept the old one");
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn with_mutual_tls_only_the_clusters_own_certificates_get_in() {
     let mut plan = Plan::new(3);
     let mut nodes = plan.nodes.clone();

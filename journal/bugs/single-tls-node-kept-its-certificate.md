@@ -1,0 +1,11 @@
+# A single node with TLS took up no renewed certificate
+
+**Found by** a later check of the fixes to names and folders. Release 0.3.0 had it too.
+
+**How it showed.** The node had a certificate for its host's name, and its peer port on loopback. After a renewal it logged a warning, and kept the old one until it was restarted.
+
+**The cause.** A new certificate had to be one under which peers could call the node, though the one in use was not.
+
+**The fix.** That is not asked of it if the settings name no other node, and the one in use fails the same check. A sole founder that others have joined is still held to it. It costs nothing.
+
+**Test.** `so_does_a_single_node_whose_certificate_is_for_its_clients_alone`.
