@@ -15,26 +15,21 @@ its receipt. Only the word of every node shows that no receipt has aged since.
 
 **A wrong turn.** At first a write waited until a peer had been heard. A lone survivor then refused `recover`.
 
-**Beside a node that is down.** A later reading saw that the story of this case only killed its nodes, while the argument against a fix needed power cuts.
-A killed node has its witness, which now holds a cluster time that the node has not passed. It is written once a second, and after a leap, before the disk gets any job.
-If the 3 s end with some peers silent and the rest far behind, the node goes back to the latest of their times and that one. That is safe because it then is just as if it had been
-frozen since it last ran, which any number of nodes may be. Earlier releases ignore the field, and leave it out when they write.
+**What is left.** If another node is down or starts at the same moment, the fast clock still wins, and those writes get 503 once. From the running node
+that can't be told from its own freeze, so refusing is the only safe answer.
 
-The witness's time of day would not do. It is not written while any replica is silent, though others take part, and the lead over it is saved only with a checkpoint.
-
-**What is left.** The fast clock still wins if its node has *rebooted* beside one that is down, or if another starts at the same moment. Those writes get 503 once.
-Most wrong clocks come with a reboot, so this is the commoner half. From the running node it can't be told from its own freeze.
-
-We looked again at letting a rebooted node go back when just one peer is silent, since after a reboot it takes no part without that one anyway. It applies a write twice:
+We looked again at letting the starting node go back when just one peer is silent, since after a reboot it takes no part without that one anyway. It applies a write twice:
 
 1. n1 is frozen with its clock, and a write waits in it. The client repeats the write through n2 and n3, and an hour later its receipt has aged.
 2. n2 and n3 lose power, and n1 thaws. n3 starts with the right time, finds n1 an hour behind and n2 silent, and goes back.
 3. n2 starts, finds *every* peer an hour behind, and goes back too. The write has now not expired.
 
-The time on their disks is no bound, since a rebooted disk may be old. The story `nor_does_it_after_a_reboot_while_a_third_is_down` is expected to fail.
+The time on their disks is no bound, since a rebooted disk may be old. The story `nor_does_it_while_a_third_is_down` is expected to fail.
 
 **The cost.** A start with a fast clock beside a dead node takes 3 s longer. So does the first write to a node that has heard no peer since its start.
 
-**Tests.** `a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes`, `a_start_goes_back_only_if_every_peer_is_far_behind_and_only_to_the_latest`,
-`nor_does_it_while_a_third_is_down`, `beside_a_silent_peer_it_goes_back_no_further_than_its_own_last_run`. The three steps above, with kills and with power cuts, are
-`a_write_that_waited_in_a_frozen_node_stays_expired_when_the_others_start_in_turn`. It sees the write applied twice if a node goes back past its own last run.
+**A fix that was undone.** `1d6ec518` kept in the witness a cluster time that the node had not passed, and let a node that had only been killed go back as far as that.
+A check of it found a write that applied late: a short run with a slow clock wrote its own, unsettled time over the witness's, so the next start went back too far.
+That is worse than one 503. A next attempt should never lower that time, and should note it only once the start has settled.
+
+**Tests.** `a_write_that_waited_in_a_frozen_node_stays_expired_when_the_others_start_in_turn`, `a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes`, `a_start_goes_back_only_if_every_peer_is_far_behind_and_only_to_the_latest`.

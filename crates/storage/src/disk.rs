@@ -5,7 +5,7 @@
 
 pub use crate::work::{Output, Work};
 use bytes::Bytes;
-use oncekv_types::{ClusterTime, Epoch, Format, ShortBytes};
+use oncekv_types::{Epoch, Format, ShortBytes};
 use std::{fmt, sync::Arc, time::Duration};
 
 /// Every offset and length in a job is a multiple of this.
@@ -193,9 +193,6 @@ pub struct Witness {
     /// See [`crate::Store::present_at_unix_ms`].
     #[n(3)]
     pub present_at_unix_ms: Option<u64>,
-    /// See [`crate::Store::running_until`]. Earlier releases ignore it.
-    #[n(4)]
-    pub running_until: Option<ClusterTime>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -124,7 +124,7 @@ mod tests {
     use oncekv_types::Epoch;
 
     fn witness(batch: u64) -> Option<Witness> {
-        Some(Witness { epoch: Epoch(7), batch, checkpoint: 1, present_at_unix_ms: None, running_until: None })
+        Some(Witness { epoch: Epoch(7), batch, checkpoint: 1, present_at_unix_ms: None })
     }
 
     #[test]

@@ -71,16 +71,7 @@ impl Clock {
         if passed > LONGEST_STEP {
             self.note_absence();
         }
-        let lapsed = self.trial.take_if(|trial| trial.has_lapsed(moment));
-        if let Some(ahead) = lapsed.and_then(|trial| trial.lag_at_lapse()).filter(|&lag| lag > LONGEST_STEP) {
-            self.go_back(ahead);
-        }
-    }
-
-    /// Takes a time that the node's last run did not pass.
-    pub fn recall(&mut self, ran_until: ClusterTime) {
-        let lag = self.lag_of(ran_until);
-        self.trial.iter_mut().for_each(|trial| trial.note_own_lag(lag));
+        self.trial.take_if(|trial| trial.has_lapsed(moment));
     }
 
     /// It keeps the time that it has.
@@ -113,13 +104,8 @@ impl Clock {
         let lag = self.lag_of(time);
         let is_fresh = self.back_at == Moment::default() || self.moment - self.back_at > PONGS_MAY_BE_OLD;
         let trial = self.trial.as_mut().filter(|_| is_fresh);
-        if let Some(ahead) = trial.and_then(|trial| trial.note_lag(from, lag, peers)) {
-            self.go_back(ahead);
-        }
-    }
-
-    fn go_back(&mut self, ahead: Duration) {
-        tracing::warn!(?ahead, "this machine's clock is ahead of the other nodes'; taking their time");
+        let Some(ahead) = trial.and_then(|trial| trial.note_lag(from, lag, peers)) else { return };
+        tracing::warn!(?ahead, "this machine's clock is ahead of all other nodes'; taking their time");
         (self.time, self.set_back, self.unshared) = (self.time - ahead, ahead, None);
         // So wrong a clock can't show that the node was not away.
         (self.has_heard, self.first_leap) = (true, ahead);
@@ -255,9 +241,8 @@ mod tests {
     }
 
     /// Of a node that starts at 900 s, and has two peers. Each pong is a peer's name and its time in seconds.
-    fn time_after(ran_until_s: Option<u64>, pongs: &[(&str, Option<u64>)]) -> ClusterTime {
+    fn time_after(pongs: &[(&str, Option<u64>)]) -> ClusterTime {
         let mut clock = Clock::new(Now { moment: at(0), unix_ms: 900_000 }, 0);
-        ran_until_s.into_iter().for_each(|seconds| clock.recall(ClusterTime(seconds * 1000)));
         for &(name, seconds) in pongs {
             let time = seconds.map(|seconds| ClusterTime(seconds * 1000));
             if clock.disputes(time) {
@@ -271,18 +256,10 @@ mod tests {
 
     #[test]
     fn a_start_goes_back_only_if_every_peer_is_far_behind_and_only_to_the_latest() {
-        assert_eq!(time_after(None, &[("a", Some(500)), ("b", Some(100))]), ClusterTime(503_000));
+        assert_eq!(time_after(&[("a", Some(500)), ("b", Some(100))]), ClusterTime(503_000));
         for other in [("a", Some(100)), ("b", None), ("b", Some(895))] {
-            assert_eq!(time_after(None, &[("a", Some(100)), other]), ClusterTime(903_000));
+            assert_eq!(time_after(&[("a", Some(100)), other]), ClusterTime(903_000));
         }
-    }
-
-    #[test]
-    fn beside_a_silent_peer_it_goes_back_no_further_than_its_own_last_run() {
-        for (ran_until_s, time) in [(50, 103_000), (500, 503_000), (895, 903_000), (2000, 903_000)] {
-            assert_eq!(time_after(Some(ran_until_s), &[("a", Some(100))]), ClusterTime(time));
-        }
-        assert_eq!(time_after(Some(50), &[("a", Some(100)), ("b", Some(895))]), ClusterTime(903_000));
     }
 
     #[test]

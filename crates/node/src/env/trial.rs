@@ -3,10 +3,7 @@
 //! Until it has heard a peer, its time rests on the time of day alone, so it gives none. If that peer is far behind,
 //! either this clock is wrong or that one has stood still. Receipts age only on a majority, and so on some other node too.
 //! So if *every* known peer is far behind, none has aged in the time between, and this node may take the latest of their
-//! times.
-//!
-//! If some stay silent, they and this node may have aged receipts. It then goes back no further than the time at which it
-//! last ran, which leaves it as if it had been frozen since. After a reboot it can't know that time, and keeps its own.
+//! times. In any other case it keeps its own.
 
 use oncekv_types::{Moment, NodeId};
 use std::{collections::BTreeMap, time::Duration};
@@ -19,8 +16,6 @@ pub struct Trial {
     hurried_at: Option<Moment>,
     /// How far behind each peer was.
     lags: BTreeMap<NodeId, Duration>,
-    /// How far behind its own last run is.
-    own_lag: Option<Duration>,
 }
 
 impl Trial {
@@ -30,15 +25,6 @@ impl Trial {
 
     pub fn has_lapsed(&self, now: Moment) -> bool {
         self.hurried_at.is_some_and(|since| now - since >= PATIENCE)
-    }
-
-    pub fn note_own_lag(&mut self, lag: Duration) {
-        self.own_lag = Some(lag);
-    }
-
-    /// How far it may go back, though not all peers have answered.
-    pub fn lag_at_lapse(&self) -> Option<Duration> {
-        Some(self.own_lag?.min(*self.lags.values().min()?))
     }
 
     /// Returns how far to go back, once all `peers` are known to be behind.

@@ -18,7 +18,6 @@ use std::collections::BTreeSet;
 /// Rebuilds the replicas of the last checkpoint, and applies what the log holds after it. Blocks.
 pub fn load(env: &mut Env, custody: Custody) -> Result<Replicas> {
     let mut replicas = Replicas::new(custody);
-    env.store.running_until().into_iter().for_each(|time| env.clock.recall(time));
     records::check_logs(&env.store)?;
     let entries = env.store.groups().values().flat_map(|log| &log.entries);
     let written = Vec::from_iter(entries.filter_map(|entry| match Proposal::decode(&entry.command)?.command {

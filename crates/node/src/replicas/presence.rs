@@ -12,7 +12,6 @@ use oncekv_types::ClusterTime;
 use std::time::Duration;
 
 const ROLL_EVERY_TICKS: u64 = 10;
-const TIME_STEP_MS: u64 = 1000;
 
 /// Call each tick.
 pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
@@ -23,12 +22,6 @@ pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
         return Ok(());
     }
     env.store.writable(replicas.custody).note_present(env.now.unix_ms)
-}
-
-/// Call before the disk gets its jobs, so that no entry there is later than the note. The next start relies on that: see `env/trial.rs`.
-pub(super) fn note_time(replicas: &Replicas, env: &mut Env) -> Result<()> {
-    let until = ClusterTime(env.clock.time().0.next_multiple_of(TIME_STEP_MS));
-    env.store.writable(replicas.custody).note_running_until(until)
 }
 
 /// Call at the start. When the absence becomes a long one: at once, if the clock has gone back.

@@ -1,7 +1,7 @@
 //! Carries a group's work to the log, the index and the network.
 
 use super::{
-    apply, presence,
+    apply,
     replica::{Phase, Replica},
     table::{Notice, Replicas},
     watchers::Fate,
@@ -54,7 +54,7 @@ pub fn settle_dirty(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
         settle(replicas, env, range)?;
     }
     replicas.forget_applied_absent();
-    presence::note_time(replicas, env)
+    Ok(())
 }
 
 /// Writes, applies and sends all that the replica can.

@@ -189,7 +189,9 @@ fn a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes() {
     });
 }
 
+/// An open bug: see `journal/bugs/fast-clock-at-a-start.md`.
 #[test]
+#[should_panic(expected = "it refuses what was sent before")]
 fn nor_does_it_while_a_third_is_down() {
     tell(Shape::default(), |cluster| {
         cluster.kill(1);
@@ -202,51 +204,46 @@ fn nor_does_it_while_a_third_is_down() {
     });
 }
 
-/// An open bug: see `journal/bugs/fast-clock-at-a-start.md`.
-#[test]
-#[should_panic(expected = "it refuses what was sent before")]
-fn nor_does_it_after_a_reboot_while_a_third_is_down() {
-    tell(Shape::default(), |cluster| {
-        cluster.cut_power(1);
-        cluster.cut_power(2);
-        cluster.machines[2].wall_skew_ms = 3_600_000;
-        let before = cluster.back_at(0);
-        cluster.start(2);
-        cluster.sleep(secs(10));
-        cluster.start(1);
-        time_to_write(cluster, 0, "k");
-        assert_eq!(cluster.back_at(0), before, "it refuses what was sent before");
+/// To the nodes that start, the frozen one looks just as it would if their own clocks were fast. `end` ends them, and
+/// `skew_ms` is then the error of the first one's clock.
+fn start_in_turn_beside_a_frozen_write(end: fn(&mut Cluster, usize), skew_ms: i64) {
+    let mut shape = Shape::default();
+    shape.settings.receipt_life = secs(20);
+    tell(shape, |cluster| {
+        let [leader, other, frozen] = members(cluster, "k");
+        let put = Request::Write(Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(100)) });
+        // No ping may wait for it, to give it the time.
+        cluster.script.censor = Some(Box::new(move |_, to, _| to == frozen));
+        cluster.pause(frozen, secs(80), true);
+        let thaws_at = cluster.now + secs(80);
+        let waiting = cluster.submit(frozen, put.clone());
+        version(cluster.call(leader, put));
+        let later = version(cluster.put(leader, "k", 200));
+        cluster.sleep(thaws_at - secs(1) - cluster.now);
+        [leader, other].into_iter().for_each(|node| end(cluster, node));
+        cluster.sleep(secs(1));
+        cluster.script.censor = None;
+        cluster.machines[leader].wall_skew_ms = skew_ms;
+        cluster.start(leader);
+        cluster.sleep(if skew_ms == 0 { secs(4) } else { ms(500) });
+        cluster.start(other);
+        _ = cluster.wait(waiting);
+        time_to_write(cluster, frozen, "other");
+        assert_eq!(version(cluster.get(leader, "k")), later, "it has applied late");
     });
 }
 
-/// To the nodes that start, the frozen one looks just as it would if their own clocks were fast.
 #[test]
 fn a_write_that_waited_in_a_frozen_node_stays_expired_when_the_others_start_in_turn() {
-    let mut shape = Shape::default();
-    shape.settings.receipt_life = secs(20);
-    for end in [Cluster::kill, Cluster::cut_power] {
-        tell(shape.clone(), |cluster| {
-            let [leader, other, frozen] = members(cluster, "k");
-            let put = Request::Write(Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(100)) });
-            // No ping may wait for it, to give it the time.
-            cluster.script.censor = Some(Box::new(move |_, to, _| to == frozen));
-            cluster.pause(frozen, secs(80), true);
-            let thaws_at = cluster.now + secs(80);
-            let waiting = cluster.submit(frozen, put.clone());
-            version(cluster.call(leader, put));
-            let later = version(cluster.put(leader, "k", 200));
-            cluster.sleep(thaws_at - secs(1) - cluster.now);
-            [leader, other].into_iter().for_each(|node| end(cluster, node));
-            cluster.sleep(secs(1));
-            cluster.script.censor = None;
-            cluster.start(leader);
-            cluster.sleep(secs(4));
-            cluster.start(other);
-            _ = cluster.wait(waiting);
-            time_to_write(cluster, frozen, "other");
-            assert_eq!(version(cluster.get(leader, "k")), later);
-        });
-    }
+    start_in_turn_beside_a_frozen_write(Cluster::kill, 0);
+    start_in_turn_beside_a_frozen_write(Cluster::cut_power, 0);
+}
+
+/// An open bug: see `journal/bugs/slow-start-revives-a-frozen-write.md`.
+#[test]
+#[should_panic(expected = "it has applied late")]
+fn so_it_does_if_the_first_starts_with_a_slow_clock() {
+    start_in_turn_beside_a_frozen_write(Cluster::kill, -3_600_000);
 }
 
 #[test]

@@ -33,7 +33,7 @@ use crate::{
 };
 pub use erase::Erasing;
 use erase::Erasure;
-use oncekv_types::{ClusterTime, DiskMetrics, Epoch, Key, Moment, Value};
+use oncekv_types::{DiskMetrics, Epoch, Key, Moment, Value};
 use std::{sync::Arc, time::Duration};
 
 /// The end of a job that the caller started.
@@ -52,7 +52,6 @@ pub struct Store {
     /// As of the last tick. It only tells cleanup which values have gone cold.
     unix_ms: u64,
     present_at_unix_ms: Option<u64>,
-    running_until: Option<ClusterTime>,
     jobs: Jobs,
     budget: Budget,
     index: Index,
@@ -320,15 +319,6 @@ impl Store {
         self.update_witness()
     }
 
-    /// The time last given to [`Store::note_running_until`]. It too lasts as long as the epoch.
-    pub fn running_until(&self) -> Option<ClusterTime> {
-        self.running_until
-    }
-
-    pub fn note_running_until(&mut self, time: ClusterTime) -> Result<()> {
-        if self.running_until.replace(time) == Some(time) { Ok(()) } else { self.update_witness() }
-    }
-
     /// Records how far the disk has got, before anyone is told so.
     fn update_witness(&self) -> Result<()> {
         let (batch, checkpoint) = (self.log.journal().synced().batch, self.checkpoints.last().number);
@@ -337,7 +327,6 @@ impl Store {
             batch,
             checkpoint,
             present_at_unix_ms: self.present_at_unix_ms,
-            running_until: self.running_until,
         }))
     }
 

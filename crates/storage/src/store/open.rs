@@ -119,7 +119,6 @@ impl Store {
             now,
             unix_ms: 0,
             present_at_unix_ms: witness.filter(|_| current).and_then(|witness| witness.present_at_unix_ms),
-            running_until: witness.filter(|_| current).and_then(|witness| witness.running_until),
             jobs: Default::default(),
             budget: Budget::new(settings.clone(), now),
             index,
