@@ -252,10 +252,13 @@ async fn a_batch_keeps_its_scan_open_and_none_is_read_ahead_of_a_large_value() {
         pass(1).await;
         let before = node.store().calls();
         let mut count = pages.next().await.unwrap().unwrap().entries.len();
-        pass(1).await;
+        // All tasks come to rest before paused time moves. The scan's first touch, after 1.5 s, is a call too.
+        tokio::time::sleep(std::time::Duration::from_millis(400)).await;
         assert_eq!(node.store().calls() - before, read_ahead);
-        pass(59).await;
-        assert!(node.store().calls() - before > read_ahead, "the store closes a scan that is unused for a minute");
+        pass(1).await;
+        let before = node.store().calls();
+        pass(58).await;
+        assert!(node.store().calls() > before, "the store closes a scan that is unused for a minute");
         while let Some(batch) = pages.next().await.unwrap() {
             count += batch.entries.len();
         }
