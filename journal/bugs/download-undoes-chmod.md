@@ -6,8 +6,11 @@
 
 **Cause.** The new file got the old one's rights when the download began.
 
-**Fix.** It gets them just before the rename, and is its owner's alone until then.
+**Fix.** It gets them just before the rename, from the file that it opened at the beginning, and is its owner's alone until then.
 
-**Cost.** Another user's file with several hard links is refused after the download, and not before. If the old file has gone by then, the new one has mode 600.
+**A fix that failed.** It first took them from whatever had the name at the end. A check of that put a private download into another user's open file,
+and left a rotated log's successor to root alone.
 
-**Test.** `a_chmod_during_a_download_stands` in `crates/cli/src/data/target.rs`.
+**Cost.** Another user's file with several hard links is refused after the download, and not before.
+
+**Tests.** `a_chmod_during_a_download_stands` and `a_file_that_takes_the_name_meanwhile_lends_no_rights`, in `crates/cli/src/data/target.rs`.

@@ -30,6 +30,8 @@ pub struct NewFile {
     name: OsString,
     hidden_name: Option<String>,
     replaces: bool,
+    /// The file that had the name at the beginning, if it may be read.
+    old: Option<File>,
     pub file: File,
 }
 
@@ -46,7 +48,9 @@ impl NewFile {
         let hidden_name = format!(".oncekv-{:016x}", rand::random::<u64>());
         let mode = Mode::from(if replaces { 0o600 } else { 0o666 });
         let file = openat(&folder, &hidden_name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL, mode)?.into();
-        Ok(Self { folder, name: name.into(), hidden_name: Some(hidden_name), replaces, file })
+        let mut new = Self { folder, name: name.into(), hidden_name: Some(hidden_name), replaces, old: None, file };
+        new.old = replaces.then(|| new.open_old(OFlags::RDONLY).ok()).flatten();
+        Ok(new)
     }
 
     fn open_old(&self, access: OFlags) -> io::Result<File> {
@@ -66,8 +70,8 @@ impl NewFile {
         if self.replaces {
             self.file.sync_data()?;
         }
-        // Only now, since the rights may have changed, or another file have got the name.
-        if self.replaces && self.open_old(OFlags::RDONLY).and_then(|old| copy_rights(&old, &self.file)).is_err() {
+        // Only now, since its rights may have changed. Those of a file that has taken its name don't count.
+        if self.replaces && self.old.as_ref().is_none_or(|old| copy_rights(old, &self.file).is_err()) {
             match self.open_to_refill() {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 old => return self.refill(old?),
@@ -147,6 +151,23 @@ mod tests {
         chmod(0o644);
         let new = NewFile::begin(File::open(std::env::temp_dir()).unwrap().into(), name.as_ref()).unwrap();
         chmod(0o640);
+        new.finish().unwrap();
+        let after = path.metadata().unwrap();
+        fs::remove_file(&path).unwrap();
+        assert_eq!((after.mode() & 0o777, after.len()), (0o640, 0));
+    }
+
+    #[test]
+    fn a_file_that_takes_the_name_meanwhile_lends_no_rights() {
+        let name = format!("oncekv-test-{:016x}", rand::random::<u64>());
+        let path = std::env::temp_dir().join(&name);
+        let make = |mode| {
+            fs::write(&path, "old").and_then(|()| fs::set_permissions(&path, fs::Permissions::from_mode(mode))).unwrap()
+        };
+        make(0o640);
+        let new = NewFile::begin(File::open(std::env::temp_dir()).unwrap().into(), name.as_ref()).unwrap();
+        fs::remove_file(&path).unwrap();
+        make(0o666);
         new.finish().unwrap();
         let after = path.metadata().unwrap();
         fs::remove_file(&path).unwrap();
