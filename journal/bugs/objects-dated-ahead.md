@@ -22,3 +22,5 @@ No date can tell the two apart. A scan shows `.999` for it.
 rule. `puts_that_overlap_are_dated_one_after_another` no longer wants two seconds, only that the earlier date fails.
 `a_date_that_was_read_holds_only_until_the_next_write` wants 304 for the first write of each second, and no date ahead. boto3's
 `test_conditions` waits a second between its puts.
+
+The cap on dates in listings [has since been undone](slow-node-lists-new-objects-as-old.md).

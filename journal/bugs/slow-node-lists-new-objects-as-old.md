@@ -14,3 +14,7 @@ is shown as it is. Without that margin, a listed date was still a second off.
 **Cost.** s5cmd passes over an object in the last 3 s before its date.
 
 **Test.** `a_node_whose_clock_is_slow_lists_no_object_as_older_than_it_is` in `crates/s3/tests/wire/outlooks.rs`.
+
+**That fix was partial, and the cap is now gone.** A later check showed the same deletions where the slow node hears at most one other clock, as beside a dead node or
+nodes of 0.3.0. A listing shows each date as it is stored, as 0.3.0 did. So s5cmd again passes over what a fast clock has dated ahead, which is the milder bug:
+`a_listing_shows_no_date_that_is_ahead` is expected to fail.

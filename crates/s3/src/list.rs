@@ -2,7 +2,7 @@
 //! gave, so it works on any node and never expires.
 
 use crate::{
-    attributes::{etag, timestamp, unix_ms},
+    attributes::{etag, timestamp},
     call::{Call, Reply},
     store::Listing,
 };
@@ -13,8 +13,6 @@ use oncekv_types::{Folders, Key, Space, Span};
 use s3s::{S3Result, dto::*, s3_error};
 
 pub const MAX_ENTRIES: usize = 1000;
-/// A node's time of day may be this far behind that of a leader whose clock is right.
-const MOST_SLOW_MS: u64 = 3000;
 
 /// All keys share one account.
 pub fn owner() -> Option<Owner> {
@@ -54,14 +52,12 @@ impl Naming {
     }
 
     fn objects(&self, listing: &Listing, gate: &Gate, owner: Option<Owner>) -> Option<ObjectList> {
-        // s5cmd passes over what is dated ahead, as an object can be after a clock was fast.
-        let (format, now_unix_ms) = (gate.format(), unix_ms(gate.time_of_day()));
-        let shown = |unix_ms| if unix_ms > now_unix_ms + MOST_SLOW_MS { now_unix_ms } else { unix_ms };
+        let format = gate.format();
         let objects = listing.items().map(|(key, item)| Object {
             key: Some(self.encode(self.plain(key))),
             e_tag: Some(etag(item, format)),
             size: Some(oncekv_large::size_bytes(item) as i64),
-            last_modified: timestamp(shown(item.modified_unix_ms)),
+            last_modified: timestamp(item.modified_unix_ms),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: owner.clone(),
             ..Default::default()

@@ -125,7 +125,7 @@ impl Call<'_> {
             left => left?,
         }
         // A node of release 0.3.0 leaves no mark.
-        let may_be_unmarked = !is_reused && self.is_beside_old_nodes();
+        let may_be_unmarked = (!is_reused || self.is_through_proxy()) && self.is_beside_old_nodes();
         Ok(own.was_taken && (may_be_unmarked || was_sent(!is_reused).await?))
     }
 

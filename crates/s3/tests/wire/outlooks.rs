@@ -127,3 +127,13 @@ async fn a_node_whose_clock_is_fast_goes_by_the_others() {
     assert_eq!(outcome(&put.clone().signed_ago(400)).await, "200");
     assert_eq!(outcome(&put.signed_ago(750)).await, "403 RequestTimeTooSkewed");
 }
+
+#[tokio::test]
+async fn a_resend_through_a_proxy_meets_an_attempt_that_left_no_mark() {
+    let (server, _outlook) = start(Outlook { format: Format::THIRD, ..Default::default() }).await;
+    let delete = attempt(&server, "DELETE", 1).unsigned_header("x-forwarded-for", "192.0.2.1");
+    assert_eq!(outcome(&delete).await, "204");
+    server.put("/docs/a", "later").await;
+    let resend = delete.unsigned_header("user-agent", "aws-sdk-cpp/1.11.920").on_used_connection();
+    assert_eq!((&*outcome(&resend).await, &*server.get("/docs/a").await.body), ("504 InternalError", "later"));
+}
