@@ -7,7 +7,7 @@ until an empty node that they can call takes its name. A forgotten node of 0.3.0
 
 **The cause.** Since [a joiner is no longer taken for forgotten](joiner-taken-for-forgotten.md), a peer whose pings arrive is kept, and a start waits for every peer.
 
-**What was tried.** Taking that half of the fix back. The joiner of the earlier bug then still got in, but its story failed, and a lone node would add a step to its lineage
-every 3 s. It is not finished. The other way is to keep the peer, and not to wait for one that has no record and has never answered.
+**What was tried.** Taking that half of the fix back. The joiner of the earlier bug then still got in, but this bug stayed, probably since the joiner is met and stored again
+each time it calls. So that was dropped. The other way is to keep the peer, and not to wait for one that has no record and has never answered.
 
 **Test.** The case `uncallable-joiner-is-waited-for` is expected to fail.
