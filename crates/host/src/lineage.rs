@@ -114,6 +114,11 @@ impl Lineage {
         is_alone.then(|| self.with_growth(random))
     }
 
+    /// Whether it goes on from the one that any node with none gets as format 4 becomes active.
+    pub fn begins_at_root(&self) -> bool {
+        self.steps.first() == Some(&ROOT)
+    }
+
     fn with_growth(&self, random: u64) -> Self {
         Self { steps: [&self.steps[..], &[Step::Growth(random)]].concat(), is_sealed: self.is_sealed }
     }
@@ -126,7 +131,7 @@ impl Lineage {
         if other.is_empty() {
             // It may be a member that an earlier release has run on. But it may as well be of a cluster that grew under
             // such a release, before a copy began this lineage.
-            return self.steps.first() == Some(&ROOT) || !(self.is_sealed || self.ends_alone());
+            return self.begins_at_root() || !(self.is_sealed || self.ends_alone());
         }
         // This side may have begun its next epoch on a copy, while the other went on in the last.
         let may_have_gone_on = |pair: &[Step]| matches!(pair, [last @ Step::Alone(..), Step::Alone(..)] if other.steps.last() == Some(last));

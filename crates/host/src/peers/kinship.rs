@@ -81,9 +81,10 @@ impl Peers {
         };
         let has_changed = self.change_lineage(change).await?;
         self.ensure_one_history(other)?;
+        let is_news = had_none && !self.lineage().begins_at_root();
         let mut state = self.state.lock();
         state.footing.is_alone &= !has_changed;
-        if has_changed && had_none {
+        if has_changed && is_news {
             // Its callers may have none either, and must get this one before they hear of a format that would seal theirs.
             state.sessions.drain().for_each(|(_, session)| session.cancel());
         }
