@@ -1,13 +1,23 @@
-# After a power cut, the members wait for a joiner that they could never call (open)
+# After a power cut, the members waited for a joiner that they could never call
 
-**Found by** a later check of the fixes to names and folders. Release 0.3.0 does not have it.
+**Found by** a later check of the fixes to names and folders. Release 0.3.0 did not have it.
 
-**How it shows.** A new node has a wrong `peer.advertise`, or a firewall. The status is healthy, and doesn't list it. After all members reboot, every key gets 503
-until an empty node that they can call takes its name. A forgotten node of 0.3.0 that still calls does the same.
+**How it showed.** A new node had a wrong `peer.advertise`, or a firewall. The status was healthy, and didn't list it. After all members rebooted, every key got 503
+until an empty node that they could call took its name. A forgotten node of 0.3.0 that still called did the same.
 
-**The cause.** Since [a joiner is no longer taken for forgotten](joiner-taken-for-forgotten.md), a peer whose pings arrive is kept, and a start waits for every peer.
+**The cause.** A node stored every caller as a peer, and a start after a long absence waits for every peer. Since [a joiner is no longer taken for forgotten](joiner-taken-for-forgotten.md),
+a peer whose pings arrive was never dropped again. And one that called while the members started was waited for in any case.
 
-**What was tried.** Taking that half of the fix back. The joiner of the earlier bug then still got in, but this bug stayed, probably since the joiner is met and stored again
-each time it calls. So that was dropped. The other way is to keep the peer, and not to wait for one that has no record and has never answered.
+**The fix.** A caller is only a *visitor* until it answers a ping, reports to placement, or is named by another node. A visitor is answered, but is not stored, named to a fellow, or waited for
+after an absence. A forgotten peer that still calls becomes one. That is as safe as if its calls had been lost, and the rule for absences never relied on calls.
 
-**Test.** The case `uncallable-joiner-is-waited-for` is expected to fail.
+A sole voter does rely on them, so it still waits for a visitor. A restart of that node ends the wait, once the visitor has stopped.
+
+**A fix that failed.** Dropping a peer though its pings arrive. It was met and stored again each time it called.
+
+**What was rejected.** Not counting a peer that has never answered and has no quarter. Placement may have named it and given it replicas already, and `recover` may then run on it.
+
+**The cost.** None.
+
+**Tests.** The stories `nor_is_it_waited_for_whether_or_not_it_goes_on_calling` and `nor_is_a_forgotten_node_that_goes_on_calling`. For a sole voter, `so_it_does_if_they_call_and_cannot_be_called`.
+The simulator had told a starting node of every running one, even across a cut. It now tells only of those that the node can call, as the host does.

@@ -40,7 +40,7 @@ impl Core {
         spawned: Sender<Task>,
     ) -> Result<Self> {
         let (mut env, custody) = Env::open(settings, disk, &start, now)?;
-        start.known.into_iter().for_each(|info| env.meet(info, false));
+        start.known.into_iter().for_each(|info| env.hear_of(info));
         let mut replicas = open::load(&mut env, custody)?;
         let long_from = presence::absence_long_from(&env);
         replicas.unconfirm_all();
@@ -96,7 +96,7 @@ impl Core {
                 env.peers.on_link_down(node);
                 self.spread_peer_news(replicas, env);
             }),
-            Event::Met(info) => self.cx.env(|env| env.meet(info, true)),
+            Event::Met(info) => self.cx.env(|env| env.on_call(info)),
             Event::FrontEnds(figures) => self.services.metrics.set_front_ends(figures),
             Event::Disk { id, done } => self.cx.with(|replicas, env| self.on_disk(replicas, env, id, done))?,
             Event::Computed(id) => self.cx.env(|env| env.waiters.on_computed(id)),

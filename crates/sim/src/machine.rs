@@ -165,10 +165,13 @@ impl Cluster {
         let _span = tracing::error_span!("n", node).entered();
         let others = self.nodes().filter(|&other| self.id(other) != self.id(node) && !self.machines[other].displaced);
         let others = others.filter(|&other| Some(other) != stranger);
-        // A member tells an empty node of all the others. Later it finds only those that run.
+        // A member tells an empty node of all the others. Later it finds only those that run, and that it can call.
         let is_empty = self.machines[node].media().formats == Formats::default();
-        let found = others.map(|other| &self.machines[other]).filter(|it| it.is_up() || (is_empty && !it.forgotten));
-        let known = found.map(|machine| machine.settings.info.clone()).collect();
+        let found = others.filter(|&other| match &self.machines[other] {
+            machine if is_empty => machine.is_up() || !machine.forgotten,
+            machine => machine.is_up() && !self.is_cut(node, other),
+        });
+        let known = found.map(|other| self.machines[other].settings.info.clone()).collect();
         let genesis = is_empty.then(|| self.genesis.clone());
         let Some(formats) = self.formats_at_start(node) else { return };
         let machine = &mut self.machines[node];

@@ -106,6 +106,10 @@ impl Cluster {
         }
     }
 
+    pub(crate) fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.network.links[from][to].cut.is_some()
+    }
+
     pub fn isolate(&mut self, node: usize, cut: Cut) {
         tracing::info!("isolate n{node}");
         for (from, to) in self.pairs().into_iter().filter(|&(from, to)| from == node || to == node) {

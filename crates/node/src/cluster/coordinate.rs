@@ -91,7 +91,8 @@ impl Coordination {
     pub fn on_tick(self: &Arc<Self>, replicas: &Replicas, env: &mut Env) -> Result<()> {
         // Release 0.2.0 leaves no mark of a `forget`.
         if env.peers.tick().is_multiple_of(STRANGERS_EVERY_TICKS) && env.formats.active() >= Format::THIRD {
-            forgotten::gone(env).into_iter().for_each(|info| self.cx.spawn(self.clone().register_if_missing(info)));
+            let counted = forgotten::gone(env).into_iter().filter(|info| !env.peers.is_visitor(info.id()));
+            counted.for_each(|info| self.cx.spawn(self.clone().register_if_missing(info)));
         }
         let leading = replicas.get(RangeId::SYSTEM).map(|replica| replica.group()).filter(|group| {
             group.is_leader() && group.applied().term == group.term() && group.has_working_quorum(&env.peers)

@@ -40,6 +40,8 @@ struct Peer {
     has_been_able: bool,
     /// Until then, its last ping shows that it runs.
     calls_until: u64,
+    /// See [`Peers::is_visitor`].
+    is_visitor: bool,
     /// Pongs to earlier pings than this are stale.
     least_serial: u64,
     /// What is to be sent to it waits for this node's disk.
@@ -242,6 +244,19 @@ impl Peers {
         node == self.me || self.all.contains_key(&node)
     }
 
+    /// Whether it is known only by its calls: it has not answered, and nobody has named it. So it is neither stored nor
+    /// waited for after an absence. That is as safe as if its calls had been lost.
+    pub fn is_visitor(&self, node: NodeId) -> bool {
+        self.all.get(&node).is_some_and(|peer| peer.is_visitor)
+    }
+
+    fn set_visitor(&mut self, node: NodeId, is_visitor: bool) {
+        if self.all.get_mut(&node).is_some_and(|peer| std::mem::replace(&mut peer.is_visitor, is_visitor) != is_visitor)
+        {
+            self.unsaved.insert(node);
+        }
+    }
+
     pub fn info(&self, node: NodeId) -> Option<&NodeInfo> {
         self.all.get(&node).map(|peer| &peer.info)
     }
@@ -258,8 +273,23 @@ impl Peers {
         }
     }
 
-    /// Takes note of a node's address. Hearsay doesn't replace what a node that is up has said itself.
+    /// A node of the cluster, and its address.
     pub fn meet(&mut self, info: NodeInfo, first_hand: bool) {
+        self.set_visitor(info.id(), false);
+        self.note_address(info, first_hand);
+    }
+
+    /// It has opened a connection.
+    pub(super) fn on_call(&mut self, info: NodeInfo) {
+        let (node, is_new) = (info.id(), !self.knows(info.id()));
+        self.note_address(info, true);
+        if is_new {
+            self.set_visitor(node, true);
+        }
+    }
+
+    /// Hearsay doesn't replace what a node that is up has said itself.
+    fn note_address(&mut self, info: NodeInfo, first_hand: bool) {
         let node = info.id();
         if node == self.me {
             return;
@@ -278,9 +308,12 @@ impl Peers {
         }
     }
 
-    /// Does nothing while it shows signs of life.
+    /// Does nothing while it is up. One that still calls stays as a visitor, so that it is answered.
     pub fn forget(&mut self, node: NodeId) {
-        if self.all.get(&node).is_some_and(|peer| !peer.up && self.tick >= peer.calls_until) {
+        let Some(peer) = self.all.get(&node).filter(|peer| !peer.up) else { return };
+        if self.tick < peer.calls_until {
+            self.set_visitor(node, true);
+        } else {
             self.all.remove(&node);
             self.effects.push(Effect::Forget(node));
             self.unsaved.insert(node);
@@ -406,6 +439,7 @@ impl Peers {
         if old.epoch != vitals.epoch {
             self.unsaved.insert(from);
         }
+        self.set_visitor(from, false);
     }
 
     pub fn on_link_down(&mut self, node: NodeId) {
@@ -429,9 +463,10 @@ impl Peers {
         std::mem::take(&mut self.news)
     }
 
-    /// The peers whose address or epoch has changed, with `None` for one that has been forgotten.
+    /// The peers whose address or epoch has changed, with `None` for a visitor or one that has been forgotten.
     pub(super) fn take_changes(&mut self) -> Vec<(NodeId, Option<(NodeInfo, Epoch)>)> {
-        let known = |node| self.all.get(&node).map(|peer| (peer.info.clone(), peer.vitals.epoch));
+        let kept = |node| self.all.get(&node).filter(|peer| !peer.is_visitor);
+        let known = |node| kept(node).map(|peer| (peer.info.clone(), peer.vitals.epoch));
         std::mem::take(&mut self.unsaved).into_iter().map(|node| (node, known(node))).collect()
     }
 

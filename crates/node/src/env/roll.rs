@@ -50,10 +50,11 @@ impl Roll {
         self.keepers.complete && !self.keepers.nodes.contains(&node) && peers.silent_ticks(node) > 0
     }
 
-    /// Whether it may be no more than a name. Releases 0.1.0 and 0.2.0 told every empty node of all founders, even of
-    /// forgotten ones, and left no mark of a `forget`.
+    /// Whether it may be no more than a name, or is only a visitor. Releases 0.1.0 and 0.2.0 told every empty node of all
+    /// founders, even of forgotten ones, and left no mark of a `forget`.
     pub fn is_hearsay(&self, node: NodeId, peers: &Peers) -> bool {
-        self.format < Format::THIRD && peers.last_epoch(node) == Epoch::default() && !self.quarters.contains_key(&node)
+        let is_unheard = peers.last_epoch(node) == Epoch::default() && !self.quarters.contains_key(&node);
+        peers.is_visitor(node) || (self.format < Format::THIRD && is_unheard)
     }
 
     /// Whether this process may be the first here since a release that left no mark of a `forget`.
@@ -75,9 +76,10 @@ impl Roll {
         peers.iter().map(|(node, _)| node).filter(move |&node| !self.given_up.contains(&node) && is_known(node))
     }
 
-    /// The same, and those that were given up.
+    /// The same, with visitors and those that were given up.
     pub fn all_nodes(&self, peers: &Peers) -> BTreeSet<NodeId> {
-        self.nodes(peers).chain(self.given_up.iter().copied().filter(|&node| peers.knows(node))).collect()
+        let is_added = |node: &NodeId| self.given_up.contains(node) || peers.is_visitor(*node);
+        self.nodes(peers).chain(peers.iter().map(|(node, _)| node).filter(is_added)).collect()
     }
 
     /// Whether one that has `answered` would know of any recovery.
@@ -116,10 +118,17 @@ impl Roll {
 }
 
 impl Env {
-    /// Passes over a forgotten folder. The host may have called it, or a fellow's disk be from before the `forget`.
-    pub fn meet(&mut self, info: NodeInfo, first_hand: bool) {
+    /// Passes over a forgotten folder, as a fellow's disk may be from before the `forget`.
+    pub fn hear_of(&mut self, info: NodeInfo) {
         if !info.is_among(&self.roll.forgotten) {
-            self.peers.meet(info, first_hand);
+            self.peers.meet(info, false);
+        }
+    }
+
+    /// Likewise, as the host may have called that folder.
+    pub fn on_call(&mut self, info: NodeInfo) {
+        if !info.is_among(&self.roll.forgotten) {
+            self.peers.on_call(info);
         }
     }
 

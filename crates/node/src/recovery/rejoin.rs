@@ -158,8 +158,8 @@ pub(super) async fn meet_peers_of(cx: &Cx, fellow: NodeId, patience: Duration) -
     let named = nodes.iter().map(NodeInfo::id).collect();
     cx.env(|env| {
         for info in nodes {
-            if !env.peers.knows(info.id()) {
-                env.meet(info, false);
+            if !env.peers.knows(info.id()) || env.peers.is_visitor(info.id()) {
+                env.hear_of(info);
             }
         }
     });

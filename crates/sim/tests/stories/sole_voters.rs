@@ -53,6 +53,22 @@ fn a_disk_from_the_days_of_one_node_waits_for_its_fellows() {
 }
 
 #[test]
+fn so_it_does_if_they_call_and_cannot_be_called() {
+    tell(Shape { nodes: 1, founders: 1, ..Shape::default() }, |cluster| {
+        fill(cluster, 0, 0..8, 500);
+        let image = cluster.image(0);
+        (0..2).for_each(|_| _ = cluster.join());
+        cluster.sleep(secs(20));
+        fill(cluster, 1, 0..8, 500);
+        cluster.swap_disk(0, Some(image));
+        [1, 2].into_iter().for_each(|node| cluster.set_cut(0, node, Some(Cut::Drop)));
+        cluster.start(0);
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.get(0, &Load::key(0)), Err(Error::Unavailable));
+    });
+}
+
+#[test]
 fn a_single_node_serves_soon_after_a_reboot() {
     tell(Shape { nodes: 1, founders: 1, ..Shape::default() }, |cluster| {
         let written = version(cluster.put(0, "k", 500));

@@ -91,7 +91,7 @@ fn nor_does_that_folder_itself_if_it_calls_while_they_start() {
         forget_folder(cluster, FolderId(7));
         cluster.sleep(secs(10));
         cold_start(cluster, |cluster| {
-            (0..3).for_each(|node| cluster.set_cut(node, 3, Some(Cut::Drop)));
+            cut_calls_to(cluster, 3);
             cluster.start(3);
         });
         assert!(!knows(cluster, 0, 3));
@@ -140,13 +140,21 @@ fn forget_without_a_mark(founders: &[&str], format: Format) {
     });
 }
 
-#[test]
-fn a_joiner_that_cannot_be_called_at_first_is_not_taken_for_forgotten() {
+fn with_known_founders() -> Shape {
     let mut shape = Shape::tiny();
     shape.settings.founders = Some(["n0", "n1", "n2"].map(NodeId::of).into());
-    tell(shape, |cluster| {
+    shape
+}
+
+fn cut_calls_to(cluster: &mut Cluster, callee: usize) {
+    (0..3).for_each(|node| cluster.set_cut(node, callee, Some(Cut::Drop)));
+}
+
+#[test]
+fn a_joiner_that_cannot_be_called_at_first_is_not_taken_for_forgotten() {
+    tell(with_known_founders(), |cluster| {
         let joiner = cluster.join();
-        (0..3).for_each(|node| cluster.set_cut(node, joiner, Some(Cut::Drop)));
+        cut_calls_to(cluster, joiner);
         for _ in 0..30 {
             cluster.sleep(ms(500));
             assert!(knows(cluster, 0, joiner) || knows(cluster, 1, joiner) || knows(cluster, 2, joiner));
@@ -155,6 +163,41 @@ fn a_joiner_that_cannot_be_called_at_first_is_not_taken_for_forgotten() {
         cluster.sleep(secs(10));
         assert!(cluster.wait_until_healthy().nodes.iter().all(|node| node.up));
         version(cluster.put(joiner, "k", 100));
+    });
+}
+
+#[test]
+fn nor_is_it_waited_for_whether_or_not_it_goes_on_calling() {
+    for goes_on in [false, true] {
+        tell(with_known_founders(), |cluster| {
+            let written = version(cluster.put(0, "k", 9000));
+            let joiner = cluster.join();
+            cut_calls_to(cluster, joiner);
+            cluster.sleep(secs(15));
+            cold_start(cluster, |cluster| {
+                if !goes_on {
+                    cluster.destroy(joiner);
+                }
+            });
+            assert_eq!(version(cluster.get(0, "k")), written);
+        });
+    }
+}
+
+#[test]
+fn nor_is_a_forgotten_node_that_goes_on_calling() {
+    tell(with_known_founders(), |cluster| {
+        let written = version(cluster.put(0, "k", 9000));
+        join(cluster, FolderId(7));
+        cluster.set_draining(3, true);
+        cluster.sleep(secs(20));
+        cut_calls_to(cluster, 3);
+        cluster.sleep(secs(5));
+        change(cluster, forgotten_key("n3"), Some(8));
+        change(cluster, node_key("n3"), None);
+        cluster.sleep(secs(10));
+        cold_start(cluster, |_| ());
+        assert_eq!(version(cluster.get(0, "k")), written);
     });
 }
 
