@@ -208,8 +208,8 @@ impl Site {
         let inbox = driver.inbox.clone();
         peers.admit(inbox.clone());
         self.door.lead_to(Some(inbox.clone()));
-        let folder = self.folder.clone();
-        let store = move |formats| folder.store_formats(formats);
+        let (folder, began) = (self.folder.clone(), self.began);
+        let store = move |formats| folder.store_formats(formats, began.now().unix_ms);
         let bases_bytes = self.settings(self.capacity_bytes()).base_cache_bytes;
         let _dividing = memory::divide(&self.config, bases_bytes, inbox.clone(), self.door.memory_is_short.clone())?;
         tokio::select! {

@@ -83,16 +83,16 @@ pub struct Identity {
     pub rank: Option<Rank>,
     #[cbor(n(7), default, skip_if = "Lineage::is_empty")]
     pub lineage: Lineage,
-    /// It was a member while format 4 was being required, or joined later. So it is later than any namesake that was neither.
-    #[cbor(n(8), default, skip_if = "std::ops::Not::not")]
-    pub is_confirmed: bool,
+    /// When it had its name as an upgrade to format 4 was being finished. The highest rank if it joined after that.
+    #[n(9)]
+    pub confirmed: Option<Rank>,
 }
 
 impl Identity {
     /// Of a folder that has never run.
     pub fn new(cluster: String, name: String, disk: DiskId) -> Self {
-        let (charter, offered_bytes, formats, rank, lineage, is_confirmed) = Default::default();
-        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage, is_confirmed }
+        let (charter, offered_bytes, formats, rank, lineage, confirmed) = Default::default();
+        Self { cluster, name, disk, charter, offered_bytes, formats, rank, lineage, confirmed }
     }
 
     pub fn ensure_fits(&self, config: &Config) -> Result<()> {
@@ -229,15 +229,9 @@ impl Folder {
     pub fn enrol(&self, charter: Charter, formats: Formats, rank: Rank, lineage: Lineage) -> Result<()> {
         self.change(|identity| {
             let formats = identity.formats.merge(formats);
-            let is_confirmed = formats.required >= Format::FOURTH;
-            Some(Identity {
-                charter: Some(charter),
-                formats,
-                rank: Some(rank),
-                lineage,
-                is_confirmed,
-                ..identity.clone()
-            })
+            let confirmed =
+                if formats.active >= Format::FOURTH { Some(Rank(u64::MAX)) } else { confirmation(formats, rank) };
+            Some(Identity { charter: Some(charter), formats, rank: Some(rank), lineage, confirmed, ..identity.clone() })
         })?;
         self.unmark()
     }
@@ -251,8 +245,8 @@ impl Folder {
         FolderTag { id: FolderId(self.identity.disk.0 as u64), rank: self.stored.lock().rank.unwrap_or_default() }
     }
 
-    pub fn is_confirmed(&self) -> bool {
-        self.stored.lock().is_confirmed
+    pub fn confirmed(&self) -> Option<Rank> {
+        self.stored.lock().confirmed
     }
 
     pub fn lineage(&self) -> Lineage {
@@ -269,13 +263,11 @@ impl Folder {
     }
 
     /// Afterwards, a release that lacks the required format refuses the folder.
-    pub fn store_formats(&self, formats: Formats) -> Result<()> {
+    pub fn store_formats(&self, formats: Formats, unix_ms: u64) -> Result<()> {
         self.change(|identity| {
             let formats = identity.formats.merge(formats);
-            // The format becomes active only once every member has stored this step. Any other folder skips it.
-            let is_confirmed =
-                identity.is_confirmed || (formats.active < Format::FOURTH && formats.required >= Format::FOURTH);
-            Some(Identity { formats, is_confirmed, ..identity.clone() })
+            let now = Rank::after(identity.rank.unwrap_or_default(), unix_ms);
+            Some(Identity { formats, confirmed: identity.confirmed.or(confirmation(formats, now)), ..identity.clone() })
         })
     }
 
@@ -289,6 +281,11 @@ impl Folder {
         *latest = identity;
         Ok(())
     }
+}
+
+/// Format 4 becomes active only once every member has stored that it is required. Any other folder skips that step.
+fn confirmation(formats: Formats, now: Rank) -> Option<Rank> {
+    (formats.required >= Format::FOURTH && formats.active < Format::FOURTH).then_some(now)
 }
 
 /// For a node that has run. Only `offered_bytes` is new in its identity, which is not worth keeping it down for. It mends
@@ -346,12 +343,12 @@ mod tests {
         for is_member in [false, true] {
             let root = tempfile::tempdir().unwrap();
             let folder = Folder::claim(&Config::new("n1", "test", root.path())).unwrap();
-            folder.store_formats(Formats::at(Format::THIRD)).unwrap();
+            folder.store_formats(Formats::at(Format::THIRD), 1).unwrap();
             if is_member {
-                folder.store_formats(Formats { required: Format::FOURTH, active: Format::THIRD }).unwrap();
+                folder.store_formats(Formats { required: Format::FOURTH, active: Format::THIRD }, 2).unwrap();
             }
-            folder.store_formats(Formats::at(Format::FOURTH)).unwrap();
-            assert_eq!(read_identity(root.path()).unwrap().unwrap().is_confirmed, is_member);
+            folder.store_formats(Formats::at(Format::FOURTH), 3).unwrap();
+            assert_eq!(read_identity(root.path()).unwrap().unwrap().confirmed, is_member.then_some(Rank(2)));
         }
     }
 

@@ -4,6 +4,7 @@ use super::{
     Peers,
     hello::{Card, Hello, Purpose, Refusal},
 };
+use crate::uptime::Uptime;
 use futures_util::future::join_all;
 use oncekv_node::Footing;
 use std::{
@@ -25,6 +26,8 @@ const LAST_WORDS_TIME: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Holder {
     pub card: Card,
+    /// When it gave that card.
+    pub since: Uptime,
     /// Counts those on its control lane, while that is open.
     pub messages: Weak<AtomicU64>,
 }
@@ -94,14 +97,15 @@ impl Peers {
 
     /// A later folder with the caller's name that answers no probe, as behind a firewall, but whose messages keep coming.
     async fn successor_that_calls(&self, caller: &Card) -> Option<Card> {
-        let holder = self.state.lock().holders.get(&caller.info.id()).cloned();
-        let holder = holder.filter(|holder| holder.card.is_later_folder_than(caller))?;
-        let heard = || Some(holder.messages.upgrade()?.load(Relaxed));
+        let Holder { card, since, messages } = self.state.lock().holders.get(&caller.info.id())?.clone();
+        let card = Card { uptime: card.uptime.saturating_add(since.elapsed()), ..card };
+        let card = Some(card).filter(|card| card.is_later_folder_than(caller))?;
+        let heard = || Some(messages.upgrade()?.load(Relaxed));
         heard()?;
         sleep(LAST_WORDS_TIME).await;
         let before = heard()?;
         sleep(PROBE_TIMEOUT).await;
-        (heard()? > before).then_some(holder.card)
+        (heard()? > before).then_some(card)
     }
 
     /// The caller's own is among them until it has been let in, as that address may have been given to its successor.

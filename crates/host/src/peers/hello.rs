@@ -18,11 +18,11 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use oncekv_types::{
-    BootId, Format, Formats, NodeId, NodeInfo, Release, Unsupported,
+    BootId, Formats, NodeId, NodeInfo, Rank, Release, Unsupported,
     format::{self, Encoded},
 };
 use oncekv_wire::Lane;
-use std::{cmp::Ordering, time::Duration};
+use std::time::Duration;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     time::timeout,
@@ -53,36 +53,11 @@ pub struct Card {
     #[cbor(n(6), default, skip_if = "Lineage::is_empty")]
     pub lineage: Lineage,
     /// As in its [identity](crate::folder::Identity).
-    #[cbor(n(7), default, skip_if = "std::ops::Not::not")]
-    pub is_confirmed: bool,
+    #[n(8)]
+    pub confirmed: Option<Rank>,
 }
 
 impl Card {
-    /// Which of two live processes keeps their name. A folder joins only while no other answers under its name, so the
-    /// later has replaced the earlier, and may hold writes that the earlier lacks.
-    ///
-    /// One that has heard of a later format was in the cluster later. Releases before 0.4.0 give no rank, and drop it. So
-    /// while those may run, and between equal ranks, it counts for more that a working cluster has accepted the process.
-    /// A predecessor may learn the format when it returns, but is never confirmed. Nor is an older copy of one folder, which may
-    /// well have taken the original's place.
-    pub fn outranks(&self, other: &Self) -> bool {
-        let are_copies = self.info.folder.map(|it| it.id) == other.info.folder.map(|it| it.id);
-        let claim = |card: &Self| {
-            let (format, rank) = (card.formats.active, card.info.rank());
-            (card.is_confirmed && !are_copies, format, (format >= Format::FOURTH).then_some(rank), card.accepted, rank)
-        };
-        match claim(self).cmp(&claim(other)) {
-            Ordering::Equal if self.accepted => self.uptime < other.uptime,
-            Ordering::Equal => self.uptime > other.uptime,
-            order => order.is_gt(),
-        }
-    }
-
-    /// Whether it outranks the other for a reason that holds even if its process has ended since.
-    pub fn is_later_folder_than(&self, other: &Self) -> bool {
-        self.info.rank() > other.info.rank() && self.outranks(other)
-    }
-
     /// Two nodes talk in the later of their active formats, provided that both their releases can be in the cluster.
     pub fn agree(&self, other: &Card) -> Result<(), Refusal> {
         let formats = self.formats.merge(other.formats);
@@ -281,15 +256,14 @@ async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> Result<(u16, Bytes)> 
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::{disk::DiskId, folder::Identity};
-    use itertools::Itertools;
     use oncekv_golden::{Golden, samples::*};
     use oncekv_node::Genesis;
-    use oncekv_types::{Epoch, FolderId, FolderTag, Rank};
+    use oncekv_types::{Epoch, FolderId, FolderTag, Format};
 
-    fn card() -> Card {
+    pub fn card() -> Card {
         let (uptime, lineage) = (Duration::new(2, 3), Lineage::default());
         Card {
             info: node_info(),
@@ -299,65 +273,13 @@ mod tests {
             formats: FORMATS,
             accepted: true,
             lineage,
-            is_confirmed: false,
+            confirmed: None,
         }
     }
 
-    fn ranked(rank: u64) -> Card {
+    pub fn ranked(rank: u64) -> Card {
         let folder = Some(FolderTag { id: FolderId(7), rank: Rank(rank) });
         Card { info: NodeInfo { folder, ..node_info() }, ..card() }
-    }
-
-    #[test]
-    fn the_later_folder_keeps_a_name_whichever_process_is_younger_or_was_accepted() {
-        let empty = Card { formats: Formats::default(), ..ranked(0) };
-        let rising = [card(), ranked(1), ranked(2)].map(|card| Card { formats: Formats::at(Format::FOURTH), ..card });
-        for (earlier, later) in [empty].iter().chain(&rising).tuple_combinations() {
-            for (accepted, seconds) in [(false, 1), (false, 9), (true, 1), (true, 9)] {
-                let later = Card { accepted, uptime: Duration::from_secs(seconds), ..later.clone() };
-                assert!(later.outranks(earlier) && !earlier.outranks(&later), "{earlier:?} and {later:?}");
-            }
-        }
-        assert_eq!([Rank::after(Rank(5), 9), Rank::after(Rank(5), 2)], [Rank(9), Rank(6)]);
-    }
-
-    #[test]
-    fn an_upgrade_gives_a_folder_no_claim_to_a_name() {
-        for (predecessor, successor) in [(ranked(0), card()), (card(), ranked(0))] {
-            let predecessor = Card { accepted: false, ..predecessor };
-            assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
-        }
-        assert!(ranked(1).outranks(&Card { uptime: Duration::ZERO, ..ranked(0) }));
-    }
-
-    #[test]
-    fn a_rank_does_not_oust_a_working_successor_that_an_earlier_release_has_left_without_one() {
-        for (successor, active) in [(card(), 3), (ranked(0), 3), (ranked(0), 4)] {
-            let successor = Card { formats: Formats::at(Format(active)), ..successor };
-            let predecessor = Card { formats: Formats::at(Format(3)), accepted: false, ..ranked(9) };
-            assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
-        }
-    }
-
-    #[test]
-    fn nor_once_the_predecessor_has_been_let_in_and_has_learnt_of_format_4() {
-        let predecessor = Card { formats: Formats::at(Format::FOURTH), ..ranked(9) };
-        let copy = Card { is_confirmed: true, accepted: false, ..predecessor.clone() };
-        let folder = Some(FolderTag { id: FolderId(8), rank: Rank(0) });
-        for active in [Format::THIRD, Format::FOURTH] {
-            let formats = Formats { required: Format::FOURTH, active };
-            let successor = Card { info: NodeInfo { folder, ..node_info() }, formats, ..copy.clone() };
-            assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
-            assert!(!predecessor.is_later_folder_than(&successor));
-        }
-        assert!(predecessor.outranks(&copy));
-    }
-
-    #[test]
-    fn a_folder_that_has_missed_the_end_of_an_upgrade_gives_way_to_one_of_its_rank_that_has_not() {
-        let successor = Card { formats: Formats::at(Format(4)), ..ranked(0) };
-        let predecessor = Card { formats: Formats::at(Format(3)), uptime: Duration::ZERO, ..ranked(0) };
-        assert!(successor.outranks(&predecessor) && !predecessor.outranks(&successor));
     }
 
     #[test]
@@ -365,8 +287,10 @@ mod tests {
         let (mut golden, lineage) =
             (Golden::default(), Lineage::default().with_epoch(Epoch(8), 6).unwrap().before_a_join(7).unwrap());
         let identity = Identity::new("c".into(), "n".into(), DiskId(1));
-        golden.record(Card { lineage: lineage.clone(), ..ranked(9) });
-        insta::assert_snapshot!(golden.record(Identity { rank: Some(Rank(9)), lineage, ..identity }).to_string());
+        golden.record(Card { lineage: lineage.clone(), confirmed: Some(Rank(10)), ..ranked(9) });
+        insta::assert_snapshot!(
+            golden.record(Identity { rank: Some(Rank(9)), lineage, confirmed: Some(Rank(10)), ..identity }).to_string()
+        );
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod kinship;
 mod names;
 mod outbound;
 mod socket;
+mod succession;
 
 pub use hello::{Card, Ousting, Refusal, Standing, may_run_format_1};
 pub use outbound::Link;
@@ -121,7 +122,7 @@ impl Peers {
         Card {
             info: NodeInfo { folder: Some(self.folder.tag()), ..self.info.clone() },
             lineage: self.folder.lineage().at(formats),
-            is_confirmed: self.folder.is_confirmed(),
+            confirmed: self.folder.confirmed(),
             boot: self.boot,
             uptime: self.began.elapsed(),
             release: Release::this(),
