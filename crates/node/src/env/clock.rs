@@ -4,7 +4,8 @@
 //! it has gone at least as far as the clocks that age receipts, even on a machine whose own clock stood still. A wrong
 //! clock can make it leap for nothing, which costs some refusals. It goes back only at a start: see [`Trial`].
 //!
-//! Invariant: by the time that it has leapt, [`Clock::back_at`] has moved too.
+//! Invariant: by the time that it has leapt, [`Clock::back_at`] has moved too. So it has by the time that a peer counts
+//! as up, if this node was ahead of that one.
 
 use super::trial::Trial;
 use crate::Now;
@@ -21,6 +22,13 @@ const CHANGE_LASTS: Duration = Duration::from_secs(15);
 const LEAST_LEAP_MS: u64 = 1000;
 /// For this long after an absence, a pong that seems fresh may have waited through it.
 const PONGS_MAY_BE_OLD: Duration = Duration::from_secs(2);
+
+/// What a node notes of a change as it takes it.
+#[derive(Clone, Copy)]
+pub struct Taken {
+    sent_after: Moment,
+    expiry: ClusterTime,
+}
 
 pub struct Clock {
     time: Duration,
@@ -91,7 +99,7 @@ impl Clock {
 
     /// Whether a peer that gives this time must not be heeded yet. Any other settles it.
     pub(super) fn disputes(&mut self, time: Option<ClusterTime>) -> bool {
-        let is_far_behind = time.is_some_and(|time| self.lag_of(time) > LONGEST_STEP);
+        let is_far_behind = self.is_far_ahead_of(time);
         match &mut self.trial {
             Some(trial) if is_far_behind => trial.hurry(self.moment),
             _ => self.settle(),
@@ -111,6 +119,10 @@ impl Clock {
         (self.has_heard, self.first_leap) = (true, ahead);
         self.note_absence();
         self.settle();
+    }
+
+    pub(super) fn is_far_ahead_of(&self, time: Option<ClusterTime>) -> bool {
+        time.is_some_and(|time| self.lag_of(time) > LONGEST_STEP)
     }
 
     fn lag_of(&self, time: ClusterTime) -> Duration {
@@ -181,6 +193,17 @@ impl Clock {
     /// For a change that is taken now.
     pub fn expiry(&self) -> ClusterTime {
         ClusterTime((self.time + CHANGE_LASTS).as_millis() as u64)
+    }
+
+    /// `sent_after` is what [`Self::back_at`] gave at some time before the change was sent.
+    pub fn take(&self, sent_after: Moment) -> Taken {
+        Taken { sent_after, expiry: self.expiry() }
+    }
+
+    /// What to tell the leader, or `None` if the change is too old. Ask once that leader is up: a node that was ahead of
+    /// the others learns only then that it may have been away, and no expiry by its own time would stop the change.
+    pub fn expiry_of(&self, taken: Taken) -> Option<ClusterTime> {
+        (self.back_at <= taken.sent_after && self.time() <= taken.expiry).then_some(taken.expiry)
     }
 
     /// How far it is ahead of the time of day.

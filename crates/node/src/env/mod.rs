@@ -16,6 +16,7 @@ mod waits;
 
 use crate::{Effect, Now, Settings, Start, task::Fail};
 use clock::Clock;
+pub use clock::Taken;
 pub use index_room::RECEIPT_BYTES;
 use lasting_routes::LastingRoutes;
 use oncekv_placement::{FormatKeeper, keepers::Quarters};
@@ -123,7 +124,7 @@ impl Env {
         true
     }
 
-    /// The same for the answer to the ping `id`.
+    /// The same for the answer to the ping `id`. One from far behind doesn't count, as its sender has yet to hear the time.
     pub fn hear_pong_time(
         &mut self,
         from: NodeId,
@@ -136,7 +137,7 @@ impl Env {
         } else if let Some(time) = time.filter(|_| self.peers.is_recent(id)) {
             self.clock.hear_disputed(from, time, self.peers.iter().map(|(node, _)| node));
         }
-        self.hear_ping_time(time)
+        self.hear_ping_time(time) && !self.clock.is_far_ahead_of(time)
     }
 
     /// For a checkpoint that is about to start.

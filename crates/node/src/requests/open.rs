@@ -41,7 +41,7 @@ impl Requests {
             return self.state.with(|state| state.replies.push(Effect::Reply { id, answer: Err(Error::Unavailable) }));
         }
         // Read here, as the node may learn of an absence before the task first runs.
-        let (expiry, is_settled) = cx.env(|env| (env.clock.expiry(), env.clock.is_settled()));
+        let (taken, is_settled) = cx.env(|env| (env.clock.take(sent_after), env.clock.is_settled()));
         let late = request.if_unanswered();
         self.state.with(|state| state.open.insert(id, (cx.now() + ANSWER_WITHIN, late)));
         let this = self.clone();
@@ -49,7 +49,7 @@ impl Requests {
             let must_refuse = !is_settled && request.may_change() && !this.keeps_its_time(sent_after).await;
             let served = match must_refuse {
                 true => Err(Error::Unavailable.into()),
-                false => this.services.route(request, expiry).await,
+                false => this.services.route(request, taken).await,
             };
             let answer = match served {
                 Ok(response) => Ok(response),

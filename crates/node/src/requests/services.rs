@@ -4,6 +4,7 @@ use crate::{
     checks::Checks,
     cluster::{Coordination, Metrics, Reports},
     cx::Cx,
+    env::Taken,
     memory::Memory,
     purge::{self, Purges},
     reads,
@@ -16,7 +17,7 @@ use crate::{
     writes::{Attempt, Forwarder, Leader, spans},
 };
 use futures_util::{FutureExt, TryFutureExt, future::BoxFuture};
-use oncekv_types::{ClusterTime, Error, Formats, Key, NodeId, Request, Response, Span};
+use oncekv_types::{Error, Formats, Key, NodeId, Request, Response, Span};
 use oncekv_wire::{Op, Reply};
 use std::{sync::Arc, time::Duration};
 
@@ -78,15 +79,15 @@ impl Services {
     }
 
     /// Takes a client's request to whichever node can serve it.
-    pub(super) fn route(&self, request: Request, expiry: ClusterTime) -> BoxFuture<'_, Served<Response>> {
+    pub(super) fn route(&self, request: Request, taken: Taken) -> BoxFuture<'_, Served<Response>> {
         match request {
             // Apart, since a future is as large as its largest branch, and is copied as it is made.
-            Request::Write(write) => self.forwarder.write_before(write, expiry).map_ok(Response::Written).boxed(),
-            other => self.route_other(other, expiry).boxed(),
+            Request::Write(write) => self.forwarder.write_taken(write, taken).map_ok(Response::Written).boxed(),
+            other => self.route_other(other, taken).boxed(),
         }
     }
 
-    async fn route_other(&self, request: Request, expiry: ClusterTime) -> Served<Response> {
+    async fn route_other(&self, request: Request, taken: Taken) -> Served<Response> {
         let (key, who) = match request {
             Request::Write(_) => unreachable!("a write finds its own way"),
             Request::Status => return self.coordination.status().await,
@@ -96,7 +97,7 @@ impl Services {
             }
             Request::Scan { ref scan, .. } => self.cx.env(|env| scans::coordinator(env, &scan.span)),
             Request::List { ref scan, .. } => (scan.span.start.clone(), Who::Reader),
-            Request::DeleteSpan(delete) => return spans::forward(&self.cx, &self.router, delete, expiry).await,
+            Request::DeleteSpan(delete) => return spans::forward(&self.cx, &self.router, delete, taken).await,
             Request::Flush(key) => return Box::pin(self.forwarder.flush(key)).await,
             Request::StartCheck(ref span) | Request::DropBases(ref span) => (span.start.clone(), Who::Leader),
             Request::NextPage { ref cursor, .. } | Request::CloseScan(ref cursor) => {

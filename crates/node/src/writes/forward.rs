@@ -4,18 +4,17 @@ use super::{
     admission::WAIT_AT_MOST,
     flight::Flight,
     lead::{Attempt, Leader},
-    preconditions::has_expired,
 };
 use crate::{
     cx::Cx,
+    env::Taken,
     replicas::Fate,
     routing::{Lead, Router, Who, response},
     shipping::Inbox,
     task::{ANSWER_WITHIN, FIND_WITHIN, Fail, Served, Shared},
 };
 use oncekv_types::{
-    Change, ClusterTime, Condition, Error, Format, Key, Limit, Misfit, Moment, NodeId, Outcome, Request, Response,
-    Write,
+    Change, Condition, Error, Format, Key, Limit, Misfit, Moment, NodeId, Outcome, Request, Response, Write,
 };
 use oncekv_wire::{Op, Refusal};
 use std::{collections::BTreeMap, sync::Arc};
@@ -46,7 +45,7 @@ impl Forwarder {
 
     /// For a write of the node's own.
     pub async fn write(&self, write: Write) -> Served<Outcome> {
-        self.write_before(write, self.cx.env(|env| env.clock.expiry())).await
+        self.write_taken(write, self.cx.env(|env| env.clock.take(env.clock.back_at()))).await
     }
 
     pub async fn flush(&self, key: Key) -> Served<Response> {
@@ -56,7 +55,7 @@ impl Forwarder {
         Ok(if has_guards { Response::Done } else { Response::Absent })
     }
 
-    pub async fn write_before(&self, write: Write, expiry: ClusterTime) -> Served<Outcome> {
+    pub async fn write_taken(&self, write: Write, taken: Taken) -> Served<Outcome> {
         let (own_id, began) = self.cx.env(|env| (env.id, env.now.moment));
         let mut find_by = began + FIND_WITHIN;
         let mut refused_by = None;
@@ -70,10 +69,7 @@ impl Forwarder {
                 self.router.await_other_route(&write.key, lead, find_by).await?;
                 continue;
             }
-            // The leader decides this, but one of release 0.2.0 would not.
-            if self.cx.env(|env| has_expired(env, Some(expiry))) {
-                return Err(Error::Unavailable.into());
-            }
+            let expiry = self.cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable)?;
             if matches!(write.change, Change::Patch(_)) && self.cx.env(|env| env.formats.active() < Format::THIRD) {
                 return Ok(Outcome::Misfit(Misfit::OldFormat));
             }

@@ -8,7 +8,7 @@
 use super::{Leader, preconditions::has_expired};
 use crate::{
     cx::Cx,
-    env::Env,
+    env::{Env, Taken},
     reads,
     replicas::{Fate, Replicas, lost_receipts, receipts},
     routing::{Router, Who, response},
@@ -18,7 +18,7 @@ use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_storage::{Result, View};
 use oncekv_types::{
-    ClusterTime, DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, Request, Response, Span, Step, checksum,
+    DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, Request, Response, Span, Step, checksum,
 };
 use oncekv_wire::Op;
 use std::{
@@ -31,10 +31,11 @@ const STEP_KEYS_FACTOR: usize = 8;
 const ROOM_WITHIN: Duration = Duration::from_secs(2);
 
 /// The part of the node that a client gave the request to.
-pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan, expiry: ClusterTime) -> Served<Response> {
+pub async fn forward(cx: &Cx, router: &Router, delete: DeleteSpan, taken: Taken) -> Served<Response> {
     let (start, deadline) = (delete.span.start.clone(), cx.now() + FIND_WITHIN);
-    let op = Op::Client(Request::DeleteSpan(DeleteSpan { expiry: Some(expiry), ..delete }));
     router.find_leader(&start, deadline).await?;
+    let expiry = cx.env(|env| env.clock.expiry_of(taken)).ok_or(Error::Unavailable)?;
+    let op = Op::Client(Request::DeleteSpan(DeleteSpan { expiry: Some(expiry), ..delete }));
     match router.call(&start, Who::Leader, deadline, op).await {
         Ok((_, reply)) => response(reply),
         Err(fatal @ Fail::Disk(_)) => Err(fatal),

@@ -2,7 +2,7 @@
 
 use crate::{elections, failovers, fill, members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Shape, ms, secs};
-use oncekv_types::{Error, Key, Request, Space, Write};
+use oncekv_types::{Error, Key, Request, Space};
 use oncekv_wire::{Message, Op, Reply};
 use std::time::Duration;
 use std::{cell::Cell, rc::Rc};
@@ -171,79 +171,6 @@ fn a_node_with_a_stale_route_sends_no_write_to_one_that_is_leaving() {
         version(cluster.put(outsider, "k", 2000));
         (cluster.script.censor, cluster.script.orders) = (None, None);
     });
-}
-
-#[test]
-fn a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes() {
-    tell(Shape::default(), |cluster| {
-        cluster.kill(2);
-        cluster.machines[2].wall_skew_ms = 3_600_000;
-        let back_at = |cluster: &Cluster| [0, 1].map(|node| cluster.back_at(node));
-        let before = back_at(cluster);
-        cluster.start(2);
-        let early = Request::Write(cluster.write("k", Some(100)));
-        assert_eq!(cluster.call(2, early), Err(Error::Unavailable), "it would not have expired for an hour");
-        cluster.wait_until_healthy();
-        assert_eq!(back_at(cluster), before);
-        cluster.nodes().for_each(|node| _ = version(cluster.put(node, "k", 100)));
-    });
-}
-
-/// An open bug: see `journal/bugs/fast-clock-at-a-start.md`.
-#[test]
-#[should_panic(expected = "it refuses what was sent before")]
-fn nor_does_it_while_a_third_is_down() {
-    tell(Shape::default(), |cluster| {
-        cluster.kill(1);
-        cluster.kill(2);
-        cluster.machines[2].wall_skew_ms = 3_600_000;
-        let before = cluster.back_at(0);
-        cluster.start(2);
-        time_to_write(cluster, 0, "k");
-        assert_eq!(cluster.back_at(0), before, "it refuses what was sent before");
-    });
-}
-
-/// To the nodes that start, the frozen one looks just as it would if their own clocks were fast. `end` ends them, and
-/// `skew_ms` is then the error of the first one's clock.
-fn start_in_turn_beside_a_frozen_write(end: fn(&mut Cluster, usize), skew_ms: i64) {
-    let mut shape = Shape::default();
-    shape.settings.receipt_life = secs(20);
-    tell(shape, |cluster| {
-        let [leader, other, frozen] = members(cluster, "k");
-        let put = Request::Write(Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(100)) });
-        // No ping may wait for it, to give it the time.
-        cluster.script.censor = Some(Box::new(move |_, to, _| to == frozen));
-        cluster.pause(frozen, secs(80), true);
-        let thaws_at = cluster.now + secs(80);
-        let waiting = cluster.submit(frozen, put.clone());
-        version(cluster.call(leader, put));
-        let later = version(cluster.put(leader, "k", 200));
-        cluster.sleep(thaws_at - secs(1) - cluster.now);
-        [leader, other].into_iter().for_each(|node| end(cluster, node));
-        cluster.sleep(secs(1));
-        cluster.script.censor = None;
-        cluster.machines[leader].wall_skew_ms = skew_ms;
-        cluster.start(leader);
-        cluster.sleep(if skew_ms == 0 { secs(4) } else { ms(500) });
-        cluster.start(other);
-        _ = cluster.wait(waiting);
-        time_to_write(cluster, frozen, "other");
-        assert_eq!(version(cluster.get(leader, "k")), later, "it has applied late");
-    });
-}
-
-#[test]
-fn a_write_that_waited_in_a_frozen_node_stays_expired_when_the_others_start_in_turn() {
-    start_in_turn_beside_a_frozen_write(Cluster::kill, 0);
-    start_in_turn_beside_a_frozen_write(Cluster::cut_power, 0);
-}
-
-/// An open bug: see `journal/bugs/slow-start-revives-a-frozen-write.md`.
-#[test]
-#[should_panic(expected = "it has applied late")]
-fn so_it_does_if_the_first_starts_with_a_slow_clock() {
-    start_in_turn_beside_a_frozen_write(Cluster::kill, -3_600_000);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 mod ageing;
 mod catch_up;
 mod cleanup;
+mod clocks;
 mod damage;
 mod dates;
 mod dates_ahead;

@@ -194,7 +194,7 @@ pub const BUGS: [Bug; 36] = [
     },
     Bug {
         name: "take-a-change-from-before-a-pause",
-        edit: ("crates/node/src/requests/open.rs", "if request.may_change() &&", "if false &&"),
+        edit: ("crates/node/src/env/clock.rs", "self.back_at = self.moment.max(", "_ = self.moment.max("),
     },
     Bug {
         name: "propose-an-expired-change",

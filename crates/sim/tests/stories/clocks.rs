@@ -1,0 +1,151 @@
+//! Machines that start with wrong clocks, and writes that wait in one that is frozen with its clock.
+
+use crate::{members, tell, time_to_write, version};
+use oncekv_node::RequestId;
+use oncekv_sim::{Cluster, Shape, ms, secs};
+use oncekv_types::{Error, Request, Version, Write};
+use oncekv_wire::Message;
+use std::time::Duration;
+
+const HOUR_MS: i64 = 3_600_000;
+
+#[test]
+fn a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes() {
+    tell(Shape::default(), |cluster| {
+        cluster.kill(2);
+        cluster.machines[2].wall_skew_ms = HOUR_MS;
+        let back_at = |cluster: &Cluster| [0, 1].map(|node| cluster.back_at(node));
+        let before = back_at(cluster);
+        cluster.start(2);
+        let early = Request::Write(cluster.write("k", Some(100)));
+        assert_eq!(cluster.call(2, early), Err(Error::Unavailable), "it would not have expired for an hour");
+        cluster.wait_until_healthy();
+        assert_eq!(back_at(cluster), before);
+        cluster.nodes().for_each(|node| _ = version(cluster.put(node, "k", 100)));
+    });
+}
+
+/// An open bug: see `journal/bugs/fast-clock-at-a-start.md`.
+#[test]
+#[should_panic(expected = "it refuses what was sent before")]
+fn nor_does_it_while_a_third_is_down() {
+    tell(Shape::default(), |cluster| {
+        cluster.kill(1);
+        cluster.kill(2);
+        cluster.machines[2].wall_skew_ms = HOUR_MS;
+        let before = cluster.back_at(0);
+        cluster.start(2);
+        time_to_write(cluster, 0, "k");
+        assert_eq!(cluster.back_at(0), before, "it refuses what was sent before");
+    });
+}
+
+/// A put that waits in a frozen node, whose client has repeated it elsewhere and then overwritten the key.
+struct Frozen {
+    node: usize,
+    thaws_at: Duration,
+    waiting: Vec<RequestId>,
+    later: Version,
+}
+
+impl Frozen {
+    /// The `stopped` nodes start once it is frozen. It returns a second before the thaw, when the put's receipt has gone.
+    fn begin(cluster: &mut Cluster, node: usize, stopped: &[usize]) -> Self {
+        let put = Request::Write(Write { idempotency_key: Some("once".into()), ..cluster.write("k", Some(100)) });
+        // No ping may wait for it, to give it the time.
+        cluster.script.censor = Some(Box::new(move |_, to, _| to == node));
+        cluster.pause(node, secs(80), true);
+        let thaws_at = cluster.now + secs(80);
+        // Some are read as it thaws, and some a little later.
+        let waiting = Vec::from_iter((0..8).map(|_| cluster.submit(node, put.clone())));
+        stopped.iter().for_each(|&other| cluster.start(other));
+        let via = (node + 1) % 3;
+        time_to_write(cluster, via, "other");
+        version(cluster.call(via, put));
+        let later = version(cluster.put(via, "k", 200));
+        cluster.sleep(thaws_at - secs(1) - cluster.now);
+        Self { node, thaws_at, waiting, later }
+    }
+
+    fn thaw(&self, cluster: &mut Cluster) {
+        cluster.sleep(self.thaws_at - cluster.now);
+        cluster.script.censor = None;
+    }
+
+    fn assert_expired(self, cluster: &mut Cluster) {
+        self.waiting.into_iter().for_each(|id| _ = cluster.wait(id));
+        time_to_write(cluster, self.node, "other");
+        assert_eq!(version(cluster.get(self.node, "k")), self.later, "it has applied late");
+    }
+}
+
+fn short_receipts() -> Shape {
+    let mut shape = Shape::default();
+    shape.settings.receipt_life = secs(20);
+    shape
+}
+
+/// To the nodes that start, the frozen one looks just as it would if their own clocks were fast. `end` ends them, and
+/// `skew_ms` is then the error of the first one's clock.
+fn start_in_turn_beside_a_frozen_write(end: fn(&mut Cluster, usize), skew_ms: i64) {
+    tell(short_receipts(), |cluster| {
+        let [leader, other, node] = members(cluster, "k");
+        let frozen = Frozen::begin(cluster, node, &[]);
+        [leader, other].into_iter().for_each(|node| end(cluster, node));
+        frozen.thaw(cluster);
+        cluster.machines[leader].wall_skew_ms = skew_ms;
+        cluster.start(leader);
+        cluster.sleep(if skew_ms == 0 { secs(4) } else { ms(500) });
+        cluster.start(other);
+        frozen.assert_expired(cluster);
+    });
+}
+
+#[test]
+fn a_write_that_waited_in_a_frozen_node_stays_expired_when_the_others_start_in_turn() {
+    start_in_turn_beside_a_frozen_write(Cluster::kill, 0);
+    start_in_turn_beside_a_frozen_write(Cluster::cut_power, 0);
+}
+
+/// An open bug: see `journal/bugs/slow-start-revives-a-frozen-write.md`.
+#[test]
+#[should_panic(expected = "it has applied late")]
+fn so_it_does_if_the_first_starts_with_a_slow_clock() {
+    start_in_turn_beside_a_frozen_write(Cluster::kill, -HOUR_MS);
+}
+
+/// It never falls behind the others, so it doesn't leap.
+fn start_alone_with_a_fast_clock_and_freeze(cluster: &mut Cluster) -> Frozen {
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.machines[2].wall_skew_ms = HOUR_MS;
+    cluster.start(2);
+    // That settles its time.
+    assert_eq!(cluster.put(2, "other", 100), Err(Error::Unavailable));
+    Frozen::begin(cluster, 2, &[0, 1])
+}
+
+#[test]
+fn so_it_does_if_the_frozen_node_had_started_alone_with_a_fast_clock() {
+    tell(short_receipts(), |cluster| {
+        let frozen = start_alone_with_a_fast_clock_and_freeze(cluster);
+        frozen.thaw(cluster);
+        frozen.assert_expired(cluster);
+    });
+}
+
+/// As its pings do that leave just before its time is settled.
+#[test]
+fn even_if_the_first_pings_of_that_node_give_no_time() {
+    tell(short_receipts(), |cluster| {
+        let frozen = start_alone_with_a_fast_clock_and_freeze(cluster);
+        frozen.thaw(cluster);
+        cluster.script.alter = Some(Box::new(|to, message| match message {
+            Message::Ping { time, .. } if to != 2 => *time = None,
+            _ => {}
+        }));
+        cluster.script.censor = Some(Box::new(|from, _, message| from == 2 && matches!(message, Message::Pong { .. })));
+        cluster.sleep(secs(1));
+        cluster.script = Default::default();
+        frozen.assert_expired(cluster);
+    });
+}
