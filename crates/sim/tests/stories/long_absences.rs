@@ -3,7 +3,42 @@
 use crate::{fill, forced::restart, members, tell, time_to_write, version};
 use oncekv_placement::rescue;
 use oncekv_sim::{Cluster, Cut, Shape, ms, secs};
-use oncekv_types::{Error, Key, Request, Response, Route};
+use oncekv_types::{Error, Key, Request, Response, Route, Version};
+use std::time::Duration;
+
+/// Puts `k`, and waits until all members have it.
+fn write_everywhere(cluster: &mut Cluster, via: usize) -> Version {
+    let written = version(cluster.put(via, "k", 9000));
+    cluster.sleep(secs(1));
+    written
+}
+
+/// Gives every node some ranges.
+fn spread_keys(cluster: &mut Cluster) {
+    fill(cluster, 0, 0..48, 9000);
+    cluster.sleep(secs(30));
+    cluster.wait_until_healthy();
+}
+
+/// Node 0 is back afterwards. Returns when they were lost.
+fn lose_two_that_had_suspended_n0(cluster: &mut Cluster) -> Duration {
+    cluster.kill(0);
+    cluster.sleep(secs(70));
+    [1, 2].into_iter().for_each(|node| cluster.destroy(node));
+    cluster.start(0);
+    cluster.now
+}
+
+/// After `wait`, recovers on `survivor` and writes there, while the others hang.
+fn recover_unheard(cluster: &mut Cluster, survivor: usize, wait: Duration) {
+    // Or the news of the recovery would be waiting for them.
+    cluster.isolate(survivor, Cut::Drop);
+    cluster.sleep(wait);
+    // A preview that is asked of a node that hangs gets no answer.
+    let rescues = cluster.preview_recovery_at(survivor).unwrap();
+    rescues.iter().for_each(|rescue| assert_eq!(cluster.call(survivor, rescue.request()), Ok(Response::Done)));
+    time_to_write(cluster, survivor, "k");
+}
 
 /// Recovers on `survivor`, and writes there. The lost nodes then `come_back` while it is silent, and must serve nothing.
 fn return_beside_a_silent_survivor(cluster: &mut Cluster, survivor: usize, come_back: impl Fn(&mut Cluster, usize)) {
@@ -33,8 +68,7 @@ fn return_beside_a_silent_survivor(cluster: &mut Cluster, survivor: usize, come_
 #[test]
 fn disks_that_were_given_up_take_no_silence_for_permission() {
     tell(Shape::default(), |cluster| {
-        version(cluster.put(0, "k", 9000));
-        cluster.sleep(secs(1));
+        write_everywhere(cluster, 0);
         [1, 2].into_iter().for_each(|node| cluster.give_up(node));
         return_beside_a_silent_survivor(cluster, 0, restart);
     });
@@ -43,12 +77,8 @@ fn disks_that_were_given_up_take_no_silence_for_permission() {
 #[test]
 fn nor_do_two_that_had_suspended_the_survivor_and_then_lost_power() {
     tell(Shape::default(), |cluster| {
-        version(cluster.put(0, "k", 9000));
-        cluster.sleep(secs(1));
-        cluster.kill(0);
-        cluster.sleep(secs(70));
-        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
-        cluster.start(0);
+        write_everywhere(cluster, 0);
+        lose_two_that_had_suspended_n0(cluster);
         return_beside_a_silent_survivor(cluster, 0, restart);
     });
 }
@@ -56,13 +86,8 @@ fn nor_do_two_that_had_suspended_the_survivor_and_then_lost_power() {
 #[test]
 fn nor_do_two_whose_clocks_both_stood_still() {
     tell(Shape::default(), |cluster| {
-        version(cluster.put(0, "k", 9000));
-        cluster.sleep(secs(1));
-        cluster.kill(0);
-        cluster.sleep(secs(70));
-        let lost_at = cluster.now;
-        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
-        cluster.start(0);
+        write_everywhere(cluster, 0);
+        let lost_at = lose_two_that_had_suspended_n0(cluster);
         return_beside_a_silent_survivor(cluster, 0, |cluster, node| {
             cluster.machines[node].wall_skew_ms = -((cluster.now - lost_at).as_millis() as i64);
             restart(cluster, node);
@@ -74,11 +99,7 @@ fn nor_do_two_whose_clocks_both_stood_still() {
 fn a_lost_node_whose_clock_stood_still_goes_by_its_fellows() {
     for head_start in [secs(0), secs(20)] {
         tell(Shape::default(), |cluster| {
-            cluster.kill(0);
-            cluster.sleep(secs(70));
-            let lost_at = cluster.now;
-            [1, 2].into_iter().for_each(|node| cluster.destroy(node));
-            cluster.start(0);
+            let lost_at = lose_two_that_had_suspended_n0(cluster);
             cluster.sleep(rescue::WAIT);
             cluster.recover_and_accept();
             version(cluster.put(0, "k", 9000));
@@ -97,17 +118,10 @@ fn a_lost_node_whose_clock_stood_still_goes_by_its_fellows() {
 fn nor_do_two_that_only_hung() {
     tell(Shape::default(), |cluster| {
         let [leader, follower, survivor] = members(cluster, "k");
-        version(cluster.put(leader, "k", 9000));
-        cluster.sleep(secs(1));
+        write_everywhere(cluster, leader);
         let woken_at = cluster.now + secs(300);
         [leader, follower].into_iter().for_each(|node| cluster.pause(node, secs(300), false));
-        // Or the news of the recovery would be waiting for them.
-        cluster.isolate(survivor, Cut::Drop);
-        cluster.sleep(rescue::WAIT);
-        // A preview that is asked of a node that hangs gets no answer.
-        let rescues = cluster.preview_recovery_at(survivor).unwrap();
-        rescues.iter().for_each(|rescue| assert_eq!(cluster.call(survivor, rescue.request()), Ok(Response::Done)));
-        time_to_write(cluster, survivor, "k");
+        recover_unheard(cluster, survivor, rescue::WAIT);
         cluster.sleep(woken_at - cluster.now + secs(1));
         for node in [leader, follower] {
             assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
@@ -118,8 +132,7 @@ fn nor_do_two_that_only_hung() {
 #[test]
 fn two_that_were_away_for_long_serve_once_an_empty_node_takes_the_third_ones_name() {
     tell(Shape::default(), |cluster| {
-        let written = version(cluster.put(0, "k", 9000));
-        cluster.sleep(secs(1));
+        let written = write_everywhere(cluster, 0);
         cluster.nodes().for_each(|node| cluster.kill(node));
         cluster.sleep(rescue::LONG_ABSENCE);
         [0, 1].into_iter().for_each(|node| cluster.start(node));
@@ -133,8 +146,7 @@ fn two_that_were_away_for_long_serve_once_an_empty_node_takes_the_third_ones_nam
 #[test]
 fn one_that_was_away_for_long_needs_only_a_member_that_stayed() {
     tell(Shape::default(), |cluster| {
-        let written = version(cluster.put(0, "k", 9000));
-        cluster.sleep(secs(1));
+        let written = write_everywhere(cluster, 0);
         [1, 2].into_iter().for_each(|node| cluster.kill(node));
         cluster.sleep(rescue::WAIT);
         cluster.start(1);
@@ -147,8 +159,7 @@ fn one_that_was_away_for_long_needs_only_a_member_that_stayed() {
 #[test]
 fn a_stop_and_a_pause_as_the_node_starts_are_one_absence() {
     tell(Shape::default(), |cluster| {
-        version(cluster.put(0, "k", 9000));
-        cluster.sleep(secs(1));
+        write_everywhere(cluster, 0);
         [1, 2].into_iter().for_each(|node| cluster.kill(node));
         cluster.sleep(secs(50));
         let woken_at = cluster.now + secs(58);
@@ -156,12 +167,7 @@ fn a_stop_and_a_pause_as_the_node_starts_are_one_absence() {
             cluster.start(node);
             cluster.pause(node, secs(58), false);
         }
-        // Or the news of the recovery would be waiting for them.
-        cluster.isolate(0, Cut::Drop);
-        cluster.sleep(rescue::WAIT - secs(50));
-        let rescues = cluster.preview_recovery_at(0).unwrap();
-        rescues.iter().for_each(|rescue| assert_eq!(cluster.call(0, rescue.request()), Ok(Response::Done)));
-        time_to_write(cluster, 0, "k");
+        recover_unheard(cluster, 0, rescue::WAIT - secs(50));
         cluster.sleep(woken_at - cluster.now + secs(3));
         for node in [1, 2] {
             assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
@@ -173,12 +179,8 @@ fn a_stop_and_a_pause_as_the_node_starts_are_one_absence() {
 #[test]
 fn an_empty_node_does_not_vouch_for_a_disk_that_was_given_up() {
     tell(Shape::default(), |cluster| {
-        version(cluster.put(0, "k", 9000));
-        cluster.sleep(secs(1));
-        cluster.kill(0);
-        cluster.sleep(secs(70));
-        [1, 2].into_iter().for_each(|node| cluster.destroy(node));
-        cluster.start(0);
+        write_everywhere(cluster, 0);
+        lose_two_that_had_suspended_n0(cluster);
         return_beside_a_silent_survivor(cluster, 0, |cluster, node| match node {
             2 if cluster.machines[node].destroyed => cluster.take_over(node),
             _ => restart(cluster, node),
@@ -188,12 +190,9 @@ fn an_empty_node_does_not_vouch_for_a_disk_that_was_given_up() {
 
 /// Gives up all members of the range of `k`. Returns the lost nodes and the others.
 fn lose_every_member(cluster: &mut Cluster) -> ([usize; 3], Vec<usize>) {
-    fill(cluster, 0, 0..48, 9000);
-    cluster.sleep(secs(30));
-    cluster.wait_until_healthy();
+    spread_keys(cluster);
     let lost = members(cluster, "k");
-    version(cluster.put(0, "k", 9000));
-    cluster.sleep(secs(1));
+    write_everywhere(cluster, 0);
     lost.into_iter().for_each(|node| cluster.give_up(node));
     cluster.sleep(rescue::WAIT);
     (lost, cluster.nodes().filter(|node| !lost.contains(node)).collect())
@@ -259,9 +258,7 @@ fn one_survivor_of_five_is_too_few_though_new_nodes_have_joined() {
 fn a_cold_start_waits_for_no_single_stranger_of_five() {
     for is_repaired in [false, true] {
         tell(Shape { nodes: 5, ..Shape::tiny() }, |cluster| {
-            fill(cluster, 0, 0..48, 9000);
-            cluster.sleep(secs(30));
-            cluster.wait_until_healthy();
+            spread_keys(cluster);
             let members = members(cluster, "k");
             let written = version(cluster.put(0, "k", 9000));
             let dead = cluster.nodes().find(|node| !members.contains(node)).unwrap();
@@ -282,12 +279,9 @@ fn a_cold_start_waits_for_no_single_stranger_of_five() {
 fn nor_do_nodes_that_had_rebuilt_the_survivor_s_replicas_elsewhere() {
     for nodes in [3, 4] {
         tell(Shape { nodes, ..Shape::tiny() }, |cluster| {
-            fill(cluster, 0, 0..48, 9000);
-            cluster.sleep(secs(30));
-            cluster.wait_until_healthy();
+            spread_keys(cluster);
             let [survivor, ..] = members(cluster, "k");
-            version(cluster.put(0, "k", 9000));
-            cluster.sleep(secs(1));
+            write_everywhere(cluster, 0);
             cluster.isolate(survivor, Cut::Drop);
             cluster.sleep(secs(3));
             let spare = cluster.join();
@@ -312,9 +306,7 @@ fn a_quick_reboot_of_all_waits_for_a_dead_keeper_until_an_empty_node_has_its_nam
         let mut shape = Shape { nodes, ..Shape::tiny() };
         shape.settings.repair_after = secs(if is_repaired { 20 } else { 600 });
         tell(shape, |cluster| {
-            fill(cluster, 0, 0..48, 9000);
-            cluster.sleep(secs(30));
-            cluster.wait_until_healthy();
+            spread_keys(cluster);
             let members = members(cluster, "k");
             let written = version(cluster.put(0, "k", 9000));
             let dead = cluster.nodes().find(|node| !members.contains(node)).unwrap_or(members[2]);
@@ -340,9 +332,7 @@ fn a_quick_reboot_of_all_waits_for_a_dead_keeper_until_an_empty_node_has_its_nam
 fn a_cold_start_does_not_wait_for_a_keeper_that_was_forgotten() {
     for is_forgotten_in_absence in [false, true] {
         tell(Shape { nodes: 4, ..Shape::tiny() }, |cluster| {
-            fill(cluster, 0, 0..48, 9000);
-            cluster.sleep(secs(30));
-            cluster.wait_until_healthy();
+            spread_keys(cluster);
             let written = version(cluster.put(0, "k", 9000));
             cluster.kill(3);
             cluster.sleep(secs(90));

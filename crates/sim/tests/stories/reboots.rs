@@ -2,7 +2,7 @@
 
 use crate::{fill, members, route, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Cut, Load, Media, Shape, ms, secs};
-use oncekv_types::{Error, Key};
+use oncekv_types::{Error, Key, Version};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{cell::Cell, rc::Rc};
 
@@ -23,6 +23,18 @@ fn many_ranges(nodes: usize) -> Shape {
     shape
 }
 
+fn fill_and_lose_n1(cluster: &mut Cluster) {
+    fill(cluster, 0, 0..40, 9000);
+    cluster.sleep(secs(10));
+    cluster.cut_power(1);
+}
+
+fn suspend_and_write(cluster: &mut Cluster, dead: usize, via: usize) -> Version {
+    cluster.kill(dead);
+    cluster.sleep(secs(60));
+    version(cluster.put(via, "k", 9000))
+}
+
 fn serves_all(cluster: &mut Cluster, node: usize) {
     for key in (0..40).map(Load::key) {
         assert!(time_to_write(cluster, node, &key) < secs(4));
@@ -34,9 +46,7 @@ fn serves_all(cluster: &mut Cluster, node: usize) {
 fn once_a_node_has_been_silent_for_a_minute_the_others_may_reboot_in_turn() {
     for nodes in [3, 5] {
         tell(many_ranges(nodes), |cluster| {
-            fill(cluster, 0, 0..40, 9000);
-            cluster.sleep(secs(10));
-            cluster.cut_power(1);
+            fill_and_lose_n1(cluster);
             cluster.sleep(secs(60));
             for node in cluster.nodes().filter(|&node| node != 1) {
                 reboot(cluster, node);
@@ -94,9 +104,7 @@ fn a_disk_from_before_the_suspension_makes_no_majority_with_the_suspended_node()
     tell(Shape::default(), |cluster| {
         let [a, b, c] = members(cluster, "k");
         let image = cluster.image(b);
-        cluster.kill(c);
-        cluster.sleep(secs(60));
-        let written = version(cluster.put(a, "k", 9000));
+        let written = suspend_and_write(cluster, c, a);
         cluster.kill(a);
         cluster.swap_disk(b, Some(image));
         [b, c].into_iter().for_each(|node| cluster.start(node));
@@ -113,9 +121,7 @@ fn a_disk_from_before_the_suspension_makes_no_majority_with_the_suspended_node()
 fn if_a_second_node_dies_during_a_suspension_an_empty_one_in_its_place_loses_nothing() {
     tell(Shape::default(), |cluster| {
         let [a, b, c] = members(cluster, "k");
-        cluster.kill(c);
-        cluster.sleep(secs(60));
-        let written = version(cluster.put(a, "k", 9000));
+        let written = suspend_and_write(cluster, c, a);
         cluster.destroy(a);
         cluster.start(c);
         assert_eq!(cluster.get(b, "k"), Err(Error::Unavailable));
@@ -129,9 +135,7 @@ fn if_a_second_node_dies_during_a_suspension_an_empty_one_in_its_place_loses_not
 fn clean_reboots_wait_for_no_node_that_has_just_crashed() {
     for nodes in [3, 5] {
         tell(many_ranges(nodes), |cluster| {
-            fill(cluster, 0, 0..40, 9000);
-            cluster.sleep(secs(10));
-            cluster.cut_power(1);
+            fill_and_lose_n1(cluster);
             cluster.sleep(secs(3));
             for node in [0, 2, 0] {
                 stop(cluster, node);
@@ -151,6 +155,21 @@ fn park(cluster: &mut Cluster, [a, b, c]: [usize; 3]) -> Media {
     cluster.image(b)
 }
 
+/// B and C write while A is cut off. B then goes back to its parked disk, which must make no majority with A.
+fn write_and_put_back(cluster: &mut Cluster, [a, b, c]: [usize; 3], image: Media) {
+    let written = version(cluster.put(b, "k", 9000));
+    cluster.kill(c);
+    cluster.swap_disk(b, Some(image));
+    cluster.heal_network();
+    cluster.start(b);
+    for node in [a, b] {
+        assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
+    }
+    cluster.end_faults();
+    cluster.wait_until_healthy();
+    assert_eq!(version(cluster.get(b, "k")), written);
+}
+
 #[test]
 fn a_cleanly_stopped_disk_is_vouched_for_only_once() {
     tell(Shape::default(), |cluster| {
@@ -161,18 +180,7 @@ fn a_cleanly_stopped_disk_is_vouched_for_only_once() {
         cluster.wait_until_healthy();
         cluster.isolate(a, Cut::Drop);
         time_to_write(cluster, b, "other");
-        let written = version(cluster.put(b, "k", 9000));
-
-        cluster.kill(c);
-        cluster.swap_disk(b, Some(image));
-        cluster.heal_network();
-        cluster.start(b);
-        for node in [a, b] {
-            assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
-        }
-        cluster.end_faults();
-        cluster.wait_until_healthy();
-        assert_eq!(version(cluster.get(b, "k")), written);
+        write_and_put_back(cluster, [a, b, c], image);
     });
 }
 
@@ -186,18 +194,7 @@ fn once_the_crashed_node_is_back_a_cleanly_stopped_one_needs_no_trustee_and_a_co
         cluster.isolate(a, Cut::Drop);
         cluster.start(b);
         assert!(time_to_write(cluster, b, "other") < secs(6));
-        let written = version(cluster.put(b, "k", 9000));
-
-        cluster.kill(c);
-        cluster.swap_disk(b, Some(image));
-        cluster.heal_network();
-        cluster.start(b);
-        for node in [a, b] {
-            assert_eq!(cluster.get(node, "k"), Err(Error::Unavailable));
-        }
-        cluster.end_faults();
-        cluster.wait_until_healthy();
-        assert_eq!(version(cluster.get(b, "k")), written);
+        write_and_put_back(cluster, [a, b, c], image);
     });
 }
 
