@@ -270,8 +270,6 @@ Of seeds 0 to 99,999, all but seven passed, and none gave a wrong answer. The se
 Seed 1115 had once failed as `never quiet`, on a build whose source was not kept, and passed when it was replayed on the next. About 20,000 of these runs
 had that check, as did 2,200 earlier ones with small disks, and none failed it. So it is no longer listed as a known issue, though its cause was never found.
 
-## Seed 66706 on `1d6ec518` (open)
+## Seed 66706 on `1d6ec518`
 
-Of about 79,000 seeds, this one fails, as `AppliedTwice`. It also fails with that commit's own change undone. A node's clock jumps, and the node is restarted and, 0.7 s later,
-paused for 12 minutes. A keyed put waits in it, is repeated elsewhere, and applies again when the node wakes. All four nodes then log that they may have been away.
-The cause has not been traced. A story with a fast clock and a pause at a start did not show it, so it has no test but that seed on that commit.
+Of about 79,000 seeds, this one failed, as `AppliedTwice`: see [its entry](bugs/absence-without-a-leap.md). A log of the time in each ping and pong showed the cause.
