@@ -30,6 +30,8 @@ after each crash, with the lost nodes started empty after the third reboot. `sim
 1. As before the fix: with the same chance of a crash in the forcing of each lost range, and the lost nodes dead, a recovery gets through within 90 s in all.
    Only if crashes end more than six tries does it get 15 s for each. The fixed limit was wrong there: each try waits 10 to 13 s by design, and a story of fifty ranges met eight crashes,
    and missed 90 s with no range forced twice. Such stories had passed by the luck of their dice.
+   We tried the fixed limit again later. 3,000 seeds met it, as their ranges are few, but `it_does_so_before_an_upgrade_is_finished_too` again met eight crashes and missed it. A crash
+   comes with every tenth forced range, so their number has no bound, and each costs the operator's own pause and a preview that must wait for the dead. The allowance stays.
 2. A range that this has made is offered again only if one of its members has rebooted, and then with its copy kept.
 3. After up to two repeats with crashes in every step, a repeat leaves no range waiting within 90 s, the lost nodes still dead. Only the ranges that it forces again are spared crashes.
 
