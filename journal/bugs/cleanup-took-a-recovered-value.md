@@ -11,10 +11,7 @@ look at its key, since "it has never been a value". Release 0.2.0's collector ha
 **Fix.** All three go through `end_open`, which looks at the key, and settles the bundle if it is the value there. A plain put whose survivor had missed only its seal lost its pieces too, with no abort.
 The reverse case is mended too: a manifest that comes back finds its record's wait over and its last readers fixed, so the collector restarts that wait.
 
-**What stays open.** If the record is lost altogether and every piece survives, nothing names the key, and the pieces are deleted. That takes a range
-that ends between the two, and loses the record's very first write. `recover` and `verify` name the value.
-`a_value_whose_record_is_lost_keeps_its_pieces` shows it, and is expected to fail. Pieces could name their key, but that changes every large put, and leaves a
-deleted key's name where `purge` finds no record of it. `recover` could write the record again, but its walk may take hours, and a collector comes within seconds.
+A record that is [lost altogether](lost-record-took-its-pieces.md) needed another fix.
 
 **Cost.** One lookup for each put or upload that is given up.
 

@@ -231,7 +231,7 @@ impl Round<'_> {
     /// Returns what to remember, if the bundle is a suspect.
     async fn visit(&self, bundle: BundleId, met: Met, before: Option<Suspect>) -> Result<Option<Suspect>, Error> {
         let Some(Found { record, item }) = self.store.record(bundle).await? else {
-            return self.store.delete_runs(bundle, met.runs).await.map(|()| None);
+            return self.store.collect_strays(bundle, met.runs).await.map(|()| None);
         };
         let is_due = bundle.0.wrapping_add(self.walks).is_multiple_of(WALKS_BETWEEN_PRUNINGS);
         if record.phase == Phase::Settled && is_due {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | The client's | A [`Manifest`]. The attribute `oncekv-pieces` has the bundle's id, the size and the checksum |
 //! | `large/BUNDLE` | A [`Record`] |
-//! | `large/BUNDLE/RUN.NUMBER` | A piece |
+//! | `large/BUNDLE/RUN.NUMBER` | A piece. From format 4 on, its attribute `object` has the name of the client's key |
 //! | `large-hold/ID`, `large-hold/scan/SCAN` | A [`Cover`](crate::cover::Cover): the keys whose replaced values someone is still reading. A scan's attribute `cursor` has its node and id |
 //! | `large-hold/scan/cohort.NUMBER` | A cover of all keys, for a [`Cohort`] |
 //!
@@ -23,6 +23,7 @@ const PIECE: u64 = PIECE_BYTES as u64;
 const SUMMARY: &str = oncekv_types::PIECES;
 /// The attribute in which collectors count the seconds for which a record or a keep-alive has stood unchanged.
 pub(crate) const ROUNDS: &str = "rounds";
+const OBJECT: &str = "object";
 const CURSOR: &str = "cursor";
 const BUNDLES: &str = "large/";
 const SCAN_KEEP_ALIVES: &str = "large-hold/scan/";
@@ -232,6 +233,15 @@ impl FromStr for BundleId {
     fn from_str(text: &str) -> Result<Self, ParseIntError> {
         u128::from_str_radix(text, 16).map(Self)
     }
+}
+
+pub(crate) fn piece_attributes(object: &Key) -> Attributes {
+    [(OBJECT.into(), object.name().into())].into()
+}
+
+/// The only key whose manifest may name this piece. `None` if it is from before format 4.
+pub(crate) fn object_of(piece: &Item) -> Option<Key> {
+    piece.attributes.get(OBJECT).map(|name| Key::new(Space::User, name))
 }
 
 pub(crate) fn all_bundles() -> Span {

@@ -9,6 +9,7 @@
 //! | A piece never changes, so a reader gets one whole version or fails | `layout.rs` |
 //! | A bundle's record is written before its pieces, and deleted before them | `bundle.rs`, `collect.rs` |
 //! | A record is deleted only once no manifest names it, and none still can | `bundle.rs`, `collect.rs` |
+//! | Pieces that have lost their record stay while a manifest names them | `strays.rs` |
 //! | A replaced value stays while those who began to read it go on | `keep_alive.rs`, `cohorts.rs`, `prune.rs` |
 //! | A scan begins no value that a collector may still take | `scans.rs` |
 //! | A repeat meets its receipt, however long its body takes | `attempts.rs` |
@@ -30,6 +31,7 @@ mod purge;
 mod read;
 mod rounds;
 mod scans;
+mod strays;
 mod write;
 
 pub use attempts::{ATTEMPTS_WITHIN, FIRST_LOOK_WITHIN};

@@ -61,7 +61,7 @@ impl Store {
 
     async fn collect(&self, bundle: BundleId, runs: Vec<u64>) -> Result<Option<Doubt>, Error> {
         let Some(Found { record, .. }) = self.record(bundle).await? else {
-            return self.delete_runs(bundle, runs).await.map(|()| None);
+            return self.collect_strays(bundle, runs).await.map(|()| None);
         };
         if record.phase == Phase::Settled {
             match self.is_current(bundle, &record).await? {

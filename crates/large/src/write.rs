@@ -4,11 +4,12 @@ use crate::{
     Body, BundleId, Digest, Large, Manifest, PIECE_BYTES, ReceiveError, Run, Staged,
     bundle::Draft,
     calls::{Store, patiently},
+    layout,
 };
 use bytes::Bytes;
 use futures_util::Stream;
 use oncekv_gate::{Reservation, UploadError};
-use oncekv_types::{Condition, Error, Key, MAX_VALUE_BYTES, Value, format};
+use oncekv_types::{Attributes, Change, Condition, Error, Format, Key, MAX_VALUE_BYTES, Value, format};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -26,6 +27,8 @@ struct RunWriter<'a> {
     large: &'a Large,
     /// `None` for a repeat, whose body is only summed up.
     bundle: Option<BundleId>,
+    /// Those of each piece.
+    attributes: Attributes,
     id: u64,
     size_bytes: u64,
     checksum: crc_fast::Digest,
@@ -37,11 +40,14 @@ struct RunWriter<'a> {
 }
 
 impl<'a> RunWriter<'a> {
-    fn new(large: &'a Large, bundle: Option<BundleId>, id: u64) -> Self {
+    fn new(large: &'a Large, object: &Key, bundle: Option<BundleId>, id: u64) -> Self {
         let checksum = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+        // An audit relies on the name, which a collector of release 0.3.0 would not heed.
+        let is_named = large.gate.format() >= Format::FOURTH;
         Self {
             large,
             bundle,
+            attributes: if is_named { layout::piece_attributes(object) } else { Attributes::new() },
             id,
             size_bytes: 0,
             checksum,
@@ -65,9 +71,11 @@ impl<'a> RunWriter<'a> {
                 let (store, reservation) = (self.large.store.clone(), reservation.clone());
                 let weight_bytes = piece.bytes().len().max(LEAST_PIECE_BYTES);
                 self.under_way_bytes += weight_bytes;
+                let attributes = self.attributes.clone();
+                let put = Change::Put { value: piece, attributes, modified_unix_ms: None, guard: None };
                 self.under_way.spawn(async move {
                     let _reservation = reservation;
-                    patiently(PATIENCE, || store.put(&key, piece.clone(), Condition::default()))
+                    patiently(PATIENCE, || store.write(&key, put.clone(), Condition::default()))
                         .await
                         .map(|_| weight_bytes)
                 });
@@ -213,7 +221,7 @@ impl Large {
         D: Digest,
     {
         let draft = self.draft_unless_repeat(object).await?;
-        let mut writer = RunWriter::new(self, draft.as_ref().map(Draft::bundle), ONLY_RUN);
+        let mut writer = RunWriter::new(self, object, draft.as_ref().map(Draft::bundle), ONLY_RUN);
         writer.push(first, reservation).await?;
         let digest = writer.push_rest(&mut body, digest).await?;
         self.note_digest(writer.digest.digest());
@@ -237,7 +245,7 @@ impl Large {
         let mut digest = digest.fed(list).await;
         drop(reservation);
         let draft = self.draft_unless_repeat(object).await?;
-        let (mut writer, mut runs) = (RunWriter::new(self, draft.as_ref().map(Draft::bundle), 0), Vec::new());
+        let (mut writer, mut runs) = (RunWriter::new(self, object, draft.as_ref().map(Draft::bundle), 0), Vec::new());
         for size_bytes in sizes {
             digest = writer.push_next(&mut body, size_bytes, digest).await?;
             runs.push(writer.end_run());
@@ -266,9 +274,10 @@ impl Large {
         }
     }
 
-    /// Writes a body as a new run of an open bundle.
+    /// Writes a body as a new run of a bundle that is open for `object`.
     pub async fn write_run<E, S, D>(
         &self,
+        object: &Key,
         bundle: BundleId,
         mut body: Body<S>,
         digest: D,
@@ -279,15 +288,15 @@ impl Large {
     {
         let run = Run { id: rand::random(), size_bytes: 0, checksum: 0 };
         let mut written = WrittenRun { store: self.store.clone(), bundle, run, is_kept: false };
-        let mut writer = RunWriter::new(self, (!self.is_repeat().await?).then_some(bundle), run.id);
+        let mut writer = RunWriter::new(self, object, (!self.is_repeat().await?).then_some(bundle), run.id);
         let digest = writer.push_rest(&mut body, digest).await?;
         written.run = writer.finish().await?;
         Ok((written, digest))
     }
 
     /// Writes bytes that are in memory as a run. The same `id` must always come with the same bytes.
-    pub async fn write_bytes(&self, bundle: BundleId, id: u64, bytes: Bytes) -> Result<Run, Error> {
-        let mut writer = RunWriter::new(self, Some(bundle), id);
+    pub async fn write_bytes(&self, object: &Key, bundle: BundleId, id: u64, bytes: Bytes) -> Result<Run, Error> {
+        let mut writer = RunWriter::new(self, object, Some(bundle), id);
         writer.push(bytes, ()).await?;
         writer.finish().await
     }

@@ -57,7 +57,7 @@ async fn a_range_reads_only_its_pieces_and_runs_that_are_not_named_go() {
     let (bundle, mut runs) = (node.large.open_bundle(&key(), &keeper).await.unwrap(), Vec::new());
     let parts = [bytes(1, 2 * MIB + 3), bytes(2, 0), bytes(3, MIB), bytes(4, 7), bytes(5, 3 * MIB)];
     for part in &parts {
-        runs.push(node.large.write_run(bundle, body(part, true), NoDigest).await.unwrap().0.keep());
+        runs.push(node.large.write_run(&key(), bundle, body(part, true), NoDigest).await.unwrap().0.keep());
     }
     pass(3600).await;
     runs.pop();
@@ -251,7 +251,8 @@ async fn collecting_now_leaves_no_piece_of_a_writer_that_died_at_any_call() {
 async fn collecting_now_prunes_a_value_that_was_committed_twice_at_once() {
     let (node, keeper) = (Process::alone(), Key::new(Space::Internal, "upload"));
     let bundle = node.large.open_bundle(&key(), &keeper).await.unwrap();
-    let write_run = async |seed| node.large.write_run(bundle, body(&bytes(seed, MIB), true), NoDigest).await.unwrap();
+    let write_run =
+        async |seed| node.large.write_run(&key(), bundle, body(&bytes(seed, MIB), true), NoDigest).await.unwrap();
     let manifest = Manifest { runs: vec![write_run(1).await.0.keep()] };
     write_run(2).await.0.keep();
     let late = node.delay_manifest(node.large.stage(bundle, manifest.clone())).await;

@@ -199,7 +199,7 @@ async fn a_reader_keeps_the_parts_that_a_second_completion_left_out() {
     let node = Process::start();
     let bundle = node.large.open_bundle(&key(), &Key::new(Space::Internal, "upload")).await.unwrap();
     let manifest = async |seed| {
-        let (run, _) = node.large.write_run(bundle, body(&bytes(seed, SIZE), true), NoDigest).await.unwrap();
+        let (run, _) = node.large.write_run(&key(), bundle, body(&bytes(seed, SIZE), true), NoDigest).await.unwrap();
         node.large.stage(bundle, Manifest { runs: vec![run.keep()] })
     };
     let (first, second) = (manifest(1).await, node.delay_manifest(manifest(2).await).await);

@@ -2,8 +2,9 @@
 
 use super::{KEYS, SIZE, world::*};
 use oncekv_large::{Audit, Manifest, collect_now};
-use oncekv_types::{Change, Condition, Key, Space, Span};
+use oncekv_types::{Change, Condition, Error, Format, Key, Outlook, Space, Span};
 use std::time::Duration;
+use tokio::sync::watch;
 
 fn internal_keys(node: &Process) -> Vec<Key> {
     node.store().keys(&Span::prefix(Key::new(Space::Internal, "")))
@@ -13,6 +14,12 @@ fn internal_keys(node: &Process) -> Vec<Key> {
 async fn as_it_is(node: &Process, key: &Key) -> Change {
     let (item, value) = node.stored(key).await;
     Change::Put { value, attributes: item.attributes, modified_unix_ms: None, guard: None }
+}
+
+fn before_format_4() -> Process {
+    let node = Process::alone();
+    node.gate.follow(watch::channel(Outlook { format: Format::THIRD, ..Outlook::default() }).1);
+    node
 }
 
 async fn broken(node: &Process) -> Vec<Key> {
@@ -32,7 +39,7 @@ async fn a_value_whose_record_is_open_again_outlives_every_kind_of_cleanup() {
         let bundle = node.large.open_bundle(&key(), &Key::new(Space::Internal, "upload")).await.unwrap();
         let record = internal_keys(&node).remove(0);
         let open = as_it_is(&node, &record).await;
-        let runs = vec![node.large.write_run(bundle, body(&value, true), NoDigest).await.unwrap().0.keep()];
+        let runs = vec![node.large.write_run(&key(), bundle, body(&value, true), NoDigest).await.unwrap().0.keep()];
         node.commit(node.large.stage(bundle, Manifest { runs }), Condition::default(), None).await.unwrap();
         pass(1).await;
         node.write(record, open, Condition::default(), None).await;
@@ -50,15 +57,48 @@ async fn a_value_whose_record_is_open_again_outlives_every_kind_of_cleanup() {
     }
 }
 
-/// A known issue. Nothing else leads from the pieces to their key.
+#[tokio::test(start_paused = true)]
+async fn a_value_whose_record_is_lost_keeps_its_pieces() {
+    for (is_in_parts, cleanup) in
+        [(false, "a collector"), (true, "a collector"), (false, "a purge"), (false, "a full disk")]
+    {
+        let (node, value) = (Process::alone(), bytes(1, SIZE));
+        if is_in_parts {
+            let bundle = node.large.open_bundle(&key(), &Key::new(Space::Internal, "upload")).await.unwrap();
+            let first = body(&value.slice(..5 * MIB), true);
+            let first = node.large.write_run(&key(), bundle, first, NoDigest).await.unwrap().0.keep();
+            let runs = vec![first, node.large.write_bytes(&key(), bundle, 1, value.slice(5 * MIB..)).await.unwrap()];
+            node.commit(node.large.stage(bundle, Manifest { runs }), Condition::default(), None).await.unwrap();
+        } else {
+            node.put(&value).await.unwrap();
+        }
+        pass(1).await;
+        node.delete(internal_keys(&node).remove(0)).await;
+        assert_eq!(broken(&node).await, []);
+        match cleanup {
+            "a purge" => assert_eq!(collect_now(node.link.clone()).await, Ok(Vec::new())),
+            "a full disk" => node.store().fail_puts(Span::all(), Error::NoSpace),
+            _ => {}
+        }
+        node.collect_for(60).await;
+        node.store().fail(None);
+        node.collect_for(10).await;
+        assert_eq!(node.internal_keys(), KEYS, "after {cleanup}");
+        assert!(node.get().await == value);
+        node.delete(key()).await;
+        node.collect_for(20).await;
+        assert_eq!(node.internal_keys(), 0);
+    }
+}
+
+/// A known issue. Nothing leads from its pieces to their key.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "its pieces are gone")]
-async fn a_value_whose_record_is_lost_keeps_its_pieces() {
-    let (node, value) = (Process::alone(), bytes(1, SIZE));
-    node.put(&value).await.unwrap();
+async fn so_does_one_from_before_format_4() {
+    let node = before_format_4();
+    node.put(&bytes(1, SIZE)).await.unwrap();
     pass(1).await;
     node.delete(internal_keys(&node).remove(0)).await;
-    assert!(node.get().await == value && broken(&node).await == [key()]);
     node.collect_for(60).await;
     assert!(node.internal_keys() >= KEYS - 1, "its pieces are gone");
 }
@@ -81,15 +121,17 @@ async fn a_value_that_has_come_back_waits_for_its_new_readers() {
 
 #[tokio::test(start_paused = true)]
 async fn an_audit_finds_a_value_that_lacks_any_piece_however_many_steps_it_takes() {
-    let node = Process::alone();
-    node.put(&bytes(1, SIZE)).await.unwrap();
-    pass(1).await;
-    node.store().delay(Duration::from_millis(600));
-    assert_eq!(broken(&node).await, []);
-    for lost in internal_keys(&node) {
-        let kept = as_it_is(&node, &lost).await;
-        node.delete(lost.clone()).await;
-        assert_eq!(broken(&node).await, [key()], "without {lost:?}");
-        node.write(lost, kept, Condition::default(), None).await;
+    // The first key is the record, which only pieces that name no key depend on.
+    for (node, spared) in [(before_format_4(), 0), (Process::alone(), 1)] {
+        node.put(&bytes(1, SIZE)).await.unwrap();
+        pass(1).await;
+        node.store().delay(Duration::from_millis(600));
+        assert_eq!(broken(&node).await, []);
+        for lost in internal_keys(&node).split_off(spared) {
+            let kept = as_it_is(&node, &lost).await;
+            node.delete(lost.clone()).await;
+            assert_eq!(broken(&node).await, [key()], "without {lost:?}");
+            node.write(lost, kept, Condition::default(), None).await;
+        }
     }
 }

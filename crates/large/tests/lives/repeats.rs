@@ -97,7 +97,7 @@ async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again
     let put_in_pieces = async || {
         let large = node.request(Caller::default());
         let bundle = large.open_bundle(&key(), &key()).await.unwrap();
-        let runs = vec![large.write_bytes(bundle, 0, "text".into()).await.unwrap()];
+        let runs = vec![large.write_bytes(&key(), bundle, 0, "text".into()).await.unwrap()];
         node.commit(large.stage(bundle, Manifest { runs }), Condition::default(), None).await.unwrap();
     };
     let append = async |seconds| {

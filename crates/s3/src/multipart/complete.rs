@@ -219,7 +219,7 @@ impl Call<'_> {
                 None => {
                     let bytes = self.read_part(key, part).await?.bytes;
                     let id = oncekv_types::checksum(part.attributes[ETAG].as_bytes());
-                    self.large().write_bytes(bundle, id, bytes).await.map_err(failed)?
+                    self.large().write_bytes(&upload.object(), bundle, id, bytes).await.map_err(failed)?
                 }
             });
         }

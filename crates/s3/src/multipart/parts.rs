@@ -91,7 +91,8 @@ impl Call<'_> {
             return Ok((Part::Small { value: Value::new(bytes), _reservation }, digests));
         }
         let bundle = self.bundle(upload, record).await?;
-        let (run, digests) = large.watching(large.write_run(bundle, body, digests)).await.map_err(refusal)?;
+        let (run, digests) =
+            large.watching(large.write_run(&upload.object(), bundle, body, digests)).await.map_err(refusal)?;
         Ok((Part::Run(run), digests))
     }
 
