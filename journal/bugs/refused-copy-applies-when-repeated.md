@@ -16,7 +16,7 @@ the call's own key, and read just before the write.
 **Cost.** A small write for each such refusal, and a read for each keyed completion. A keyed completion that was signed over five minutes ago
 is refused, like any keyed call.
 
-**What stays open.** A full store keeps no receipt of a put, so there the repeat is judged anew. Two attempts at one completion that run
+**What stays open.** Two attempts at one completion that run
 at the same moment are each judged by themselves.
 
 **Tests.** `crates/s3/tests/wire/refusals.rs`.

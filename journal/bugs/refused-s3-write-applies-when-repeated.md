@@ -12,6 +12,6 @@ refusal. If another attempt took that round first, this one follows it instead o
 
 **Rejected.** A mark under a name of its own: another attempt could apply between its look at the mark and its write.
 
-**Cost.** A second small write for each such refusal. A full store keeps no receipt of a put, so there a repeat is judged anew. [Copies and completions](refused-copy-applies-when-repeated.md) had the same bug.
+**Cost.** A second small write for each such refusal. A full store [needed more](full-store-forgets-a-refusal.md). [Copies and completions](refused-copy-applies-when-repeated.md) had the same bug.
 
 **Test.** `a_refused_write_stays_refused_when_its_etag_comes_back` in `crates/s3/tests/wire/retries.rs`.

@@ -142,7 +142,7 @@ impl Call<'_> {
             return applied(self.write_object(target, 0, change, condition).await?)?.ok_or_else(precondition_failed);
         }
         self.take_bare_name(target).await?;
-        let mut first_refusal = None;
+        let (mut first_refusal, mut outcomes) = (None, Vec::new());
         for round in 0..ATTEMPTS {
             let current = self.store.head(&target.key).await?;
             let (condition, refusal) = match conditions.pin(current.as_ref()) {
@@ -151,13 +151,7 @@ impl Call<'_> {
                 // No write has this version. So it changes nothing, but is compared with any earlier attempt.
                 Err(refusal) => (Condition::version(Version::default()), Some(refusal)),
             };
-            let outcome = match self.write_object(target, round, change.clone(), condition).await {
-                // The store refuses for room only what it has no receipt for.
-                Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => {
-                    return Err(refusal.unwrap_or(full));
-                }
-                outcome => outcome?,
-            };
+            let outcome = self.write_object(target, round, change.clone(), condition).await?;
             // The round before had this very body, so another attempt has closed the rounds.
             if let Some(refusal) = first_refusal.filter(|_| outcome == Outcome::IdempotencyMismatch) {
                 return Err(refusal);
@@ -165,6 +159,7 @@ impl Call<'_> {
             if let Some(modified_unix_ms) = applied(outcome)? {
                 return Ok(modified_unix_ms);
             }
+            outcomes.push(outcome);
             let was_absent = outcome == Outcome::ConditionFailed { current: None };
             first_refusal = Some(if was_absent { error::no_such_key() } else { precondition_failed() });
             // With another version, this may be the outcome of an earlier attempt, which then went on to the next round.
@@ -176,7 +171,10 @@ impl Call<'_> {
                 return Err(refusal);
             }
         }
-        Err(conflict())
+        // No race is lost twice to one version, so those rounds were used up by a refusal.
+        Err(first_refusal
+            .filter(|_| matches!(outcomes[..], [.., before, last] if before == last))
+            .unwrap_or_else(conflict))
     }
 
     /// As `write_if`, but a refusal leaves no receipt, and looks for none.
@@ -230,11 +228,12 @@ impl Call<'_> {
 }
 
 /// A refusal's receipt looks like that of a lost race. So it also takes the next round, with another kind of change than
-/// its own. False if another attempt got there first.
+/// its own. False if another attempt got there first. It is false too if a full store takes no put, and a delete then uses up
+/// its rounds one by one.
 async fn close_rounds(target: &Target, round: usize, own: &Change) -> S3Result<bool> {
     let other = if *own == Change::Delete { put(Value::default(), Attributes::new()) } else { Change::Delete };
     match target.write(round, other, Condition::version(Version::default())).await {
-        Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => Ok(true),
+        Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => Ok(false),
         outcome => Ok(outcome? != Outcome::IdempotencyMismatch),
     }
 }

@@ -1,11 +1,11 @@
 //! Keeps a copy or a completion refused once it has been, though what it was refused for may change.
 //!
 //! Such a refusal comes before any write, so it makes one: a put that can't apply, whose body names the error. That takes
-//! the first of the call's rounds that is still open, and so no attempt can write after it.
+//! the first of the call's rounds that is still open, and so no attempt can write after it. If a full store turns that put away, the
+//! call gets 507 instead, which decides nothing.
 
 use super::{Target, is_passing};
 use crate::{conditions::applied, error::failed, write::put};
-use http::StatusCode;
 use oncekv_types::{Attributes, Change, Condition, FirstWrite, Outcome, Value, Version};
 use s3s::{S3Error, S3ErrorCode, S3Result};
 
@@ -33,11 +33,10 @@ impl Target {
         }
         for (round, name) in (0..).map_while(|round| Some((round, self.large.idempotency_key(round)?))) {
             if KEPT.contains(error.code()) {
-                match self.write(round, body(&name, error.code()), Condition::version(Version::default())).await {
-                    Ok(Outcome::ConditionFailed { .. }) => break,
-                    // A full store keeps no receipt of a put.
-                    Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => break,
-                    taken => _ = taken?,
+                let taken =
+                    self.write(round, body(&name, error.code()), Condition::version(Version::default())).await?;
+                if let Outcome::ConditionFailed { .. } = taken {
+                    break;
                 }
             }
             let Some(first) = self.large.receipt(round).await.map_err(failed)? else { break };

@@ -64,15 +64,38 @@ async fn a_completion_stays_refused_when_its_condition_or_its_part_becomes_fit()
     }
 }
 
-/// A known issue. A full store takes no put, and so keeps no receipt of one.
 #[tokio::test]
-#[should_panic = "it was judged anew"]
 async fn a_refusal_is_kept_on_a_full_store() {
-    let server = Server::open().await;
-    let copy = server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a").call("job");
-    server.store.fail_puts(Span::all(), Error::NoSpace);
-    assert_eq!(outcome(&copy).await, "404 NoSuchKey");
-    server.store.fail(None);
-    server.put("/docs/a", "first").await;
-    assert_eq!(outcome(&copy).await, "404 NoSuchKey", "it was judged anew");
+    for (keyed, is_absent) in KEYS.into_iter().zip([true, false]) {
+        let server = Server::open().await;
+        let etag = server.put("/docs/a", "first").await.header("etag").unwrap().to_owned();
+        server.request(if is_absent { "DELETE" } else { "PUT" }, "/docs/a").send().await;
+        let delete = server.request("DELETE", "/docs/a").header("if-match", etag);
+        let refusal = if is_absent { "404 NoSuchKey" } else { "412 PreconditionFailed" };
+        server.store.fail_puts(Span::all(), Error::NoSpace);
+        assert_eq!(outcome(&keyed(delete.clone())).await, refusal);
+        server.store.fail(None);
+        server.put("/docs/a", "first").await;
+        assert_eq!(outcome(&keyed(delete.clone())).await, refusal, "it was judged anew");
+        server.store.fail_puts(Span::all(), Error::NoSpace);
+        assert_eq!(outcome(&delete.call("another")).await, "204");
+    }
+}
+
+/// It takes no put, and so keeps no receipt of one. After 507 a client expects a repeat to apply.
+#[tokio::test]
+async fn a_full_store_gives_no_refusal_that_it_cannot_keep() {
+    for keyed in KEYS {
+        let server = Server::open().await;
+        let put = server.request("PUT", "/docs/b");
+        let writes = [put.clone().header("x-amz-copy-source", "docs/a"), put.header("if-match", "*")];
+        server.store.fail_puts(Span::all(), Error::NoSpace);
+        for write in &writes {
+            assert_eq!(outcome(&keyed(write.clone())).await, "507 InsufficientStorage");
+            assert_eq!(outcome(write).await, "404 NoSuchKey", "with no key, there is nothing to keep");
+        }
+        server.store.fail(None);
+        server.put("/docs/a", "first").await;
+        assert_eq!(outcome(&keyed(writes[0].clone())).await, "200");
+    }
 }
