@@ -23,4 +23,7 @@ rule. `puts_that_overlap_are_dated_one_after_another` no longer wants two second
 `a_date_that_was_read_holds_only_until_the_next_write` wants 304 for the first write of each second, and no date ahead. boto3's
 `test_conditions` waits a second between its puts.
 
+Those changes were needed. If both writes of a second are to have a date that holds for them alone, the second must be dated in the next one. So it is ahead, or
+it waits, and a key takes one write a second. The tests still want 200 or 412 for each date that was read before.
+
 The cap on dates in listings [has since been undone](slow-node-lists-new-objects-as-old.md).

@@ -174,6 +174,7 @@ pub fn derived(item: &Item) -> Attributes {
 }
 
 /// The key that a call changes.
+#[derive(Clone)]
 pub struct Target {
     pub key: Key,
     pub large: Large,

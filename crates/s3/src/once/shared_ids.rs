@@ -21,7 +21,9 @@ use crate::{
 use futures_util::future::try_join_all;
 use http::{StatusCode, header};
 use oncekv_large::{ATTEMPTS_WITHIN, is_reserved};
-use oncekv_types::{Attributes, Change, Condition, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Request, Response};
+use oncekv_types::{
+    Attributes, Change, Condition, FirstWrite, Key, MAX_IDEMPOTENCY_KEY_BYTES, Outcome, Request, Response,
+};
 use s3s::{S3Error, S3Result};
 use std::time::{Duration, SystemTime};
 
@@ -37,11 +39,13 @@ enum Mark {
     Written,
     /// The call may have been told of success.
     Answered,
-    /// A first attempt that libcurl may send twice came on such a connection. It is named by its very second.
-    Sent { is_reused: bool },
+    /// A first attempt that libcurl may send twice came on such a connection. It is named by its very second, and
+    /// by the checksum of its body if that is known.
+    Sent { is_reused: bool, body: Option<u64> },
 }
 
 /// One attempt, and what it found when it arrived. That may expire while its body does.
+#[derive(Clone)]
 pub struct SharedId {
     /// Writes under the name.
     pub named: Target,
@@ -50,16 +54,23 @@ pub struct SharedId {
     is_retry: bool,
     /// Since 1970, by the client's clock.
     signed: Duration,
-    was_taken: bool,
+    /// A first attempt that libcurl may send twice.
+    may_be_resent: bool,
+    /// The writes that have taken its name.
+    takers: Vec<FirstWrite>,
     /// A replica of release 0.3.0 was asked, and can't tell whether the name is taken.
     is_blind: bool,
     was_barred: bool,
 }
 
 impl SharedId {
+    fn was_taken(&self) -> bool {
+        !self.takers.is_empty()
+    }
+
     /// Whether a refusal of this attempt may be untrue of its call.
     pub fn may_have_applied(&self) -> bool {
-        self.is_retry && (self.was_taken || self.was_barred)
+        self.is_retry && (self.was_taken() || self.was_barred)
     }
 }
 
@@ -80,22 +91,31 @@ impl Call<'_> {
         let has_old_name = self.is_beside_old_nodes() && rounds == 1;
         let other_name = if has_old_name { std::mem::replace(&mut names[0], id.into()) } else { id.into() };
         let read = |name| self.store.service.call(Request::receipt(key.clone(), name));
-        // libcurl resends only what has had no byte of an answer. An empty body gets no `100 Continue`.
-        let is_continued = self.headers.contains_key(header::EXPECT) && size_bytes.is_some_and(|bytes| bytes > 0);
-        let may_be_resent = !is_retry && is_from(&self.headers, &["aws-sdk-cpp/"]) && !is_continued;
+        let may_be_resent = !is_retry && is_from(&self.headers, &["aws-sdk-cpp/"]) && !self.is_streamed(size_bytes);
         let other_name = (is_retry || may_be_resent).then_some(other_name);
         let found = try_join_all([Some(names[0].clone()), other_name].into_iter().flatten().map(read));
         let found = found.await.map_err(failed)?;
-        let was_taken = found.iter().any(|it| matches!(it, Response::Receipt(_)));
-        let is_blind = !was_taken && found.iter().any(|it| !matches!(it, Response::Done));
+        let takers = found.iter().filter_map(|it| if let Response::Receipt(first) = it { Some(*first) } else { None });
+        let takers = Vec::from_iter(takers);
+        let is_blind = takers.is_empty() && found.iter().any(|it| !matches!(it, Response::Done));
         let named = self.target_under(key.clone(), names);
         let signed = self.signed_at().unwrap_or_else(|| self.store.gate.time_of_day());
         let signed = signed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let mut own = SharedId { named, has_old_name, name, is_retry, signed, was_taken, is_blind, was_barred: false };
-        own.is_retry = is_retry || (may_be_resent && self.is_resent(&own).await?);
+        let mut own = SharedId {
+            named,
+            has_old_name,
+            name,
+            is_retry,
+            signed,
+            may_be_resent,
+            takers,
+            is_blind,
+            was_barred: false,
+        };
+        own.is_retry = is_retry || (may_be_resent && self.is_resent(&own, own.was_taken(), None).await?);
         own.was_barred = match own.is_retry {
             true => self.is_barred(&own).await?,
-            false => was_taken && self.mark_and_look(&own).await?,
+            false => own.was_taken() && self.mark_and_look(&own).await?,
         };
         Ok(Some(Box::new(own)))
     }
@@ -107,16 +127,25 @@ impl Call<'_> {
         Some((id?, number.parse::<u32>().ok()? > 1))
     }
 
+    /// The SDK for C++ can't go back in a body that it sends in chunks, so it has to make a numbered retry. A proxy that
+    /// has kept the body can, and it has dropped `Expect`.
+    fn is_streamed(&self, size_bytes: Option<u64>) -> bool {
+        let is_chunked = self.header("x-amz-content-sha256").is_some_and(|it| it.starts_with("STREAMING-"));
+        is_chunked && self.headers.contains_key(header::EXPECT) && size_bytes.is_some_and(|bytes| bytes > 0)
+    }
+
     /// If a connection that it had used before breaks with no answer, libcurl, inside the SDK for C++, sends the same bytes
     /// on a new one. So of two first attempts that were signed in one second, with one on each kind of connection, the
     /// later counts as a retry. Forked workers do the same as each other, and so use the same kind.
     /// A proxy's connection tells nothing of the client's, so there any two count as one call.
-    async fn is_resent(&self, own: &SharedId) -> S3Result<bool> {
+    ///
+    /// It leaves this sending's mark, and looks for another's only if the name `is_taken`. `body` is `None` until that is whole.
+    async fn is_resent(&self, own: &SharedId, is_taken: bool, body: Option<u64>) -> S3Result<bool> {
         let is_reused = self.caller.has_reused_connection();
-        let mark = |is_reused| self.mark(own, Mark::Sent { is_reused }, own.signed.as_secs());
+        let mark = |is_reused| self.mark(own, Mark::Sent { is_reused, body }, own.signed.as_secs());
         let was_sent =
             async |is_reused| mark(is_reused).large.first_write().await.map(|it| it.is_some()).map_err(failed);
-        if own.was_taken && self.is_through_proxy() && was_sent(is_reused).await? {
+        if is_taken && self.is_through_proxy() && was_sent(is_reused).await? {
             return Ok(true);
         }
         match mark(is_reused).leave_mark().await {
@@ -124,9 +153,19 @@ impl Call<'_> {
             Err(full) if full.status_code() == Some(StatusCode::INSUFFICIENT_STORAGE) => {}
             left => left?,
         }
-        // A node of release 0.3.0 leaves no mark.
-        let may_be_unmarked = (!is_reused || self.is_through_proxy()) && self.is_beside_old_nodes();
-        Ok(own.was_taken && (may_be_unmarked || was_sent(!is_reused).await?))
+        // A node of release 0.3.0 leaves no mark. It writes only under the name, and so no other body than that one's.
+        let may_be_unmarked = (!is_reused || self.is_through_proxy()) && self.is_beside_old_nodes() && body.is_none();
+        Ok(is_taken && (may_be_unmarked || was_sent(!is_reused).await?))
+    }
+
+    /// Headers need not tell bodies apart. So a put whose name was taken with other bytes is judged again, among those
+    /// that have its own. A copy's bytes say nothing, as its source may have changed.
+    async fn judged_by_body(&self, own: &SharedId, change: &Change) -> S3Result<Option<SharedId>> {
+        let is_other = own.takers.iter().all(|first| first.answer_to(change) == Outcome::IdempotencyMismatch);
+        let body = change.fingerprint().filter(|_| self.header("x-amz-copy-source").is_none());
+        let Some(body) = body.filter(|_| own.may_be_resent && is_other) else { return Ok(None) };
+        let is_retry = self.is_resent(own, true, Some(body.checksum)).await?;
+        Ok((is_retry != own.is_retry).then(|| SharedId { is_retry, was_barred: false, ..own.clone() }))
     }
 
     /// The SDK for C++ sends none of these itself. nginx adds only the last, unless it is told to.
@@ -142,7 +181,7 @@ impl Call<'_> {
         change: Change,
         condition: Condition,
     ) -> S3Result<Outcome> {
-        if !own.was_taken {
+        if !own.was_taken() {
             if own.is_retry && self.mark_and_look(own).await? {
                 return Err(self.leave_unknown(own).await);
             }
@@ -155,6 +194,8 @@ impl Call<'_> {
                 outcome => return Ok(outcome),
             }
         }
+        let judged = Box::pin(self.judged_by_body(own, &change)).await?;
+        let own = judged.as_ref().unwrap_or(own);
         if !own.is_retry && !self.mark_and_look(own).await? {
             return self.target(own.named.key.clone(), None).write(round, change, condition).await;
         }
@@ -194,10 +235,9 @@ impl Call<'_> {
 
     fn mark(&self, own: &SharedId, mark: Mark, period: u64) -> Target {
         let kind = match mark {
-            Mark::Written => "written",
-            Mark::Answered => "answered",
-            Mark::Sent { is_reused: true } => "reused",
-            Mark::Sent { is_reused: false } => "new",
+            Mark::Written => "written".into(),
+            Mark::Answered => "answered".into(),
+            Mark::Sent { is_reused, body } => format!("sent {is_reused} {body:x?}"),
         };
         self.target(own.named.key.clone(), Some(format!("{kind} {period}\n{}", own.name)))
     }

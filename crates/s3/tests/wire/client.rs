@@ -219,7 +219,7 @@ impl Request {
         meanwhile.into_iter().for_each(|run| run());
         socket.write_all(after).await.unwrap();
         socket.read_to_string(&mut answer).await.unwrap();
-        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        let (head, body) = answer.trim_start_matches("HTTP/1.1 100 Continue\r\n\r\n").split_once("\r\n\r\n").unwrap();
         Answer { head: head.into(), body: body.into() }
     }
 

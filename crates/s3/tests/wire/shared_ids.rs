@@ -95,6 +95,35 @@ async fn libcurl_s_resend_of_an_empty_put_is_a_retry() {
 }
 
 #[tokio::test]
+async fn so_is_that_of_a_put_whose_100_continue_was_lost() {
+    let server = Server::open().await;
+    let put = from_libcurl(&server, "PUT").unsigned_header("expect", "100-continue").body("first");
+    assert_eq!(outcome(&put.clone().on_used_connection()).await, "200");
+    server.put("/docs/a", "later").await;
+    assert_eq!((&*outcome(&put).await, &*server.get("/docs/a").await.body), ("504 InternalError", "later"));
+}
+
+#[tokio::test]
+async fn a_put_with_other_bytes_is_no_resend_though_it_may_have_one() {
+    for (name, is_proxy) in [("x-forwarded-for", true), ("x-other", false)] {
+        let server = Server::open().await;
+        let put = from_libcurl(&server, "PUT").header("x-amz-content-sha256", "UNSIGNED-PAYLOAD");
+        let put = put.unsigned_header(name, "192.0.2.1");
+        let put = |body: &str, reuses| match reuses && !is_proxy {
+            true => put.clone().body(body).on_used_connection(),
+            false => put.clone().body(body),
+        };
+        for (body, reuses) in [("1", true), ("2", false), ("3", true), ("4", false)] {
+            assert_eq!((&*outcome(&put(body, reuses)).await, &*server.get("/docs/a").await.body), ("200", body));
+        }
+        for (body, reuses) in [("1", false), ("2", true), ("3", false)] {
+            assert_eq!(outcome(&put(body, reuses)).await, "504 InternalError");
+        }
+        assert_eq!(server.get("/docs/a").await.body, "4");
+    }
+}
+
+#[tokio::test]
 async fn libcurl_s_resend_through_a_proxy_is_a_retry_on_any_connection() {
     for (name, text, reuses) in [("connection", "close", false), ("x-forwarded-for", "192.0.2.1", true)] {
         let server = Server::open().await;
