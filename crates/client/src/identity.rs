@@ -4,7 +4,7 @@
 //! and a node of another refuses it. Nodes of release 0.3 ignore that name, so a node that is not known to check it is
 //! asked for its own first. Those of release 0.2 tell none, and are taken on trust.
 
-use crate::{routes::Url, setback::Setback, transport::Transport};
+use crate::{Client, Error, routes::Url, setback::Setback, transport::Transport};
 use http::{HeaderMap, HeaderValue};
 use oncekv_api::{CLUSTER, RouteHints};
 use std::time::Duration;
@@ -26,6 +26,19 @@ pub(crate) enum Membership {
     /// It was ours then.
     Told(Instant),
     Foreign,
+}
+
+impl Client {
+    /// Whether a node runs at `url`, even one that refuses this client's token. One that is known to be another
+    /// cluster's doesn't count. Fails if TLS does, as that may hide a node. It makes one attempt, with no timeout.
+    pub async fn finds_node_at(&self, url: &str) -> Result<bool, Error> {
+        match self.0.ask(&url.trim_end_matches('/').into(), "/healthz").await {
+            Ok(answer) => Ok(answer.body() == "ok\n"),
+            Err(Setback::Busy(_) | Setback::NotApplied(_)) => Ok(true),
+            Err(Setback::Untrusted(why)) => Err(Error::Unavailable(why)),
+            Err(Setback::Unreachable(_) | Setback::InDoubt(_) | Setback::Final(_)) => Ok(false),
+        }
+    }
 }
 
 impl Transport {

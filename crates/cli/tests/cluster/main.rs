@@ -22,6 +22,7 @@ mod memory;
 mod on_call;
 mod pauses;
 mod purge;
+mod recover_guard;
 mod registries;
 mod relay;
 mod revocation;

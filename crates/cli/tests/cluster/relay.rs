@@ -40,7 +40,7 @@ impl Relay {
         (relay, cluster)
     }
 
-    fn serve(listener: TcpListener, port: u16) -> Self {
+    pub fn serve(listener: TcpListener, port: u16) -> Self {
         let rule: Rule = Arc::new(|_| Verdict::Pass);
         let relay = Self { url: format!("http://{}", listener.local_addr().unwrap()), rule: Arc::new(rule.into()) };
         let rule = relay.rule.clone();

@@ -1,6 +1,7 @@
 //! Keeps `recover` from giving up nodes that are only cut off from their peers.
 //!
 //! No node can tell those from dead ones. This command may reach them all the same, at their addresses for clients.
+//! Whatever answers there counts as that node, unless it proves to be another.
 
 use crate::{admin::cluster_id, connect::Cluster};
 use anyhow::{Result, bail, ensure};
@@ -14,17 +15,19 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// `unreachable` are the names of those that the asked node gets no answer from.
 pub async fn ensure_stopped(cluster: &Cluster, unreachable: &[String]) -> Result<()> {
     let (id, nodes) = (cluster_id(cluster).await?, known_nodes(cluster).await?);
-    let probe = async |node: &NodeInfo| {
+    let is_another = async |node: &NodeInfo| {
         let there = cluster.at(&node.http_url, PATIENCE)?;
-        // Its address may have gone to another cluster or another node.
-        ensure!(
-            cluster_id(&there).await? == id && known_nodes(&there).await?.pop().is_some_and(|it| it.name == node.name)
-        );
-        Ok(node.name.clone())
+        anyhow::Ok(
+            cluster_id(&there).await? != id || known_nodes(&there).await?.pop().is_some_and(|it| it.name != node.name),
+        )
+    };
+    let probe = async |node: &NodeInfo| match timeout(PATIENCE, cluster.client.finds_node_at(&node.http_url)).await {
+        Ok(Ok(true)) if !matches!(timeout(PATIENCE, is_another(node)).await, Ok(Ok(true))) => Some(node.name.clone()),
+        Ok(Err(error)) => Some(format!("{} (at {}, where TLS fails: {error})", node.name, node.http_url)),
+        _ => None,
     };
     let lost = nodes.iter().filter(|node| unreachable.contains(&node.name));
-    let answers = join_all(lost.map(|node| timeout(PATIENCE, probe(node)))).await;
-    let mut running = Vec::from_iter(answers.into_iter().flatten().flatten());
+    let mut running = Vec::from_iter(join_all(lost.map(probe)).await.into_iter().flatten());
     running.sort();
     ensure!(
         running.is_empty(),

@@ -1,0 +1,54 @@
+//! `recover` gives up no node whose address for clients may still have it running.
+
+use crate::{
+    harness::{Cluster, until},
+    relay::{Relay, Verdict},
+};
+use serde_json::json;
+use std::{
+    io::{self, Write},
+    net::TcpListener,
+    thread,
+};
+
+/// Kills n2 and n3, and takes n2's address.
+fn lose_two(cluster: &Cluster, options: &str) -> TcpListener {
+    [2, 3].into_iter().for_each(|node| cluster.kill(node));
+    until("a preview names them", || cluster.run(&format!("recover {options}")).text().contains("n2, n3"));
+    TcpListener::bind(("127.0.0.1", cluster.node(2).port)).unwrap()
+}
+
+#[test]
+fn a_node_that_refuses_the_commands_key_is_not_taken_for_stopped() {
+    let cluster = Cluster::start("");
+    let relay = Relay::serve(lose_two(&cluster, "--timeout 1s"), cluster.port);
+    let preview = || cluster.run("recover --timeout 1s");
+    // As a node that is cut off answers a stored key.
+    relay.set(|line| match line.contains("/healthz") {
+        true => Verdict::Pass,
+        false => Verdict::Answer(503, json!({ "error": "unavailable", "message": "" })),
+    });
+    preview().fails_with("can't reach n2, but this command can");
+
+    // Another node has the address, or a proxy with nothing behind it.
+    relay.set(|_| Verdict::Pass);
+    assert!(preview().text().contains("--accept-data-loss"));
+    relay.set(|_| Verdict::Answer(503, json!("no server is available")));
+    assert!(preview().text().contains("--accept-data-loss"));
+}
+
+#[test]
+fn nor_is_one_with_which_tls_fails() {
+    let mut cluster = Cluster::start("--secure");
+    cluster.scheme = "https";
+    let options = "--timeout 1s --ca data/secrets/ca.crt --token-file data/secrets/admin.key";
+    let listener = lose_two(&cluster, options);
+    thread::spawn(move || {
+        for mut caller in listener.incoming().flatten() {
+            // The alert `certificate_expired`.
+            let _it_may_have_left =
+                caller.write_all(&[21, 3, 3, 0, 2, 2, 45]).and_then(|()| io::copy(&mut caller, &mut io::sink()));
+        }
+    });
+    cluster.run(&format!("recover {options}")).fails_with("where TLS fails");
+}

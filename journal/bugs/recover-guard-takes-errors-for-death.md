@@ -1,0 +1,15 @@
+# `recover` gave up nodes that had answered it with an error
+
+**Found by** a later check of the operator's tools. Release 0.3.0 had no such guard.
+
+**How it showed.** Two nodes were cut off from their peers, but not from the command. With a stored admin key, or once their certificates had expired, `recover` gave them up.
+They went on serving: reads were stale, and an acknowledged put was lost.
+
+**The cause.** The guard asked each lost node who it was, and took any error for "stopped". A node that is cut off answers stored keys with 503, so it missed just the nodes that it was for.
+
+**The fix.** The burden is the other way round. Whatever answers `/healthz` as a node does, or fails TLS, counts as the lost node until it proves to be another node or another cluster's.
+A proxy's own error still counts as silence.
+
+**The cost.** A stranger that speaks other TLS at a lost node's address holds `recover` up until it is stopped. The message names the address.
+
+**Tests.** `crates/cli/tests/cluster/recover_guard.rs`.
