@@ -3,15 +3,21 @@
 //! While a node is paused, a request lies unread in a socket, or its sender's kernel goes on offering it, and nothing in
 //! it says for how long. So every call is dated by its connection: by the last time that the node was back from an
 //! absence before the connection can have been made. The node refuses a change if it has been away since.
+//!
+//! A node that has no file handle left is not away, but leaves connections in the kernel all the same. It closes those unread.
 
 use crate::Gate;
 use oncekv_types::{Answer, Moment, Request, Service};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use std::{io, pin::Pin, sync::Arc};
+use std::{io, pin::Pin, sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
+    time::Instant,
 };
+
+/// As long as a pause must be to count as an absence.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 tokio::task_local! {
     /// Set in the task of each connection.
@@ -63,24 +69,30 @@ pub(crate) struct DatingListener {
     back_at: watch::Receiver<Moment>,
     /// No connection that waits in the kernel is from before this.
     emptied_after: Moment,
+    /// The first failure to accept since the kernel last held no connection.
+    failed_at: Option<Instant>,
 }
 
 impl DatingListener {
     pub fn new(listener: TcpListener, gate: &Gate) -> Self {
-        Self { listener, back_at: gate.back_at.subscribe(), emptied_after: Moment::default() }
+        Self { listener, back_at: gate.back_at.subscribe(), emptied_after: Moment::default(), failed_at: None }
     }
 
     /// The next connection, and a time before it was made.
     pub async fn accept(&mut self) -> io::Result<(TcpStream, Moment)> {
         loop {
             let back_at = *self.back_at.borrow_and_update();
-            if self.emptied_after < back_at && !self.has_backlog()? {
-                self.emptied_after = back_at;
+            if (self.emptied_after < back_at || self.failed_at.is_some()) && !self.has_backlog()? {
+                (self.emptied_after, self.failed_at) = (back_at, None);
             }
-            tokio::select! {
+            let accepted = tokio::select! {
                 biased;
-                accepted = self.listener.accept() => return Ok((accepted?.0, self.emptied_after)),
-                Ok(()) = self.back_at.changed() => {}
+                accepted = self.listener.accept() => accepted,
+                Ok(()) = self.back_at.changed() => continue,
+            };
+            let (socket, _) = accepted.inspect_err(|_| _ = self.failed_at.get_or_insert_with(Instant::now))?;
+            if self.failed_at.is_none_or(|at| at.elapsed() < LONGEST_WAIT) {
+                return Ok((socket, self.emptied_after));
             }
         }
     }

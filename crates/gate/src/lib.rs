@@ -59,7 +59,6 @@ pub const MAX_HEAD_BYTES: usize = 64 << 10;
 /// What one write takes while it is under way, besides its value. A request that makes many is charged for each.
 pub const WRITE_BYTES: usize = 10 << 10;
 
-const DEFAULT_CONNECTIONS: usize = 16_384;
 /// Of the files that the process may open, these are left for the disk, the peers and the lobby.
 const OWN_FILES: usize = 6144;
 /// How many connections may wait for a seat. Further ones wait in the kernel.
@@ -81,10 +80,14 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        let connections = DEFAULT_CONNECTIONS.min(files - OWN_FILES.min(files / 2));
-        Self { memory_bytes: 128 << 20, connections, idle: Duration::from_secs(60) }
+        Self { memory_bytes: 128 << 20, connections: 16_384, idle: Duration::from_secs(60) }
     }
+}
+
+/// Whatever the limits say, connections must not take the handles that the node itself needs.
+fn most_connections() -> usize {
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    files - OWN_FILES.min(files / 2)
 }
 
 pub struct Gate {
@@ -113,7 +116,7 @@ impl Gate {
             budget: Budget::new(limits.memory_bytes, draining.clone()),
             spool: Spool::new(spool_folder),
             sending: Sending::default(),
-            seats: Seats::new(limits.connections),
+            seats: Seats::new(limits.connections.min(most_connections())),
             warm: Semaphore::new(connection::WARM_CONNECTIONS),
             lobby: Arc::new(Semaphore::new(LOBBY)),
             turned_away: AtomicU64::new(0),
