@@ -199,8 +199,11 @@ impl<'a> Census<'a> {
 
         // The cluster's own records are not the users' data.
         let tally = if range.id() == RangeId::SYSTEM { Tally::default() } else { range.tally };
-        let is_leaving = |node| row(node).is_some_and(|row| row.node.metrics.front_ends.leaving == Some(true));
-        let staying = Vec::from_iter(descriptor.nodes().filter(|&node| is_confirmed(node) && !is_leaving(node)));
+        let is_unfit = |node| {
+            let front_ends = row(node).map(|row| &row.node.metrics.front_ends);
+            front_ends.is_some_and(|it| it.leaving == Some(true) || it.has_expired_certificate())
+        };
+        let staying = Vec::from_iter(descriptor.nodes().filter(|&node| is_confirmed(node) && !is_unfit(node)));
         let are_apart = |a, b| row(a).zip(row(b)).is_some_and(|(a, b)| a.node.is_apart_from(b.node));
         let leads_without = |leader, gone| {
             descriptor.has_quorum(|node| node != gone && staying.contains(&node) && !are_apart(leader, node))

@@ -118,6 +118,15 @@ fn no_other_node_may_stop_while_one_has_been_told_to() {
 }
 
 #[test]
+fn nor_while_one_can_take_no_new_connection() {
+    let mut story = Story::new(3);
+    story.metrics[1].front_ends.certificate_seconds_left = Some(-1);
+    story.metrics[2].front_ends.certificate_seconds_left = Some(1000);
+    story.second(&[0, 1, 2]);
+    assert_eq!(story.safe_to_stop(), [false, true, false]);
+}
+
+#[test]
 fn a_node_that_lags_may_not_stop_if_the_others_would_make_no_majority() {
     let mut story = Story::new(3);
     story.reporters[0].set_range(RangeReport { lagging: vec![id(2)], ..everything() });

@@ -328,8 +328,7 @@ impl ClusterStatus {
 
     /// Whether a node that is up can make no new connection.
     pub fn has_expired_certificate(&self) -> bool {
-        let has_expired = |node: &NodeStatus| node.metrics.front_ends.certificate_seconds_left.is_some_and(|it| it < 0);
-        self.nodes.iter().any(|node| node.up && has_expired(node))
+        self.nodes.iter().any(|node| node.up && node.metrics.front_ends.has_expired_certificate())
     }
 
     /// How many values are known to have no intact copy on the nodes that are up.

@@ -24,6 +24,12 @@ pub struct FrontEndMetrics {
     pub leaving: Option<bool>,
 }
 
+impl FrontEndMetrics {
+    pub fn has_expired_certificate(&self) -> bool {
+        self.certificate_seconds_left.is_some_and(|left| left < 0)
+    }
+}
+
 /// The requests for keys that one node has answered in the last few seconds, through either API.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct RecentRequests {
