@@ -111,7 +111,9 @@ fn make_authority(dir: &Path, admin_token: &str) -> Result<()> {
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let key = KeyPair::generate()?;
     write(dir, "ca.key", &key.serialize_pem())?;
-    write(dir, "admin.key", &format!("{admin_token}\n"))?;
+    if !dir.join("admin.key").exists() {
+        write(dir, "admin.key", &format!("{admin_token}\n"))?;
+    }
     write(dir, "ca.crt", &params.self_signed(&key)?.pem())
 }
 

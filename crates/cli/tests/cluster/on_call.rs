@@ -113,6 +113,16 @@ fn a_certificate_near_its_end_is_told_until_it_is_renewed() {
 }
 
 #[test]
+fn a_new_authority_keeps_the_admin_key_that_is_put_beside_it() {
+    let folder = Cluster::unstarted();
+    folder.run("secrets old kv1").text();
+    folder.write("new/admin.key", folder.read("old/admin.key"));
+    folder.run("secrets new kv1").text();
+    assert_ne!(folder.read("new/kv1/ca.crt"), folder.read("old/ca.crt"));
+    assert_eq!(folder.read("new/kv1/admin.key"), folder.read("old/admin.key"));
+}
+
+#[test]
 fn a_batch_delete_that_fails_for_one_key_is_counted_as_failed() {
     let cluster = Cluster::start("--nodes 1");
     let (node, key) = (cluster.node(1), ("oncekv", "oncekv"));
