@@ -6,6 +6,8 @@
 
 **The cause.** A new certificate had to be one under which peers could call the node, though the one in use was not.
 
-**The fix.** That is not asked of it if the settings name no other node, and the one in use fails the same check. A sole founder that others have joined is still held to it. It costs nothing.
+**The fix.** That is not asked of it if the settings name no other node, and the one in use would be refused by peers too. A sole founder that others have joined is still held to it. It costs nothing.
+
+**A fix that fell short.** At first only the check as a callee was waived. A later check of the clients found that a certificate for servers alone, or from another authority, was still not taken up.
 
 **Test.** `so_does_a_single_node_whose_certificate_is_for_its_clients_alone`.

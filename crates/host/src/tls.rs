@@ -165,9 +165,12 @@ impl Loaded {
     fn ensure_may_replace(&self, old: &Self, config: &Config) -> Result<()> {
         ensure!(self.seconds_left() > 0, "they have expired");
         let (as_callee, as_caller) = self.verdicts(config)?;
-        // A single node's need not name its peer address, unless the one in use lets others join it.
-        let takes_no_calls = config.other_seeds().next().is_none() && old.verdicts(config)?.0.is_err();
-        if takes_no_calls { as_caller } else { as_callee.and(as_caller) }.context("peers would refuse tls.cert")
+        // A single node's need only serve its clients, unless the one in use lets others join it.
+        let (was_callee, was_caller) = old.verdicts(config)?;
+        if config.other_seeds().next().is_none() && was_callee.and(was_caller).is_err() {
+            return Ok(());
+        }
+        as_callee.and(as_caller).context("peers would refuse tls.cert")
     }
 
     /// Judges the node's certificate as its peers would: when they call it, and when it calls them.

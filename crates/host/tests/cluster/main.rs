@@ -448,15 +448,22 @@ async fn a_running_node_takes_up_a_renewed_certificate_and_no_bad_one() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn so_does_a_single_node_whose_certificate_is_for_its_clients_alone() {
+    for signer in ["ours", "public"] {
+        renew_a_single_node(signer).await;
+    }
+}
+
+async fn renew_a_single_node(signer: &str) {
     let mut plan = Plan::new(1);
     let mut elsewhere = plan.config("elsewhere");
     plan.secure(&mut elsewhere, "ours");
-    let ours = plan.root.path().join("ours");
-    reissue(&elsewhere, &ours, 10);
-    plan.nodes[0].tls = elsewhere.tls;
+    plan.secure(&mut plan.config("stranger"), "public");
+    let signer = plan.root.path().join(signer);
+    reissue(&elsewhere, &signer, 10);
+    plan.nodes[0].tls = elsewhere.tls.clone();
     let hosts = plan.start().await;
     let certificates = hosts[0].certificates().unwrap();
-    renew_certificates(&ours, &[]).unwrap();
+    reissue(&elsewhere, &signer, 200);
     certificates.reload_soon();
     let renewal = async {
         while certificates.seconds_left() < 100 * 86_400 {
