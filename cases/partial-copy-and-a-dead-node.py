@@ -1,6 +1,6 @@
 """n3 has a capacity of 80 MiB, and is stopped while its peers take 100 MB of small keys with attributes. It returns,
 and copies what fits. Then n1 dies. Two of three must serve gets and deletes. n1 then starts empty, and no key may be
-wrong. With `control` n3 is large enough. About 2 minutes.
+wrong. The gets are served, and the deletes are not. With `control` n3 is large enough. About 2 minutes.
 """
 
 import os

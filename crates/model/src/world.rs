@@ -122,7 +122,7 @@ impl World {
 
     /// Whether some leader that is behind could find a majority to confirm a read now.
     fn allows_stale_read(&self, bounds: &Bounds) -> bool {
-        let is_behind = |disk: &&Disk| disk.has_current_commit() && disk.commit < self.committed.len();
+        let is_behind = |disk: &&Disk| disk.seen_by_reads().is_some_and(|log| !log.starts_with(&self.committed));
         self.awake(bounds).iter().filter(is_behind).any(|leader| {
             (0..1_u32 << self.disks.len()).any(|chosen| {
                 let asked = self.disks.iter().enumerate().filter(|(at, _)| chosen & (1 << at) != 0);

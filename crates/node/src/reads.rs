@@ -3,6 +3,9 @@
 //! After a read begins, the replica hears the leader's commit index, and hears from a majority that none of them
 //! has passed the leader's term. Every write acknowledged before the read is then at or below that index. The
 //! replica answers at once if it has applied all of those that touch the keys, and otherwise refuses.
+//!
+//! A new leader need not commit anything first, unless it has inherited an entry that touches the keys. So reads go on
+//! where a majority answers, but can't store a write.
 
 use crate::{
     cx::Cx,
@@ -34,13 +37,13 @@ pub fn answer_state(replicas: &Replicas, range: RangeId) -> Result<Reply, Refusa
 pub async fn confirm(cx: &Cx, span: &Span) -> Served<Span> {
     let (range, mut states, asked) = cx.with(|replicas, env| {
         let replica = replicas.serving(&span.start);
-        let led = replica.and_then(|replica| Some((replica.group(), replica.group().leader()?)));
-        let (group, leader) = led.ok_or_else(|| env.elsewhere(&span.start))?;
-        let range = group.range().clone();
+        let led = replica.and_then(|replica| Some((replica, replica.group().leader()?)));
+        let (replica, leader) = led.ok_or_else(|| env.elsewhere(&span.start))?;
+        let range = replica.range().clone();
         let two_suffice = leader != env.id && range.has_quorum(|node| node == leader || node == env.id);
         let needed = range.voters().filter(|&node| node != env.id && (node == leader || !two_suffice));
         let asked: Vec<_> = needed.filter(|&node| env.peers.is_up(node)).collect();
-        Served::Ok((range, Vec::from_iter(group.read_state().map(|state| (env.id, state))), asked))
+        Served::Ok((range, Vec::from_iter(replica.read_state_for(span).map(|state| (env.id, state))), asked))
     })?;
     let (id, deadline) = (range.id, cx.now() + FIND_WITHIN / 2);
     let ask = |node| async move { (node, cx.call(node, Op::ReadState(id), deadline).await) };

@@ -78,6 +78,10 @@ impl Followers {
         self.is_sound(raft, node, around) && (node == raft.node() || self.get(raft, node).is_some_and(near))
     }
 
+    pub fn is_catching_up(&self, raft: &Consensus, node: NodeId) -> bool {
+        self.get(raft, node).is_some_and(|follower| follower.state == Some(FollowerState::CatchingUp))
+    }
+
     pub fn throttle_writes(&self, raft: &Consensus, around: &impl Surroundings) -> bool {
         raft.range().voters().any(|node| {
             let throttles = |follower: &Follower| follower.lag.throttles_writes(raft.matched(node), around.tick());

@@ -225,6 +225,17 @@ impl Disk {
         self.is_leader() && self.position(self.commit).0 == self.term
     }
 
+    /// The entries that a leader takes for all that may be committed. Until it has committed in its term, those are all
+    /// that it has inherited, and it serves only the keys that the uncommitted ones don't touch. A change touches all.
+    pub fn seen_by_reads(&self) -> Option<&[(u8, Entry)]> {
+        if self.has_current_commit() {
+            return Some(&self.log[..self.commit]);
+        }
+        let inherited = &self.log[..self.log.partition_point(|&(term, _)| term < self.term)];
+        let has_change = inherited.iter().skip(self.commit).any(|&(_, entry)| entry == Entry::Change);
+        (self.is_leader() && !has_change).then_some(inherited)
+    }
+
     pub fn may_stand(&self, bounds: &Bounds) -> bool {
         let is_free = matches!(self.role, Role::Follower | Role::Candidate { .. }) && self.term <= bounds.elections;
         is_free && self.members(bounds).votes(self.replica) && self.last() >= self.floor && !self.is_disowned()

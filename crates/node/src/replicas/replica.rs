@@ -11,9 +11,10 @@ use super::{
 };
 use oncekv_replication::{Command, Group};
 use oncekv_types::{
-    AsOf, Descriptor, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Term, Unique, Version,
+    AsOf, Descriptor, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Span, Term, Unique,
+    Version,
 };
-use oncekv_wire::{Basis, Merge, RangeState};
+use oncekv_wire::{Basis, Merge, RangeState, ReadState};
 use std::{fmt, time::Duration};
 
 /// Entries that have waited this long, with none committing, are stuck. A change is then proposed again.
@@ -292,6 +293,21 @@ impl Replica {
             if let Command::Write(write) = &proposal.command { Some(write.key.clone()) } else { None }
         });
         (self.group.position(position.index) == Some(position) && !self.group.has_news()).then_some(keys)
+    }
+
+    /// Whether this entry of its log could change what a read of the span finds.
+    pub fn may_change(&self, span: &Span, position: Position, command: &[u8]) -> bool {
+        match self.decoded.get(position, command).as_deref().map(|proposal| &proposal.command) {
+            Some(Command::Write(write)) => span.contains(&write.key),
+            Some(Command::DeleteSpan(deletion)) => span.overlaps(&deletion.step),
+            Some(Command::Barrier | Command::Age { .. } | Command::Anonymize(_) | Command::Check(_)) | None => false,
+            Some(_) => true,
+        }
+    }
+
+    /// Its part in confirming a read of the span that is served here.
+    pub fn read_state_for(&self, span: &Span) -> Option<ReadState> {
+        self.group.own_read_state(|position, command| self.may_change(span, position, command))
     }
 
     /// The dates that earlier leaders gave the key in entries that it has yet to apply. Those may have been acknowledged.

@@ -126,17 +126,11 @@ pub fn current_part(
 ) -> Served<Span> {
     let reached = replicas.get_mut(range).is_some_and(|replica| replica.group.learn_commit(commit));
     settle(replicas, env, range)?;
-    let touches = |proposal: Option<&Proposal>| match proposal.map(|proposal| &proposal.command) {
-        Some(Command::Write(write)) => span.contains(&write.key),
-        Some(Command::DeleteSpan(deletion)) => span.overlaps(&deletion.step),
-        Some(Command::Barrier | Command::Age { .. } | Command::Anonymize(_) | Command::Check(_)) | None => false,
-        Some(_) => true,
-    };
     let current = replicas.get_mut(range).filter(|replica| {
         let serves = replica.standing().serves() && replica.range().span.contains(&span.start);
-        let Replica { group, decoded, .. } = &**replica;
+        let group = &replica.group;
         let is_touched = |(command, index): (&Bytes, _)| {
-            touches(decoded.get(group.position(index).expect("the log holds it"), command).as_deref())
+            replica.may_change(span, group.position(index).expect("the log holds it"), command)
         };
         serves && reached && !group.unapplied(commit.index).zip(group.applied().index.following()).any(is_touched)
     });

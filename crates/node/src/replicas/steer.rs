@@ -100,7 +100,9 @@ fn unstick(replica: &mut Replica, env: &Env) -> bool {
         split.into_iter().for_each(|position| replica.group.adopt_commit(position));
     }
     let is_full = |node| node != env.id && peers.vitals(node).is_some_and(|vitals| vitals.spare_bytes == 0);
-    let blocked = replica.stuck_as_leader_for(now) > FULL_PATIENCE && replica.range().voters().any(is_full);
+    // One that is catching up would take no other leader's entries either.
+    let blocks = |node| is_full(node) && !replica.group.is_catching_up(node);
+    let blocked = replica.stuck_as_leader_for(now) > FULL_PATIENCE && replica.range().voters().any(blocks);
     if blocked {
         // Under another leader, the entry that they have no room for is dropped, and deletes get through.
         replica.group.stand_aside(peers, FULL_ASIDE_TICKS);

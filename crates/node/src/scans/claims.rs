@@ -3,7 +3,6 @@
 use crate::{
     cx::Cx,
     env::Env,
-    reads,
     replicas::{Replica, Replicas},
     task::{FIND_WITHIN, Fail, Served, survive},
 };
@@ -24,10 +23,10 @@ pub fn claims(replicas: &Replicas, env: &Env, span: &Span) -> Vec<Claim> {
     let claim = |range: &Descriptor| {
         let replica = replicas.serving(&range.span.start).filter(|replica| replica.group().is_leader())?;
         let group = Some(replica.group()).filter(|group| group.has_working_quorum(&env.peers))?;
-        let commit =
-            reads::read_state(replicas, range.id)?.commit.filter(|commit| commit.index == group.applied().index)?;
         let end = absorbed(replicas, env, replica).unwrap_or(range).span.end.clone();
-        Some(Claim { range: range.id, span: span.intersection(&Span { start: range.span.start.clone(), end }), commit })
+        let span = span.intersection(&Span { start: range.span.start.clone(), end });
+        let commit = replica.read_state_for(&span)?.commit.filter(|commit| commit.index == group.applied().index)?;
+        Some(Claim { range: range.id, span, commit })
     };
     let mut claims: Vec<_> = replicas.owners_within(span).filter_map(claim).collect();
     claims.reverse();
@@ -62,9 +61,10 @@ pub struct Unchanged {
 
 /// `None` if any has.
 pub fn unchanged(replicas: &Replicas, env: &Env, claims: &[Claim]) -> Option<Vec<Unchanged>> {
-    let check = |&Claim { range, commit, .. }: &Claim| {
-        let own = reads::read_state(replicas, range).filter(|own| own.commit == Some(commit))?;
-        Some(Unchanged { range: replicas.get(range)?.range().clone(), commit, states: vec![(env.id, own)] })
+    let check = |&Claim { range, ref span, commit }: &Claim| {
+        let replica = replicas.get(range).filter(|replica| replica.standing().votes())?;
+        let own = replica.read_state_for(span).filter(|own| own.commit == Some(commit))?;
+        Some(Unchanged { range: replica.range().clone(), commit, states: vec![(env.id, own)] })
     };
     claims.iter().map(check).collect()
 }

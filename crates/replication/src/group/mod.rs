@@ -215,6 +215,23 @@ impl Group {
         })
     }
 
+    /// The same, for a read of its own. `concerns` says whether an entry could change that read's answer.
+    ///
+    /// A leader that has yet to commit in its term doesn't know which of the entries that it inherited are committed, but
+    /// it has all that are. So its commit index will do if none of the others concerns the read. That goes for this
+    /// read alone, and the state must not be sent to a peer.
+    pub fn own_read_state(&self, concerns: impl Fn(Position, &Bytes) -> bool) -> Option<ReadState> {
+        let mut state = self.read_state()?;
+        if self.is_leader() && state.commit.is_none() {
+            let unproven = self.committed().following_to(self.last().index);
+            let entry = |index| self.raft.position(index).zip(self.raft.command(index)).expect("the log holds it");
+            let mut inherited = unproven.map(entry).take_while(|(position, _)| position.term < self.term());
+            state.commit =
+                inherited.all(|(position, command)| !concerns(position, command)).then(|| self.raft.commit());
+        }
+        Some(state)
+    }
+
     // Its log.
 
     pub fn applied(&self) -> Position {
@@ -424,6 +441,11 @@ impl Group {
     /// Whether it would keep up, but that some of its values wait for repair.
     pub(crate) fn only_lacks_values(&self, node: NodeId, around: &impl Surroundings) -> bool {
         self.followers.is_current(&self.raft, node, FollowerState::Repairing, around)
+    }
+
+    /// Whether the member has said that it takes no entries until it has copied the range.
+    pub fn is_catching_up(&self, node: NodeId) -> bool {
+        self.followers.is_catching_up(&self.raft, node)
     }
 
     /// Whether enough members are up, and not in doubt, for an entry to commit sooner or later.

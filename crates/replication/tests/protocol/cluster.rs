@@ -157,7 +157,11 @@ impl Cluster {
 
     fn read(&mut self, id: NodeId) {
         let asked = self.nodes.iter().filter(|(to, _)| self.reaches(id, **to));
-        let states: Vec<_> = asked.filter_map(|(&id, node)| Some((id, node.group.as_ref()?.read_state()?))).collect();
+        let state = |of, group: &Group| match of == id {
+            true => group.own_read_state(|_, command| !command.is_empty()),
+            false => group.read_state(),
+        };
+        let states: Vec<_> = asked.filter_map(|(&of, node)| Some((of, state(of, node.group.as_ref()?)?))).collect();
         let commit = confirmed_commit(self.group(id).range(), &states);
         self.output.push(commit.map_or("refused".into(), |commit| format!("confirmed at {}", show::position(commit))));
     }

@@ -57,6 +57,7 @@ transcripts![
     sync_before_send,
     failover,
     cut_off_leader,
+    no_commit,
     hand_over,
     move_replica,
     old_disk,

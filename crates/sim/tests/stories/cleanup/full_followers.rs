@@ -1,8 +1,8 @@
 //! Leaders whose followers have no room for a put.
 
-use crate::{fill, members, tell};
+use crate::{fill, members, tell, version};
 use oncekv_sim::{Load, Shape, ms, secs};
-use oncekv_types::Request;
+use oncekv_types::{Error, PageSize, Request, Scan, Span};
 use oncekv_wire::{Body, Message};
 
 /// Its first entry takes longer than a tick to commit, and its log has been stuck since before the election.
@@ -34,5 +34,35 @@ fn a_new_leader_gets_time_to_commit_beside_full_disks() {
         cluster.sleep(secs(5));
         cluster.delete(leader, &Load::key(1)).unwrap();
         cluster.machines.iter().for_each(|machine| machine.restore_room());
+    });
+}
+
+/// The old leader has acknowledged a put, and told no follower that it is committed. The new one can commit nothing.
+#[test]
+fn a_leader_that_commits_nothing_serves_only_the_keys_that_it_is_sure_of() {
+    let mut shape = Shape::tiny();
+    shape.settings.range_max_bytes = 1 << 30;
+    tell(shape, |cluster| {
+        let [sure, _] = ["sure", "unsure"].map(|key| version(cluster.put(0, key, 100)));
+        cluster.sleep(secs(12));
+        let [leader, follower, _] = members(cluster, "unsure");
+        let acknowledged = version(cluster.put(leader, "unsure", 100));
+        cluster.script.censor = Some(Box::new(
+            |_, _, message| matches!(message, Message::Group(it) if matches!(it.body, Body::Append { .. } | Body::Heartbeat { .. })),
+        ));
+        cluster.kill(leader);
+        cluster.sleep(secs(5));
+
+        let up = Vec::from_iter(cluster.nodes().filter(|&node| node != leader));
+        assert!(up.iter().any(|&via| cluster.get(via, "sure").is_ok_and(|found| version(Ok(found)) == sure)));
+        for via in up {
+            assert_eq!(cluster.get(via, "unsure"), Err(Error::Unavailable));
+            let scan = Scan { span: Span::all(), folders: None };
+            let page = PageSize { entries: 100, values: false, room_bytes: 0 };
+            assert_eq!(cluster.call(via, Request::Scan { scan, page }), Err(Error::Unavailable));
+        }
+        cluster.script.censor = None;
+        cluster.sleep(secs(2));
+        assert_eq!(version(cluster.get(follower, "unsure")), acknowledged);
     });
 }

@@ -2,12 +2,13 @@
 
 use crate::{fill, index_loss::items, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::{Answer, Change, Error, Limit, Request, Response, Span, Write};
+use oncekv_types::{Answer, Change, Error, Key, Limit, PageSize, Request, Response, Scan, Space, Span, Version, Write};
 use std::time::Duration;
 
 const KIB: u64 = 1 << 10;
 const RESERVE_BYTES: u64 = 512 * KIB;
 const SMALL_BYTES: u64 = 1536 * KIB;
+const ONE_KEY: PageSize = PageSize { entries: 1, values: false, room_bytes: 0 };
 
 fn shape() -> Shape {
     let mut shape = Shape::tiny();
@@ -231,6 +232,66 @@ fn so_does_a_follower_that_gets_them_from_the_log() {
     tell(shape, |cluster| {
         cluster.kill(2);
         outgrow_small_disk(cluster, 2);
+    });
+}
+
+fn splits_by_size() -> Shape {
+    let mut shape = shape();
+    (shape.settings.range_max_bytes, shape.settings.placement.heavy_load_bytes_per_s) = (64 * KIB, 1 << 40);
+    shape
+}
+
+/// n2 has no room to copy the first range, and another member is dead. Returns the third, and the versions of some short rows.
+fn partial_copy_beside_a_dead_node(cluster: &mut Cluster, dies: usize) -> (usize, Vec<Version>) {
+    (0..8).for_each(|number| _ = version(cluster.put(0, &format!("z{number}"), 12_000)));
+    cluster.sleep(secs(5));
+    assert!(cluster.routes(0).len() > 2);
+    cluster.kill(2);
+    shrink_disk(cluster, 2);
+    cluster.sleep(secs(3));
+    (0..500).for_each(|number| put_long_row(cluster, number));
+    let written = Vec::from_iter((0..24).map(|number| version(cluster.put(0, &format!("a{number}"), 10))));
+    cluster.start(2);
+    cluster.sleep(secs(20));
+    let whole = members(cluster, &Load::key(0)).into_iter().filter(|&node| node != 2);
+    let dead = Vec::from_iter(whole)[dies];
+    cluster.kill(dead);
+    cluster.sleep(secs(5));
+    (1 - dead, written)
+}
+
+fn give_room(cluster: &mut Cluster, node: usize) {
+    cluster.kill(node);
+    cluster.machines[node].settings.storage.capacity_bytes = cluster.shape.settings.storage.capacity_bytes;
+    cluster.machines[node].restore_room();
+    cluster.start(node);
+}
+
+/// The dead node was the leader, or a follower. The scan takes in other ranges, and so needs a cut.
+#[test]
+fn a_replica_with_no_room_to_catch_up_still_confirms_reads() {
+    for dies in [0, 1] {
+        tell(splits_by_size(), |cluster| {
+            let (whole, written) = partial_copy_beside_a_dead_node(cluster, dies);
+            for (round, via) in [whole, 2].repeat(12).into_iter().enumerate() {
+                let (key, stored) = (format!("a{round}"), written[round]);
+                assert_eq!(cluster.delete(via, &key), Err(Error::Overloaded(Limit::Followers)));
+                assert_eq!(version(cluster.get(via, &key)), stored);
+                let (scan, page) = (Scan { span: Span::prefix(Key::new(Space::User, "")), folders: None }, ONE_KEY);
+                assert!(matches!(cluster.call(via, Request::Scan { scan, page }), Ok(Response::Page(_))));
+            }
+            give_room(cluster, 2);
+        });
+    }
+}
+
+/// A known issue. Only the one whole replica could store it.
+#[test]
+#[should_panic(expected = "Overloaded(Followers)")]
+fn a_replica_with_no_room_to_catch_up_helps_to_commit_a_delete() {
+    tell(splits_by_size(), |cluster| {
+        let (whole, _) = partial_copy_beside_a_dead_node(cluster, 0);
+        cluster.delete(whole, &Load::key(0)).unwrap();
     });
 }
 
