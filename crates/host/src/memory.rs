@@ -124,15 +124,43 @@ mod tests {
         Vec::from_iter((0..3000).map(look))[1500..].iter().copied().max().unwrap()
     }
 
+    fn look_for(division: &mut Division, now: &mut Instant, time: Duration, rest_mib: u64) {
+        for _ in 0..time.as_millis() / LOOK_EVERY.as_millis() {
+            *now += LOOK_EVERY;
+            division.look((rest_mib << 20) + division.bases_bytes, *now);
+        }
+    }
+
     #[test]
     fn bases_settle_at_what_the_rest_leaves() {
         let mut now = Instant::now();
         let mut division = Division::new(56 << 20, now);
         for (rest_mib, share_mib) in [(100, 128), (360, 80), (600, 32), (340, 100), (100, 128)] {
-            run(&mut division, &mut now, |_| rest_mib);
-            let share_bytes = division.bases_bytes;
-            assert!(share_bytes.abs_diff(share_mib << 20) < 1 << 20, "{share_bytes} beside {rest_mib} MiB");
+            // They have two seconds, from when a shortage no longer holds them down.
+            if division.is_short(now) {
+                look_for(&mut division, &mut now, SHORT_FOR - LOOK_EVERY, rest_mib);
+                assert_eq!((division.is_short(now), division.bases_bytes), (true, 32 << 20));
+            }
+            for time in [Duration::from_secs(2), Duration::from_secs(60)] {
+                look_for(&mut division, &mut now, time, rest_mib);
+                let share_bytes = division.bases_bytes;
+                assert!(share_bytes.abs_diff(share_mib << 20) < 1 << 20, "{share_bytes} beside {rest_mib} MiB");
+            }
             assert_eq!(division.is_short(now), rest_mib == 600);
+        }
+    }
+
+    #[test]
+    fn no_free_pages_are_kept_until_five_seconds_after_an_excess() {
+        let start = Instant::now();
+        let mut division = Division::new(90 << 20, start);
+        division.look(GOAL_BYTES, start);
+        assert!(!division.is_over(start));
+        division.look(GOAL_BYTES + 1, start);
+        for (after_ms, is_over) in [(0, true), (4999, true), (5000, false)] {
+            let now = start + Duration::from_millis(after_ms);
+            division.look(GOAL_BYTES / 2, now);
+            assert_eq!((division.is_over(now), division.is_short(now)), (is_over, false));
         }
     }
 
