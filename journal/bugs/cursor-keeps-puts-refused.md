@@ -1,13 +1,18 @@
-# An open scan keeps puts refused on a disk that is under half full (open)
+# An open scan kept puts refused on a disk that was under half full
 
 **Found by** a later check of the fixes to storage. Release 0.3.0 has it too.
 
-**How it shows.** Three nodes of 128 MiB hold 54 MiB, mostly in the index. Clients overwrite keys while one reads on in a scan. After 2,500 puts every put gets 507,
+**How it showed.** Three nodes of 128 MiB held 54 MiB, mostly in the index. Clients overwrote keys while one read on in a scan. After 2,500 puts every put got 507,
 until 61 s after the scan's last page. The manual says that the cursor gets 410 instead.
 
-**The cause,** by reading. The scan keeps the tables that merges replace. Puts are refused once those leave less than the log's reserve, but snapshots give way only once
-the index is short of room, which comes later. With no puts, the index never gets there.
+**Cause.** The scan keeps the tables that merges replace. Puts are refused once those leave less than the log's reserve, but snapshots gave way only once
+the index was short of room, which comes later. With no puts, the index never got there.
 
-**What to try.** No fix has been. Snapshots should give way whenever the tables that they keep are why puts are refused.
+**Fix.** Snapshots also give way once replaced tables take three quarters of the room that puts would have without them, and leave less than the largest put.
+That is the share which a scan's values may keep. Where puts would be refused anyway they stay, so a full cluster can still be backed up.
+A leader's snapshot for a catch-up gave way only when its follower next used it, which a dead one never does. It now goes at the next tick.
 
-**Test.** The case `cursor-keeps-puts-refused` is expected to fail.
+**Cost.** On such a disk a scan, a `verify` or a catch-up begins again where puts used to wait for it. Puts may still get 507 for the few seconds of grace: 294 of 41,468
+did in the case.
+
+**Test.** `or_if_it_is_why_puts_are_refused` in the store's `index_room.rs`.

@@ -46,7 +46,7 @@ use std::{
     path::Path,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
     thread::JoinHandle,
@@ -79,6 +79,7 @@ struct Shared {
     table_bytes: AtomicUsize,
     /// Merges wait while more than this is in tables that are not listed.
     most_unlisted_bytes: AtomicU64,
+    is_cramped: AtomicBool,
     /// What a merge may take of the file system, if it must leave some for commits.
     room_for_merges: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     /// Once set, nothing more is written.
@@ -166,6 +167,7 @@ impl Index {
             merge_ended: Condvar::new(),
             table_bytes: MOST_TABLE_BYTES.into(),
             most_unlisted_bytes: u64::MAX.into(),
+            is_cramped: false.into(),
             room_for_merges: OnceLock::new(),
             broken: OnceLock::new(),
         });
@@ -188,6 +190,11 @@ impl Index {
     /// A snapshot keeps the tables that merges replace, so those could double the index. They wait instead.
     pub fn limit_replaced(&self, bytes: u64) {
         self.shared.most_unlisted_bytes.store(bytes, Relaxed);
+    }
+
+    /// While its disk has little room, outdated rows go as soon as they would from an idle index.
+    pub fn set_cramped(&self, is_cramped: bool) {
+        self.shared.is_cramped.store(is_cramped, Relaxed);
     }
 
     /// Until a merge has got through a table, that takes room beside its merged part. So a small disk needs small ones.

@@ -89,7 +89,7 @@ impl Shared {
     pub(super) fn start_merges(self: &Arc<Self>, state: &mut State, idle: bool) {
         while !state.closed && !state.merge_failed {
             let shapes = state.stack.slots().iter().map(Slot::shape).collect_vec();
-            let Some(window) = policy::choose(&shapes, idle) else { return };
+            let Some(window) = policy::choose(&shapes, idle || self.is_cramped.load(Relaxed)) else { return };
             let (merge, shared) = (Merge::begin(state, window), self.clone());
             match &self.merges {
                 Some(threads) => threads.spawn(move || shared.finish_merge(merge.id, shared.merge(merge))),
@@ -202,6 +202,17 @@ mod tests {
         assert!(stepped.index.size_bytes() < before_bytes && stepped.index.unlisted_bytes() > 0);
         stepped.tidy(false);
         assert_eq!((stepped.index.size_bytes() / 100_000, stepped.index.unlisted_bytes()), (21, 0));
+    }
+
+    #[test]
+    fn a_cramped_index_drops_outdated_rows_without_waiting_to_be_idle() {
+        let scratch = tempfile::tempdir().unwrap();
+        let stepped = with_small_tables(&scratch.path().join("index"));
+        for is_cramped in [false, true] {
+            stepped.index.set_cramped(is_cramped);
+            stepped.index.commit(&Changes::unit(b"key"[..].into(), None)).unwrap();
+            assert_eq!(stepped.merges(), usize::from(is_cramped));
+        }
     }
 
     #[test]

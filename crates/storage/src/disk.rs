@@ -227,6 +227,9 @@ pub trait Disk: Send + Sync {
     /// replaced take more than `replaced_bytes`. Quick.
     fn limit_index_tables(&self, _table_bytes: u64, _replaced_bytes: u64) {}
 
+    /// While it is, the index is merged as eagerly as an idle one. Quick.
+    fn set_index_cramped(&self, _is_cramped: bool) {}
+
     /// Lets the index's files have what the cluster's active format has. Quick.
     fn set_format(&self, _active: Format) {}
 

@@ -276,6 +276,10 @@ impl Disk for RealDisk {
         self.index.limit_replaced(replaced_bytes);
     }
 
+    fn set_index_cramped(&self, is_cramped: bool) {
+        self.index.set_cramped(is_cramped);
+    }
+
     fn set_format(&self, active: Format) {
         self.index.set_format(active);
     }

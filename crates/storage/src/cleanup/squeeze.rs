@@ -9,6 +9,9 @@
 //! | Under a quarter, after more changes | *awaits a merge* | Even changes that remove rows wait, since each first takes room of its own |
 //!
 //! The second wait ends with the merge, even if that fails or frees nothing. So rows can always be removed in the end.
+//!
+//! Puts are refused well before either, so the index also gives up what it doesn't need as their room runs out: it is
+//! merged as eagerly as an idle one, and the snapshots that keep its replaced tables give way.
 
 use crate::{
     checkpoint::Checkpoints,
@@ -16,7 +19,7 @@ use crate::{
     garbage::{Garbage, PinId},
     jobs::{Jobs, Task},
 };
-use oncekv_types::Moment;
+use oncekv_types::{MAX_VALUE_BYTES, Moment};
 use std::time::Duration;
 
 const RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -33,6 +36,8 @@ pub struct Figures {
     /// What it may still grow by, once the changes in memory are in its tables.
     pub room_bytes: i64,
     pub reserve_bytes: i64,
+    /// What is left for puts. Negative by as much as they lack.
+    pub put_room_bytes: i64,
     /// Of tables that have been replaced, and are still being read.
     pub replaced_bytes: u64,
     pub changed_bytes_total: u64,
@@ -41,6 +46,19 @@ pub struct Figures {
 impl Figures {
     pub fn is_short(&self) -> bool {
         self.room_bytes < self.reserve_bytes / 2
+    }
+
+    /// Whether its outdated rows may soon be what keeps puts out.
+    pub fn is_cramped(&self) -> bool {
+        self.put_room_bytes < self.reserve_bytes
+    }
+
+    /// Whether replaced tables take room that the index needs, or most of what puts would have without them.
+    fn is_crowded(&self) -> bool {
+        // They count towards the reserve too.
+        let without_bytes = self.put_room_bytes + self.replaced_bytes as i64 / 4 * 5;
+        let keeps_puts_out = without_bytes > 0 && self.put_room_bytes < (without_bytes / 4).min(MAX_VALUE_BYTES as i64);
+        (self.is_short() || keeps_puts_out) && self.replaced_bytes as i64 > self.reserve_bytes / 8
     }
 
     /// What is left before even changes that remove rows wait.
@@ -136,8 +154,7 @@ impl Squeeze {
 
     /// Call each tick. A snapshot keeps the tables that merges replace, so with an old one they would only take room.
     pub fn limit_snapshots(&mut self, now: Moment, index: Figures, garbage: &mut Garbage) {
-        let is_crowded = index.is_short() && index.replaced_bytes as i64 > index.reserve_bytes / 8;
-        self.crowded = is_crowded.then(|| self.crowded.unwrap_or((now, garbage.newest_pin())));
+        self.crowded = index.is_crowded().then(|| self.crowded.unwrap_or((now, garbage.newest_pin())));
         if let Some((since, newest)) = self.crowded.take_if(|(since, _)| now - *since > SNAPSHOTS_GRACE) {
             self.snapshots_cut_off = Some(since);
             while let Some(oldest) = garbage.oldest_pin().filter(|&oldest| Some(oldest) <= newest) {

@@ -105,8 +105,13 @@ impl Space {
 
     /// What is neither live nor out of reach: free, about to be, or still with the file system.
     pub fn available_bytes(&self) -> u64 {
+        self.balance_bytes().max(0) as u64
+    }
+
+    /// The same, but negative if the index's reserve lacks more than that.
+    pub fn balance_bytes(&self) -> i64 {
         let totals = self.totals();
-        (totals.backed - totals.live - totals.stranded - totals.kept + self.growable_bytes()).max(0) as u64
+        totals.backed - totals.live - totals.stranded - totals.kept + self.growable_bytes()
     }
 
     /// What can be allocated right now.

@@ -323,11 +323,15 @@ impl Store {
         self.waiters.ask(self.now, (queued_bytes, bytes), self.prospects(), self.is_making_room(), &self.settings)
     }
 
-    /// How much new puts may take.
-    pub fn spare_bytes(&self) -> u64 {
+    pub(super) fn put_room_bytes(&self) -> i64 {
         // Entries that wait for a majority count too, or a range that can't commit would fill the disk with them.
         let taken_bytes = self.log.queued_bytes() + self.log.groups().held_bytes();
-        let spare = self.space.available_bytes().saturating_sub(taken_bytes + self.settings.log_reserve_bytes);
+        self.space.balance_bytes() - (taken_bytes + self.settings.log_reserve_bytes) as i64
+    }
+
+    /// How much new puts may take.
+    pub fn spare_bytes(&self) -> u64 {
+        let spare = self.put_room_bytes().max(0) as u64;
         if self.checkpoints.has_failed() || self.room_in_index() == Room::Never {
             0
         } else if self.waiters.has_waited_long(self.now, &self.settings) && !self.is_making_room() {

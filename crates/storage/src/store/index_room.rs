@@ -15,6 +15,7 @@ impl Store {
         Figures {
             room_bytes: self.space.growable_bytes() + reserve_bytes - self.index.footprint().bytes as i64,
             reserve_bytes,
+            put_room_bytes: self.put_room_bytes(),
             replaced_bytes: self.space.usage().index_replaced_bytes,
             changed_bytes_total: self.index.changed_bytes_total(),
         }
@@ -23,6 +24,7 @@ impl Store {
     pub(super) fn keep_index_in_its_room(&mut self) {
         let figures = self.index_figures();
         self.disk.limit_index_tables(figures.reserve_bytes as u64 / TABLES_IN_RESERVE, figures.most_replaced_bytes());
+        self.disk.set_index_cramped(figures.is_cramped());
         self.cleanup.squeeze.tick(self.now, figures, &mut self.checkpoints, &mut self.jobs);
         self.cleanup.squeeze.limit_snapshots(self.now, figures, &mut self.garbage);
     }
@@ -74,7 +76,7 @@ impl Store {
         self.cleanup.squeeze.allows_trickle(figures, bytes)
     }
 
-    /// A clone of the [`crate::View`] from before this must be dropped, as it keeps room that the index needs.
+    /// A clone of the [`crate::View`] from before this must be dropped, as it keeps room that the index or puts need.
     pub fn snapshots_cut_off(&self) -> Option<Moment> {
         self.cleanup.squeeze.snapshots_cut_off()
     }

@@ -68,3 +68,33 @@ fn a_snapshot_gives_way_only_if_it_keeps_room_that_the_index_needs() {
         assert_eq!((rig.store.is_pinned(pin), rig.store.snapshots_cut_off().is_none()), (stays, stays));
     }
 }
+
+/// The index is never short. In the last case puts would be refused anyway.
+#[test]
+fn or_if_it_is_why_puts_are_refused() {
+    for (index_bytes, replaced_bytes, takes_puts, stays) in
+        [(12 * MIB, 8 * MIB, true, true), (20 * MIB, 8 * MIB, false, false), (22 * MIB, 2 * MIB, false, true)]
+    {
+        let mut rig = Rig::new(Settings::new(CAPACITY_BYTES));
+        let (pin, _) = rig.store.pin(Span::all());
+        rig.disk.image().index_bytes = Some(index_bytes);
+        rig.disk.image().replaced_bytes = replaced_bytes;
+        (0..30).for_each(|_| rig.tick());
+        assert_eq!((rig.store.spare_bytes() > 0, rig.store.index_is_short()), (takes_puts, false));
+        assert_eq!((rig.store.is_pinned(pin), rig.store.snapshots_cut_off().is_none()), (stays, stays));
+    }
+}
+
+#[test]
+fn the_index_hears_that_it_is_cramped_while_puts_still_have_room() {
+    let mut rig = Rig::new(Settings::new(CAPACITY_BYTES));
+    rig.disk.image().index_bytes = Some(0);
+    for step in 0.. {
+        write_step(&mut rig, step);
+        assert!(rig.store.spare_bytes() > 4 * MIB);
+        if rig.disk.image().is_index_cramped {
+            break;
+        }
+    }
+    assert!(rig.store.spare_bytes() < CAPACITY_BYTES / 4);
+}

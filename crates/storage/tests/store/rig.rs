@@ -40,6 +40,7 @@ pub struct Image {
     /// If it is counted. It has the outdated rows too, until they are merged away.
     pub index_bytes: Option<u64>,
     pub replaced_bytes: u64,
+    pub is_index_cramped: bool,
 }
 
 #[derive(Default)]
@@ -116,6 +117,10 @@ impl Disk for Memory {
             index_replaced_bytes: replaced_bytes,
             ..Usage::default()
         }
+    }
+
+    fn set_index_cramped(&self, is_cramped: bool) {
+        self.image().is_index_cramped = is_cramped;
     }
 
     fn witness(&self) -> Option<Witness> {
