@@ -195,7 +195,7 @@ impl Core {
         services.router.on_tick();
         services.leader.on_tick(now);
         services.forwarder.on_tick(now);
-        services.snapshots.on_tick(now);
+        services.snapshots.on_tick(env);
         services.repair.on_tick(replicas, env, services.reports.is_hurried(now));
         services.coordination.on_tick(replicas, env)?;
         self.requests.on_tick(now);

@@ -5,6 +5,7 @@
 
 use crate::{
     cx::Cx,
+    env::Env,
     records::{self, Page, page},
     replicas::receipts::{self, NewReceipts},
     task::{Fail, Served, Shared},
@@ -46,14 +47,10 @@ impl Snapshots {
         Self { cx, open: Shared::default() }
     }
 
-    pub fn on_tick(&self, now: Moment) {
-        self.open.with(|open| open.retain(|_, snapshot| now < snapshot.expires));
-    }
-
-    /// Drops those that keep room which the index needs. Their followers ask for others, and keep what they have copied.
-    fn give_way(&self) {
-        let cut_off = self.cx.env(|env| env.store.snapshots_cut_off());
-        self.open.with(|open| open.retain(|_, snapshot| Some(snapshot.taken_at) >= cut_off));
+    /// Also drops those that keep room which is needed. Their followers ask for others, and keep what they have copied.
+    pub fn on_tick(&self, env: &Env) {
+        let (now, cut_off) = (env.now.moment, env.store.snapshots_cut_off());
+        self.open.with(|open| open.retain(|_, snapshot| now < snapshot.expires && Some(snapshot.taken_at) >= cut_off));
     }
 
     /// The entries after this one are what a follower will need once it has caught up.
@@ -113,7 +110,6 @@ impl Snapshots {
 
     /// A follower is fetching values from here on. At its pace, one page's may take long.
     pub fn keep(&self, follower: NodeId, key: &Key) {
-        self.give_way();
         let expires = self.cx.now() + IDLE_AT_MOST;
         let is_read = |snapshot: &&mut Snapshot| snapshot.reader == Some(follower) && snapshot.span.contains(key);
         self.open.with(|open| open.values_mut().filter(is_read).for_each(|snapshot| snapshot.expires = expires));
@@ -164,7 +160,6 @@ impl Snapshots {
 
     /// Also gives the length of a page.
     fn use_snapshot(&self, id: Unique) -> Served<(View, Span, usize)> {
-        self.give_way();
         let (now, limit) = self.cx.env(|env| (env.now.moment, env.settings.step_keys));
         self.open.with(|open| {
             let snapshot = open.get_mut(&id).ok_or(Fail::Lost)?;

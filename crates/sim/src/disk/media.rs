@@ -64,6 +64,8 @@ pub struct Media {
     pub read_bytes: u64,
     /// What the file system lets the node have. Others may take some of it.
     pub room_bytes: u64,
+    /// What the index's replaced tables take, by a story's word.
+    pub replaced_bytes: u64,
     /// As the folder's identity has them.
     pub formats: oncekv_types::Formats,
 }
@@ -131,7 +133,8 @@ impl Media {
     pub(super) fn usage(&self) -> Usage {
         Usage {
             free_bytes: self.room_bytes.saturating_sub(self.used_bytes()),
-            index_bytes: self.index.size_bytes,
+            index_bytes: self.index.size_bytes + self.replaced_bytes,
+            index_replaced_bytes: self.replaced_bytes,
             ..Usage::default()
         }
     }

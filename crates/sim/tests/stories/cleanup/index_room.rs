@@ -3,6 +3,7 @@
 use crate::{fill, index_loss::items, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_types::{Answer, Change, Error, Key, Limit, PageSize, Request, Response, Scan, Space, Span, Version, Write};
+use oncekv_wire::{Message, Op};
 use std::time::Duration;
 
 const KIB: u64 = 1 << 10;
@@ -113,6 +114,33 @@ fn a_copy_that_waits_for_a_merge_keeps_no_tables_that_were_replaced() {
         }
         (0..400).for_each(|number| _ = cluster.delete(0, &Load::key(number)).unwrap());
         await_put(cluster);
+    });
+}
+
+#[test]
+fn nor_does_a_leader_for_a_follower_that_died_in_its_copy() {
+    tell(splits_by_size(), |cluster| {
+        let [leader, _, follower] = members(cluster, "a");
+        cluster.script.orders = Some(Vec::new());
+        cluster.script.censor =
+            Some(Box::new(|_, _, message| matches!(message, Message::Call { op: Op::ListItems { .. }, .. })));
+        let mut watched = Vec::new();
+        cluster.swap_disk(follower, None);
+        cluster.start(follower);
+        for _ in 0..30 {
+            cluster.sleep(ms(100));
+            watched.push(cluster.machines[leader].media().watch_tables());
+        }
+        cluster.kill(follower);
+        version(cluster.put(leader, "a", 10));
+        cluster.sleep(secs(35));
+        assert!(watched.iter().any(|is_kept| is_kept()), "the copy had no snapshot");
+
+        cluster.machines[leader].media().replaced_bytes = cluster.shape.settings.storage.capacity_bytes;
+        cluster.sleep(secs(3));
+        assert!(!watched.iter().any(|is_kept| is_kept()));
+        cluster.machines[leader].media().replaced_bytes = 0;
+        cluster.script = Default::default();
     });
 }
 
