@@ -21,3 +21,4 @@ A sole voter does rely on them, so it still waits for a visitor. A restart of th
 
 **Tests.** The stories `nor_is_it_waited_for_whether_or_not_it_goes_on_calling` and `nor_is_a_forgotten_node_that_goes_on_calling`. For a sole voter, `so_it_does_if_they_call_and_cannot_be_called`.
 The simulator had told a starting node of every running one, even across a cut. It now tells only of those that the node can call, as the host does.
+Seeds 3136 and 16344 then failed, as a visitor that had been dropped was never answered again. That too was the simulator: the host ends a dropped peer's connections, and meets it when it calls again.

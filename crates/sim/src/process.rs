@@ -174,7 +174,8 @@ impl Cluster {
         let Some(process) = self.process(life) else { return };
         match effect {
             Effect::Reply { id, answer } => self.on_answer(id, Some(answer)),
-            Effect::Forget(_) => {}
+            // The host ends its connections, so it is met again if it calls.
+            Effect::Forget(node) => _ = self.process(life).expect("it was just found").addresses.remove(&node),
             Effect::Meet(info) => {
                 let at = self.machines.iter().position(|it| it.settings.info.peer_address == info.peer_address);
                 let at = at.unwrap_or_else(|| panic!("contract: no machine is at {}", info.peer_address));
