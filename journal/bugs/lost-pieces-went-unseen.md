@@ -13,7 +13,7 @@ also within a value, since one of 1 TiB has a million pieces. `verify` audits wh
 **Rejected.** A walk over the bundles, which would be shorter: a value that has lost its record and all its pieces leaves nothing there.
 
 **Cost.** Both commands list the keys once, and make a lookup for each MiB of large values, through the node that they ask. A node of an earlier
-release can't do that, and the command says so.
+release can't do that. `recover` says so, and `verify` [reads the values](verify-passes-unchecked-before-an-upgrade.md).
 
 **Tests.** `an_audit_finds_a_value_that_lacks_any_piece_however_many_steps_it_takes`, `verify_fails_for_a_large_value_that_has_lost_pieces`.
 The test of `recover` in `cli/tests/cluster/dev.rs` requires its walk to end.

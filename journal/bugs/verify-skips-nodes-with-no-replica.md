@@ -12,7 +12,7 @@ simulator's own `verify` does the same.
 
 **A wrong guess.** That the simulator had broken its rule of one damaged node at a time. It had done just what the manual tells an operator.
 
-**The cost.** None to speak of. A node of 0.3.0 answers that it knows no such check, and `verify` then warns that it has left that node out.
+**The cost.** None to speak of. A node of 0.3.0 answers that it knows no such check, and `verify` [then fails](verify-passes-unchecked-before-an-upgrade.md).
 A node that is down and has no replica is still not checked.
 
 **Tests.** The story `verify_finds_the_damage_on_a_node_with_no_replica`, and `verify_has_a_node_with_no_replica_check_its_files` in the cluster tests.

@@ -20,7 +20,7 @@ node couldn't check large values. `purge` took the word of nodes that lack its f
 alone would have left `can-stop`, the metrics and the status page as they were.
 
 **What is left.** A node of 0.3.0 doesn't report its broken links, its unreadable values or that it is stopping. With no upgraded node at all,
-`verify` still passes with a warning about large values, as it has nobody to ask.
+`verify` still passed with a warning, which has [a fix of its own](verify-passes-unchecked-before-an-upgrade.md).
 
 **The cost.** A second round of calls for each status while placement runs on an earlier release. The second opinion knows nothing of planned
 moves, so it may say `DEGRADED` for a moment during one. The commands must be able to reach an upgraded node.

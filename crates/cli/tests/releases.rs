@@ -27,6 +27,12 @@ fn no_check_passes_by_the_laxer_rules_of_0_3_0() -> Result<()> {
 
 #[test]
 #[ignore = "run by `cargo xtask releases`"]
+fn verify_fails_while_a_node_of_0_3_0_cannot_be_checked() -> Result<()> {
+    bench(1).verify_before_an_upgrade(&release("0.3.0"))
+}
+
+#[test]
+#[ignore = "run by `cargo xtask releases`"]
 fn a_rolling_upgrade_from_0_2_0_fails_no_request() -> Result<()> {
     bench(1).upgrade(&release("0.2.0"), false)
 }

@@ -177,6 +177,22 @@ impl Bench {
         })
     }
 
+    /// `verify` passes only once each node can check its files. In `earlier`, one that has no replica can't.
+    pub fn verify_before_an_upgrade(&self, earlier: &Path) -> Result<()> {
+        Bench { binary: earlier.into(), ..self.clone() }.trial(Shape::sized(4, "256MiB", "128MiB"), |trial| {
+            trial.binary.clone_from(&self.binary);
+            trial.client.must_write_all(&puts("faults/http/film/", 1, 17 << 20))?;
+            let nodes = trial.settle()?.nodes;
+            let idle = nodes.iter().position(|node| node.replicas == 0).context("every node has a replica")?;
+            let said = trial.client.verify(&self.binary).err().context("verify passed with a node unchecked")?;
+            says(&said.to_string(), "1 problem")?;
+            says(&said.to_string(), &format!("{} runs an earlier release", name(idle)))?;
+            trial.cluster.stop(idle)?;
+            trial.cluster.install(idle, &self.binary);
+            trial.cluster.start(idle)
+        })
+    }
+
     /// From release 0.1.0, which is killed under load while it is moving, splitting and catching up. With an
     /// even seed, the conversion is cut short too, by `kill -9` or, on disks that can, by loss of power.
     pub fn migrate(&self, earlier: &Path) -> Result<()> {

@@ -3,24 +3,25 @@
 
 use super::{
     Map,
-    audit::{LOST_PIECES, find_broken},
+    audit::{LOST_PIECES, find_broken, find_unreadable},
     describe,
     status::settled,
     upgraded::{ASK_ANOTHER, is_in_doubt},
 };
 use crate::{
     connect::Cluster,
-    output::{bytes, counted, progress, say, warn},
+    output::{bytes, counted, progress, say},
 };
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
 use oncekv_types::{
-    CheckProgress, ClusterStatus, Descriptor, Key, NodeId, RangeId, Request, Response, Route, Space, Span, Unique,
+    CheckProgress, ClusterStatus, Descriptor, Format, Key, NodeId, RangeId, Request, Response, Route, Space, Span,
+    Unique,
 };
 use serde::Serialize;
 use std::{
     collections::BTreeSet,
-    sync::{Once, OnceLock},
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
@@ -49,6 +50,9 @@ struct Findings {
     /// Those that were asked to read something.
     #[serde(skip)]
     nodes: BTreeSet<NodeId>,
+    /// The asked node's release can't look for large values' pieces.
+    #[serde(skip)]
+    is_unaudited: bool,
 }
 
 struct Verifier<'a> {
@@ -74,7 +78,7 @@ impl Options {
             !hopeless,
             "some ranges have no majority, so they can't be checked; see `oncekv status`, or give --prefix"
         );
-        let span = self.prefix.map_or(Span::all(), |prefix| Span::prefix(Key::new(Space::User, &prefix)));
+        let span = self.prefix.as_ref().map_or(Span::all(), |prefix| Span::prefix(Key::new(Space::User, prefix)));
         let map = Map::fetch(cluster, span.clone()).await?;
         let down = status.nodes.iter().filter(|node| !node.up).map(|node| NodeId::of(&node.name)).collect();
         let pieces = map.pieces(&span);
@@ -91,8 +95,13 @@ impl Options {
                 (total.ranges + found.ranges, total.keys + found.keys, total.bytes + found.bytes);
             total.problems.extend(found.problems);
             total.nodes.extend(found.nodes);
+            total.is_unaudited |= found.is_unaudited;
             bar.set_message(bytes(total.bytes));
             bar.inc(1);
+        }
+        if total.is_unaudited {
+            bar.set_message("reading large values");
+            total.problems.extend(verifier.large_values_by_reading(&self.prefix.unwrap_or_default()).await);
         }
         if span != Span::all() {
             let slivers = slivers(&Map::fetch(cluster, Span::all()).await?, total.nodes.clone());
@@ -102,9 +111,13 @@ impl Options {
                 total.nodes.extend(found.nodes);
             }
         }
-        let others = status.nodes.iter().filter(|node| node.up && !total.nodes.contains(&NodeId::of(&node.name)));
+        let up = status.nodes.iter().filter(|node| node.up);
+        let (oldest, others): (Vec<_>, Vec<_>) =
+            up.partition(|node| node.metrics.release.newest_format < Format::THIRD);
+        let others = others.iter().filter(|node| !total.nodes.contains(&NodeId::of(&node.name)));
         let problems = join_all(others.map(|node| verifier.files_alone(&node.name))).await;
         total.problems.extend(problems.into_iter().flatten());
+        total.problems.extend(oldest.iter().map(|node| too_old(&node.name)));
         bar.finish_and_clear();
 
         total.ok = total.problems.is_empty();
@@ -142,27 +155,38 @@ fn slivers(map: &Map, mut covered: BTreeSet<NodeId>) -> Vec<Span> {
     slivers
 }
 
+/// Release 0.2.0 checks only values, and 0.3.0 checks its other files only along with a replica.
+fn too_old(name: &str) -> String {
+    format!("{name} runs an earlier release, which can't check its files; upgrade it, and verify again")
+}
+
 fn holders(range: &Descriptor) -> impl Iterator<Item = NodeId> {
     range.voters().chain(range.suspended())
 }
 
 impl Verifier<'_> {
     async fn piece_and_large_values(&self, span: Span) -> Findings {
-        static WARNED: Once = Once::new();
         let (mut found, mut broken) = (self.piece(span.clone()).await, Vec::new());
         // It has failed already, and would only take long to fail again.
         if found.ranges == 0 {
             return found;
         }
         match find_broken(self.cluster, &span, &mut broken).await {
-            Ok(true) => {}
-            Ok(false) => WARNED.call_once(|| {
-                warn("A node of an earlier release can't tell whether large values have all their pieces.")
-            }),
+            Ok(could_look) => found.is_unaudited = !could_look,
             Err(error) => found.problems.push(format!("{}: large values were not checked: {error}", describe(&span))),
         }
         found.problems.extend(broken.iter().map(|key| format!("{:?}: {LOST_PIECES}", key.name())));
         found
+    }
+
+    /// Returns the problems.
+    async fn large_values_by_reading(&self, prefix: &str) -> Vec<String> {
+        let problem =
+            |(key, error)| format!("{key:?}: this large value can't be read, and may have lost pieces: {error}");
+        match find_unreadable(&self.cluster.client, prefix).await {
+            Ok(unreadable) => unreadable.into_iter().map(problem).collect(),
+            Err(error) => vec![format!("large values were not checked: {error}")],
+        }
     }
 
     async fn piece(&self, mut rest: Span) -> Findings {
@@ -194,8 +218,7 @@ impl Verifier<'_> {
     async fn files_alone(&self, name: &str) -> Option<String> {
         let error = self.reading(NodeId::of(name), Unique::default()).await.err()?;
         if matches!(error.downcast_ref(), Some(oncekv_client::Error::Refused { code, .. }) if code == "scan_gone") {
-            warn(format!("{name} has no replica, and its release is too old to check its files without one."));
-            return None;
+            return Some(too_old(name));
         }
         Some(format!("{name} was not checked: {error:#}"))
     }

@@ -175,8 +175,26 @@ fn verify_fails_for_a_large_value_that_has_lost_pieces() {
     audit_gets(200, json!({ "broken": [b"\x02film"] }));
     let failed = verify();
     assert!(!failed.ok && String::from_utf8_lossy(&failed.out).contains("\"film\": this large value has lost pieces"));
+}
 
-    audit_gets(404, json!({ "error": "no_such_path", "message": "no such path" }));
-    let beside_an_old_node = verify();
-    assert!(beside_an_old_node.ok && beside_an_old_node.err.contains("earlier release"));
+#[test]
+fn verify_reads_the_large_values_that_an_earlier_release_cannot_audit() {
+    let (relay, cluster) = Relay::with_cluster();
+    cluster.node(1).put("film", vec![7; 17 << 20]);
+    let in_parts = [("oncekv-restore", "true"), ("oncekv-attributes", "s3-etag=0123456789abcdef0123456789abcdef-1")];
+    assert_eq!(cluster.node(1).send("PUT", "/v1/kv/clip", &in_parts, &[7; 5000]).status, 200);
+    let verify_without = |piece_of: &'static str| {
+        relay.set(move |line| match line {
+            _ if line.contains("/audit") => Verdict::Answer(404, json!({ "error": "no_such_path", "message": "" })),
+            _ if line.starts_with(&format!("GET /v1/kv/{piece_of} ")) => Verdict::CutAfter(2000),
+            _ => Verdict::Pass,
+        });
+        cluster.run(&format!("verify --timeout 5s --endpoint {}", relay.url))
+    };
+    assert!(verify_without("none").text().starts_with("OK"));
+    for key in ["film", "clip"] {
+        let failed = verify_without(key);
+        let said = String::from_utf8_lossy(&failed.out);
+        assert!(!failed.ok && said.contains("1 problem") && said.contains(&format!("{key:?}: this large")), "{said}");
+    }
 }
