@@ -1,5 +1,5 @@
-"""A backup goes to a pipe that is read slowly, while its keys are overwritten and `purge` runs. It must succeed.
-`control` runs no purge. It takes about 30 s.
+"""A backup goes to a pipe that is read slowly, while all its keys are overwritten, also those that it has sent, and
+`purge` runs. It must succeed. `control` runs no purge. It takes about 30 s.
 """
 
 import os

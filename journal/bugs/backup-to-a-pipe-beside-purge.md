@@ -1,18 +1,28 @@
 # A backup to a pipe fails beside a purge
 
-**Found by** the check of the promises before release 0.3.0. It is still open.
+**Found by** the check of the promises before release 0.3.0. It is still open where a key that the backup has sent changes too.
 
-**How it shows.** A purge ends the backup's scan. A file is then begun again, but a pipe can't be, so the command fails and says why. What it wrote passes no check.
+**How it showed.** A purge or a node's failure ended the backup's scan. A file was then begun again, but on a pipe the command failed. What it wrote passes no check.
 
-**Cause.** An archive stands for one point in time. Once a purge has erased values of that point, the rest of the archive can't be had, and its start has been sent.
+**Cause.** An archive stands for one point in time. Once the scan has ended, the rest of that point can't be had, and the archive's start has been sent.
 
-**What was weighed.** None of these was built.
+**Fix.** The archive is begun again on a pipe too, and `backup/pipe.rs` compares each attempt with checksums of what was sent. It sends only what comes after
+that, so the pipe gets exactly the last attempt's archive. This needs no rule for keys, large values, `--since` or buckets. It needs two attempts
+to write the same bytes: the archive's own files now have one time, and the salt of the sealed access keys comes from their text, and is no longer random.
+
+**Why the rest can't be fixed.** Say that `a` has been sent, `a` and then `z` are overwritten, and a purge erases the old `z`. Every point that has the old `a` has the old
+`z`, which is gone. Every point that has the new `z` has the new `a`, and the pipe can't take the old one back. So one of these would have to give:
 
 | Option | Why not |
 |---|---|
-| Purge waits for backups | Any reader, even with a read-only key, could then keep deleted values on the disks for good |
-| Go on at a later point, if no key that was written has changed | It helps only where nothing is written |
+| Purge waits for backups | Any reader, even with a read-only key, could then keep deleted values on the disks for good. It would not help after a node's failure |
+| Go on at a later point regardless | The archive would pass its check, and hold a state that never was |
 | Go on at a later point, and append corrections | `tar -x`, earlier releases and a restore from a pipe would bring back keys that were deleted and purged. It needs a new archive format |
-| Write the archive to a temporary file first | That is the backup to a file, and needs its room |
+| Write the archive to a temporary file first | That is the backup to a file, and needs its room. In `/tmp` that is often memory |
 
-**Test.** The case `backup-to-a-pipe-beside-purge`, which is expected to fail.
+**Cost.** One more CRC-64 of what a pipe gets. A new attempt reads again all that was sent, and the pipe is idle meanwhile. Whoever has two backups can tell
+whether their access keys are the same. A node of 0.3.0 still seals with a random salt, so a whole backup with access keys through one can't go on.
+
+**Tests.** `a_backup_to_a_pipe_goes_on_at_a_later_point_if_what_it_has_sent_still_holds`, `a_backup_to_a_pipe_never_joins_two_points`,
+`an_attempt_goes_on_only_if_it_begins_with_all_that_was_sent` and `only_the_same_records_under_the_same_secret_share_a_salt`.
+The case `backup-to-a-pipe-beside-purge` shows the rest, and is expected to fail.

@@ -5,12 +5,13 @@ use crate::{
     input::BUFFER_BYTES,
     manifest::{MANIFEST, PLAN},
     parts::{LOOK_EVERY, Worker},
+    pipe::Pipe,
     plan::Plan,
     publish::publish_new,
     repository::Repository,
     save::Job,
     source::{Backup, Settings, Use},
-    threads::{may_pass, retrying, run_blocking, wait},
+    threads::{retrying, run_blocking, wait},
 };
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -21,10 +22,10 @@ use oncekv_command::{
 };
 use std::{
     fs::File,
-    io::{self, BufWriter, IsTerminal, Seek},
+    io::{self, BufWriter, IsTerminal, Seek, Write},
     num::NonZeroUsize,
     path::{self, PathBuf},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 const SYNC_EVERY: Duration = Duration::from_millis(100);
@@ -93,13 +94,12 @@ impl Options {
         let (id, since) = (format!("{:032x}", rand::random::<u128>()), before.map(|header| header.id.clone()));
         let header = Header { format: FORMAT, id, since, prefix: self.prefix.clone(), registries: None };
         wait(client.load_routes(&self.prefix))?;
-        Ok(Job { client: client.clone(), header, earlier, meter: Meter::new() })
+        Ok(Job { client: client.clone(), header, earlier, began: SystemTime::now(), meter: Meter::new() })
     }
 
     fn fill_stream(&self, cluster: &Cluster, out: File) -> Result<Summary> {
-        let advice = "a purge or a node's failure ended the backup, and a pipe can't be begun again as a file is";
-        write_archive(&self.job(cluster)?, &out)
-            .map_err(|error| if may_pass(&error) { error.context(advice) } else { error })
+        let (job, mut pipe) = (self.job(cluster)?, Pipe::new(out));
+        retrying(|| pipe.attempt(|out| write_archive(&job, out)))
     }
 
     /// An archive is one scan, so it is begun again if a purge or a node's failure ends that.
@@ -183,7 +183,7 @@ impl Options {
     }
 }
 
-fn write_archive(job: &Job, out: &File) -> Result<Summary> {
+fn write_archive(job: &Job, out: impl Write) -> Result<Summary> {
     job.save_all(&mut BufWriter::with_capacity(BUFFER_BYTES, out))
 }
 

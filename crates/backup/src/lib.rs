@@ -15,6 +15,7 @@ mod listing;
 mod manifest;
 mod members;
 mod parts;
+mod pipe;
 mod plan;
 mod publish;
 mod put;

@@ -36,6 +36,8 @@ pub struct Job {
     pub client: Client,
     pub header: Header,
     pub earlier: Option<Backup>,
+    /// The time of the archives' own files. Two attempts that find the same keys write the same bytes, up to the summary.
+    pub began: SystemTime,
     pub meter: Meter,
 }
 
@@ -71,7 +73,7 @@ impl Job {
         out: &mut dyn Write,
     ) -> Result<(Ending, Spool)> {
         let earlier = self.earlier.as_ref().map(|earlier| Walk::new(earlier.listing(span))).transpose()?;
-        let (archive, listing) = (archive::Writer::new(out, header)?, listing::Writer::new()?);
+        let (archive, listing) = (archive::Writer::new(out, header, self.began)?, listing::Writer::new()?);
         let mut saver =
             Saver { client: &self.client, node, archive, listing, meter: self.meter.sibling(), opened: None };
         let scan = || span.scan(&self.client, &self.header.prefix).via(node);

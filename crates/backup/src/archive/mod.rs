@@ -168,14 +168,14 @@ impl<'a> Value<'a> {
 mod tests {
     use super::*;
     use crate::{input::Input, members::Members};
-    use std::io::Cursor;
+    use std::{io::Cursor, time::SystemTime};
 
     type Contents = Vec<(Saved, Vec<u8>)>;
 
     fn write(contents: &Contents) -> Vec<u8> {
         let header = Header { format: FORMAT, id: "id".into(), since: None, prefix: "".into(), registries: None };
         let mut archive = Vec::new();
-        let mut writer = Writer::new(&mut archive, &header).unwrap();
+        let mut writer = Writer::new(&mut archive, &header, SystemTime::UNIX_EPOCH).unwrap();
         for (saved, value) in contents {
             writer.add(saved, Value::read(&mut &value[..], value.len() as u64).unwrap()).unwrap();
         }

@@ -43,14 +43,17 @@ pub struct Writer<'a> {
     tar: ManuallyDrop<Builder<Counted<'a>>>,
     paths: Paths,
     checksum: String,
+    /// The time of the members that are not keys.
+    made_unix_s: u64,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(out: &'a mut dyn Write, header: &Header) -> Result<Self> {
+    pub fn new(out: &'a mut dyn Write, header: &Header, made: SystemTime) -> Result<Self> {
         let mut writer = Self {
             tar: ManuallyDrop::new(Builder::new(Counted { out, bytes: 0 })),
             paths: Paths::default(),
             checksum: "".into(),
+            made_unix_s: made.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
         };
         let header = serde_json::to_vec(header)?;
         ensure!(header.len() <= MAX_HEADER_BYTES, "the buckets' settings are over {} MiB", MAX_HEADER_BYTES >> 20);
@@ -123,8 +126,7 @@ impl<'a> Writer<'a> {
         let (mut header, short) = (tar::Header::new_ustar(), &path[..path.floor_char_boundary(SHORT_PATH_BYTES)]);
         header.as_old_mut().name[..short.len()].copy_from_slice(short.as_bytes());
         header.set_size(size);
-        let now_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        header.set_mtime(if is_key { saved.modified_unix_ms / 1000 } else { now_s() });
+        header.set_mtime(if is_key { saved.modified_unix_ms / 1000 } else { self.made_unix_s });
         header.set_mode(0o644);
         header.set_uid(0);
         header.set_gid(0);

@@ -1,7 +1,7 @@
 //! A backup that succeeds is whole, one that passes its check restores, and neither touches what is not its own.
 
 use crate::{
-    harness::{Cluster, until},
+    harness::{Cluster, Ran, until},
     http::{Node, kv},
     relay::{Relay, Verdict},
 };
@@ -104,6 +104,54 @@ fn a_backup_that_begins_again_reads_the_buckets_again() {
     verdict.send(Verdict::Answer(410, json!({ "error": "scan_gone", "message": "a purge ended it" }))).unwrap();
     assert!(succeeds(backup));
     assert_eq!(cluster.run("restore all.tar --json").json()["buckets"], 1);
+}
+
+/// Backs up to a pipe. The first scan breaks off within the large value `c`, and `change` comes before the second.
+fn broken_backup_to_a_pipe(change: fn(Node)) -> (Cluster, Ran) {
+    let (relay, cluster) = Relay::with_cluster();
+    put_all(&cluster, "a b d e", "first");
+    cluster.node(1).put("c", vec![1; MAX_VALUE_BYTES + 1]);
+    let (scans, node) = (AtomicUsize::new(0), cluster.node(1));
+    relay.set(move |line| match line.contains("values=true").then(|| scans.fetch_add(1, Relaxed)) {
+        Some(0) => Verdict::CutAfter(5_000_000),
+        // This one breaks off before it has caught up with the first.
+        Some(1) => Verdict::CutAfter(3_000_000),
+        Some(_) => {
+            change(node);
+            Verdict::Pass
+        }
+        None => Verdict::Pass,
+    });
+    let backup = cluster.run(&format!("backup '' --endpoint {}", relay.url));
+    cluster.write("all.tar", &backup.out);
+    (cluster, backup)
+}
+
+#[test]
+fn a_backup_to_a_pipe_goes_on_at_a_later_point_if_what_it_has_sent_still_holds() {
+    let (cluster, backup) = broken_backup_to_a_pipe(|node| {
+        node.put("d", "second");
+        node.send("DELETE", &kv("e"), &[], b"");
+    });
+    assert!(backup.ok, "{}", backup.err);
+    assert_eq!(cluster.run("restore all.tar --into copy/ --json").json()["keys"], 4);
+    let restored = |key| cluster.node(1).get(&kv(&format!("copy/{key}"))).body;
+    assert!(["a", "c", "d"].map(restored) == [b"first".to_vec(), vec![1; MAX_VALUE_BYTES + 1], b"second".to_vec()]);
+}
+
+#[test]
+fn a_backup_to_a_pipe_never_joins_two_points() {
+    let changes: [fn(Node); 4] = [
+        |node| drop(node.put("a", "first")),
+        |node| drop(node.put("aa", "new")),
+        |node| drop(node.send("DELETE", &kv("b"), &[], b"")),
+        |node| drop(node.send("DELETE", &kv("c"), &[], b"")),
+    ];
+    for change in changes {
+        let (cluster, backup) = broken_backup_to_a_pipe(change);
+        backup.fails_with("has changed since");
+        assert!(!cluster.run("check-backup all.tar").ok);
+    }
 }
 
 #[test]
