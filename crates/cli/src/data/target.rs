@@ -142,35 +142,38 @@ mod tests {
     use super::*;
     use std::os::unix::fs::PermissionsExt;
 
+    fn chmod(path: &Path, mode: u32) {
+        fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+    }
+
+    fn make(path: &Path, mode: u32) {
+        fs::write(path, "old").unwrap();
+        chmod(path, mode);
+    }
+
+    /// An empty download replaces a file of this mode. Gives the mode that it has then.
+    fn mode_after_a_download(mode: u32, meanwhile: impl FnOnce(&Path)) -> u32 {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        make(&path, mode);
+        let new = NewFile::begin(File::open(&folder).unwrap().into(), "file".as_ref()).unwrap();
+        meanwhile(&path);
+        new.finish().unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"");
+        path.metadata().unwrap().mode() & 0o777
+    }
+
     #[test]
     fn a_chmod_during_a_download_stands() {
-        let name = format!("oncekv-test-{:016x}", rand::random::<u64>());
-        let path = std::env::temp_dir().join(&name);
-        let chmod = |mode| fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
-        fs::write(&path, "old").unwrap();
-        chmod(0o644);
-        let new = NewFile::begin(File::open(std::env::temp_dir()).unwrap().into(), name.as_ref()).unwrap();
-        chmod(0o640);
-        new.finish().unwrap();
-        let after = path.metadata().unwrap();
-        fs::remove_file(&path).unwrap();
-        assert_eq!((after.mode() & 0o777, after.len()), (0o640, 0));
+        assert_eq!(mode_after_a_download(0o644, |path| chmod(path, 0o640)), 0o640);
     }
 
     #[test]
     fn a_file_that_takes_the_name_meanwhile_lends_no_rights() {
-        let name = format!("oncekv-test-{:016x}", rand::random::<u64>());
-        let path = std::env::temp_dir().join(&name);
-        let make = |mode| {
-            fs::write(&path, "old").and_then(|()| fs::set_permissions(&path, fs::Permissions::from_mode(mode))).unwrap()
+        let take_the_name = |path: &Path| {
+            fs::remove_file(path).unwrap();
+            make(path, 0o666);
         };
-        make(0o640);
-        let new = NewFile::begin(File::open(std::env::temp_dir()).unwrap().into(), name.as_ref()).unwrap();
-        fs::remove_file(&path).unwrap();
-        make(0o666);
-        new.finish().unwrap();
-        let after = path.metadata().unwrap();
-        fs::remove_file(&path).unwrap();
-        assert_eq!((after.mode() & 0o777, after.len()), (0o640, 0));
+        assert_eq!(mode_after_a_download(0o640, take_the_name), 0o640);
     }
 }
