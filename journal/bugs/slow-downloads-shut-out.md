@@ -18,7 +18,7 @@ half of the memory, so the rest of the line was found out at half the pace, seve
 The files may take a quarter of the free space, if that is more than 2 GiB, and downloads half of it. With 512 GiB free, every
 request under way has room. And slow downloads keep only what the waiting reads leave.
 
-The bug is still open where the disk has less free space than eight times what the slow readers have yet to take.
+The bug is [still open for large reads](slow-downloads-on-a-small-disk.md) where the disk has less free space than eight times what the slow readers have yet to take.
 
 ## Fixes that failed, and wrong guesses
 

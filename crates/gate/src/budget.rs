@@ -92,6 +92,11 @@ impl Budget {
         self.state().ledger.resize(total_bytes.max(LEAST_BYTES));
     }
 
+    /// Says whether the spool may lack the room for all that reads could hold.
+    pub fn set_spool_short(&self, is_short: bool) {
+        self.state().ledger.set_spool_short(is_short);
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics under this lock")
     }

@@ -11,6 +11,8 @@ use tokio::time::Instant;
 pub(crate) const LEAST_GUESS_BYTES: usize = 32 << 10;
 /// A get's guess is this share of the spare memory: 512 KiB on an idle node.
 const GET_SHARE: usize = 128;
+/// A smaller answer seldom waits for its client, since the kernel takes it.
+const LINGERING_BYTES: usize = 1 << 20;
 /// A read is made again only for a value that is larger than any it has met.
 const ATTEMPTS: usize = 8;
 
@@ -140,6 +142,9 @@ impl Gate {
         let (mut reservation, began) = (self.budget.reservation(Line::Reads), Instant::now());
         let mut wanted_bytes = room_bytes;
         for attempt in 0..ATTEMPTS {
+            if wanted_bytes >= LINGERING_BYTES {
+                self.budget.set_spool_short(self.spool.is_short_of(self.limits.memory_bytes));
+            }
             let patience = patience(wanted_bytes).max(least_patience).saturating_sub(began.elapsed());
             reservation = caller.clock.in_line(reservation.filled(wanted_bytes, patience)).await?;
             let found = read(room_bytes as u32).await?;

@@ -6,6 +6,9 @@
 //!
 //! Uploads also wait while the store has enough of them queued. Here a wait costs nothing, whereas the store refuses
 //! what has waited too long, and then the body has been sent in vain.
+//!
+//! Reads wait likewise while they hold half of the budget and the spool is nearly full. Any of them may turn out to be
+//! slow, and would then keep its memory from uploads.
 
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -42,6 +45,12 @@ struct Share {
     out_of_turn_bytes: usize,
 }
 
+impl Share {
+    fn bytes(self) -> usize {
+        self.in_turn_bytes + self.out_of_turn_bytes
+    }
+}
+
 /// Which end of a line is served next.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Order {
@@ -68,6 +77,8 @@ pub(crate) struct Ledger {
     /// Uploads that are with the store, or are expected there at once.
     queued: FxHashMap<Ticket, usize>,
     queued_bytes: usize,
+    reads_bytes: usize,
+    is_spool_short: bool,
     next_ticket: u64,
     /// When a waiter last had its turn.
     pub moved: Instant,
@@ -75,9 +86,23 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn new(total_bytes: usize) -> Self {
-        let (used, shares, lines, orders, queued, queued_bytes, next_ticket) = Default::default();
+        let (used, shares, lines, orders, queued, queued_bytes, reads_bytes, is_spool_short, next_ticket) =
+            Default::default();
         let (turn, moved) = (Line::Reads, Instant::now());
-        Self { total_bytes, used, shares, lines, turn, orders, queued, queued_bytes, next_ticket, moved }
+        Self {
+            total_bytes,
+            used,
+            shares,
+            lines,
+            turn,
+            orders,
+            queued,
+            queued_bytes,
+            reads_bytes,
+            is_spool_short,
+            next_ticket,
+            moved,
+        }
     }
 
     pub fn total_bytes(&self) -> usize {
@@ -89,18 +114,23 @@ impl Ledger {
         self.serve();
     }
 
+    pub fn set_spool_short(&mut self, is_short: bool) {
+        if std::mem::replace(&mut self.is_spool_short, is_short) != is_short {
+            self.serve();
+        }
+    }
+
     pub fn draw(&mut self) -> Ticket {
         self.next_ticket += 1;
         Ticket(self.next_ticket)
     }
 
     pub fn used_bytes(&self) -> usize {
-        self.used.in_turn_bytes + self.used.out_of_turn_bytes
+        self.used.bytes()
     }
 
     pub fn held_bytes(&self, ticket: Ticket) -> usize {
-        let share = self.share(ticket);
-        share.in_turn_bytes + share.out_of_turn_bytes
+        self.share(ticket).bytes()
     }
 
     /// The most that others may go on holding, if the next in turn is ever to fit.
@@ -110,7 +140,8 @@ impl Ledger {
 
     /// The same, if all the reads that wait are to fit.
     pub fn bytes_beside_reads(&self) -> usize {
-        self.in_turn_limit_bytes().saturating_sub(self.lines[Line::Reads as usize].values().map(|it| it.bytes).sum())
+        let limit_bytes = self.in_turn_limit_bytes().min(self.reads_limit_bytes());
+        limit_bytes.saturating_sub(self.lines[Line::Reads as usize].values().map(|it| it.bytes).sum())
     }
 
     /// Fails only for a reservation that grows, and would have to wait.
@@ -120,7 +151,7 @@ impl Ledger {
             return (has_turn && self.take_in_turn(line, ticket, bytes)) || self.take_out_of_turn(line, ticket, bytes);
         }
         let in_turn_bytes = self.share(ticket).in_turn_bytes.min(bytes);
-        self.set(ticket, Share { in_turn_bytes, out_of_turn_bytes: bytes - in_turn_bytes });
+        self.set(line, ticket, Share { in_turn_bytes, out_of_turn_bytes: bytes - in_turn_bytes });
         self.serve();
         true
     }
@@ -187,9 +218,17 @@ impl Ledger {
         })
     }
 
-    /// False for uploads while the store has enough of them.
+    /// False for uploads while the store has enough of them, and for reads while they hold all that they may.
     pub fn is_open(&self, line: Line) -> bool {
-        line == Line::Reads || self.queued_bytes < self.total_bytes / QUEUED_SHARE
+        match line {
+            Line::Uploads => self.queued_bytes < self.total_bytes / QUEUED_SHARE,
+            Line::Reads => self.reads_bytes < self.reads_limit_bytes(),
+        }
+    }
+
+    /// The last to be let in may go over it.
+    fn reads_limit_bytes(&self) -> usize {
+        if self.is_spool_short { self.total_bytes / 2 } else { usize::MAX }
     }
 
     fn tell(&mut self, line: Line, ticket: Ticket) {
@@ -204,7 +243,7 @@ impl Ledger {
         let others_bytes = self.used.in_turn_bytes - self.share(ticket).in_turn_bytes;
         let fits = bytes <= self.in_turn_limit_bytes().saturating_sub(others_bytes);
         if fits {
-            self.set(ticket, Share { in_turn_bytes: bytes, out_of_turn_bytes: 0 });
+            self.set(line, ticket, Share { in_turn_bytes: bytes, out_of_turn_bytes: 0 });
             self.set_queued(ticket, line == Line::Uploads);
         }
         fits
@@ -212,10 +251,11 @@ impl Ledger {
 
     fn take_out_of_turn(&mut self, line: Line, ticket: Ticket, bytes: usize) -> bool {
         let others_bytes = self.used.out_of_turn_bytes - self.share(ticket).out_of_turn_bytes;
-        let kept_bytes = self.total_bytes / if self.is_open(line) { KEPT_SHARE } else { KEPT_QUEUED_SHARE };
+        let is_queued = line == Line::Uploads && !self.is_open(line);
+        let kept_bytes = self.total_bytes / if is_queued { KEPT_QUEUED_SHARE } else { KEPT_SHARE };
         let fits = bytes <= kept_bytes.saturating_sub(others_bytes) / 2;
         if fits {
-            self.set(ticket, Share { in_turn_bytes: 0, out_of_turn_bytes: bytes });
+            self.set(line, ticket, Share { in_turn_bytes: 0, out_of_turn_bytes: bytes });
         }
         fits
     }
@@ -224,10 +264,13 @@ impl Ledger {
         self.shares.get(&ticket).copied().unwrap_or_default()
     }
 
-    fn set(&mut self, ticket: Ticket, new: Share) {
-        let empty = new.in_turn_bytes + new.out_of_turn_bytes == 0;
+    fn set(&mut self, line: Line, ticket: Ticket, new: Share) {
+        let empty = new.bytes() == 0;
         let old = if empty { self.shares.remove(&ticket) } else { self.shares.insert(ticket, new) }.unwrap_or_default();
         self.used.in_turn_bytes = self.used.in_turn_bytes - old.in_turn_bytes + new.in_turn_bytes;
         self.used.out_of_turn_bytes = self.used.out_of_turn_bytes - old.out_of_turn_bytes + new.out_of_turn_bytes;
+        if line == Line::Reads {
+            self.reads_bytes = self.reads_bytes - old.bytes() + new.bytes();
+        }
     }
 }

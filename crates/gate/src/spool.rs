@@ -27,6 +27,8 @@ use tokio::sync::Semaphore;
 /// They may take this much, or this share of the free space if that is more.
 const LIMIT_BYTES: u64 = 2 << 30;
 const FREE_SHARE: u64 = 4;
+/// Downloads may use this share of that.
+const DOWNLOADS_SHARE: u64 = 2;
 const THREADS: usize = 4;
 /// No budget counts the buffer in which bytes are encrypted or decrypted.
 const STEP_BYTES: usize = 64 << 10;
@@ -60,6 +62,15 @@ impl Spool {
         Spooled { spool: self.clone(), file: None, key: rand::random(), len_bytes: 0, claimed_bytes: 0 }
     }
 
+    /// Whether downloads might lack the room for this much. What they write also lowers their limit, so it asks for twice.
+    pub fn is_short_of(&self, bytes: usize) -> bool {
+        self.claimed_bytes.load(Ordering::Relaxed) + 2 * bytes as u64 > self.limit_bytes() / DOWNLOADS_SHARE
+    }
+
+    fn limit_bytes(&self) -> u64 {
+        limit_bytes(rustix::fs::statvfs(&self.folder).map_or(0, |space| space.f_bavail * space.f_frsize))
+    }
+
     async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
         let _thread = self.threads.acquire().await.expect("it is never closed");
         tokio::task::spawn_blocking(work).await?
@@ -77,13 +88,13 @@ impl Spooled {
     }
 
     pub fn claim_for_download(&mut self, bytes: usize) -> bool {
-        self.claim(bytes, 2)
+        self.claim(bytes, DOWNLOADS_SHARE)
     }
 
     /// Claims more room, unless all claims would then be over this share of the limit.
     fn claim(&mut self, bytes: usize, share: u64) -> bool {
-        let free_bytes = rustix::fs::statvfs(&self.spool.folder).map_or(0, |space| space.f_bavail * space.f_frsize);
-        let add = |all: u64| Some(all + bytes as u64).filter(|&all| all <= limit_bytes(free_bytes) / share);
+        let limit_bytes = self.spool.limit_bytes() / share;
+        let add = |all: u64| Some(all + bytes as u64).filter(|&all| all <= limit_bytes);
         let has_room = self.spool.claimed_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok();
         self.claimed_bytes += if has_room { bytes } else { 0 };
         has_room

@@ -1,16 +1,15 @@
 //! `forget` is several writes, and may be cut short after any of them.
 
+mod common;
+
+use common::{answer, serve};
 use futures_util::future::BoxFuture;
-use oncekv_access::{Access, AccessError, Exported};
+use oncekv_access::Access;
 use oncekv_gate::{Gate, Limits};
 use oncekv_memstore::MemStore;
 use oncekv_types::*;
-use serde_json::value::RawValue;
 use std::sync::{Arc, Mutex};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
-};
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 
 /// Its node `n4` has been drained and stopped.
 struct Cluster {
@@ -40,34 +39,15 @@ impl Service for Cluster {
     }
 }
 
-impl Exported for Cluster {
-    fn export(&self) -> BoxFuture<'_, Result<Box<RawValue>, AccessError>> {
-        unreachable!("no test here makes a backup")
-    }
-
-    fn check<'a>(&'a self, _: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>> {
-        unreachable!("no test here restores")
-    }
-
-    fn import<'a>(&'a self, _: Arc<dyn Service>, _: &'a RawValue) -> BoxFuture<'a, Result<(), AccessError>> {
-        unreachable!("no test here restores")
-    }
-}
-
 /// Without the notes, a missing record would be written again. Without the mark, a listed node would get replicas.
 #[tokio::test]
 async fn a_node_s_record_goes_after_the_notes_that_it_is_forgotten_and_before_the_mark_of_its_drain() {
     let cluster = Arc::new(Cluster { store: MemStore::new(), written: Mutex::default() });
     let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
-    let (access, is_ready) = (Access::open(cluster.clone(), Vec::new()), || Box::pin(async { Ok(()) }) as _);
-    let api = oncekv_http::Api::new(cluster.clone(), gate.clone(), access, cluster.clone(), Box::new(is_ready));
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    gate.listen(listener, None, move |request| api.clone().answer(request));
-
+    let address = serve(cluster.clone(), &gate, Access::open(cluster.clone(), Vec::new())).await;
+    let mut socket = TcpStream::connect(address).await.unwrap();
     socket.write_all(b"DELETE /v1/nodes/n4 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").await.unwrap();
-    let mut answer = String::new();
-    socket.read_to_string(&mut answer).await.unwrap();
+    let answer = answer(socket).await;
     assert!(answer.starts_with("HTTP/1.1 204"), "{answer}");
     let expected = [forgotten_folders_key(), forgotten_key("n4"), node_key("n4"), drain_key("n4")];
     assert_eq!(*cluster.written.lock().unwrap(), expected);

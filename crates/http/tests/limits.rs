@@ -1,19 +1,20 @@
 //! The API under pressure and with a failing store, over real sockets and a store in memory.
 
+mod common;
+
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use futures_util::future::BoxFuture;
-use oncekv_access::{Access, AccessError, Credentials, Exported};
+use common::{answer, serve};
+use oncekv_access::{Access, Credentials};
 use oncekv_gate::{Gate, Limits, MAX_HEAD_BYTES};
 use oncekv_memstore::MemStore;
 use oncekv_types::{
     Change, Cursor, Error, Key, MAX_VALUE_BYTES, PageSize, Request, Response, Scan, ScanEntry, Service, Space, Span,
     Value, Write, checksum, format,
 };
-use serde_json::value::RawValue;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     time::{sleep, timeout},
 };
 
@@ -24,37 +25,15 @@ struct Server {
     token: String,
 }
 
-struct NoBuckets;
-
-impl Exported for NoBuckets {
-    fn export(&self) -> BoxFuture<'_, Result<Box<RawValue>, AccessError>> {
-        unreachable!("no test here makes a backup")
-    }
-
-    fn check<'a>(&'a self, _: &'a RawValue) -> BoxFuture<'a, Result<usize, AccessError>> {
-        unreachable!("no test here restores")
-    }
-
-    fn import<'a>(&'a self, _: Arc<dyn Service>, _: &'a RawValue) -> BoxFuture<'a, Result<(), AccessError>> {
-        unreachable!("no test here restores")
-    }
-}
-
 impl Server {
     async fn start(limits: Limits) -> Self {
-        let (store, gate, admin) =
-            (MemStore::new(), Gate::new(limits, env!("CARGO_TARGET_TMPDIR").into()), Credentials::generate());
-        let (listener, token) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), admin.expose_token());
-        let address = listener.local_addr().unwrap();
-        let buckets = Arc::new(NoBuckets);
-        let api = oncekv_http::Api::new(
-            store.clone(),
-            gate.clone(),
-            Access::required(store.clone(), admin),
-            buckets,
-            Box::new(|| Box::pin(async { Ok(()) })),
-        );
-        gate.listen(listener, None, move |request| api.clone().answer(request));
+        Self::with_spool(limits, env!("CARGO_TARGET_TMPDIR")).await
+    }
+
+    async fn with_spool(limits: Limits, folder: &str) -> Self {
+        let (store, gate, admin) = (MemStore::new(), Gate::new(limits, folder.into()), Credentials::generate());
+        let token = admin.expose_token();
+        let address = serve(store.clone(), &gate, Access::required(store.clone(), admin)).await;
         Self { store, gate, address, token }
     }
 
@@ -88,12 +67,6 @@ impl Server {
 /// No two chunks of it are alike.
 fn value(size: usize) -> Vec<u8> {
     (0..size).map(|at| b'a' + (at % 23) as u8).collect()
-}
-
-async fn answer(mut socket: TcpStream) -> String {
-    let mut text = String::new();
-    socket.read_to_string(&mut text).await.unwrap();
-    text
 }
 
 fn status(answer: &str) -> &str {
@@ -321,6 +294,30 @@ async fn slow_readers_give_up_their_memory_and_still_get_all_of_their_answers() 
     };
     futures_util::future::join_all(slow.into_iter().map(finish)).await;
     until(|| server.gate.body_bytes() == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_readers_for_whom_the_spool_has_no_room_stop_neither_puts_nor_small_gets() {
+    let server = Server::with_spool(Limits { idle: Duration::from_secs(3600), ..Limits::default() }, "/no/room").await;
+    server.store(user("small"), 100_000).await;
+    let mut slow = Vec::new();
+    for number in 0.. {
+        server.store(user(&number.to_string()), MAX_VALUE_BYTES).await;
+        let (mut socket, mut start) = (server.begin(&format!("GET /v1/kv/{number}"), 0).await, vec![0; 12]);
+        socket.read_exact(&mut start).await.unwrap();
+        if start.ends_with(b"429") {
+            break;
+        }
+        slow.push((socket, start));
+    }
+    assert_eq!(status(&server.ask("PUT /v1/kv/large", &vec![0; MAX_VALUE_BYTES]).await), "200");
+    assert_eq!(status(&server.ask("GET /v1/kv/small", b"").await), "200");
+    assert_eq!(slow.len() * MAX_VALUE_BYTES, Limits::default().memory_bytes / 2);
+    for (mut socket, mut got) in slow {
+        socket.read_to_end(&mut got).await.unwrap();
+        assert!(got.ends_with(&value(MAX_VALUE_BYTES)));
+    }
+    assert_eq!(status(&server.ask("GET /v1/kv/large", b"").await), "200");
 }
 
 #[tokio::test(flavor = "multi_thread")]
