@@ -13,4 +13,4 @@ and left a rotated log's successor to root alone.
 
 **Cost.** Another user's file with several hard links is refused after the download, and not before.
 
-**Tests.** `a_chmod_during_a_download_stands` and `a_file_that_takes_the_name_meanwhile_lends_no_rights`, in `crates/cli/src/data/target.rs`.
+**Tests.** `a_chmod_during_a_download_stands` and [the next fix's](download-meets-a-successor.md), in `crates/cli/src/data/target.rs`.

@@ -20,7 +20,11 @@ use rustix::{
 };
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{
+        self,
+        ErrorKind::{QuotaExceeded, StorageFull},
+        Write,
+    },
     path::Path,
 };
 use walkdir::WalkDir;
@@ -133,19 +137,24 @@ async fn download_folder(client: &Client, prefix: &str, folder: &Path) -> Result
         let name = &record.key[prefix.len()..];
         // S3 tools mark a folder with an empty value under its name.
         let is_marker = record.size == 0 && name == folder_prefix(name);
-        match (!is_marker).then(|| create_below(&root, name)) {
-            None => {}
+        let stopped = || format!("stopped at {:?}", record.key);
+        let saved = match (!is_marker).then(|| create_below(&root, name)) {
             Some(Ok(mut new)) => {
-                let unwritten = || format!("stopped at {:?}", record.key);
-                new.file.write_all(&value.unwrap_or_default()).with_context(unwritten)?;
-                while let Some(bytes) = scanner.next_bytes().await.with_context(unwritten)? {
-                    new.file.write_all(&bytes).with_context(unwritten)?;
+                new.file.write_all(&value.unwrap_or_default()).with_context(stopped)?;
+                while let Some(bytes) = scanner.next_bytes().await.with_context(stopped)? {
+                    new.file.write_all(&bytes).with_context(stopped)?;
                 }
-                new.finish().with_context(unwritten)?;
-                meter.count(record.size);
+                new.finish().map(|()| meter.count(record.size))
             }
-            Some(Err(error)) if error.kind() == io::ErrorKind::StorageFull => return Err(error.into()),
-            Some(Err(error)) => meter.skip(format_args!("{:?}: {error}", record.key)),
+            Some(Err(error)) => Err(error),
+            None => Ok(()),
+        };
+        match saved {
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                return Err(error).with_context(stopped);
+            }
+            Err(error) => meter.skip(format_args!("{:?}: {error}", record.key)),
+            Ok(()) => {}
         }
         // Thousands of entries may have arrived, and Ctrl-C is only seen while we wait.
         tokio::task::yield_now().await;

@@ -39,6 +39,15 @@ pub fn copy_rights(old: &File, new: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// Its type counts too.
+pub fn have_same_rights(one: &File, other: &File) -> io::Result<bool> {
+    let rights = |file: &File| {
+        let attributes = ATTRIBUTES.iter().map(|name| attribute(file, name)).collect::<io::Result<Vec<_>>>()?;
+        file.metadata().map(|it| (it.uid(), it.gid(), it.mode(), attributes))
+    };
+    Ok(rights(one)? == rights(other)?)
+}
+
 fn attribute(file: &File, name: &str) -> io::Result<Option<Vec<u8>>> {
     let mut value = Vec::with_capacity(MAX_ATTRIBUTE_BYTES);
     match fgetxattr(file, name, spare_capacity(&mut value)) {

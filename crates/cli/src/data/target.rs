@@ -1,8 +1,9 @@
 //! Where a download goes. A file that is there stays as it is until the new one is whole, and then gives way to it.
 //!
 //! Who may use the file never changes. Where a rename would change that, or is refused, the old file is refilled instead.
+//! If a file with other rights has taken the name meanwhile, the download fails.
 
-use super::rights::copy_rights;
+use super::rights::{copy_rights, have_same_rights};
 use anyhow::Result;
 use oncekv_client::Download;
 use oncekv_command::unless_interrupted;
@@ -29,63 +30,73 @@ pub struct NewFile {
     folder: OwnedFd,
     name: OsString,
     hidden_name: Option<String>,
-    replaces: bool,
-    /// The file that had the name at the beginning, if it may be read.
+    /// The file that had the name at the beginning.
     old: Option<File>,
     pub file: File,
+}
+
+/// `None` if there is no such file.
+fn open(folder: &OwnedFd, name: &OsStr, access: OFlags) -> io::Result<Option<File>> {
+    match openat(folder, name, access | OFlags::NOFOLLOW | OFlags::NONBLOCK, Mode::empty()) {
+        Err(Errno::NOENT) => Ok(None),
+        Err(Errno::ACCESS) if access == OFlags::RDONLY => open(folder, name, OFlags::WRONLY),
+        file => Ok(Some(file?.into())),
+    }
 }
 
 impl NewFile {
     /// It will replace only a regular file that we may write.
     pub fn begin(folder: OwnedFd, name: &OsStr) -> io::Result<Self> {
-        let replaces = match statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW) {
-            Err(Errno::NOENT) => false,
+        let old = match statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => None,
             Ok(old) if FileType::from_raw_mode(old.st_mode) != FileType::RegularFile => {
                 return Err(io::Error::other("what has this name is not a regular file"));
             }
-            old => accessat(&folder, name, Access::WRITE_OK, AtFlags::empty()).and(old).map(|_| true)?,
+            old => {
+                old.and(accessat(&folder, name, Access::WRITE_OK, AtFlags::empty()))?;
+                open(&folder, name, OFlags::RDONLY)?
+            }
         };
         let hidden_name = format!(".oncekv-{:016x}", rand::random::<u64>());
-        let mode = Mode::from(if replaces { 0o600 } else { 0o666 });
+        let mode = Mode::from(if old.is_some() { 0o600 } else { 0o666 });
         let file = openat(&folder, &hidden_name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL, mode)?.into();
-        let mut new = Self { folder, name: name.into(), hidden_name: Some(hidden_name), replaces, old: None, file };
-        new.old = replaces.then(|| new.open_old(OFlags::RDONLY).ok()).flatten();
-        Ok(new)
+        Ok(Self { folder, name: name.into(), hidden_name: Some(hidden_name), old, file })
     }
 
-    fn open_old(&self, access: OFlags) -> io::Result<File> {
-        Ok(openat(&self.folder, &self.name, access | OFlags::NOFOLLOW | OFlags::NONBLOCK, Mode::empty())?.into())
-    }
-
-    fn open_to_refill(&self) -> io::Result<File> {
-        let old = self.open_old(OFlags::WRONLY)?;
-        if old.metadata()?.nlink() > 1 {
-            return Err(io::Error::other("it can only be written in place, which would change its other hard links"));
+    /// The file that has the name now. Fails unless it has the rights that the download is to have.
+    fn open_target(&self, access: OFlags) -> io::Result<Option<File>> {
+        match open(&self.folder, &self.name, access)? {
+            Some(target) if !have_same_rights(&target, self.old.as_ref().unwrap_or(&self.file))? => {
+                Err(io::Error::other("a file with other rights has taken its name meanwhile"))
+            }
+            target => Ok(target),
         }
-        Ok(old)
     }
 
     pub fn finish(mut self) -> io::Result<()> {
         // Or a power cut could leave neither file.
-        if self.replaces {
+        if self.old.is_some() {
             self.file.sync_data()?;
         }
-        // Only now, since its rights may have changed. Those of a file that has taken its name don't count.
-        if self.replaces && self.old.as_ref().is_none_or(|old| copy_rights(old, &self.file).is_err()) {
-            match self.open_to_refill() {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                old => return self.refill(old?),
-            }
+        let is_taken = self.open_target(OFlags::RDONLY)?.is_some();
+        // Only now, since they may have changed.
+        let has_rights = self.old.as_ref().is_none_or(|old| copy_rights(old, &self.file).is_ok());
+        if is_taken && !has_rights {
+            return self.refill();
         }
         match renameat(&self.folder, self.hidden_name.as_ref().expect("it is unfinished"), &self.folder, &self.name) {
             // It is a mount point, or another user's in a sticky folder.
-            Err(Errno::BUSY | Errno::PERM) if self.replaces => self.refill(self.open_to_refill()?),
+            Err(Errno::BUSY | Errno::PERM) if is_taken => self.refill(),
             renamed => Ok(renamed.map(|()| self.hidden_name = None)?),
         }
     }
 
     /// Copies the new file into the old one. If that breaks off, the new one is kept.
-    fn refill(&mut self, mut old: File) -> io::Result<()> {
+    fn refill(&mut self) -> io::Result<()> {
+        let mut old = self.open_target(OFlags::WRONLY)?.ok_or(Errno::NOENT)?;
+        if old.metadata()?.nlink() > 1 {
+            return Err(io::Error::other("it can only be written in place, which would change its other hard links"));
+        }
         let size = self.file.stream_position()?;
         // Other failures only mean that room can't be set aside here.
         if let Err(full @ (Errno::NOSPC | Errno::DQUOT)) = fallocate(&old, FallocateFlags::KEEP_SIZE, 0, size) {
@@ -151,29 +162,35 @@ mod tests {
         chmod(path, mode);
     }
 
-    /// An empty download replaces a file of this mode. Gives the mode that it has then.
-    fn mode_after_a_download(mode: u32, meanwhile: impl FnOnce(&Path)) -> u32 {
+    /// An empty download goes where a file of this mode is, if any. Gives the mode there afterwards, and whether it succeeded.
+    fn download_over(mode: Option<u32>, meanwhile: impl FnOnce(&Path)) -> (u32, bool) {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("file");
-        make(&path, mode);
+        mode.inspect(|&mode| make(&path, mode));
         let new = NewFile::begin(File::open(&folder).unwrap().into(), "file".as_ref()).unwrap();
         meanwhile(&path);
-        new.finish().unwrap();
-        assert_eq!(fs::read(&path).unwrap(), b"");
-        path.metadata().unwrap().mode() & 0o777
+        let succeeded = new.finish().is_ok();
+        assert_eq!(fs::read_to_string(&path).unwrap(), if succeeded { "" } else { "old" });
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+        (path.metadata().unwrap().mode() & 0o777, succeeded)
     }
 
     #[test]
     fn a_chmod_during_a_download_stands() {
-        assert_eq!(mode_after_a_download(0o644, |path| chmod(path, 0o640)), 0o640);
+        assert_eq!(download_over(Some(0o644), |path| chmod(path, 0o640)), (0o640, true));
     }
 
     #[test]
-    fn a_file_that_takes_the_name_meanwhile_lends_no_rights() {
-        let take_the_name = |path: &Path| {
-            fs::remove_file(path).unwrap();
-            make(path, 0o666);
-        };
-        assert_eq!(mode_after_a_download(0o640, take_the_name), 0o640);
+    fn a_file_that_takes_the_name_meanwhile_is_replaced_only_if_it_has_the_same_rights() {
+        for mode in [0o666, 0o640, 0o600] {
+            let take_the_name = |path: &Path| {
+                fs::remove_file(path).unwrap();
+                make(path, mode);
+            };
+            assert_eq!(download_over(Some(0o640), take_the_name), (mode, mode == 0o640));
+        }
+        assert_eq!(download_over(Some(0o640), |path| fs::remove_file(path).unwrap()), (0o640, true));
+        assert_eq!(download_over(None, |path| make(path, 0o700)), (0o700, false));
+        assert!(download_over(None, |path| fs::write(path, "old").unwrap()).1);
     }
 }

@@ -47,6 +47,13 @@ fn a_download_keeps_a_files_acl_or_its_lack_of_one() {
     assert_eq!([cluster.read("hr/listed"), cluster.read("hr/plain")], ["new", "new"]);
 }
 
+/// Root is like any user once it gives these powers up. Gives the command's standard error.
+fn as_any_user(cluster: &Cluster, url: &str, line: &str) -> String {
+    let mut command = Command::new("setpriv");
+    command.arg("--bounding-set=-chown,-fowner").arg(&cluster.binary).args(line.split(' ')).args(["--endpoint", url]);
+    String::from_utf8(command.current_dir(cluster.path("")).output().unwrap().stderr).unwrap()
+}
+
 #[test]
 fn a_download_refills_a_file_that_no_rename_can_replace() {
     if !getuid().is_root() {
@@ -54,12 +61,8 @@ fn a_download_refills_a_file_that_no_rename_can_replace() {
     }
     let cluster = Cluster::start("--nodes 1");
     cluster.node(1).put("k", "new");
-    // Root is like any user once it gives these powers up.
-    let get = |name: &str| {
-        let (mut get, endpoint) = (Command::new("setpriv"), format!("--endpoint=http://127.0.0.1:{}", cluster.port));
-        get.arg("--bounding-set=-chown,-fowner").arg(&cluster.binary).args(["get", &endpoint, "k", name]);
-        String::from_utf8(get.current_dir(cluster.path("")).output().unwrap().stderr).unwrap()
-    };
+    let url = format!("http://127.0.0.1:{}", cluster.port);
+    let get = |name: &str| as_any_user(&cluster, &url, &format!("get k {name}"));
     for (name, owner) in [("team/file", 0), ("sticky/file", 1002)] {
         let path = cluster.path(name);
         cluster.write(name, "old and longer");
@@ -76,37 +79,45 @@ fn a_download_refills_a_file_that_no_rename_can_replace() {
     cluster.write("team/file", "old");
     fs::hard_link(cluster.path("team/file"), cluster.path("yesterday")).unwrap();
     assert!(get("team/file").contains("hard links"));
-    assert_eq!(cluster.read("yesterday"), "old");
+    ["f/file", "f/later"].iter().for_each(|key| drop(cluster.node(1).put(key, "new")));
+    assert!(as_any_user(&cluster, &url, "cp -r kv:f team").contains("hard links"));
+    assert_eq!([cluster.read("yesterday"), cluster.read("team/later")], ["old", "new"]);
 }
 
 #[test]
-fn a_download_refills_the_file_that_has_the_name_at_its_end() {
+fn a_download_refills_the_file_that_has_the_name_at_its_end_unless_that_has_other_rights() {
     if !getuid().is_root() {
         return eprintln!("skipped: only root can make another user's file");
     }
     let ((relay, cluster), value) = (Relay::with_cluster(), "new".repeat(MAX_VALUE_BYTES / 2));
     cluster.node(1).put("k", value.as_str());
-    cluster.write("team/file", "old");
-    let folder = cluster.path("team");
-    chown(folder.join("file"), Some(0), Some(2000)).unwrap();
-    relay.set(move |line| {
-        let folder = folder.clone();
-        let save_as_editors_do = move || {
-            while !fs::read_dir(&folder).unwrap().any(|file| file.unwrap().metadata().unwrap().len() > 3) {
-                thread::sleep(Duration::from_millis(10));
+    for group in [2000, 2001] {
+        cluster.write(&format!("{group}/file"), "old");
+        let folder = cluster.path(&group.to_string());
+        chown(folder.join("file"), Some(0), Some(2000)).unwrap();
+        relay.set(move |line| {
+            let folder = folder.clone();
+            let save_as_editors_do = move || {
+                while !fs::read_dir(&folder).unwrap().any(|file| file.unwrap().metadata().unwrap().len() > 3) {
+                    thread::sleep(Duration::from_millis(10));
+                }
+                fs::rename(folder.join("file"), folder.join("backup")).unwrap();
+                fs::write(folder.join("file"), "saved").unwrap();
+                chown(folder.join("file"), None, Some(group)).unwrap();
+            };
+            match line.starts_with("GET /v1/kv/k") {
+                true => Verdict::PauseAfter(MAX_VALUE_BYTES as u64, Box::new(save_as_editors_do)),
+                false => Verdict::Pass,
             }
-            fs::rename(folder.join("file"), folder.join("backup")).unwrap();
-            fs::write(folder.join("file"), "saved").unwrap();
-        };
-        match line.starts_with("GET /v1/kv/k") {
-            true => Verdict::PauseAfter(MAX_VALUE_BYTES as u64, Box::new(save_as_editors_do)),
-            false => Verdict::Pass,
+        });
+        let said = as_any_user(&cluster, &relay.url, &format!("get k {group}/file"));
+        let [file, backup] = ["file", "backup"].map(|name| cluster.read(&format!("{group}/{name}")));
+        match group {
+            2000 => assert!(said.is_empty() && file == value, "{said}"),
+            _ => assert!(said.contains("other rights") && file == "saved", "{said}"),
         }
-    });
-    let mut get = Command::new("setpriv");
-    get.arg("--bounding-set=-chown,-fowner").arg(&cluster.binary).args(["get", "--endpoint", &relay.url, "k", "file"]);
-    assert!(get.current_dir(cluster.path("team")).status().unwrap().success());
-    assert!(cluster.read("team/file") == value && cluster.read("team/backup") == "old");
+        assert_eq!(backup, "old");
+    }
 }
 
 #[test]
