@@ -18,18 +18,14 @@ use futures_util::{StreamExt, stream};
 use oncekv_api::Registries;
 use oncekv_client::{Client, Entry, Error, MAX_VALUE_BYTES, Method, Record, Scan, Scanner};
 use oncekv_command::{stream::ScannedValue, transfer::Meter};
-use std::{
-    io::Write,
-    time::{Duration, SystemTime},
-};
+use oncekv_types::Cursor;
+use std::{io::Write, time::SystemTime};
 use tokio_util::task::AbortOnDropHandle;
 
 const PAGE_KEYS: u64 = 10_000;
 /// Changed values that are neighbours are read in one request, up to this much.
 const RUN_BYTES: u64 = 2 << 20;
 const RUNS_AT_ONCE: usize = 8;
-/// A node that is short of memory may end a new scan after 3 s unused.
-const TOUCH_EVERY: Duration = Duration::from_secs(2);
 
 /// What is the same for all the archives of a backup.
 pub struct Job {
@@ -120,7 +116,7 @@ async fn collect(scanner: &mut Scanner) -> Result<Entries, Error> {
 /// Keeps a scan's point in time, however long the destination takes. If that fails, its next page will too.
 async fn keep_open(scan: impl Fn() -> Scan) {
     loop {
-        tokio::time::sleep(TOUCH_EVERY).await;
+        tokio::time::sleep(Cursor::TOUCH_EVERY).await;
         let _only_to_use_it = async { collect(&mut scan().limit(1).await?).await }.await;
     }
 }

@@ -5,22 +5,14 @@ use crate::{
     download::{LEAST_GUESS_BYTES, Need, reserved},
 };
 use bytes::Bytes;
-use oncekv_types::{Cursor, Error, PIECES, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
-use std::{
-    iter::{once, repeat},
-    sync::Arc,
-    time::Duration,
-};
+use oncekv_types::{Cursor, Error, Key, PIECES, Page, PageSize, Request, Response, Scan, ScanEntry, Service};
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 /// Once an answer has begun it can't become a 429 or a 503, so later pages wait out their causes: an overload for as
 /// long as it lasts, and the lack of a majority for this long.
 const MIDWAY_PATIENCE: Duration = Duration::from_secs(20);
-/// Within the 8 s for which the store keeps an unused scan even while memory is short.
-const TOUCH_EVERY: Duration = Duration::from_secs(5);
-/// It keeps one for 3 s, unless that has been used again after its first second.
-const FIRST_TOUCH_AFTER: Duration = Duration::from_millis(1500);
 /// The guess for a page with values is this share of the spare memory: 4 MiB on an idle node.
 const VALUES_SHARE: usize = 16;
 /// Most folders are small, so a scan's first page of keys gets little: 256 KiB on an idle node. A listing is read again
@@ -237,9 +229,10 @@ impl Gate {
 
 /// A scan does not count as unused while its pages are being sent, however long one takes.
 async fn keep_open(service: Arc<dyn Service>, cursor: Cursor) {
-    let page = PageSize { entries: 1, values: false, room_bytes: 0 };
-    for pause in once(FIRST_TOUCH_AFTER).chain(repeat(TOUCH_EVERY)) {
-        tokio::time::sleep(pause).await;
+    // A page beyond its end reads nothing, and so waits for nothing.
+    let (cursor, page) = (Cursor { next: Key::END, ..cursor }, PageSize { entries: 1, values: false, room_bytes: 0 });
+    loop {
+        tokio::time::sleep(Cursor::TOUCH_EVERY).await;
         let _or_the_next_page_fails = service.call(Request::NextPage { cursor: cursor.clone(), page }).await;
     }
 }

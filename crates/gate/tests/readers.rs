@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use http_body_util::Full;
-use oncekv_gate::{Caller, Gate, Limits};
+use oncekv_gate::{Caller, Gate, Limits, Start};
 use oncekv_memstore::MemStore;
-use oncekv_types::{Answer, Change, Key, Request, Service, Value, Write};
+use oncekv_types::{Answer, Change, Key, Request, Scan, Service, Span, Value, Write};
 use std::{
     pin::Pin,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -16,7 +16,7 @@ use std::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket},
-    time,
+    time::{self, Instant},
 };
 
 fn gate() -> Arc<Gate> {
@@ -44,17 +44,20 @@ async fn a_slow_but_steady_reader_is_not_taken_for_silent() {
     assert!(got.len() > BYTES, "it was broken off after {} bytes", got.len());
 }
 
+fn put(name: &str, size_bytes: usize) -> Request {
+    let (key, value) = (Key::user(name).unwrap(), Value::new(vec![0; size_bytes].into()));
+    let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
+    Request::Write(Write { key, change, condition: Default::default(), idempotency_key: None, permit: None })
+}
+
 /// Its one value is longer at each read.
 struct Growing(Arc<MemStore>, AtomicUsize);
 
 impl Service for Growing {
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        let (store, value) = (self.0.clone(), Value::new(vec![0; self.1.fetch_add(16, Relaxed)].into()));
-        let change = Change::Put { value, attributes: Default::default(), modified_unix_ms: None, guard: None };
-        let key = Key::user("log").unwrap();
-        let write = Write { key, change, condition: Default::default(), idempotency_key: None, permit: None };
+        let (store, put) = (self.0.clone(), put("log", self.1.fetch_add(16, Relaxed)));
         Box::pin(async move {
-            store.call(Request::Write(write)).await?;
+            store.call(put).await?;
             store.call(request).await
         })
     }
@@ -65,4 +68,33 @@ async fn a_value_that_keeps_growing_can_be_read() {
     let service = Growing(MemStore::new(), AtomicUsize::new(1 << 20));
     let found = gate().get(&service, &Key::user("log").unwrap(), &Caller::default()).await;
     assert!(found.unwrap().unwrap().is_whole());
+}
+
+/// It notes each use, and takes seconds for a later page that has entries.
+struct Crowded(Arc<MemStore>, Mutex<Vec<Instant>>);
+
+impl Service for Crowded {
+    fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+        self.1.lock().unwrap().push(Instant::now());
+        let is_slow = matches!(&request, Request::NextPage { cursor, .. } if cursor.next != Key::END);
+        let answer = self.0.call(request);
+        Box::pin(async move {
+            time::sleep(Duration::from_secs(if is_slow { 4 } else { 0 })).await;
+            answer.await
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_is_being_sent_is_used_every_second_however_slow_the_store() {
+    let crowded = Arc::new(Crowded(MemStore::new(), Mutex::default()));
+    for number in 0..30 {
+        crowded.0.call(put(&number.to_string(), 1)).await.unwrap();
+    }
+    let (service, start) = (crowded.clone() as _, Start::New(Scan { span: Span::all(), folders: None }));
+    let _pages = gate().scan(&service, &Caller::default(), start, true, None).await.unwrap();
+    time::sleep(Duration::from_secs(60)).await;
+    let uses = [crowded.1.lock().unwrap().clone(), vec![Instant::now()]].concat();
+    let longest = uses.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(longest < Duration::from_secs(1), "it was unused for {longest:?}");
 }

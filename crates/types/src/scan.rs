@@ -3,6 +3,7 @@
 use crate::{Item, Key, NodeId, Span, Unique, Value};
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
 pub struct Scan {
@@ -95,6 +96,12 @@ pub struct Cursor {
     pub scan: Unique,
     #[n(2)]
     pub next: Key,
+}
+
+impl Cursor {
+    /// Using it this often keeps its scan open. The scan's parts hear of a use only a second after the last, and a node
+    /// that needs the room closes one that has heard of none for two.
+    pub const TOUCH_EVERY: Duration = Duration::from_millis(750);
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]

@@ -206,9 +206,10 @@ impl Scans {
 
     pub async fn next_page(&self, caller: NodeId, cursor: Cursor, size: PageSize) -> Served<Page> {
         let span = self.use_scan(cursor.scan, |open| open.scan.span.from(&cursor.next))?;
-        if !span.is_empty() {
-            self.reach_majority(span.start.clone()).await?;
+        if span.is_empty() {
+            return Ok(Page::default());
         }
+        self.reach_majority(span.start.clone()).await?;
         let _reservation = self.memory.take(page_need(caller, size), true).await?;
         let page = self.page(cursor, size, false).await?;
         let others = self.cx.env(|env| first_of_later_ranges(env, &span.start, &page.entries));
