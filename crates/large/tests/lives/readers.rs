@@ -252,7 +252,7 @@ async fn a_batch_keeps_its_scan_open_and_none_is_read_ahead_of_a_large_value() {
         pass(1).await;
         let before = node.store().calls();
         let mut count = pages.next().await.unwrap().unwrap().entries.len();
-        // All tasks come to rest before paused time moves. The scan's first touch, after 1.5 s, is a call too.
+        // All tasks come to rest before paused time moves. The scan's second touch, after 1.5 s, is a call too.
         tokio::time::sleep(std::time::Duration::from_millis(400)).await;
         assert_eq!(node.store().calls() - before, read_ahead);
         pass(1).await;
