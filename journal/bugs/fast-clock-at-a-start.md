@@ -30,6 +30,14 @@ The time on their disks is no bound, since a rebooted disk may be old. The story
 
 **A fix that was undone.** `1d6ec518` kept in the witness a cluster time that the node had not passed, and let a node that had only been killed go back as far as that.
 A check of it found a write that applied late: a short run with a slow clock wrote its own, unsettled time over the witness's, so the next start went back too far.
-That is worse than one 503. A next attempt should never lower that time, and should note it only once the start has settled.
+That is worse than one 503.
+**Nor does a time in the log allow it.** The log now has [a time that never goes back](slow-start-revives-a-frozen-write.md), so a start could go back to that beside a silent peer. But the silent
+one may be the only node with the right time:
+
+1. n2 is down, and n0 is frozen with its clock for an hour. Then n1 is frozen, with a write waiting in it, and n0 thaws.
+2. n2 starts with the right time, finds n0 an hour behind and n1 silent, and goes back. The two serve the write's repeat, and its receipt ages.
+3. n1 thaws, [still ahead of them](frozen-ahead-of-the-others.md), and the write applies again.
+
+No clock was wrong there, and today n2's time of day prevents it. To n0 and n2 that history is the same as the one with a fast clock, so the 503 stays.
 
 **Tests.** `a_write_that_waited_in_a_frozen_node_stays_expired_when_the_others_start_in_turn`, `a_node_that_starts_with_a_fast_clock_fails_no_other_node_s_writes`, `a_start_goes_back_only_if_every_peer_is_far_behind_and_only_to_the_latest`.

@@ -1,12 +1,23 @@
-# A write that waited in a frozen node applies late, if another starts with a slow clock (open)
+# A write that waited in a frozen node applied late, if another started with a slow clock
 
 **Found by** a later check of the fixes to clocks. Release 0.3.0 has it too.
 
-**How it shows.** A follower is frozen with its clocks, and a put waits in it. The client repeats the put elsewhere, and overwrites the key. The other two nodes are
-killed, and one starts with a clock that is an hour slow as the frozen one thaws. The waiting put then undoes the later one.
+**How it showed.** A follower was frozen with its clocks, and a put waited in it. The client repeated the put elsewhere, and overwrote the key. The other two nodes were
+killed, and one started with a clock that was an hour slow as the frozen one thawed. The waiting put then undid the later one.
 
-**The cause.** A node that starts takes the cluster's time from its time of day, and nothing raises that to where it last ran. So nobody tells the frozen node that time has passed.
+**Cause.** A node that starts took the cluster's time from its time of day, and nothing raised that to where it last ran. So nobody told the frozen node that time had passed.
 
-**What to try.** No fix has been. The witness could hold a time that the node had reached, as in [a fix that was undone](fast-clock-at-a-start.md), and a start could begin no earlier.
+**Fix.** The time is on the disk beside whatever a late change could undo. A node logs it before an entry, at most once a second, and saves it with each checkpoint, which
+covers copies. A start begins no earlier, and goes back no further. Every majority has a member with the later write, and so with a time at which the waiting one has expired.
 
-**Test.** `so_it_does_if_the_first_starts_with_a_slow_clock` is expected to fail.
+| Other option | Verdict |
+|---|---|
+| Keep it in the witness, as [a fix that was undone](fast-clock-at-a-start.md) did | A reboot loses it, and that is when clocks are set wrong |
+| Save it only with checkpoints | After an idle hour, the log may have a write that is an hour later |
+| Put it into each command | It needs format 4, and adds to every entry |
+| Start from the disk's time alone, and trust no time of day | Every start would leap, and refuse its first connections. Nodes that had been down would also be [behind one that had not](frozen-ahead-of-the-others.md), with no wrong clock |
+
+**Cost.** About 40 bytes of log in each second that has a write. The record looks like the ballot of a range 0, which release 0.3.0 keeps and ignores.
+
+**Tests.** `so_it_does_if_the_first_starts_with_a_slow_clock`, `so_it_does_if_only_their_logs_show_that_time_has_passed` and
+`a_start_neither_begins_before_the_noted_time_nor_goes_back_beyond_it`.

@@ -10,9 +10,14 @@ use oncekv_storage::{
     import::Import,
     log::{GroupLog, Lsn},
 };
-use oncekv_types::{Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, format};
+use oncekv_types::{
+    ClusterTime, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
+};
 use oncekv_wire::{RangeState, Receipt};
 use std::collections::BTreeSet;
+
+/// No range has this id. Its ballot has the cluster's time for a term, so that earlier releases can pass over it.
+const TIME_KEEPER: RangeId = RangeId(0);
 
 /// The first byte of a key in the node's table. An id follows, big-endian. Folders of 0.3.0 may have a row under `a`,
 /// which nothing reads.
@@ -24,6 +29,8 @@ enum Tag {
     LatestDate = b'd' as isize,
     /// Under the id 0: the time of day at which a start last found that the index had lost receipts.
     ReceiptsLost = b'l' as isize,
+    /// Under the id 0: the cluster's time as the checkpoint began.
+    Time = b'n' as isize,
     /// By node: a [`SavedPeer`].
     Peer = b'p' as isize,
     /// By range: a [`SavedReplica`].
@@ -101,6 +108,23 @@ pub fn load_clock_lead_ms(view: &View) -> Result<i64> {
 
 pub fn save_clock_lead_ms(store: &mut Store, lead_ms: i64) {
     store.shelve(Shelf::Node, &Tag::Clock.key(0), &lead_ms);
+}
+
+/// The latest that [`save_time`] or [`append_time`] was given.
+pub fn load_time(store: &Store) -> Result<ClusterTime> {
+    // One that can't be read is left for `check_logs` to report.
+    let logged = store.groups().get(&TIME_KEEPER).and_then(|log| format::decode::<Ballot>(&log.ballot).ok());
+    let saved = store.view().shelved(Shelf::Node, &Tag::Time.key(0))?;
+    Ok(saved.max(logged.map(|ballot| ClusterTime(ballot.term.0))).unwrap_or(ClusterTime(0)))
+}
+
+pub fn save_time(store: &mut Store, time: ClusterTime) {
+    store.shelve(Shelf::Node, &Tag::Time.key(0), &time);
+}
+
+/// It is durable no later than what is appended after it.
+pub fn append_time(store: &mut Store, time: ClusterTime) {
+    append_ballot(store, TIME_KEEPER, &Ballot { term: Term(time.0), ..Ballot::default() });
 }
 
 pub fn load_latest_dates(view: &View) -> Result<(u64, u64)> {

@@ -4,6 +4,8 @@
 //! it has gone at least as far as the clocks that age receipts, even on a machine whose own clock stood still. A wrong
 //! clock can make it leap for nothing, which costs some refusals. It goes back only at a start: see [`Trial`].
 //!
+//! Invariant: it is never more than a moment behind the time at which this node took any entry or copy that it has.
+//!
 //! Invariant: by the time that it has leapt, [`Clock::back_at`] has moved too. So it has by the time that a peer counts
 //! as up, if this node was ahead of that one.
 
@@ -20,6 +22,8 @@ const DRIFT_DIVISOR: u32 = 8;
 const CHANGE_LASTS: Duration = Duration::from_secs(15);
 /// A smaller change of the lead waits for the next checkpoint.
 const LEAST_LEAP_MS: u64 = 1000;
+/// The log gets the time no more often.
+const NOTE_EVERY_MS: u64 = 1000;
 /// For this long after an absence, a pong that seems fresh may have waited through it.
 const PONGS_MAY_BE_OLD: Duration = Duration::from_secs(2);
 
@@ -47,12 +51,15 @@ pub struct Clock {
     /// `None` once its time is settled.
     trial: Option<Trial>,
     set_back: Duration,
+    /// The latest time that the disk has been given.
+    noted: ClusterTime,
 }
 
 impl Clock {
-    /// The lead over the time of day carries the time through a restart of every node.
-    pub fn new(now: Now, saved_lead_ms: i64) -> Self {
-        let time = ClusterTime(now.unix_ms.saturating_add_signed(saved_lead_ms));
+    /// The lead over the time of day carries the time through a restart of every node. `noted` keeps it from going
+    /// back with a slow clock.
+    pub fn new(now: Now, saved_lead_ms: i64, noted: ClusterTime) -> Self {
+        let time = ClusterTime(now.unix_ms.saturating_add_signed(saved_lead_ms)).max(noted);
         let mut clock = Self {
             // The process may have been listening since its clock read zero.
             time: Duration::from_millis(time.0).saturating_sub(now.moment.0),
@@ -66,6 +73,7 @@ impl Clock {
             first_leap: Duration::ZERO,
             trial: Some(Trial::default()),
             set_back: Duration::ZERO,
+            noted,
         };
         clock.advance(now.moment);
         clock
@@ -113,8 +121,10 @@ impl Clock {
         let is_fresh = self.back_at == Moment::default() || self.moment - self.back_at > PONGS_MAY_BE_OLD;
         let trial = self.trial.as_mut().filter(|_| is_fresh);
         let Some(ahead) = trial.and_then(|trial| trial.note_lag(from, lag, peers)) else { return };
-        tracing::warn!(?ahead, "this machine's clock is ahead of all other nodes'; taking their time");
-        (self.time, self.set_back, self.unshared) = (self.time - ahead, ahead, None);
+        tracing::warn!(?ahead, "this node's time is ahead of all other nodes'; going back");
+        self.set_back = ahead.min(self.lag_of(self.noted));
+        self.time -= self.set_back;
+        self.unshared = (self.set_back < ahead).then(|| self.time());
         // So wrong a clock can't show that the node was not away.
         (self.has_heard, self.first_leap) = (true, ahead);
         self.note_absence();
@@ -175,6 +185,12 @@ impl Clock {
         ClusterTime(self.time.as_millis() as u64)
     }
 
+    /// The time, if the log needs it before its next entry. An idle node has nothing new for a late change to undo.
+    pub fn take_note(&mut self) -> Option<ClusterTime> {
+        self.noted = self.settled_time().filter(|time| time.0 >= self.noted.0 + NOTE_EVERY_MS)?;
+        Some(self.noted)
+    }
+
     /// What it tells its peers.
     pub(super) fn settled_time(&self) -> Option<ClusterTime> {
         self.is_settled().then(|| self.time())
@@ -222,13 +238,15 @@ impl Clock {
 mod tests {
     use super::*;
 
+    const NEVER: ClusterTime = ClusterTime(0);
+
     fn at(seconds: u64) -> Moment {
         Moment(Duration::from_secs(seconds))
     }
 
     #[test]
     fn an_absence_shows_on_its_own_clock_or_on_a_peers() {
-        let mut clock = Clock::new(Now { moment: at(1), unix_ms: 100_000 }, 0);
+        let mut clock = Clock::new(Now { moment: at(1), unix_ms: 100_000 }, 0, NEVER);
         clock.advance(at(10));
         clock.hear(ClusterTime(5_000));
         clock.hear(ClusterTime(110_000));
@@ -241,7 +259,7 @@ mod tests {
 
     #[test]
     fn small_leaps_add_up_unless_they_are_only_drift() {
-        let mut clock = Clock::new(Now { moment: at(0), unix_ms: 0 }, 0);
+        let mut clock = Clock::new(Now { moment: at(0), unix_ms: 0 }, 0, NEVER);
         for second in 1..1000 {
             clock.advance(at(second));
             clock.hear(ClusterTime(second * 1060));
@@ -256,7 +274,7 @@ mod tests {
     #[test]
     fn a_node_that_started_ahead_of_the_others_may_have_been_away() {
         for (peer_leapt_to, back_at) in [(None, at(0)), (Some(500), at(0)), (Some(900_100), at(1))] {
-            let mut clock = Clock::new(Now { moment: at(1), unix_ms: 900_000 }, 0);
+            let mut clock = Clock::new(Now { moment: at(1), unix_ms: 900_000 }, 0, NEVER);
             clock.hear_answer(Some(ClusterTime(400)), None);
             clock.hear_answer(Some(ClusterTime(900_200)), peer_leapt_to.map(ClusterTime));
             assert_eq!(clock.back_at(), back_at);
@@ -265,7 +283,7 @@ mod tests {
 
     /// Of a node that starts at 900 s, and has two peers. Each pong is a peer's name and its time in seconds.
     fn time_after(pongs: &[(&str, Option<u64>)]) -> ClusterTime {
-        let mut clock = Clock::new(Now { moment: at(0), unix_ms: 900_000 }, 0);
+        let mut clock = Clock::new(Now { moment: at(0), unix_ms: 900_000 }, 0, NEVER);
         for &(name, seconds) in pongs {
             let time = seconds.map(|seconds| ClusterTime(seconds * 1000));
             if clock.disputes(time) {
@@ -287,9 +305,20 @@ mod tests {
 
     #[test]
     fn the_time_outlives_a_restart_after_the_time_of_day_was_set_back() {
-        let mut clock = Clock::new(Now { moment: at(0), unix_ms: 900_000 }, 0);
+        let mut clock = Clock::new(Now { moment: at(0), unix_ms: 900_000 }, 0, NEVER);
         assert!(!clock.has_lead_leapt(900_000) && clock.has_lead_leapt(100_000));
         let lead_ms = clock.lead_ms(100_000);
-        assert_eq!(Clock::new(Now { moment: at(0), unix_ms: 160_000 }, lead_ms).time(), ClusterTime(960_000));
+        assert_eq!(Clock::new(Now { moment: at(0), unix_ms: 160_000 }, lead_ms, NEVER).time(), ClusterTime(960_000));
+    }
+
+    #[test]
+    fn a_start_neither_begins_before_the_noted_time_nor_goes_back_beyond_it() {
+        let noted = ClusterTime(500_000);
+        for unix_ms in [200_000, 900_000] {
+            let (mut clock, peer) = (Clock::new(Now { moment: at(0), unix_ms }, 0, noted), NodeId::of("a"));
+            assert!(clock.disputes(Some(ClusterTime(100_000))) && clock.take_note().is_none());
+            clock.hear_disputed(peer, ClusterTime(100_000), [peer].into_iter());
+            assert_eq!(clock.settled_time(), Some(noted));
+        }
     }
 }

@@ -63,7 +63,8 @@ impl Env {
         let store = Store::open(settings.storage.clone(), disk, Epoch(boot.0), rng.random(), now.moment)?;
         let own = Vitals { boot, epoch: store.epoch(), spare_bytes: store.spare_bytes(), ..Vitals::default() };
         let peers = Peers::new(id, own, crate::records::load_peers(store.view())?);
-        let clock = Clock::new(now, crate::records::load_clock_lead_ms(store.view())?);
+        let lead_ms = crate::records::load_clock_lead_ms(store.view())?;
+        let clock = Clock::new(now, lead_ms, crate::records::load_time(&store)?);
         // Clients see versions, so these must not give away the seed, from which the journal's salt comes.
         let last_unique = Unique { boot: BootId(rng.random()), serial: 0 };
         let (routes, waiters, unstored_formats, calls_to_self) = Default::default();
@@ -143,6 +144,9 @@ impl Env {
     /// For a checkpoint that is about to start.
     pub fn save_clock(&mut self) {
         crate::records::save_clock_lead_ms(&mut self.store.0, self.clock.lead_ms(self.now.unix_ms));
+        if let Some(time) = self.clock.settled_time() {
+            crate::records::save_time(&mut self.store.0, time);
+        }
     }
 
     pub fn unique(&mut self) -> Unique {

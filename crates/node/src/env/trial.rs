@@ -3,7 +3,7 @@
 //! Until it has heard a peer, its time rests on the time of day alone, so it gives none. If that peer is far behind,
 //! either this clock is wrong or that one has stood still. Receipts age only on a majority, and so on some other node too.
 //! So if *every* known peer is far behind, none has aged in the time between, and this node may take the latest of their
-//! times. In any other case it keeps its own.
+//! times, unless its disk has a later one. In any other case it keeps its own.
 
 use oncekv_types::{Moment, NodeId};
 use std::{collections::BTreeMap, time::Duration};

@@ -111,6 +111,7 @@ pub(super) fn persist(replicas: &mut Replicas, env: &mut Env, range: RangeId, mu
                 _ => (None, None),
             };
             decoded.note(position, proposal);
+            env.clock.take_note().into_iter().for_each(|time| records::append_time(store, time));
             store.append_entry(range, NewEntry { position, commit, command, key, value })
         }
     });

@@ -107,11 +107,50 @@ fn a_write_that_waited_in_a_frozen_node_stays_expired_when_the_others_start_in_t
     start_in_turn_beside_a_frozen_write(Cluster::cut_power, 0);
 }
 
-/// An open bug: see `journal/bugs/slow-start-revives-a-frozen-write.md`.
 #[test]
-#[should_panic(expected = "it has applied late")]
 fn so_it_does_if_the_first_starts_with_a_slow_clock() {
     start_in_turn_beside_a_frozen_write(Cluster::kill, -HOUR_MS);
+    start_in_turn_beside_a_frozen_write(Cluster::cut_power, -HOUR_MS);
+}
+
+/// Their last checkpoints are from before the freeze.
+#[test]
+fn so_it_does_if_only_their_logs_show_that_time_has_passed() {
+    let mut shape = Shape::default();
+    shape.settings.storage.checkpoint_age = secs(600);
+    tell(shape, |cluster| {
+        cluster.script.censor = Some(Box::new(|_, to, _| to == 2));
+        cluster.pause(2, secs(40), true);
+        let thaws_at = cluster.now + secs(40);
+        let waiting = Vec::from_iter((0..8).map(|_| {
+            let put = cluster.write("k", Some(100));
+            cluster.submit(2, Request::Write(put))
+        }));
+        cluster.sleep(secs(35));
+        let frozen = Frozen { node: 2, thaws_at, waiting, later: version(cluster.put(0, "k", 200)) };
+        [0, 1].into_iter().for_each(|node| cluster.cut_power(node));
+        frozen.thaw(cluster);
+        for node in [0, 1] {
+            cluster.machines[node].wall_skew_ms = -HOUR_MS;
+            cluster.start(node);
+        }
+        frozen.assert_expired(cluster);
+    });
+}
+
+/// An open bug: see `journal/bugs/frozen-ahead-of-the-others.md`.
+#[test]
+#[should_panic(expected = "it has applied late")]
+fn so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen() {
+    tell(short_receipts(), |cluster| {
+        [0, 1].into_iter().for_each(|node| cluster.kill(node));
+        cluster.sleep(secs(120));
+        // Their absence then seems brief.
+        [0, 1].into_iter().for_each(|node| cluster.machines[node].wall_skew_ms = -110_000);
+        let frozen = Frozen::begin(cluster, 2, &[0, 1]);
+        frozen.thaw(cluster);
+        frozen.assert_expired(cluster);
+    });
 }
 
 /// It never falls behind the others, so it doesn't leap.
