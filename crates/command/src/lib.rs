@@ -6,6 +6,7 @@ pub mod stream;
 pub mod transfer;
 
 use anyhow::{Result, anyhow};
+use procfs::process::Process;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Ends at Ctrl-C or SIGTERM. Neither kills the process from this call on.
@@ -19,11 +20,25 @@ pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
     })
 }
 
-/// If we are told to stop, `work` is dropped, so that it can clean up.
+/// Ends when the terminal hangs up, unless we were started to outlive that, as by `nohup`.
+fn hung_up() -> Result<impl Future<Output = ()>> {
+    let (kind, status) = (SignalKind::hangup(), Process::myself().and_then(|process| process.status()));
+    let would_kill = status.is_ok_and(|status| status.sigign & (1 << (kind.as_raw_value() - 1)) == 0);
+    let hang_ups = would_kill.then(|| signal(kind)).transpose()?;
+    Ok(async move {
+        match hang_ups {
+            Some(mut hang_ups) => _ = hang_ups.recv().await,
+            None => std::future::pending().await,
+        }
+    })
+}
+
+/// If we are told to stop, or hung up on, `work` is dropped, so that it can clean up.
 pub async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::select! {
         ended = work => ended,
         () = told_to_stop()? => Err(anyhow!("interrupted")),
+        () = hung_up()? => Err(anyhow!("interrupted")),
     }
 }
 

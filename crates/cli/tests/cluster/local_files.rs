@@ -1,7 +1,7 @@
 //! Commands meet local files that are shared, mapped or slow.
 
 use crate::{
-    harness::Cluster,
+    harness::{Cluster, until},
     relay::{Relay, Verdict},
 };
 use oncekv_types::MAX_VALUE_BYTES;
@@ -15,6 +15,7 @@ use std::{
     net::TcpListener,
     os::unix::fs::{MetadataExt, PermissionsExt, chown},
     process::{Command, Stdio},
+    sync::{Mutex, mpsc},
     thread,
     time::Duration,
 };
@@ -117,6 +118,30 @@ fn a_download_refills_the_file_that_has_the_name_at_its_end_unless_that_has_othe
             _ => assert!(said.contains("other rights") && file == "saved", "{said}"),
         }
         assert_eq!(backup, "old");
+    }
+}
+
+#[test]
+fn a_hang_up_ends_a_download_and_leaves_nothing_except_under_nohup() {
+    let (relay, cluster) = Relay::with_cluster();
+    cluster.node(1).put("k", vec![7; MAX_VALUE_BYTES + 1]);
+    for (disposition, left) in [("default", vec![]), ("ignore", vec!["file"])] {
+        let (folder, (go_on, may_go_on)) = (cluster.path(disposition), mpsc::channel::<()>());
+        let may_go_on = Mutex::new(Some(may_go_on));
+        relay.set(move |line| match may_go_on.lock().unwrap().take_if(|_| line.starts_with("GET /v1/kv/k")) {
+            Some(may_go_on) => Verdict::PauseAfter(1 << 20, Box::new(move || _ = may_go_on.recv())),
+            None => Verdict::Pass,
+        });
+        fs::create_dir(&folder).unwrap();
+        let mut get = Command::new("env");
+        get.arg(format!("--{disposition}-signal=HUP")).arg(&cluster.binary).current_dir(&folder);
+        let mut get = get.args(["get", "--endpoint", &relay.url, "k", "file"]).spawn().unwrap();
+        let files = || fs::read_dir(&folder).unwrap().map(Result::unwrap);
+        until("it has begun", || files().any(|file| file.metadata().unwrap().len() > 0));
+        kill_process(Pid::from_child(&get), Signal::HUP).unwrap();
+        let _held_back = left.is_empty().then_some(go_on);
+        assert_eq!(get.wait().unwrap().success(), !left.is_empty());
+        assert_eq!(Vec::from_iter(files().map(|file| file.file_name())), left);
     }
 }
 
