@@ -9,4 +9,4 @@ that already had format 4 brought the root lineage, which each of them gets anyw
 
 **The fix.** Connections are ended only for a lineage that doesn't begin at the root. That costs nothing.
 
-**Test.** Only that one, which needs a connection to be opened within those 0.2 s. There is no repeatable test yet.
+**Test.** `a_node_ends_its_connections_for_a_new_lineage_but_not_for_the_one_that_the_upgrade_gives_to_all` in `crates/host/src/peers/kinship/tests.rs`.

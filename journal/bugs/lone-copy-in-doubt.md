@@ -35,9 +35,7 @@ so that they hear of it: turned away, they stay silent, which is as safe. Keepin
 **Cost.** A former node that calls a lone one waits, where it exited or rejoined. A copy from before the lone node's last reboot, or from before 0.4.0, is written off, where it
 could catch up. A node that is left alone serves 2 s later after a reboot, as a sole founder does.
 
-**What is left.** Before `finish-upgrade`, a copy that has a joiner before its cluster calls must let callers with no lineage in, as those may be its own members under 0.3.0.
-The case `lone-copy-grows-before-finish-upgrade` shows that: the real nodes then hand out the copy's routes, or one side is written off. To let in only callers that are known
-by name would shut out a node of 0.3.0 that joins through another, and real nodes of 0.3.0 would still let the copy's side in. Two sides that both grew under 0.3.0 have no step to tell them apart. And a real node that has only ever
+**What is left.** Before `finish-upgrade`, [a lineage proves less](lone-copy-before-the-seal.md). Two sides that both grew under 0.3.0 have no step to tell them apart. And a real node that has only ever
 run alone since the parting is written off, with its data, by a copy that has grown: the two histories are mirror images.
 
 **Tests.** `crates/host/src/lineage/histories.rs` runs 30,000 seeded histories of founding, growth, copies, replacement, recovery, rollbacks and upgrades, and judges each

@@ -21,7 +21,8 @@ address that the judge has stored: two judges may have stored different ones, an
 **The cost.** Before format 4, a successor that returns finds its name gone if its predecessor has been let in and is at work. It is written off, with its data.
 
 **What is left.** Predecessors that still run 0.3.0 accept each other by that release's rule, until `finish-upgrade` bars them. They oust successors of that release
-with no node of this one running, as the case `old-predecessors-lose-writes` shows. If no process under a name has been accepted,
+with no node of this one running, as the case `old-predecessors-lose-writes` shows. When the third node starts, their greetings name no folder, and are those of two members that have
+moved. Only its fences could show that both disks are old, which is [the bug of two old disks](empty-majority.md). If no process under a name has been accepted,
 as after a power cut, and neither folder has a rank, the one that started first wins.
 
 **Tests.** `two_predecessors_that_let_each_other_in_oust_no_working_successor_of_their_rank` in `crates/host/tests/cluster/names.rs`, and

@@ -159,15 +159,15 @@ impl Site {
 
     /// Call it before the node does anything. Members that call in time spare an old copy a history of its own.
     fn extend_lineage(&self, node: &mut Node, peers: &Peers, grace: Duration) -> Result<()> {
-        let (epoch, random) = (node.epoch(), rand::random());
-        if !node.footing().is_alone || self.folder.lineage().with_epoch(epoch, random).is_none() {
+        let (epoch, number) = (node.epoch(), self.folder.draw_step_number());
+        if !node.footing().is_alone || self.folder.lineage().with_epoch(epoch, number).is_none() {
             return Ok(());
         }
         peers.set_footing(node.footing());
         thread::sleep(grace);
         let store = || {
             let stored =
-                self.folder.change_lineage(|own| own.with_epoch(epoch, random).filter(|_| peers.callers().is_empty()));
+                self.folder.change_lineage(|own| own.with_epoch(epoch, number).filter(|_| peers.callers().is_empty()));
             stored.map_err(|error| match error.downcast_ref().map(io::Error::kind) {
                 Some(io::ErrorKind::StorageFull) => DiskError::Full,
                 _ => DiskError::Io(format!("{error:#}")),

@@ -4,7 +4,7 @@ use crate::{
     Config,
     disk::{self, DiskId},
     files::{self, Depth, sync_folder},
-    lineage::Lineage,
+    lineage::{self, Lineage},
     twin::Twin,
     write_off,
 };
@@ -251,6 +251,11 @@ impl Folder {
 
     pub fn lineage(&self) -> Lineage {
         self.stored.lock().lineage()
+    }
+
+    /// For a step of its lineage.
+    pub fn draw_step_number(&self) -> u64 {
+        lineage::step_number(self.tag().id, rand::random())
     }
 
     /// Stores what `change` returns, if anything.

@@ -8,19 +8,30 @@
 //!
 //! Releases before 0.4.0 add no steps, and drop the lineage. So it proves nothing until format 4 is active, which *seals*
 //! it. By then every member has it, as links hand it on, and the format spreads only over links.
+//!
+//! A lineage that may have been dropped is *outweighed* by one that has grown or is sealed. The node with the latter then
+//! goes by its records of members: see `peers/kinship.rs`.
 
 #[cfg(test)]
 mod histories;
 
 use minicbor::{CborLen, Decode, Encode};
-use oncekv_types::{Epoch, Format, Formats};
+use oncekv_types::{Epoch, FolderId, Format, Formats};
 
 /// A copy from more reboots ago than this is taken for another history.
 const KEPT_EPOCHS: usize = 32;
 /// Begins a lineage that is sealed while it is empty.
 const ROOT: Step = Step::Growth(0);
 
-/// Each has a random number, so no two are alike.
+/// The bits of a step's number that are those of the folder that took it.
+const FOLDER: u64 = u64::MAX << 32;
+
+/// A number for a step of this folder.
+pub fn step_number(folder: FolderId, random: u64) -> u64 {
+    folder.0 & FOLDER | random & !FOLDER
+}
+
+/// Each has a [number](step_number), so no two are alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 #[cbor(flat)]
 enum Step {
@@ -69,7 +80,7 @@ impl Lineage {
     }
 
     /// Whether its last step is one that a node took alone.
-    fn ends_alone(&self) -> bool {
+    pub fn ends_alone(&self) -> bool {
         matches!(self.steps.last(), Some(Step::Alone(..)))
     }
 
@@ -83,7 +94,7 @@ impl Lineage {
     }
 
     /// What it must become before a node that is alone acts in this epoch, unless it may do so already.
-    pub fn with_epoch(&self, epoch: Epoch, random: u64) -> Option<Self> {
+    pub fn with_epoch(&self, epoch: Epoch, number: u64) -> Option<Self> {
         if matches!(self.steps.last(), Some(&Step::Alone(last, _)) if last == epoch) {
             return None;
         }
@@ -91,7 +102,7 @@ impl Lineage {
         if self.steps.len() - self.growths().len() >= KEPT_EPOCHS {
             next.steps.remove(self.steps.iter().position(|step| matches!(step, Step::Alone(..)))?);
         }
-        next.steps.push(Step::Alone(epoch, random));
+        next.steps.push(Step::Alone(epoch, number));
         Some(next)
     }
 
@@ -102,16 +113,16 @@ impl Lineage {
     }
 
     /// What it must become before a node that is alone hands out its charter. The joiner may run a release with no lineage.
-    pub fn before_a_join(&self, random: u64) -> Option<Self> {
-        self.ends_alone().then(|| self.with_growth(random))
+    pub fn before_a_join(&self, number: u64) -> Option<Self> {
+        self.ends_alone().then(|| self.with_growth(number))
     }
 
     /// What it must become before its node links with another of [`Kinship::OneHistory`].
-    pub fn before_a_link(&self, other: &Self, is_alone: bool, random: u64) -> Option<Self> {
+    pub fn before_a_link(&self, other: &Self, is_alone: bool, number: u64) -> Option<Self> {
         if !other.ends_alone() && !self.covers(other) {
             return Some(Self { steps: other.steps.clone(), is_sealed: self.is_sealed });
         }
-        is_alone.then(|| self.with_growth(random))
+        is_alone.then(|| self.with_growth(number))
     }
 
     /// Whether it goes on from the one that any node with none gets as format 4 becomes active.
@@ -119,8 +130,8 @@ impl Lineage {
         self.steps.first() == Some(&ROOT)
     }
 
-    fn with_growth(&self, random: u64) -> Self {
-        Self { steps: [&self.steps[..], &[Step::Growth(random)]].concat(), is_sealed: self.is_sealed }
+    fn with_growth(&self, number: u64) -> Self {
+        Self { steps: [&self.steps[..], &[Step::Growth(number)]].concat(), is_sealed: self.is_sealed }
     }
 
     fn covers(&self, other: &Self) -> bool {
@@ -153,6 +164,22 @@ impl Lineage {
         } else {
             Kinship::Apart
         }
+    }
+
+    /// Whether the [`Kinship`] proves nothing, as an earlier release may have dropped a lineage. The other node may then
+    /// be a member as well as one of another history.
+    pub fn outweighs(&self, other: &Self) -> bool {
+        match self.kinship(other) {
+            Kinship::OneHistory => other.is_empty() && !self.is_empty() && !self.begins_at_root(),
+            Kinship::Apart => self.is_sealed && !other.is_sealed,
+            Kinship::Outgrown | Kinship::Outgrows => false,
+        }
+    }
+
+    /// Whether that folder has run alone in neither lineage. Two histories have no other folder in common than such a one.
+    pub fn shows_no_step_of(&self, other: &Self, folder: FolderId) -> bool {
+        let is_its = |&(Step::Alone(_, number) | Step::Growth(number)): &Step| (number ^ folder.0) & FOLDER == 0;
+        !self.steps.iter().chain(&other.steps).any(is_its)
     }
 }
 

@@ -23,6 +23,8 @@ enum Deed {
 #[derive(Clone, Debug)]
 struct Side {
     nodes: Vec<Lineage>,
+    /// Those of the nodes.
+    folders: Vec<FolderId>,
     /// Of the first node.
     epoch: Epoch,
     /// The truth: each deed with a random number, which stands for the writes that followed it.
@@ -40,8 +42,18 @@ impl Side {
         self.nodes[0].is_sealed()
     }
 
+    /// For a step, which only the first node takes.
+    fn number(&self, rng: &mut StdRng) -> u64 {
+        step_number(self.folders[0], rng.random())
+    }
+
+    /// Whether a node with this sealed lineage would take that folder for a member, on the word of its records.
+    fn proves_a_member(&self, own: &Lineage, other: &Lineage, folder: FolderId) -> bool {
+        own.is_sealed && own.outweighs(other) && self.folders.contains(&folder) && own.shows_no_step_of(other, folder)
+    }
+
     fn start(&mut self, rng: &mut StdRng) {
-        if let Some(next) = self.nodes[0].with_epoch(self.epoch, rng.random()).filter(|_| self.is_alone()) {
+        if let Some(next) = self.nodes[0].with_epoch(self.epoch, self.number(rng)).filter(|_| self.is_alone()) {
             self.nodes[0] = next;
         }
     }
@@ -50,7 +62,7 @@ impl Side {
         for (callee, caller) in iproduct!(0..self.nodes.len(), 0..self.nodes.len()).filter(|(a, b)| a != b) {
             let (own, other) = (&self.nodes[callee], &self.nodes[caller]);
             assert_eq!(own.kinship(other), OneHistory, "members are kept apart: {self:?}");
-            if let Some(next) = own.before_a_link(other, std::mem::take(&mut is_alone), rng.random()) {
+            if let Some(next) = own.before_a_link(other, std::mem::take(&mut is_alone), self.number(rng)) {
                 self.nodes[callee] = next;
             }
         }
@@ -58,10 +70,11 @@ impl Side {
 
     fn join(&mut self, keeps_lineage: bool, rng: &mut StdRng) {
         let was_alone = self.is_alone();
-        if let Some(next) = self.nodes[0].before_a_join(rng.random()).filter(|_| was_alone) {
+        if let Some(next) = self.nodes[0].before_a_join(self.number(rng)).filter(|_| was_alone) {
             self.nodes[0] = next;
         }
         self.nodes.push(if keeps_lineage { self.nodes[0].clone() } else { Lineage::default() });
+        self.folders.push(FolderId(rng.random()));
         self.link(was_alone, rng);
     }
 
@@ -76,10 +89,12 @@ impl Side {
             Deed::Shrink | Deed::Replace if self.is_alone() => return,
             Deed::Shrink => {
                 let survivor = self.nodes.swap_remove(node);
+                self.folders = vec![self.folders[node]];
                 self.former.extend(std::mem::replace(&mut self.nodes, vec![survivor]));
             }
             Deed::Replace => {
                 self.former.push(self.nodes[node].clone());
+                self.folders[node] = FolderId(rng.random());
                 self.nodes[node] = self.nodes[(node + 1) % self.nodes.len()].clone();
             }
             Deed::FinishUpgrade => self.nodes.iter_mut().for_each(|node| *node = node.clone().at(SEALING)),
@@ -89,7 +104,10 @@ impl Side {
                 self.start(rng);
             }
             Deed::JoinUnderOldRelease if rng.random() => self.join(false, rng),
-            Deed::JoinUnderOldRelease => self.nodes = vec![Lineage::default(); self.nodes.len() + 1],
+            Deed::JoinUnderOldRelease => {
+                self.nodes = vec![Lineage::default(); self.nodes.len() + 1];
+                self.folders.push(FolderId(rng.random()));
+            }
         }
         self.link(false, rng);
         self.past.push((deed, rng.random()));
@@ -129,6 +147,13 @@ fn meet(side: &Side, other: &Side, rng: &mut StdRng) -> Kinship {
     let has_grown = |side: &Side, other| side.since_parting(other).any(|deed| deed == Deed::Join);
     if side.since_parting(other).next().is_some() && other.is_sealed() {
         assert_ne!(verdict, OneHistory, "two histories link: {}", story());
+        let is_taken = |(lineage, &folder)| other.proves_a_member(caller, lineage, folder);
+        assert!(
+            !side.nodes.iter().zip(&side.folders).any(is_taken) || side.is_alone(),
+            "records join them: {}",
+            story()
+        );
+        assert!(!other.proves_a_member(caller, &own, side.folders[0]), "records join them: {}", story());
     }
     if !side.is_alone() || (has_grown(side, other) && !was_dropped(side)) {
         assert_ne!(verdict, Outgrown, "a cluster is written off: {}", story());
@@ -152,14 +177,25 @@ fn a_copy_and_its_joiners_never_link_with_a_sealed_cluster_or_have_it_written_of
         let rng = &mut StdRng::seed_from_u64(seed);
         let founder = if rng.random() { Lineage::default().at(SEALING) } else { Lineage::default() };
         let nodes = vec![founder; rng.random_range(1..=2)];
-        let mut real = Side { nodes, epoch: Epoch(1), past: Vec::new(), former: Vec::new() };
+        let folders = nodes.iter().map(|_| FolderId(rng.random())).collect();
+        let mut real = Side { nodes, folders, epoch: Epoch(1), past: Vec::new(), former: Vec::new() };
         real.start(rng);
-        let mut copy = None::<Side>;
+        let (mut copy, mut old_disks, mut were_alone) = (None::<Side>, Vec::new(), Vec::new());
         for _ in 0..12 {
+            match real.is_alone() {
+                true => were_alone.push(real.folders[0]),
+                false => old_disks.extend(real.nodes.clone().into_iter().zip(real.folders.clone())),
+            }
             real.act(*deeds.choose(rng).unwrap(), rng);
+            // See the case `old-founder-disk-turned-away` for a folder that has run alone.
+            let may_return = |folder| real.is_sealed() && real.folders.contains(folder) && !were_alone.contains(folder);
+            for (old, folder) in old_disks.iter().filter(|(_, folder)| !real.is_alone() && may_return(folder)) {
+                let is_let_in =
+                    |own: &Lineage| own.kinship(old) == OneHistory || real.proves_a_member(own, old, *folder);
+                assert!(real.nodes.iter().all(is_let_in), "a member's old disk is kept out: {old:?} by {real:?}");
+            }
             for (own, former) in iproduct!(&real.nodes, &real.former) {
                 assert_ne!(own.kinship(former), Outgrown, "a former node has it written off: {real:?}");
-                // See the case `old-disk-turned-away-for-good` for the others.
                 if !was_dropped(&real) && (!former.is_empty() || own.steps.iter().all(|&step| step == ROOT)) {
                     assert_eq!(own.kinship(former), OneHistory, "an old disk is kept out: {real:?}");
                 }

@@ -1,7 +1,7 @@
 //! Decides who may come in: a node of this cluster and this history that is not forgotten, and of two with one name, the later.
 
 use super::{
-    Peers,
+    PROBE_TIMEOUT, Peers,
     hello::{Card, Hello, Purpose, Refusal},
 };
 use crate::uptime::Uptime;
@@ -18,7 +18,6 @@ use std::{
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// For what a process sent before it ended to arrive. With two probes, it fits into the time for a greeting.
 const LAST_WORDS_TIME: Duration = Duration::from_secs(2);
 
@@ -53,6 +52,7 @@ impl Peers {
             Purpose::Ask | Purpose::Link { .. } => {}
         }
         if ids.is_some() {
+            self.inquire_about(caller).await;
             self.ensure_one_history(caller)?;
         }
         if caller.info.is_among(&self.state.lock().footing.forgotten) {

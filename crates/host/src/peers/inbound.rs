@@ -91,7 +91,7 @@ impl Peers {
                     self.prepare_for_member(&hello.from).await?;
                     self.introduce(hello.from.info.clone());
                 }
-                (_, Some(Standing::Running { .. })) => self.prepare_for_joiner().await?,
+                (_, Some(Standing::Running { .. })) => self.prepare_for_joiner(&hello.from.info).await?,
                 (_, Some(Standing::Fresh { .. })) => _ = self.state.lock().askers.insert(hello.from.boot),
                 (_, Some(Standing::Opening) | None) => {}
             }

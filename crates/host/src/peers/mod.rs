@@ -43,6 +43,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a question that is asked while a caller waits for its greeting.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// This node among its peers, for the length of one boot.
 pub struct Peers {
@@ -78,12 +80,16 @@ struct State {
     callers: BTreeMap<NodeId, NodeInfo>,
     /// Processes that have reached this one while it had no cluster.
     askers: BTreeSet<BootId>,
-    /// Processes that were turned away in doubt, each of which is logged once.
-    doubted: BTreeSet<BootId>,
+    /// Processes that were turned away in doubt, and since when, until that has been logged.
+    doubted: BTreeMap<BootId, Option<Instant>>,
     /// When the last of them with no lineage called.
     doubted_at: Option<Instant>,
+    /// Those among them that placement has answered, while this node is alone.
+    at_work_elsewhere: BTreeSet<NodeId>,
     /// The members as the node had stored them. Hearsay may replace one in `members` before it has called.
     recalled: BTreeMap<NodeId, NodeInfo>,
+    /// Nodes with no lineage that may not be members yet: this one has given them its charter, or a member has named them.
+    expected: BTreeMap<NodeId, NodeInfo>,
     holders: HashMap<NodeId, admission::Holder>,
     /// Ends the connections that a peer has made since its last control connection began.
     sessions: HashMap<NodeId, CancellationToken>,
@@ -234,8 +240,7 @@ impl Peers {
             let is_running =
                 matches!(purpose, Purpose::Link { .. }) || matches!(welcome.standing, Some(Standing::Running { .. }));
             if cluster_id.is_some() && is_running {
-                self.ensure_one_history(&welcome.from)?;
-                self.prepare_for_member(&welcome.from).await?;
+                self.take_welcome(&welcome.from).await?;
             }
             Ok((stream, welcome))
         };

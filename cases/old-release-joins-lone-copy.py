@@ -1,7 +1,7 @@
 """Under 0.3.0, a cluster of one grows to three. All get this release, but the upgrade is not finished. n1's disk comes
-back as a copy from when it was alone, while the others are stopped. A client writes to it, and an empty node joins it.
-Once the others are back, they must serve their keys, and send no client to the copy. `control` adds that node only
-then. It takes about a minute.
+back as a copy from when it was alone, while the others are stopped. A client writes to it, and an empty node of 0.3.0
+joins it, which has all three addresses. Once the others are back, they must serve their keys, and send no client to the
+copy. With `control`, that node has this release. It takes about a minute.
 """
 
 import random
@@ -31,10 +31,14 @@ def main():
     for n in range(200):
         cluster.call("PUT", kv(f"other/{n:03}"), random.randbytes(100_000), node=1, timeout=1)
         time.sleep(0.05)
-    for step in (lambda: cluster.start(2, 3), lambda: cluster.add(4))[:: 1 if "control" in sys.argv else -1]:
-        step()
-        time.sleep(10)
-    time.sleep(10)
+    joiner = product() if "control" in sys.argv else released("0.3.0")
+    cluster.configure(4, join=[cluster.address(node) for node in (1, 2, 3)])
+    cluster.start(4, binary=joiner)
+    time.sleep(6)
+    cluster.start(2, 3)
+    time.sleep(8)
+    cluster.stop(4), cluster.start(4, binary=joiner)
+    time.sleep(12)
     out = [node for node in cluster.nodes if (cluster.folder(node) / "written-off").exists()]
     served = sum(cluster.call("GET", kv(key), node=2, timeout=3).body == values[key] for key in list(values)[:3])
     routes = [route for route in cluster.routes(node=2) if route[2] == [1] or 4 in route[2]]
