@@ -21,7 +21,7 @@ use std::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 use tokio::{
     sync::Mutex,
@@ -33,7 +33,7 @@ pub const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a change keeps trying while others get in before it.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// The attribute that counts a table's changes. Format 1 has none, which reads as 0.
+/// The attribute that orders a table's changes. Format 1 has none, which reads as 0.
 const SERIAL: &str = "serial";
 /// The attribute that holds its [`Vouchers`], as JSON.
 const VOUCHERS: &str = "vouchers";
@@ -317,7 +317,10 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
             key: self.key.clone(),
             change: Change::Put {
                 value,
-                attributes: [(SERIAL.into(), (old.serial + 1).to_string())].into_iter().chain(vouchers).collect(),
+                attributes: [(SERIAL.into(), serial_after(old.serial).to_string())]
+                    .into_iter()
+                    .chain(vouchers)
+                    .collect(),
                 modified_unix_ms: None,
                 guard: None,
             },
@@ -331,4 +334,9 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Registry<T
 
 fn numbered(idempotency_key: &str, number: u32) -> String {
     format!("{number} {idempotency_key}")
+}
+
+/// It goes by the time too, so that it passes those of changes that `recover` has undone. Some node may have their copy yet.
+fn serial_after(last: u64) -> u64 {
+    (last + 1).max(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
 }

@@ -3,7 +3,7 @@
 use http::{HeaderMap, HeaderName};
 use oncekv_access::{Access, AccessError, Credentials, Grant, KeySpec, REFRESH_INTERVAL, Role};
 use oncekv_memstore::MemStore;
-use oncekv_types::{Change, Condition, Error, Key, Request, Service, Space, Span, Value, Write};
+use oncekv_types::{Change, Condition, Error, Key, Request, Response, Service, Space, Span, Value, Write};
 use std::sync::Arc;
 use tokio::{task::JoinSet, time::sleep};
 
@@ -88,6 +88,33 @@ async fn a_node_that_missed_a_revocation_never_honours_the_key() {
     assert!(cluster.c.authenticate(&bearer(&revoked)).await.is_err());
     let guarded = grant.guard(&(cluster.nodes[2].clone() as Arc<dyn Service>));
     assert_eq!(guarded.call(Request::Get { key: Key::user("a").unwrap(), value: true }).await, Err(Error::Revoked));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_its_copy_spread_if_a_recovery_has_undone_its_last_changes() {
+    let cluster = Cluster::start().await;
+    let (revoked, kept) = (cluster.key(Role::Admin, "").await, cluster.key(Role::ReadWrite, "").await);
+    let key = Key::new(Space::System, "access-keys");
+    let found = cluster.store.call(Request::Get { key: key.clone(), value: true }).await;
+    let Ok(Response::Found { item, value: Some(value) }) = found else { panic!("{found:?}") };
+    for _ in 0..20 {
+        cluster.key(Role::ReadOnly, "").await;
+    }
+    sleep(2 * REFRESH_INTERVAL).await;
+    cluster.nodes[2].set_cut_off(true);
+    let change = Change::Put { value, attributes: item.attributes, modified_unix_ms: None, guard: None };
+    let set_back = Write { key, change, condition: Condition::default(), idempotency_key: None, permit: None };
+    cluster.store.call(Request::Write(set_back)).await.unwrap();
+    sleep(2 * REFRESH_INTERVAL).await;
+    cluster.a.revoke_key(&cluster.admin, &revoked.id).await.unwrap();
+
+    cluster.store.fail_span(Span::prefix(Key::new(Space::System, "")), Error::Unavailable);
+    cluster.nodes[2].set_cut_off(false);
+    sleep(5 * REFRESH_INTERVAL).await;
+    for node in [&cluster.a, &cluster.b, &cluster.c] {
+        assert!(node.authenticate(&bearer(&kept)).await.is_ok());
+        assert!(node.authenticate(&bearer(&revoked)).await.is_err());
+    }
 }
 
 #[tokio::test(start_paused = true)]

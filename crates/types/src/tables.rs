@@ -22,7 +22,7 @@ impl NameHash {
 pub struct TableCopy {
     #[n(0)]
     pub table: NameHash,
-    /// Counts the table's changes.
+    /// Rises with each change of the table.
     #[n(1)]
     pub serial: u64,
     /// Of the value that holds the table. `None` if there is none yet.
