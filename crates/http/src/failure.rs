@@ -95,7 +95,9 @@ impl From<AccessError> for Failure {
 impl From<CommitError> for Failure {
     fn from(error: CommitError) -> Self {
         match error {
-            CommitError::Ended => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error),
+            CommitError::Ended | CommitError::Lost(_) => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error)
+            }
             CommitError::Store(error) => error.into(),
         }
     }

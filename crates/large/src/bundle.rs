@@ -4,26 +4,31 @@
 //! seal it. The manifest's write has the sealed record as its [`Guard`], so one that stalls any later is refused.
 
 use crate::{
-    BundleId, KeepAlive, Large, Manifest,
+    BundleId, KeepAlive, Large, Manifest, Run,
     calls::{Store, not_applied, patiently},
     layout::{self, Phase, Record, Summary},
     write::PATIENCE,
 };
 use bytes::Bytes;
-use oncekv_gate::{Download, Reservation};
-use oncekv_types::{Attributes, Condition, Error, Guard, Item, Key, Span, Value, Version, format};
-use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use oncekv_gate::{Caller, Download, Reservation};
+use oncekv_types::{Attributes, Condition, Error, Guard, Item, Key, ScanEntry, Span, Value, Version, format};
+use std::{collections::BTreeMap, future::poll_fn, pin::pin, task::Poll, time::Duration};
 use tokio::time::Instant;
 
 /// No manifest is handed to the store later than this after its seal.
 pub(crate) const SEAL_LASTS: Duration = Duration::from_secs(10);
 const LIST_SCANS_WITHIN: Duration = Duration::from_millis(500);
+const RANGES_AT_ONCE: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CommitError {
     /// Not applied.
     #[error("the upload has ended, or stood still for too long; nothing changed")]
     Ended,
+    /// Not applied. These runs lack pieces.
+    #[error("a forced recovery has lost some of what was uploaded; nothing changed")]
+    Lost(Vec<Run>),
     #[error(transparent)]
     Store(#[from] Error),
 }
@@ -40,9 +45,9 @@ impl Draft {
         self.bundle
     }
 
-    pub fn staged(self, manifest: Manifest) -> Staged {
+    pub fn staged(self, manifest: Manifest, caller: Caller) -> Staged {
         let (store, bundle) = (self.store.clone(), self.bundle);
-        Staged(Stage::Pieces(Box::new(Pieces { store, bundle, manifest, draft: Some(self) })))
+        Staged(Stage::Pieces(Box::new(Pieces { store, caller, bundle, manifest, draft: Some(self) })))
     }
 }
 
@@ -65,6 +70,7 @@ enum Stage {
 
 struct Pieces {
     store: Store,
+    caller: Caller,
     bundle: BundleId,
     manifest: Manifest,
     draft: Option<Draft>,
@@ -104,13 +110,49 @@ impl Staged {
 }
 
 impl Pieces {
+    /// A forced recovery may have taken pieces that were stored, and it looks only at those of values.
+    async fn refuse_if_lost(&self) -> Result<(), CommitError> {
+        let spans = patiently(PATIENCE, || self.store.by_range(self.bundle.pieces())).await?;
+        let mut counts = stream::iter(spans).map(|span| self.bytes_by_run(span)).buffer_unordered(RANGES_AT_ONCE);
+        let mut stored = BTreeMap::<u64, u64>::new();
+        while let Some(count) = counts.try_next().await? {
+            count.into_iter().for_each(|(run, size_bytes)| *stored.entry(run).or_default() += size_bytes);
+        }
+        let is_lost = |run: &&Run| stored.get(&run.id).copied().unwrap_or(0) < run.size_bytes;
+        let lost: Vec<Run> = self.manifest.runs.iter().filter(is_lost).copied().collect();
+        if lost.is_empty() {
+            return Ok(());
+        }
+        // The pieces of a bundle that has ended may go.
+        self.store.unfinished(self.bundle).await?;
+        Err(CommitError::Lost(lost))
+    }
+
+    async fn bytes_by_run(&self, span: Span) -> Result<BTreeMap<u64, u64>, Error> {
+        let (mut stored, mut rest) = (BTreeMap::new(), Some(span));
+        while let Some(span) = rest {
+            let page;
+            (page, rest) = patiently(PATIENCE, || self.store.page(span.clone(), None, false)).await?;
+            for entry in page {
+                if let ScanEntry::Item { key, item, .. } = entry
+                    && let Some(run) = BundleId::run_of(&key)
+                {
+                    *stored.entry(run).or_default() += item.size_bytes();
+                }
+            }
+            self.caller.renew_time();
+        }
+        Ok(stored)
+    }
+
     async fn commit<T, E, F: Future<Output = Result<T, E>>>(
         self,
         mut attributes: Attributes,
         write: impl FnOnce(Value, Attributes, Option<Box<Guard>>) -> F,
         is_unknown: impl FnOnce(&E) -> bool,
     ) -> Result<Result<T, E>, CommitError> {
-        let Self { store, bundle, manifest, draft } = self;
+        self.refuse_if_lost().await?;
+        let Self { store, bundle, manifest, draft, .. } = self;
         let value = Value::new(format::encode(&manifest));
         let summary = tokio::task::spawn_blocking(move || Summary::new(bundle, &manifest)).await;
         summary.expect("checksums combine").add_to(&mut attributes);
@@ -160,7 +202,8 @@ impl Large {
 
     /// The value that these runs of a bundle make up.
     pub fn stage(&self, bundle: BundleId, manifest: Manifest) -> Staged {
-        Staged(Stage::Pieces(Box::new(Pieces { store: self.store.clone(), bundle, manifest, draft: None })))
+        let (store, caller) = (self.store.clone(), self.caller.clone());
+        Staged(Stage::Pieces(Box::new(Pieces { store, caller, bundle, manifest, draft: None })))
     }
 
     /// The seal that the bundle has now, unless its manifest has been written.
@@ -234,13 +277,15 @@ impl Store {
         self.put(&bundle.record(), record.in_phase(phase), Condition::version(version)).await
     }
 
+    async fn unfinished(&self, bundle: BundleId) -> Result<Found, CommitError> {
+        let found = patiently(PATIENCE, || self.record(bundle)).await?;
+        found.filter(|found| found.record.phase != Phase::Settled && !found.record.is_broken).ok_or(CommitError::Ended)
+    }
+
     /// Gives the record in the phase that it was in, and its version now.
     async fn seal(&self, bundle: BundleId) -> Result<(Record, Version), CommitError> {
         loop {
-            let found = patiently(PATIENCE, || self.record(bundle)).await?;
-            let is_unfinished = |found: &Found| found.record.phase != Phase::Settled && !found.record.is_broken;
-            let Found { mut record, item: Item { version, .. } } =
-                found.filter(is_unfinished).ok_or(CommitError::Ended)?;
+            let Found { mut record, item: Item { version, .. } } = self.unfinished(bundle).await?;
             if record.phase == Phase::Open {
                 // Without them, its pieces only stay for longer.
                 let scans = tokio::time::timeout(LIST_SCANS_WITHIN, self.scans_over(&record.object)).await;

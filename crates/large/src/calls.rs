@@ -113,6 +113,14 @@ impl Store {
         }
     }
 
+    /// A span in pieces, so that each is likely to lie in one range. They cover it, whatever this node knows.
+    pub async fn by_range(&self, span: Span) -> Result<Vec<Span>, Error> {
+        let starts = self.routes(&span).await?.into_iter().map(|route| route.range.span.start);
+        let cuts = starts.filter(|cut| span.start < *cut);
+        let bounds: Vec<Key> = [span.start.clone()].into_iter().chain(cuts).chain([span.end.clone()]).collect();
+        Ok(bounds.windows(2).map(|pair| Span { start: pair[0].clone(), end: pair[1].clone() }).collect())
+    }
+
     pub async fn delete_span(&self, span: &Span) -> Result<(), Error> {
         for route in self.routes(span).await? {
             let mut rest = Some(route.range.span.intersection(span));

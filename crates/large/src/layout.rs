@@ -213,6 +213,11 @@ impl BundleId {
         Span::prefix(internal(&format!("{BUNDLES}{self}/{run:016x}.")))
     }
 
+    /// From the key of a piece.
+    pub(crate) fn run_of(piece: &Key) -> Option<u64> {
+        u64::from_str_radix(piece.name().rsplit_once('/')?.1.split_once('.')?.0, 16).ok()
+    }
+
     /// From the key of a record, or the folder of a run, which also gives that.
     pub(crate) fn of_entry(key: &Key) -> Option<(Self, Option<u64>)> {
         let name = key.name();

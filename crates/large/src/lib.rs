@@ -10,6 +10,7 @@
 //! | A bundle's record is written before its pieces, and deleted before them | `bundle.rs`, `collect.rs` |
 //! | A record is deleted only once no manifest names it, and none still can | `bundle.rs`, `collect.rs` |
 //! | Pieces that have lost their record stay while a manifest names them | `strays.rs` |
+//! | A manifest is written only once its pieces have been seen | `bundle.rs` |
 //! | A replaced value stays while those who began to read it go on | `keep_alive.rs`, `cohorts.rs`, `prune.rs` |
 //! | A scan begins no value that a collector may still take | `scans.rs` |
 //! | A repeat meets its receipt, however long its body takes | `attempts.rs` |

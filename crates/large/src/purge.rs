@@ -39,13 +39,9 @@ pub async fn collect_now(service: Arc<dyn Service>) -> Result<Vec<Key>, Error> {
 impl Store {
     /// Collects what is settled, and returns what has to be looked at again.
     async fn collect_within(&self, all: Span) -> Result<BTreeMap<BundleId, Doubt>, Error> {
-        let mut cuts: Vec<Key> = self.routes(&all).await?.into_iter().map(|route| route.range.span.start).collect();
-        cuts.retain(|cut| all.start < *cut);
-        let bounds: Vec<Key> = [all.start].into_iter().chain(cuts).chain([all.end]).collect();
-
         let mut doubts = BTreeMap::new();
-        for number in 1..bounds.len() {
-            let mut rest = Some(Span { start: bounds[number - 1].clone(), end: bounds[number].clone() });
+        for span in self.by_range(all).await? {
+            let mut rest = Some(span);
             while let Some(span) = rest {
                 let page;
                 (page, rest) = self.page(span, Some(layout::by_run()), false).await?;

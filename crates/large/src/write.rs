@@ -269,7 +269,7 @@ impl Large {
     /// A repeat's manifest is only compared with its receipt.
     fn staged(&self, draft: Option<Draft>, manifest: Manifest) -> Staged {
         match draft.filter(|_| self.decided().is_none()) {
-            Some(draft) => draft.staged(manifest),
+            Some(draft) => draft.staged(manifest, self.caller.clone()),
             None => Staged::whole(Value::new(format::encode(&manifest))),
         }
     }

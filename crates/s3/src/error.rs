@@ -58,7 +58,9 @@ pub fn too_large(limit_bytes: u64) -> S3Error {
 
 pub fn bad_commit(error: CommitError) -> S3Error {
     match error {
-        CommitError::Ended => custom(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", error),
+        CommitError::Ended | CommitError::Lost(_) => {
+            custom(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", error)
+        }
         CommitError::Store(error) => failed(error),
     }
 }

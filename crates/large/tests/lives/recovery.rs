@@ -1,7 +1,7 @@
 //! A forced recovery sets some ranges back and not others, so a manifest, its record and its pieces may disagree.
 
 use super::{KEYS, SIZE, world::*};
-use oncekv_large::{Audit, Manifest, collect_now};
+use oncekv_large::{Audit, CommitError, Manifest, collect_now};
 use oncekv_types::{Change, Condition, Error, Format, Key, Outlook, Space, Span};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -133,5 +133,19 @@ async fn an_audit_finds_a_value_that_lacks_any_piece_however_many_steps_it_takes
             assert_eq!(broken(&node).await, [key()], "without {lost:?}");
             node.write(lost, kept, Condition::default(), None).await;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_that_has_lost_any_piece_on_its_way_replaces_nothing() {
+    for number in 0..KEYS - 1 {
+        let node = Process::alone();
+        node.put(&"earlier".into()).await.unwrap();
+        let staged = node.stage(&bytes(1, SIZE)).await;
+        let mut pieces = internal_keys(&node).into_iter().filter(|key| key.name().contains('.'));
+        node.delete(pieces.nth(number).unwrap()).await;
+        let refusal = node.commit(staged, Condition::default(), None).await;
+        assert!(matches!(refusal, Err(CommitError::Lost(_))), "{refusal:?}");
+        assert_eq!(node.get().await, "earlier");
     }
 }

@@ -67,7 +67,7 @@ impl Service for Link {
             while calls_left.load(SeqCst) <= 0 {
                 pass(1).await;
             }
-            calls_left.fetch_sub(1, SeqCst);
+            calls_left.fetch_sub(i64::from(!lists_pieces(&request)), SeqCst);
             match request {
                 Request::Routes(span) => Ok(Response::Routes { routes: routes(&store, &span), nodes: Vec::new() }),
                 Request::Write(Write { change: Change::Put { .. }, .. }) if is_full => Err(Error::NoSpace),
@@ -76,6 +76,11 @@ impl Service for Link {
             }
         })
     }
+}
+
+/// These change nothing, and their number depends on where ranges end. So they don't count as calls.
+fn lists_pieces(request: &Request) -> bool {
+    matches!(request, Request::Routes(span) | Request::Scan { scan: Scan { span, .. }, .. } if span.start.name().starts_with("large/"))
 }
 
 /// The store in memory refuses every patch. A leader refuses those of a value in pieces, as too large.

@@ -1,6 +1,6 @@
 //! Makes an upload's parts its object, with one write. A client that repeats the call gets the same answer.
 
-use super::{MAX_PART_NUMBER, TIME_TO_TIDY, Upload, algorithm_of, no_such_upload, part_bytes, run_of};
+use super::{MAX_PART_NUMBER, RUN, TIME_TO_TIDY, Upload, algorithm_of, no_such_upload, part_bytes, run_of};
 use crate::{
     attributes::{self, ETAG, PART_SIZES, UPLOAD},
     call::{Call, Reply},
@@ -13,14 +13,15 @@ use base64::prelude::*;
 use futures_util::{StreamExt, TryStreamExt, future::ready};
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
-use oncekv_large::{CommitError, Content, Digest, MAX_LARGE_BYTES, Manifest, Staged, size_bytes};
-use oncekv_types::{Attributes, Change, Item, Key, Value};
+use oncekv_large::{CommitError, Content, Digest, MAX_LARGE_BYTES, Manifest, Run, Staged, size_bytes};
+use oncekv_types::{Attributes, Change, Condition, Error, Item, Key, Value};
 use s3s::{
     S3Error, S3Response, S3Result,
     crypto::{Checksum, Md5},
     dto::*,
     s3_error,
 };
+use std::collections::BTreeSet;
 
 /// For every part but the last, as in S3.
 const MIN_PART_BYTES: u64 = 5 << 20;
@@ -168,6 +169,7 @@ impl Call<'_> {
             Ok(Ok(())) => return Ok(attributes),
             Ok(Err(error)) => error,
             Err(CommitError::Store(error)) => failed(error),
+            Err(CommitError::Lost(runs)) => self.drop_lost_parts(&parts, &runs).await.err().unwrap_or_else(lost_parts),
             // Another attempt has settled the bundle.
             Err(CommitError::Ended) => return Err(no_such_upload()),
         };
@@ -175,6 +177,20 @@ impl Call<'_> {
             let _or_a_purge_ends_the_upload = self.discount_completion(upload).await;
         }
         Err(error)
+    }
+
+    /// A client that resumes an upload sends only the parts that are not listed.
+    async fn drop_lost_parts(&self, parts: &Parts, lost: &[Run]) -> S3Result {
+        let lost: BTreeSet<String> = lost.iter().map(Run::to_string).collect();
+        let is_lost = |(_, part): &&(Key, Item)| part.attributes.get(RUN).is_some_and(|run| lost.contains(run));
+        for (key, part) in parts.iter().filter(is_lost) {
+            let dropped =
+                self.target(key.clone(), None).write(0, Change::Delete, Condition::version(part.version)).await;
+            // The completion has not been tried.
+            dropped.map_err(|_| failed(Error::Unavailable))?;
+            self.caller.renew_time();
+        }
+        Ok(())
     }
 
     /// The parts that the client named, if they are as it says and make an object that we can keep.
@@ -277,6 +293,10 @@ impl Call<'_> {
         }
         Ok(digests.finish().remove(algorithm.header()).expect("it was asked for"))
     }
+}
+
+fn lost_parts() -> S3Error {
+    s3_error!(InvalidPart, "a forced recovery has lost parts, which are no longer listed; upload those again")
 }
 
 fn invalid_part() -> S3Error {

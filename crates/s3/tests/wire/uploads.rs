@@ -337,3 +337,27 @@ async fn an_upload_becomes_its_object_once_however_its_completions_are_spelled()
     }
     assert_eq!(server.get("/docs/a").await.body, "later");
 }
+
+/// As after a forced recovery of the range that had the piece.
+#[tokio::test]
+async fn a_part_that_has_lost_a_piece_must_be_sent_again() {
+    let server = Server::open().await;
+    server.put("/docs/a", "earlier").await;
+    let bodies = ["1".repeat(5 << 20), "2".repeat((1 << 20) + 1)];
+    let (target, parts) = upload(&server, &[&bodies[0], &bodies[1]]).await;
+    let pieces = server.store.keys(&Span::prefix(Key::new(Space::Internal, "large/")));
+    let run = |piece: &Key| piece.name().split('.').next().unwrap().to_owned();
+    let is_of_second = |piece: &&Key| pieces.iter().filter(|other| run(other) == run(piece)).count() == 2;
+    let (key, condition) = (pieces.iter().find(is_of_second).unwrap().clone(), Condition::default());
+    let loss = Write { key, change: Change::Delete, condition, idempotency_key: None, permit: None };
+    server.store.call(Request::Write(loss)).await.unwrap();
+
+    let complete = server.request("POST", &target).body(parts);
+    assert_eq!(complete.clone().send().await.outcome(), "400 InvalidPart");
+    assert_eq!(server.get("/docs/a").await.body, "earlier");
+    let listed = server.get(&target).await;
+    assert_eq!((listed.body.matches("<Part>").count(), listed.element("PartNumber")), (1, Some("1")));
+    server.put(&format!("{target}&partNumber=2"), &bodies[1]).await;
+    assert_eq!(complete.send().await.outcome(), "200");
+    assert!(server.get("/docs/a").await.body == bodies.concat());
+}
