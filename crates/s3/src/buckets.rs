@@ -12,7 +12,7 @@ use crate::{
     store::counted_answer,
 };
 use oncekv_access::Role;
-use s3s::{S3Response, S3Result, dto::*, s3_error};
+use s3s::{S3ErrorCode as Code, S3Response, S3Result, dto::*, s3_error};
 
 const REGION: &str = "us-east-1";
 
@@ -33,20 +33,41 @@ impl Call<'_> {
         if name.contains(".-") || name.contains("-.") {
             return Err(s3_error!(InvalidBucketName, "a dot can't be next to a dash"));
         }
-        if !self.may_see(name) || !self.store.buckets.keep(name).await? {
-            self.grant.require_span(Role::ReadWrite, &span(name, "")).map_err(denied)?;
-            self.store.buckets.create(name, self.idempotency_key_for(|| format!("create {name}"))?.as_deref()).await?;
+        match self.grant.require_span(Role::ReadWrite, &span(name, "")) {
+            Ok(()) => self.create_if_absent(name).await?,
+            Err(_) if self.may_see(name) && self.store.buckets.keep(name).await? => {}
+            Err(error) => return Err(denied(error)),
         }
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }))
+    }
+
+    /// Finding it is kept as a refusal is, so that a retry doesn't bring it back.
+    async fn create_if_absent(&self, name: &str) -> S3Result {
+        let once = self.idempotency_key_for(|| format!("create {name}"))?;
+        let create = async {
+            match self.store.buckets.keep(name).await? {
+                true => Err(Code::BucketAlreadyOwnedByYou.into()),
+                false => self.store.buckets.create(name, once.as_deref()).await,
+            }
+        };
+        match self
+            .keeping_refusals(name, once.as_deref(), &[Code::BucketAlreadyOwnedByYou, Code::TooManyBuckets], create)
+            .await
+        {
+            Err(found) if *found.code() == Code::BucketAlreadyOwnedByYou => Ok(()),
+            answer => answer,
+        }
     }
 
     pub async fn delete_bucket(&self, input: DeleteBucketInput) -> Reply<DeleteBucketOutput> {
         let name = &input.bucket;
         self.grant.require_span(Role::ReadWrite, &span(name, "")).map_err(denied)?;
         let (once, buckets) = (self.idempotency_key_for(|| format!("delete {name}"))?, &self.store.buckets);
+        let kept = [Code::NoSuchBucket, Code::BucketNotEmpty];
+        let delete = self.keeping_refusals(name, once.as_deref(), &kept, self.delete_if_empty(name, once.as_deref()));
         // A retry must not even begin on a bucket that has been made again.
         if !buckets.has_applied(once.as_deref()).await?
-            && let Err(refusal) = self.delete_if_empty(name, once.as_deref()).await
+            && let Err(refusal) = Box::pin(delete).await
             && (is_passing(&refusal) || !buckets.has_applied(once.as_deref()).await?)
         {
             return Err(refusal);
@@ -67,7 +88,9 @@ impl Call<'_> {
 
     pub async fn set_cors(&self, name: &str, rules: Vec<Rule>) -> S3Result {
         let asked = || format!("cors {name} {}", serde_json::to_string(&rules).expect("they are only text"));
-        self.store.buckets.set_cors(name, self.idempotency_key_for(asked)?.as_deref(), rules).await
+        let once = self.idempotency_key_for(asked)?;
+        let set = self.store.buckets.set_cors(name, once.as_deref(), rules);
+        self.keeping_refusals(name, once.as_deref(), &[Code::NoSuchBucket, Code::InvalidRequest], set).await
     }
 
     pub async fn head_bucket(&self, input: HeadBucketInput) -> Reply<HeadBucketOutput> {

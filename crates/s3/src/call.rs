@@ -81,13 +81,19 @@ impl<'a> Call<'a> {
 
     /// The key of an object that the caller may use in this role, in a bucket that exists.
     pub async fn object(&self, role: Role, bucket: &str, name: &str) -> S3Result<Key> {
+        let key = self.key(role, bucket, name)?;
+        self.require_bucket(bucket).await?;
+        Ok(key)
+    }
+
+    /// For a write, which looks for the bucket only once it can keep its refusal.
+    pub fn key(&self, role: Role, bucket: &str, name: &str) -> S3Result<Key> {
         if name.is_empty() {
             return Err(s3_error!(InvalidArgument, "an object's name can't be empty"));
         }
         let key = Key::user(&format!("{bucket}/{name}"))
             .map_err(|error| s3_error!(KeyTooLongError, "{error}, counting the bucket and a slash"))?;
         self.grant.require_key(role, &key).map_err(denied)?;
-        self.require_bucket(bucket).await?;
         Ok(key)
     }
 

@@ -203,7 +203,7 @@ impl Call<'_> {
         applied(self.write_object(target, round, change, conditions.pin(Some(current))?).await?)
     }
 
-    /// A put and the deletion of its bucket never both succeed.
+    /// A put and the deletion of its bucket never both succeed, unless the object was deleted too.
     pub async fn write_object(
         &self,
         target: &Target,
@@ -213,13 +213,17 @@ impl Call<'_> {
     ) -> S3Result<Outcome> {
         let bucket = bucket_of(&target.key);
         if change != Change::Delete && !self.store.buckets.keep(&bucket).await? {
-            return Err(no_such_bucket());
+            // A repeat only gets its first answer.
+            target.applied_despite(&no_such_bucket()).await?.ok_or_else(no_such_bucket)?;
         }
         let outcome = match &target.shared_id {
             Some(own) => self.write_with_shared_id(own, round, change, condition).await?,
             None => target.write(round, change, condition).await?,
         };
-        if matches!(outcome, Outcome::Stored { .. }) && !matches!(self.store.buckets.keep(&bucket).await, Ok(true)) {
+        if matches!(outcome, Outcome::Stored { .. })
+            && !matches!(self.store.buckets.keep(&bucket).await, Ok(true))
+            && !matches!(self.store.head(&target.key).await, Ok(None))
+        {
             let message = "the object was written, but its bucket may have been deleted meanwhile";
             return Err(error::custom(StatusCode::GATEWAY_TIMEOUT, "InternalError", message));
         }

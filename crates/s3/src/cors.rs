@@ -1,8 +1,9 @@
 //! A bucket's CORS rules, which say what other sites' pages may send to it. A request still needs its signature.
 
 use crate::{
-    call::{Call, Reply},
+    call::{Call, Reply, span},
     error::custom,
+    error::denied,
     screen,
 };
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
@@ -133,7 +134,7 @@ impl From<Rule> for CORSRule {
 
 impl Call<'_> {
     pub async fn put_bucket_cors(&self, input: PutBucketCorsInput) -> Reply<PutBucketCorsOutput> {
-        self.objects(Role::ReadWrite, &input.bucket, "").await?;
+        self.grant.require_span(Role::ReadWrite, &span(&input.bucket, "")).map_err(denied)?;
         let rules = input.cors_configuration.cors_rules;
         if !(1..=MAX_RULES).contains(&rules.len()) {
             return Err(s3_error!(MalformedXML, "a bucket has 1 to {MAX_RULES} CORS rules"));
@@ -145,7 +146,7 @@ impl Call<'_> {
     }
 
     pub async fn delete_bucket_cors(&self, input: DeleteBucketCorsInput) -> Reply<DeleteBucketCorsOutput> {
-        self.objects(Role::ReadWrite, &input.bucket, "").await?;
+        self.grant.require_span(Role::ReadWrite, &span(&input.bucket, "")).map_err(denied)?;
         self.set_cors(&input.bucket, Vec::new()).await?;
         Ok(S3Response::new(DeleteBucketCorsOutput {}))
     }

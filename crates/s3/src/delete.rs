@@ -2,12 +2,13 @@
 
 use crate::{
     call::{Call, Reply},
+    catalog::no_such_bucket,
     conditions::Conditions,
 };
 use futures_util::future::join_all;
 use oncekv_access::Role;
 use oncekv_types::Change;
-use s3s::{S3Response, S3Result, dto::*, s3_error};
+use s3s::{S3ErrorCode, S3Response, S3Result, dto::*, s3_error};
 
 pub const MAX_BATCH_KEYS: usize = 1000;
 
@@ -19,7 +20,11 @@ impl Call<'_> {
 
     pub async fn delete_objects(&self, input: DeleteObjectsInput) -> Reply<DeleteObjectsOutput> {
         let (bucket, Delete { objects, quiet }) = (&input.bucket, input.delete);
-        self.require_bucket(bucket).await?;
+        // Each key keeps its own refusal for a missing bucket.
+        let is_missing = match self.require_bucket(bucket).await {
+            Err(error) if *error.code() != S3ErrorCode::NoSuchBucket => return Err(error),
+            found => found.is_err(),
+        };
         if objects.len() > MAX_BATCH_KEYS {
             return Err(s3_error!(MalformedXML, "a batch may name at most {MAX_BATCH_KEYS} objects"));
         }
@@ -28,6 +33,11 @@ impl Call<'_> {
         let outcomes = join_all(objects.iter().map(|object| self.delete_listed(bucket, object))).await;
         let statuses = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()?.status_code());
         let failure = statuses.filter(|status| status.is_server_error()).max();
+        let was_missing =
+            outcomes.iter().any(|it| it.as_ref().is_err_and(|it| *it.code() == S3ErrorCode::NoSuchBucket));
+        if (is_missing || was_missing) && failure.is_none() && outcomes.iter().all(Result::is_err) {
+            return Err(no_such_bucket());
+        }
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for (key, outcome) in objects.into_iter().map(|object| Some(object.key)).zip(outcomes) {
             match outcome {
@@ -56,8 +66,11 @@ impl Call<'_> {
     }
 
     async fn delete(&self, bucket: &str, name: &str, conditions: &Conditions) -> S3Result {
-        let key = self.object(Role::ReadWrite, bucket, name).await?;
+        let key = self.key(Role::ReadWrite, bucket, name)?;
         let target = self.object_target(key, self.idempotency_key()?, conditions, false, None).await?;
-        self.write_if(&target, Change::Delete, conditions).await.map(drop)
+        if let Err(refusal) = self.require_bucket(bucket).await {
+            Box::pin(target.settle(refusal)).await?;
+        }
+        target.keeping_no_bucket(self.write_if(&target, Change::Delete, conditions)).await.map(drop)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     attributes::{self, ETAG, timestamp},
-    call::{Call, Reply},
+    call::{Call, Reply, bucket_of},
     conditions::{ATTEMPTS, Conditions, Verdict, conflict, precondition_failed},
     digests::{Algorithm, Claims, Digests, with_checksum},
     error::{self, bad_upload, failed, no_such_key},
@@ -45,23 +45,29 @@ pub fn body_of(blob: Option<StreamingBlob>) -> S3Result<Body<StreamingBlob>> {
 
 impl Call<'_> {
     pub async fn put_object(&self, input: PutObjectInput) -> Reply<PutObjectOutput> {
-        let key = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
+        let key = self.key(Role::ReadWrite, &input.bucket, &input.key)?;
         let (mut attributes, conditions) =
             (attributes::from_headers(&self.headers)?, Conditions::for_write(&self.headers)?);
         let (claims, body) = (Claims::of(&self.headers)?, body_of(input.body)?);
         let target =
             self.object_target(key, self.idempotency_key()?, &conditions, false, body.declared_bytes()).await?;
+        if let Err(refusal) = self.require_bucket(&input.bucket).await {
+            // The repeat of an applied put goes on, for the digests of its answer.
+            target.settle(refusal).await?;
+        }
         let receive = target.large.receive(&target.key, body, claims.digests());
         let (staged, digests) = Box::pin(target.watching(receive)).await.map_err(bad_upload)?;
         let digests = claims.verify(self, digests)?;
         attributes.extend(digests.clone());
-        self.commit(staged, attributes, |change| self.write_if(&target, change, &conditions)).await?;
+        target
+            .keeping_no_bucket(self.commit(staged, attributes, |change| self.write_if(&target, change, &conditions)))
+            .await?;
         Ok(S3Response::new(with_checksum!(PutObjectOutput { e_tag: etag(&digests), ..Default::default() }, digests)))
     }
 
     pub async fn copy_object(&self, input: CopyObjectInput) -> Reply<CopyObjectOutput> {
-        let key = self.object(Role::ReadWrite, &input.bucket, &input.key).await?;
-        let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source).await?);
+        let key = self.key(Role::ReadWrite, &input.bucket, &input.key)?;
+        let (conditions, from) = (Conditions::for_write(&self.headers)?, self.source_key(&input.copy_source)?);
         let is_onto_itself = from == key;
         // Release 0.3.0 names a copy by its chosen key alone. So must we during an upgrade, and for the repeats of such copies.
         let may_be_bare = !is_onto_itself && self.header("idempotency-key").is_some();
@@ -95,6 +101,7 @@ impl Call<'_> {
 
     /// Returns the copy's digests and time.
     async fn copy(&self, from: &Key, target: &Target, conditions: &Conditions) -> S3Result<(Attributes, u64)> {
+        self.require_bucket(&bucket_of(&target.key)).await?;
         let asked = Claims::of(&self.headers)?.algorithm;
         let replace = self.header("x-amz-metadata-directive").is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
         for round in 0..ATTEMPTS {
@@ -148,16 +155,17 @@ impl Call<'_> {
         staged.commit(attributes, write, error::is_unknown).await.map_err(error::bad_commit)?
     }
 
-    pub async fn source_key(&self, source: &CopySource) -> S3Result<Key> {
+    pub fn source_key(&self, source: &CopySource) -> S3Result<Key> {
         match source {
             CopySource::Bucket { bucket, key, version_id } if version_id.as_deref().is_none_or(|id| id == "null") => {
-                self.object(Role::ReadOnly, bucket, key).await
+                self.key(Role::ReadOnly, bucket, key)
             }
             _ => Err(s3_error!(NotImplemented, "a copy's source must be BUCKET/KEY, with no version")),
         }
     }
 
     pub async fn source(&self, key: &Key) -> S3Result<Source> {
+        self.require_bucket(&bucket_of(key)).await?;
         // These bytes don't go to the client, so it must not be blamed for how long they are held.
         let (Store { service, gate, .. }, nobody) = (self.store, Caller::default());
         let found = gate.get(&**service, key, &nobody).await.map_err(failed)?.ok_or_else(no_such_key)?;

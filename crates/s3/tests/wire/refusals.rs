@@ -1,11 +1,11 @@
-//! A copy or a completion that was refused stays refused. A separate call is judged anew.
+//! A call that was refused stays refused. A separate call is judged anew.
 
 use crate::{
     client::{Request, Server},
     retries::outcome,
     uploads::upload,
 };
-use oncekv_types::{Error, Span};
+use oncekv_types::{Error, Key, Space, Span};
 
 /// Under a chosen key, and under an SDK's.
 const KEYS: [fn(Request) -> Request; 2] = [|it| it.header("idempotency-key", "job"), |it| it.call("job")];
@@ -97,5 +97,72 @@ async fn a_full_store_gives_no_refusal_that_it_cannot_keep() {
         server.store.fail(None);
         server.put("/docs/a", "first").await;
         assert_eq!(outcome(&keyed(writes[0].clone())).await, "200");
+    }
+}
+
+#[tokio::test]
+async fn a_call_stays_refused_when_its_bucket_is_made() {
+    let rule = "<CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>*</AllowedOrigin></CORSRule>";
+    let (cors, batch) =
+        (format!("<CORSConfiguration>{rule}</CORSConfiguration>"), "<Delete><Object><Key>a</Key></Object></Delete>");
+    for keyed in KEYS {
+        for number in 0..9 {
+            let server = Server::open().await;
+            server.put("/docs/a", "other").await;
+            let calls = [
+                server.request("PUT", "/new/a").body("mine"),
+                server.request("PUT", "/new/a").header("if-match", "*").body("mine"),
+                server.request("PUT", "/new/a").header("x-amz-copy-source", "docs/a"),
+                server.request("PUT", "/docs/a").header("x-amz-copy-source", "new/a"),
+                server.request("DELETE", "/new/a"),
+                server.request("DELETE", "/new/a").header("if-match", "*"),
+                server.request("POST", "/new?delete=").body(batch),
+                server.request("PUT", "/new?cors=").body(&*cors),
+                server.request("DELETE", "/new"),
+            ];
+            let call = keyed(calls[number].clone());
+            assert_eq!([outcome(&call).await, outcome(&call).await], ["404 NoSuchBucket"; 2], "call {number}");
+            server.put("/new", "").await;
+            server.put("/new/a", "theirs").await;
+            assert_eq!(outcome(&call).await, "404 NoSuchBucket", "call {number}");
+            assert_eq!([server.get("/new/a").await.body, server.get("/docs/a").await.body], ["theirs", "other"]);
+            assert_ne!(outcome(&calls[number].clone().call("another")).await, "404 NoSuchBucket");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_changed_no_bucket_changes_none_later_even_on_a_full_store() {
+    for keyed in KEYS {
+        let server = Server::open().await;
+        server.put("/docs/a", "text").await;
+        server.store.fail_puts(Span::prefix(Key::user("docs/").unwrap()), Error::NoSpace);
+        let [create, delete] = ["PUT", "DELETE"].map(|method| keyed(server.request(method, "/docs")));
+        assert_eq!([outcome(&create).await, outcome(&delete).await], ["200", "409 BucketNotEmpty"]);
+        server.request("DELETE", "/docs/a").send().await;
+        assert_eq!(outcome(&delete).await, "409 BucketNotEmpty");
+        assert_eq!(outcome(&server.request("DELETE", "/docs")).await, "204");
+        assert_eq!([outcome(&create).await, server.get("/docs").await.outcome()], ["200", "404 NoSuchBucket"]);
+    }
+}
+
+#[tokio::test]
+async fn an_applied_call_gets_its_answer_when_its_bucket_is_gone() {
+    for keyed in KEYS {
+        let server = Server::open().await;
+        let calls = [
+            server.request("PUT", "/docs/a").body("text"),
+            server.request("PUT", "/docs/b").header("x-amz-copy-source", "docs/a"),
+            server.request("DELETE", "/docs/c"),
+        ];
+        for is_gone in [false, true] {
+            for (call, answer) in calls.iter().zip(["200", "200", "204"]) {
+                assert_eq!(outcome(&keyed(call.clone())).await, answer, "{is_gone}");
+            }
+            for target in ["/docs/a", "/docs/b", "/docs"] {
+                assert_eq!(server.request("DELETE", target).send().await.outcome() == "204", !is_gone);
+            }
+        }
+        assert_eq!(server.keys_in(Space::User), 0);
     }
 }
