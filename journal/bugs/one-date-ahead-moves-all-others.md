@@ -16,7 +16,6 @@ new objects as old. Ignoring the dates that clients give: a follower can't tell 
 
 **Cost.** None.
 
-**What stays open.** A value that is dated ahead is deleted, and a node then restarts or copies a range before that date. New objects follow it,
-since any may have had that value. Saving such deletes by key would end that.
+**Since then.** Nor does [one that was deleted](deleted-date-moves-all-others.md).
 
-**Tests.** The stories in `dates_ahead.rs`, of which the second is expected to fail.
+**Test.** The story `a_value_that_is_dated_ahead_moves_no_other_key_s_date`.

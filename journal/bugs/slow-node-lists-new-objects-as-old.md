@@ -18,3 +18,7 @@ is shown as it is. Without that margin, a listed date was still a second off.
 **That fix was partial, and the cap is now gone.** A later check showed the same deletions where the slow node hears at most one other clock, as beside a dead node or
 nodes of 0.3.0. A listing shows each date as it is stored, as 0.3.0 did. So s5cmd again passes over what a fast clock has dated ahead, which is the milder bug:
 `a_listing_shows_no_date_that_is_ahead` is expected to fail.
+
+**Other caps that were weighed.** The later of the node's clock and the request's signed date would show nothing as old to that client. But s5cmd goes by the time of its
+first page, so later pages would still lose objects, and so would any listing through the fast node. The test would pass and the bug stay. Overruling a leader that is a few
+seconds fast would only narrow it: a lone node, clocks that are wrong together and restored dates remain. No node can tell which clock is right.

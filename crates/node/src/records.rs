@@ -11,7 +11,7 @@ use oncekv_storage::{
     log::{GroupLog, Lsn},
 };
 use oncekv_types::{
-    ClusterTime, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
+    ClusterTime, DeletedDates, Descriptor, Epoch, ForgottenFolders, NodeId, NodeInfo, RangeId, ReplicaId, Term, format,
 };
 use oncekv_wire::{RangeState, Receipt};
 use std::collections::BTreeSet;
@@ -26,6 +26,7 @@ enum Tag {
     /// Under the id 0: by how many milliseconds the cluster's time is ahead of this node's time of day.
     Clock = b'c' as isize,
     /// Under the id 0: the latest date of any value that its replicas have had, and that of any deleted value or delete.
+    /// Under 1: the dates of deleted values that are ahead, by key.
     LatestDate = b'd' as isize,
     /// Under the id 0: the time of day at which a start last found that the index had lost receipts.
     ReceiptsLost = b'l' as isize,
@@ -127,12 +128,15 @@ pub fn append_time(store: &mut Store, time: ClusterTime) {
     append_ballot(store, TIME_KEEPER, &Ballot { term: Term(time.0), ..Ballot::default() });
 }
 
-pub fn load_latest_dates(view: &View) -> Result<(u64, u64)> {
-    Ok(view.shelved(Shelf::Node, &Tag::LatestDate.key(0))?.unwrap_or_default())
+pub fn load_latest_dates(view: &View) -> Result<(u64, DeletedDates)> {
+    let (stored_unix_ms, latest_unix_ms) = view.shelved(Shelf::Node, &Tag::LatestDate.key(0))?.unwrap_or_default();
+    let ahead = view.shelved(Shelf::Node, &Tag::LatestDate.key(1))?.unwrap_or_default();
+    Ok((stored_unix_ms, DeletedDates { latest_unix_ms, ahead }))
 }
 
-pub fn save_latest_dates(store: &mut Store, unix_ms: (u64, u64)) {
-    store.shelve(Shelf::Node, &Tag::LatestDate.key(0), &unix_ms);
+pub fn save_latest_dates(store: &mut Store, (stored_unix_ms, deleted): &(u64, DeletedDates)) {
+    store.shelve(Shelf::Node, &Tag::LatestDate.key(0), &(stored_unix_ms, deleted.latest_unix_ms));
+    store.shelve(Shelf::Node, &Tag::LatestDate.key(1), &deleted.ahead);
 }
 
 pub fn load_receipts_lost_at(view: &View) -> Result<Option<u64>> {

@@ -10,12 +10,25 @@
 //! | 999 | Shares its second with a value that it replaced |
 
 use crate::Item;
+use minicbor::{CborLen, Decode, Encode};
+use std::collections::BTreeMap;
 
 const SHARED_MS: u64 = 999;
 /// An acknowledged write has committed by this long after its date, even if its leader's clock was some seconds slow.
 pub const SETTLES_WITHIN_S: u64 = 15;
 /// A value that is dated further ahead had a wrong date, which must not pass to every later write.
 pub const MOST_AHEAD_S: u64 = 15 * 60;
+
+/// What a node hands on of the dates of deleted values, to its next start or to a copy of a range.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct DeletedDates {
+    /// No delete, and no other deleted value, is dated later. It is 0 before the first.
+    #[n(0)]
+    pub latest_unix_ms: u64,
+    /// Those that were ahead of its clock, by the checksum of the key.
+    #[n(1)]
+    pub ahead: BTreeMap<u64, u64>,
+}
 
 /// What a leader knows of the value that a write replaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -6,7 +6,7 @@ use oncekv_types::{
     AsOf, BootId, Descriptor, Error, Fingerprint, Folders, Generation, Item, Key, Outcome, PageSize, Position, RangeId,
     ReplicaId, Report, Request, Response, Route, ScanEntry, Span, Step, Tally, Unique, Update, Value, Version, Write,
 };
-use oncekv_types::{LogIndex, Term, format};
+use oncekv_types::{DeletedDates, LogIndex, Term, format};
 
 /// Each variant names its [`Reply`].
 #[derive(Clone, Debug, PartialEq, Encode, Decode, CborLen)]
@@ -199,9 +199,9 @@ pub enum Reply {
         /// If so, it lists only the keys that were written after `since`.
         #[n(2)]
         changes_only: Option<Outline>,
-        /// No value that was deleted from the range is dated later. Release 0.3.0 doesn't say.
+        /// It covers every value that was deleted from the range. Release 0.3.0 doesn't say.
         #[n(3)]
-        latest_unix_ms: Option<u64>,
+        deleted: Option<DeletedDates>,
     },
     /// A key with no item has been deleted.
     #[n(50)]
@@ -225,7 +225,7 @@ pub enum Reply {
         unreadable: Option<Vec<(Key, Item, Option<AsOf>)>>,
         /// For [`Op::ListRemains`]: as in [`Reply::Source`].
         #[n(4)]
-        latest_unix_ms: Option<u64>,
+        deleted: Option<DeletedDates>,
     },
     #[n(7)]
     Receipts {

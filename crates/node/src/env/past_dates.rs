@@ -1,12 +1,12 @@
 //! Keeps the dates that the index can't show a leader, above all those of deleted values, since a put follows them too.
 //!
 //! Invariant: no date of a value that this node's replicas have had is forgotten. It is kept for its key, or for a span,
-//! or once it has passed, for all keys. A checkpoint saves the latest of those that were deleted, and a copy of a range brings
-//! it along. A value that is still there has its date in its record, and so moves no other key's.
+//! or once it has passed, for all keys. A checkpoint saves the latest of those that were deleted, and those that are ahead by
+//! key. A copy of a range brings the same along. A value that is still there has its date in its record, and so moves no other key's.
 
 use crate::records;
 use oncekv_storage::{Result, Store, View};
-use oncekv_types::{Key, MOST_AHEAD_S, Moment, Replaced, SETTLES_WITHIN_S, Span, checksum};
+use oncekv_types::{DeletedDates, Key, MOST_AHEAD_S, Moment, Replaced, SETTLES_WITHIN_S, Span, checksum};
 use rustc_hash::FxHashMap;
 use std::{cmp::Ordering, time::Duration};
 
@@ -14,6 +14,8 @@ const RECENT_FOR: Duration = Duration::from_secs(SETTLES_WITHIN_S);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// Past so many, only those stay whose dates have not passed, and any key may just have been deleted.
 const MOST_KEYS: usize = 50_000;
+/// They are all in one row. A further one stands for every key, after a start or a copy.
+const MOST_KEYS_AHEAD: usize = 1024;
 
 /// This node's clock, and the time of day with which it would date a write.
 #[derive(Clone, Copy)]
@@ -61,10 +63,9 @@ pub struct PastDates {
     passed_unix_ms: u64,
     /// Of any value. It is 0 before the first.
     stored_unix_ms: u64,
-    /// Of any deleted value, or delete.
-    deleted_unix_ms: u64,
+    deleted: DeletedDates,
     /// Those two, as of the last checkpoint.
-    saved_unix_ms: (u64, u64),
+    saved: (u64, DeletedDates),
     crowded_until: Moment,
     tidy_at: Moment,
     tidied_len: usize,
@@ -72,29 +73,29 @@ pub struct PastDates {
 
 impl PastDates {
     pub(super) fn load(view: &View, now: Moment) -> Result<Self> {
-        let saved_unix_ms @ (stored_unix_ms, deleted_unix_ms) = records::load_latest_dates(view)?;
-        let mut dates = Self { stored_unix_ms, deleted_unix_ms, saved_unix_ms, ..Self::default() };
-        dates.of_spans.extend(dates.latest_unix_ms().map(|unix_ms| (Span::all(), Deletion::new(unix_ms, now))));
+        let saved = records::load_latest_dates(view)?;
+        let mut dates = Self { stored_unix_ms: saved.0, deleted: saved.1.clone(), saved, ..Self::default() };
+        dates.of_spans.extend(dates.deleted().map(|it| (Span::all(), Deletion::new(it.latest_unix_ms, now))));
         Ok(dates)
     }
 
     /// For a checkpoint that is about to start.
     pub fn save(&mut self, store: &mut Store) {
-        let latest = (self.stored_unix_ms, self.deleted_unix_ms);
-        if std::mem::replace(&mut self.saved_unix_ms, latest) != latest {
-            records::save_latest_dates(store, latest);
+        let latest = (self.stored_unix_ms, self.deleted.clone());
+        if std::mem::replace(&mut self.saved, latest) != self.saved {
+            records::save_latest_dates(store, &self.saved);
         }
     }
 
-    /// Of any deleted value, or delete.
-    pub fn latest_unix_ms(&self) -> Option<u64> {
-        Some(self.deleted_unix_ms).filter(|&unix_ms| unix_ms > 0)
+    /// `None` before the first delete.
+    pub fn deleted(&self) -> Option<DeletedDates> {
+        (self.deleted.latest_unix_ms > 0).then(|| self.deleted.clone())
     }
 
     /// Whether a record that only the disk has may have a date that has yet to pass. Those since the last checkpoint began
     /// are in memory.
     pub fn may_be_ahead_on_disk(&self, today: Today) -> bool {
-        today.has_yet_to_pass(self.saved_unix_ms.0)
+        today.has_yet_to_pass(self.saved.0)
     }
 
     pub fn note_stored(&mut self, dated_unix_ms: u64, today: Today) {
@@ -103,15 +104,34 @@ impl PastDates {
 
     pub fn note_deleted(&mut self, key: &Key, dated_unix_ms: u64, today: Today) {
         self.tidy(today);
-        today.raise(&mut self.deleted_unix_ms, dated_unix_ms);
-        today.raise(&mut self.deleted_unix_ms, today.unix_ms);
-        self.of_keys.insert(checksum(key.raw()), Deletion::new(dated_unix_ms, today.moment));
+        let name = checksum(key.raw());
+        if !self.keeps_ahead(name, dated_unix_ms, today) {
+            today.raise(&mut self.deleted.latest_unix_ms, dated_unix_ms);
+        }
+        today.raise(&mut self.deleted.latest_unix_ms, today.unix_ms);
+        self.of_keys.insert(name, Deletion::new(dated_unix_ms, today.moment));
     }
 
-    /// A replica here skips entries, and copies the span from a node whose latest deleted date is this.
-    pub fn note_copy(&mut self, span: Span, latest_unix_ms: u64, today: Today) {
+    /// Keeps a date for its key alone, if it is ahead and there is room.
+    fn keeps_ahead(&mut self, name: u64, dated_unix_ms: u64, today: Today) -> bool {
+        let ahead = &mut self.deleted.ahead;
+        let fits = ahead.len() < MOST_KEYS_AHEAD || ahead.contains_key(&name);
+        let keeps = fits && dated_unix_ms / 1000 > today.unix_ms / 1000 && today.believes(dated_unix_ms);
+        if keeps {
+            today.raise(ahead.entry(name).or_default(), dated_unix_ms);
+        }
+        keeps
+    }
+
+    /// A replica here skips entries, and copies the span from a node that has seen these.
+    pub fn note_copy(&mut self, span: Span, DeletedDates { mut latest_unix_ms, ahead }: DeletedDates, today: Today) {
         self.tidy(today);
-        today.raise(&mut self.deleted_unix_ms, latest_unix_ms);
+        for (name, dated_unix_ms) in ahead {
+            if !self.keeps_ahead(name, dated_unix_ms, today) {
+                today.raise(&mut latest_unix_ms, dated_unix_ms);
+            }
+        }
+        today.raise(&mut self.deleted.latest_unix_ms, latest_unix_ms);
         self.of_spans.push((span, Deletion::new(latest_unix_ms, today.moment)));
     }
 
@@ -127,7 +147,14 @@ impl PastDates {
             is_unsure |= today.moment < deletion.recent_until;
             today.raise(&mut others_unix_ms, deletion.dated_unix_ms);
         }
-        let replaced = match self.of_keys.get(&checksum(key.raw())) {
+        let name = checksum(key.raw());
+        let seen = self.of_keys.get(&name);
+        // One that a start or a copy has brought.
+        let is_unseen = |unix_ms: &&u64| seen.is_none_or(|seen| seen.dated_unix_ms < **unix_ms);
+        if let Some(&unix_ms) = self.deleted.ahead.get(&name).filter(is_unseen) {
+            today.raise(&mut others_unix_ms, unix_ms);
+        }
+        let replaced = match seen {
             Some(deletion) => Replaced::Dated { unix_ms: deletion.dated_unix_ms },
             None if is_unsure => Replaced::Unknown,
             None => Replaced::Nothing,
@@ -157,6 +184,10 @@ impl PastDates {
         self.of_keys.retain(|_, deletion| stays(deletion, is_crowded));
         self.of_spans.retain(|(_, deletion)| stays(deletion, false));
         self.tidied_len = self.of_keys.len();
+        for (_, unix_ms) in self.deleted.ahead.extract_if(.., |_, unix_ms| *unix_ms / 1000 < today.unix_ms / 1000) {
+            today.raise(&mut self.deleted.latest_unix_ms, unix_ms);
+            today.raise(&mut self.passed_unix_ms, unix_ms);
+        }
     }
 }
 
@@ -166,8 +197,23 @@ mod tests {
 
     #[test]
     fn a_checkpointed_date_counts_until_its_second_has_passed() {
-        let dates = PastDates { saved_unix_ms: (55_300, 0), ..PastDates::default() };
+        let dates = PastDates { saved: (55_300, DeletedDates::default()), ..PastDates::default() };
         let counts = |unix_ms| dates.may_be_ahead_on_disk(Today { moment: Moment::default(), unix_ms });
         assert_eq!([0, 54_500, 55_900, 56_000].map(counts), [true, true, true, false]);
+    }
+
+    #[test]
+    fn a_copy_brings_every_deleted_date_though_only_some_fit_by_key() {
+        let today = Today { moment: Moment::default(), unix_ms: 1000 };
+        let key = |number: usize| Key::user(&number.to_string()).unwrap();
+        let (mut source, mut copy) = (PastDates::default(), PastDates::default());
+        copy.note_deleted(&key(usize::MAX), 2000, today);
+        // The last overflows the source's table, and some other the copy's.
+        let dates = (0..MOST_KEYS_AHEAD - 1).map(|_| 9000).chain([5000, 3000]);
+        dates.clone().enumerate().for_each(|(number, unix_ms)| source.note_deleted(&key(number), unix_ms, today));
+        assert_eq!((source.deleted.ahead.len(), source.deleted.latest_unix_ms), (MOST_KEYS_AHEAD, 3000));
+        copy.note_copy(Span::all(), source.deleted().unwrap(), today);
+        assert_eq!(copy.deleted.ahead.len(), MOST_KEYS_AHEAD);
+        assert!(dates.enumerate().all(|(number, unix_ms)| copy.before(&key(number), today).1 > unix_ms));
     }
 }

@@ -86,7 +86,7 @@ impl CatchUp {
             let since = replicas.basis(own).map(|(basis, _)| basis);
             Served::Ok((Op::OpenSource { range, replica, least_index, since }, since))
         })?;
-        let Reply::Source { source, state, changes_only, latest_unix_ms } = self.cx.ask(leader, op).await? else {
+        let Reply::Source { source, state, changes_only, deleted } = self.cx.ask(leader, op).await? else {
             return Err(Fail::Lost);
         };
         let since = since.filter(|_| changes_only.is_some());
@@ -94,8 +94,8 @@ impl CatchUp {
         let shape = self.cx.with(|replicas, env| {
             split::commit_before_copy(replicas, env, &state);
             let (shape, today) = (replicas.begin_copy(env, shape, &state, since)?, env.today());
-            if let Some(unix_ms) = latest_unix_ms {
-                env.past_dates.note_copy(state.range.span.clone(), unix_ms, today);
+            if let Some(deleted) = deleted {
+                env.past_dates.note_copy(state.range.span.clone(), deleted, today);
             }
             Served::Ok(shape)
         })?;

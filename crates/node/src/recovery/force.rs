@@ -227,7 +227,7 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
     }
     let mut from = Some(span.start.clone());
     while let Some(start) = from {
-        let Reply::Items { items, next, as_of, unreadable, latest_unix_ms } =
+        let Reply::Items { items, next, as_of, unreadable, deleted } =
             repair.ask(member, Op::ListRemains(span.from(&start)), 0).await?
         else {
             return Err(Fail::Lost);
@@ -235,8 +235,8 @@ async fn gather(cx: &Cx, repair: &ValueRepair, member: NodeId, span: &Span, rema
         cx.env(|env| {
             let today = env.today();
             items.iter().for_each(|(_, item)| env.past_dates.note_stored(item.modified_unix_ms, today));
-            if let Some(unix_ms) = latest_unix_ms.filter(|_| start == span.start) {
-                env.past_dates.note_copy(span.clone(), unix_ms, today);
+            if let Some(deleted) = deleted.filter(|_| start == span.start) {
+                env.past_dates.note_copy(span.clone(), deleted, today);
             }
         });
         cx.warm(items.iter().map(|(key, _)| key)).await?;
@@ -314,6 +314,6 @@ pub async fn list_remains(cx: &Cx, span: Span) -> Served<Reply> {
     let (unreadable, intact): (Vec<_>, Vec<_>) = records.into_iter().partition(|(_, record)| record.needs_repair());
     let unreadable = unreadable.into_iter().map(|(key, record)| (key, record.item, record.as_of)).collect();
     let (items, as_of) = intact.into_iter().map(|(key, record)| ((key, record.item), record.as_of)).unzip();
-    let latest_unix_ms = cx.env(|env| env.past_dates.latest_unix_ms());
-    Ok(Reply::Items { items, next, as_of: Some(as_of), unreadable: Some(unreadable), latest_unix_ms })
+    let deleted = cx.env(|env| env.past_dates.deleted());
+    Ok(Reply::Items { items, next, as_of: Some(as_of), unreadable: Some(unreadable), deleted })
 }

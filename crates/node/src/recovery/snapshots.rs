@@ -104,8 +104,8 @@ impl Snapshots {
                 Outline { deleted: missed.deleted, tally, is_estimated, has_new_receipts_only }
             }))
         })?;
-        let latest_unix_ms = self.cx.env(|env| env.past_dates.latest_unix_ms());
-        Ok(Reply::Source { source, state, changes_only, latest_unix_ms })
+        let deleted = self.cx.env(|env| env.past_dates.deleted());
+        Ok(Reply::Source { source, state, changes_only, deleted })
     }
 
     /// A follower is fetching values from here on. At its pace, one page's may take long.
@@ -133,7 +133,7 @@ impl Snapshots {
                     next,
                     as_of: None,
                     unreadable: None,
-                    latest_unix_ms: None,
+                    deleted: None,
                 })
             }
         };

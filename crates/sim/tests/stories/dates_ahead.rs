@@ -12,13 +12,18 @@ fn put(cluster: &mut Cluster, node: usize, key: &str) -> u64 {
     }
 }
 
+fn put_ahead(cluster: &mut Cluster, leader: usize) -> u64 {
+    cluster.machines[leader].wall_skew_ms = 55_000;
+    let ahead = put(cluster, leader, "k");
+    cluster.machines[leader].wall_skew_ms = 0;
+    ahead
+}
+
 /// One value is dated 55 s ahead, and every node restarts with a right clock.
 fn put_beside_a_date_that_is_ahead(is_deleted: bool) {
     tell(Shape::default(), |cluster| {
         let [leader, ..] = members(cluster, "k");
-        cluster.machines[leader].wall_skew_ms = 55_000;
-        let ahead = put(cluster, leader, "k");
-        cluster.machines[leader].wall_skew_ms = 0;
+        let ahead = put_ahead(cluster, leader);
         if is_deleted {
             assert_eq!(cluster.delete(leader, "k"), Ok(Response::Written(Outcome::Deleted)));
         }
@@ -35,9 +40,41 @@ fn a_value_that_is_dated_ahead_moves_no_other_key_s_date() {
     put_beside_a_date_that_is_ahead(false);
 }
 
-/// A known issue. After a start, nothing says which key the deleted value had.
 #[test]
-#[should_panic = "another key took the date"]
 fn nor_does_one_that_was_deleted() {
     put_beside_a_date_that_is_ahead(true);
+}
+
+#[test]
+fn nor_on_a_node_that_has_copied_its_range_since() {
+    tell(Shape::default(), |cluster| {
+        let [leader, second, third] = members(cluster, "k");
+        let ahead = put_ahead(cluster, leader);
+        cluster.delete(leader, "k").unwrap();
+        for node in [second, third] {
+            cluster.swap_disk(node, None);
+            cluster.start(node);
+            cluster.sleep(secs(3));
+            cluster.wait_until_healthy();
+        }
+        cluster.kill(leader);
+        assert!(put(cluster, third, "l") < ahead, "another key took the date");
+        assert!(put(cluster, third, "k") >= ahead);
+    });
+}
+
+/// A known issue. Any key may have had a value in the time that comes again.
+#[test]
+#[should_panic = "another key took the date"]
+fn nor_after_the_clocks_are_set_back() {
+    tell(Shape::default(), |cluster| {
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 55_000);
+        let ahead = put(cluster, 0, "k");
+        cluster.delete(0, "k").unwrap();
+        cluster.sleep(secs(20));
+        put(cluster, 0, "m");
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 0);
+        cluster.sleep(secs(3));
+        assert!(put(cluster, 0, "l") < ahead, "another key took the date");
+    });
 }

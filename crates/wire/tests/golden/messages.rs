@@ -156,16 +156,10 @@ fn replies() {
                 is_estimated: true,
                 has_new_receipts_only: None,
             }),
-            latest_unix_ms: None,
+            deleted: None,
         },
         Reply::Changes { changes: vec![(key(), Some(item())), (key(), None)], next: Some(key()) },
-        Reply::Items {
-            items: vec![(key(), item())],
-            next: Some(key()),
-            as_of: None,
-            unreadable: None,
-            latest_unix_ms: None,
-        },
+        Reply::Items { items: vec![(key(), item())], next: Some(key()), as_of: None, unreadable: None, deleted: None },
         Reply::Receipts { receipts: vec![("r".into(), receipt)], next: Some("s".into()) },
         Reply::Update(update()),
         Reply::Routes(vec![route()]),
@@ -234,7 +228,7 @@ fn a_log_with_a_gap() {
 fn remains_without_values_and_what_became_of_keys() {
     use oncekv_types::Setback;
     let (mut golden, unreadable) = (Golden::default(), Some(vec![(key(), item(), None)]));
-    golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable, latest_unix_ms: None });
+    golden.record(Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable, deleted: None });
     golden.variants([Setback::Removed, Setback::Older, Setback::Guessed]);
     insta::assert_snapshot!(golden);
 }
@@ -242,14 +236,14 @@ fn remains_without_values_and_what_became_of_keys() {
 #[test]
 fn remains_with_when_they_were_current() {
     let as_of = Some(vec![Some(oncekv_types::AsOf { generation: Generation(3), index: LogIndex(70_000) })]);
-    let reply =
-        Reply::Items { items: vec![(key(), item())], next: None, as_of, unreadable: None, latest_unix_ms: None };
+    let reply = Reply::Items { items: vec![(key(), item())], next: None, as_of, unreadable: None, deleted: None };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
 }
 
 #[test]
 fn remains_with_the_latest_date() {
-    let reply = Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable: None, latest_unix_ms: Some(5) };
+    let deleted = Some(oncekv_types::DeletedDates { latest_unix_ms: 5, ahead: [(6, 7)].into() });
+    let reply = Reply::Items { items: Vec::new(), next: None, as_of: None, unreadable: None, deleted };
     insta::assert_snapshot!(Golden::default().record(reply).to_string());
 }
 

@@ -1,0 +1,20 @@
+# A deleted value's date in the future had all new objects dated ahead
+
+**Found by** reading, while [the same was mended for values that are still there](one-date-ahead-moves-all-others.md).
+
+**How it showed.** A value that was dated ahead was deleted, and a node then restarted or copied a range. New objects got that date, and s5cmd passes over such.
+
+**Cause.** A checkpoint and a copy had only the latest date of any deleted value, so that stood for every key.
+
+**Fix.** They also have the dates that are ahead, by a checksum of the key. Only one that has passed stands for all keys.
+
+**Rejected.** Dating new objects in the present, with a mark that no date of the next 15 minutes holds for them. That would cover a clock that is set back too. But their own
+`Last-Modified` would never hold, so downloads that resume with it would fail for good.
+
+**Cost.** Up to 18 KiB more in one row of the index, and in the first reply of a copy. The checksum of a deleted key's name stays there until its date has passed, even after a purge.
+
+**What stays open.** Past 1,024 such keys on a node, a further one stands for all, as before. And after a clock is set back, any key may have had a value in the time that comes
+again. New objects are then dated ahead, as are all that were written just before.
+
+**Tests.** The stories `nor_does_one_that_was_deleted` and `nor_on_a_node_that_has_copied_its_range_since`; `a_copy_brings_every_deleted_date_though_only_some_fit_by_key`;
+and `nor_after_the_clocks_are_set_back`, which is expected to fail.
