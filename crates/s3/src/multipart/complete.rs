@@ -4,7 +4,7 @@ use super::{MAX_PART_NUMBER, RUN, TIME_TO_TIDY, Upload, algorithm_of, no_such_up
 use crate::{
     attributes::{self, ETAG, PART_SIZES, UPLOAD},
     call::{Call, Reply},
-    conditions::{Conditions, mismatch},
+    conditions::Conditions,
     digests::{self, Algorithm, CHECKSUM_TYPE, COMPOSITE, Digests, checksum_fields, with_checksum},
     error::{failed, is_unknown, too_large},
     once::{Target, is_passing},
@@ -47,9 +47,10 @@ impl Call<'_> {
             Ok(attributes) => attributes,
             Err(error) if is_passing(&error) => return Err(error),
             // An earlier attempt may be why the parts are gone, why the bundle has ended, or why the condition fails.
-            Err(refusal) => match self.first_completion(&target, &input, etag, refusal).await {
+            Err(refusal) => match self.first_completion(&target, &input, etag.clone(), refusal).await {
                 Ok(attributes) => attributes,
-                Err(refusal) => return Err(call.settle(refusal).await.err().unwrap_or_else(mismatch)),
+                // A node of release 0.3.0 completes under the call's own key.
+                Err(refusal) => call.settle(refusal).await.map(|_| self.as_claimed(etag))?,
             },
         };
         if !matches!(tokio::time::timeout(TIME_TO_TIDY, self.store.drop_upload(&upload)).await, Ok(Ok(()))) {
@@ -99,8 +100,13 @@ impl Call<'_> {
             return Ok(item.attributes);
         }
         target.applied_despite(&refusal).await?.ok_or(refusal)?;
+        Ok(self.as_claimed(Some(etag)))
+    }
+
+    /// What is known of an object that has been replaced since.
+    fn as_claimed(&self, etag: Option<String>) -> Attributes {
         let claimed = self.claimed_checksums().map(|(algorithm, sum)| (algorithm.header().into(), sum.into()));
-        Ok(claimed.chain([(ETAG.into(), etag)]).collect())
+        claimed.chain(etag.map(|etag| (ETAG.into(), etag))).collect()
     }
 
     fn claimed_checksums(&self) -> impl Iterator<Item = (Algorithm, &str)> {

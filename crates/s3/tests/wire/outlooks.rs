@@ -4,6 +4,7 @@ use crate::{
     client::Server,
     retries::{attempt, outcome},
     shared_ids::from_libcurl,
+    uploads::upload,
 };
 use oncekv_types::{Change, Condition, Format, Guard, Key, Outlook, Request, Service, Value, Write};
 use std::time::SystemTime;
@@ -136,4 +137,18 @@ async fn a_resend_through_a_proxy_meets_an_attempt_that_left_no_mark() {
     server.put("/docs/a", "later").await;
     let resend = delete.unsigned_header("user-agent", "aws-sdk-cpp/1.11.920").on_used_connection();
     assert_eq!((&*outcome(&resend).await, &*server.get("/docs/a").await.body), ("504 InternalError", "later"));
+}
+
+#[tokio::test]
+async fn a_retried_completion_gets_200_if_a_node_of_the_last_release_has_applied_it() {
+    let (server, _outlook) = start(Outlook { format: Format::THIRD, ..Default::default() }).await;
+    let (target, parts) = upload(&server, &["first"]).await;
+    old_put(&server, Some("same")).await;
+    server.request("DELETE", &target).send().await;
+    server.put("/docs/a", "later").await;
+    let complete = server.request("POST", &target).body(parts);
+    let retry = complete.clone().call("same").send().await;
+    assert!(retry.outcome() == "200" && retry.element("ETag").is_some(), "{retry:?}");
+    assert_eq!(outcome(&complete.call("another")).await, "404 NoSuchUpload");
+    assert_eq!(server.get("/docs/a").await.body, "later");
 }
