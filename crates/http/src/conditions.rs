@@ -78,7 +78,7 @@ fn versions(headers: &HeaderMap, name: HeaderName) -> Result<Option<Versions>, F
     let mut versions = Few::default();
     for line in headers.get_all(&name) {
         for tag in line.to_str().map_err(|_| malformed())?.split(',').map(str::trim) {
-            if tag == "*" {
+            if matches!(tag, "*" | "\"*\"") {
                 return Ok(Some(Versions::Any));
             }
             let (weak, tag) = tag.strip_prefix("W/").map_or((false, tag), |tag| (true, tag));

@@ -54,7 +54,9 @@ impl Conditions {
         let dates = ["if-unmodified-since", "if-modified-since"];
         let invalid = dates.into_iter().find(|name| list(name).is_some() && date(name).is_none());
         let [unmodified_since, modified_since] = dates.map(date);
-        let (if_match, if_none_match) = (list("if-match"), list("if-none-match"));
+        // Some clients quote whatever they are given. No object has that ETag.
+        let [if_match, if_none_match] =
+            ["if-match", "if-none-match"].map(|name| Some(list(name)?.replace("\"*\"", "*")));
         (
             Self { if_match, if_none_match, unmodified_since, modified_since },
             invalid.map(|name| format!("{start}{name}")),

@@ -96,6 +96,13 @@ fn a_read_honours_if_unmodified_since() {
 }
 
 #[test]
+fn a_star_in_quotes_guards_a_value() {
+    let cluster = Cluster::start("--nodes 1");
+    let put = || cluster.node(1).send("PUT", &kv("k"), &[("If-None-Match", "\"*\"")], b"text").status;
+    assert_eq!([put(), put()], [200, 412]);
+}
+
+#[test]
 fn a_delete_of_many_keys_takes_effect_once_and_names_those_it_skipped() {
     let cluster = Cluster::start("");
     let node = cluster.node(1);

@@ -193,3 +193,16 @@ async fn a_listing_shows_no_date_that_is_ahead() {
     let listed = OffsetDateTime::parse(server.get("/docs").await.element("LastModified").unwrap(), &Iso8601::DEFAULT);
     assert!(listed.unwrap() <= SystemTime::now());
 }
+
+#[tokio::test]
+async fn a_star_in_quotes_is_a_star() {
+    let server = Server::open().await;
+    for (condition, body, answer, left) in [
+        ("if-none-match", "first", "200", "first"),
+        ("if-none-match", "second", "412 PreconditionFailed", "first"),
+        ("if-match", "third", "200", "third"),
+    ] {
+        let put = server.request("PUT", "/docs/a").header(condition, "\"*\"").body(body).send().await;
+        assert_eq!((&*put.outcome(), &*server.get("/docs/a").await.body), (answer, left));
+    }
+}
