@@ -75,7 +75,10 @@ impl Names {
 
     fn add(&mut self, place: u32, member: &Member) -> Result<()> {
         let path = &member.path;
-        ensure!(!archive::is_ours(member), "{path:?} is from a backup, but the archive does not begin as one");
+        ensure!(
+            !archive::is_ours(member, place == 0),
+            "{path:?} is from a backup, but the archive does not begin as one"
+        );
         if member.kind == Kind::Folder {
             let key = self.naming.key(path).unwrap_or_default();
             self.places.remove(&hash(key.trim_end_matches('/')));

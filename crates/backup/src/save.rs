@@ -262,8 +262,12 @@ impl Saver<'_> {
 
     /// A value that did not come with its record follows in the scan.
     fn add_scanned(&mut self, record: Record, value: Option<Bytes>, scanner: &mut Scanner) -> Result<()> {
-        let (size, source) = (record.size, &mut ScannedValue::new(scanner));
-        self.add(record, value.map_or(Value::Streamed { size, source }, Value::Whole))
+        if let Some(value) = value {
+            return self.add(record, Value::Whole(value));
+        }
+        let (key, value) =
+            (record.key.clone(), Value::Streamed { size: record.size, source: &mut ScannedValue::new(scanner) });
+        self.add(record, value).with_context(|| format!("at the value of {key:?}"))
     }
 
     fn add(&mut self, record: Record, value: Value) -> Result<()> {

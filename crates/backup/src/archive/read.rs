@@ -23,8 +23,10 @@ pub fn begins_as_ours(start: &[u8]) -> bool {
         && String::from_utf8_lossy(records).contains(&format!(" SCHILY.xattr.{FIELD}"))
 }
 
-pub fn is_ours(member: &Member) -> bool {
+/// An archive that has lost its start may begin between the summary and its extended header.
+pub fn is_ours(member: &Member, is_first: bool) -> bool {
     member.extended_attributes.keys().any(|name| name.starts_with(FIELD.as_bytes()))
+        || (is_first && member.path == SUMMARY)
 }
 
 fn field<'a>(member: &'a Member, name: &str) -> Option<&'a str> {

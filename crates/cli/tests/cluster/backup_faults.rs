@@ -155,6 +155,27 @@ fn a_backup_to_a_pipe_never_joins_two_points() {
 }
 
 #[test]
+fn a_backup_names_the_large_value_at_which_it_always_breaks_off() {
+    let (relay, cluster) = Relay::with_cluster();
+    cluster.node(1).put("film", vec![1; MAX_VALUE_BYTES + 1]);
+    relay.set(|_| Verdict::CutAfter(100_000));
+    let backup = cluster.run(&format!("backup '' all.tar --endpoint {}", relay.url));
+    let last = backup.err.lines().last().unwrap();
+    assert!(!backup.ok && last.contains("\"film\""), "{last}");
+}
+
+#[test]
+fn no_end_of_a_backup_passes_for_another_programs_archive() {
+    let cluster = Cluster::start("--nodes 1");
+    put_all(&cluster, "a", "text");
+    let archive = cluster.run("backup ''").out;
+    // The last two blocks alone are release 0.1's backup of no keys.
+    for start in (512..archive.len() - 1024).step_by(512) {
+        assert!(!cluster.pipe(&archive[start..], "check-backup -").ok, "it passed from {start} on");
+    }
+}
+
+#[test]
 fn a_small_value_of_many_parts_restores() {
     let (cluster, target) = (Cluster::start("--nodes 1"), Cluster::start("--nodes 1"));
     let body = [1u64.to_be_bytes().repeat(200), vec![7; 200]].concat();
