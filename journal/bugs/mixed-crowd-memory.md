@@ -58,6 +58,9 @@ Thirteen runs of a release build on 32 cores then reached 456 to 492 MiB. But th
 in the runs that failed. At such rates the old code often passes too: it reached 493 to 538 at 93,000 to 100,000 answers. Side by side, with attributes four times as long, the old code reached 491
 and the new 474.
 
+A later release build, on four busy cores, reached 426 to 442 MiB in four runs of 62,000 to 95,000 answers. With attributes of 7,500 bytes and eight slow backups beside the crowd,
+it reached 446 to 507 in seven runs, before and after [scans were touched more often](slow-backup-taken-for-idle.md). With `limits.memory` set by hand, which turns all of the above off, that mix took 644.
+
 This is still no proof: the limits add up to more than 512 MiB, and the node only reacts to its count.
 
 ## Fixes that failed, and wrong guesses
@@ -77,7 +80,7 @@ time would cost every large value its page faults. Closing all idle scans after 
 
 Above 440 MiB, page faults. During a shortage, large requests wait longer or get 429, and a cursor can get 410 after 8 s unused, or after 3 s if it is new.
 That can end a backup by release 0.3.0 in its first seconds, if its destination stalls.
-A page that is being sent touches its scan after 1.5 s and then every 5 s, not 15. A backup does every 2 s. Speed was not measured.
+A page that is being sent, and a backup, [touch their scans more often](slow-backup-taken-for-idle.md). Speed was not measured.
 In a crowd, a request with a very long head can wait, or get 429.
 
 ## Which test shows it
