@@ -2,60 +2,93 @@
 //!
 //! While a node is paused, a request lies unread in a socket, or its sender's kernel goes on offering it, and nothing in
 //! it says for how long. So every call is dated by its connection: by the last time that the node was back from an
-//! absence before the connection can have been made. The node refuses a change if it has been away since.
+//! absence before the connection can have been made. A change is refused if the node has been away since. So it is if only
+//! the threads that read the sockets have stood still.
 //!
 //! A node that has no file handle left is not away, but leaves connections in the kernel all the same. It closes those unread.
 
 use crate::Gate;
-use oncekv_types::{Answer, Moment, Request, Service};
+use oncekv_types::{Answer, Error, Moment, Request, Service};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use std::{io, pin::Pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    pin::Pin,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
-    time::Instant,
+    time::{Instant, timeout},
 };
 
 /// As long as a pause must be to count as an absence.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const PULSE: Duration = Duration::from_secs(1);
 
 tokio::task_local! {
     /// Set in the task of each connection.
     pub(crate) static OPENED_AFTER: Moment;
 }
 
-struct Dated(Arc<dyn Service>);
+struct Dated {
+    node: Arc<dyn Service>,
+    back_at: watch::Sender<Moment>,
+    /// When this runtime last showed that it runs.
+    ran_at: Mutex<Moment>,
+}
+
+impl Dated {
+    fn note_absence(&self, ended_at: Moment) {
+        self.back_at.send_if_modified(|last| std::mem::replace(last, ended_at.max(*last)) < ended_at);
+    }
+
+    /// Each change calls it too, since that may be the first task to run after a standstill.
+    fn pulse(&self) {
+        let mut ran_at = self.ran_at.lock().expect("nothing panics with it");
+        let now = self.node.now();
+        if now - std::mem::replace(&mut *ran_at, now) > LONGEST_WAIT + PULSE {
+            self.note_absence(now);
+        }
+    }
+}
 
 impl Service for Dated {
     fn cluster_id(&self) -> Option<u128> {
-        self.0.cluster_id()
+        self.node.cluster_id()
     }
 
     fn now(&self) -> Moment {
-        self.0.now()
+        self.node.now()
     }
 
     fn call(&self, request: Request) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
-        match OPENED_AFTER.try_get() {
-            Ok(opened_after) => self.0.call_sent_after(opened_after, request),
-            Err(_) => self.0.call(request),
+        let Ok(opened_after) = OPENED_AFTER.try_get() else { return self.node.call(request) };
+        if request.may_change() {
+            self.pulse();
+            if opened_after < *self.back_at.borrow() {
+                return Box::pin(std::future::ready(Err(Error::Unavailable)));
+            }
         }
+        self.node.call_sent_after(opened_after, request)
     }
 }
 
 impl Gate {
     /// The node as front ends must call it. `back_at` gives the end of its last absence.
     pub fn date_calls(&self, node: Arc<dyn Service>, mut back_at: watch::Receiver<Moment>) -> Arc<dyn Service> {
-        let own = self.back_at.clone();
+        let dated = Arc::new(Dated { ran_at: node.now().into(), node, back_at: self.back_at.clone() });
+        let watcher = dated.clone();
         tokio::spawn(async move {
             loop {
-                own.send_replace(*back_at.borrow_and_update());
-                if back_at.changed().await.is_err() {
+                watcher.note_absence(*back_at.borrow_and_update());
+                watcher.pulse();
+                if let Ok(Err(_)) = timeout(PULSE, back_at.changed()).await {
                     return;
                 }
             }
         });
-        Arc::new(Dated(node))
+        dated
     }
 
     /// Whether the current task's connection is from before an absence, so that its client needs a new one.

@@ -22,7 +22,7 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
 };
-use tokio::sync::Semaphore;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 /// They may take this much, or this share of the free space if that is more.
 const LIMIT_BYTES: u64 = 2 << 30;
@@ -156,6 +156,15 @@ impl Spooled {
 impl Drop for Spooled {
     fn drop(&mut self) {
         self.spool.claimed_bytes.fetch_sub(self.claimed_bytes as u64, Ordering::Relaxed);
+        // Closing it waits for whatever the kernel is writing out, which on a stalled disk never ends.
+        if let (Some(file), Ok(runtime)) = (self.file.take(), Handle::try_current()) {
+            let spool = self.spool.clone();
+            let close = move || {
+                drop(file);
+                Ok(())
+            };
+            runtime.spawn(async move { spool.run(close).await });
+        }
     }
 }
 
@@ -179,6 +188,24 @@ mod tests {
             assert!(part == body.slice(999..71_000) && spooled.read().await.unwrap() == body);
         }
         assert!(files[0] != files[1], "two files have one key");
+    }
+
+    #[tokio::test]
+    async fn a_file_is_closed_only_on_a_thread_that_may_block() {
+        let folder = tempfile::tempdir().unwrap();
+        let is_open = || {
+            let mut open = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+            open.any(|it| it.path().read_link().is_ok_and(|path| path.starts_with(folder.path())))
+        };
+        let spool = Spool::new(folder.path().into());
+        let spooled = spool.empty().append("body".into()).await.unwrap();
+        let stall = spool.threads.acquire_many(THREADS as u32).await.unwrap();
+        drop(spooled);
+        tokio::task::yield_now().await;
+        assert!(is_open());
+        drop(stall);
+        drop(spool.threads.acquire_many(THREADS as u32).await);
+        assert!(!is_open());
     }
 
     #[test]
