@@ -10,6 +10,8 @@ They went on serving: reads were stale, and an acknowledged put was lost.
 **The fix.** The burden is the other way round. Whatever answers `/healthz` as a node does, or fails TLS, counts as the lost node until it proves to be another node or another cluster's.
 A proxy's own error still counts as silence.
 
-**The cost.** A stranger that speaks other TLS at a lost node's address holds `recover` up until it is stopped. The message names the address.
+**A fix that fell short.** It waited 3 s, and a node whose connections are all in use answers 429 after 3.04 s. A later check of this fix so lost another put. It now waits out the ten seconds in which an answer begins.
+
+**The cost.** Each run takes 11 s if a lost node's address takes connections and says nothing. A stranger that speaks other TLS at a lost node's address holds `recover` up until it is stopped. The message names the address.
 
 **Tests.** `crates/cli/tests/cluster/recover_guard.rs`.

@@ -9,6 +9,7 @@ use std::{
     io::{self, Write},
     net::TcpListener,
     thread,
+    time::Duration,
 };
 
 /// Kills n2 and n3, and takes n2's address.
@@ -19,7 +20,7 @@ fn lose_two(cluster: &Cluster, options: &str) -> TcpListener {
 }
 
 #[test]
-fn a_node_that_refuses_the_commands_key_is_not_taken_for_stopped() {
+fn a_node_that_refuses_the_command_is_not_taken_for_stopped() {
     let cluster = Cluster::start("");
     let relay = Relay::serve(lose_two(&cluster, "--timeout 1s"), cluster.port);
     let preview = || cluster.run("recover --timeout 1s");
@@ -27,6 +28,15 @@ fn a_node_that_refuses_the_commands_key_is_not_taken_for_stopped() {
     relay.set(|line| match line.contains("/healthz") {
         true => Verdict::Pass,
         false => Verdict::Answer(503, json!({ "error": "unavailable", "message": "" })),
+    });
+    preview().fails_with("can't reach n2, but this command can");
+
+    // As one whose connections are all in use.
+    relay.set(|line| {
+        if line.contains("/healthz") {
+            thread::sleep(Duration::from_secs(4));
+        }
+        Verdict::Answer(429, json!({ "error": "busy", "message": "" }))
     });
     preview().fails_with("can't reach n2, but this command can");
 

@@ -10,6 +10,9 @@ use oncekv_types::{NodeInfo, Request, Response, Span};
 use std::time::Duration;
 use tokio::time::timeout;
 
+/// However busy a node is, its answer begins within ten seconds.
+const SILENCE: Duration = Duration::from_secs(11);
+/// For what answers to prove that it is another node.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// `unreachable` are the names of those that the asked node gets no answer from.
@@ -21,7 +24,7 @@ pub async fn ensure_stopped(cluster: &Cluster, unreachable: &[String]) -> Result
             cluster_id(&there).await? != id || known_nodes(&there).await?.pop().is_some_and(|it| it.name != node.name),
         )
     };
-    let probe = async |node: &NodeInfo| match timeout(PATIENCE, cluster.client.finds_node_at(&node.http_url)).await {
+    let probe = async |node: &NodeInfo| match timeout(SILENCE, cluster.client.finds_node_at(&node.http_url)).await {
         Ok(Ok(true)) if !matches!(timeout(PATIENCE, is_another(node)).await, Ok(Ok(true))) => Some(node.name.clone()),
         Ok(Err(error)) => Some(format!("{} (at {}, where TLS fails: {error})", node.name, node.http_url)),
         _ => None,
