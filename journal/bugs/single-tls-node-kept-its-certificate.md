@@ -6,8 +6,10 @@
 
 **The cause.** A new certificate had to be one under which peers could call the node, though the one in use was not.
 
-**The fix.** That is not asked of it if the settings name no other node, and the one in use would be refused by peers too. A sole founder that others have joined is still held to it. It costs nothing.
+**The fix.** If the settings name no other node, a new certificate need pass only those of the peers' two checks that the one in use passes. So a sole founder that others have joined is still held to both. It costs nothing.
 
 **A fix that fell short.** At first only the check as a callee was waived. A later check of the clients found that a certificate for servers alone, or from another authority, was still not taken up.
+
+The second try [waived too much](certificate-waiver-took-wrong-files.md).
 
 **Test.** `so_does_a_single_node_whose_certificate_is_for_its_clients_alone`.

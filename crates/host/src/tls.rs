@@ -15,7 +15,7 @@ use rustls::{
     server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
 };
-use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
+use std::{fmt, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     sync::Notify,
     task::spawn_blocking,
@@ -40,6 +40,7 @@ struct Loaded {
     /// Empty, as `peers` is, unless nodes show each other certificates.
     authorities: Vec<CertificateDer<'static>>,
     peers: Option<PeerTls>,
+    start_unix_s: i64,
     end_unix_s: i64,
 }
 
@@ -59,7 +60,7 @@ impl Certificates {
         let loaded = Loaded::read(config)?;
         // One that can't even call its peers may wait for a better certificate. This one would take its name, and be of no use.
         if config.other_seeds().next().is_some()
-            && let (as_callee, Ok(())) = loaded.verdicts(config)?
+            && let [as_callee, Ok(())] = loaded.verdicts(config)?
         {
             as_callee.context("peers could not call this node, as they would refuse tls.cert at its peer address")?;
         }
@@ -147,15 +148,17 @@ impl Loaded {
         let key = PrivateKeyDer::from_pem_file(path).with_context(|| format!("tls.key: {}", path.display()))?;
         let own = CertifiedKey::from_der(read_certificates("tls.cert", &config.tls.cert)?, key, &ring());
         let own = Arc::new(own.context("tls.cert and tls.key can't be used together")?);
-        let mut ends = own.cert.iter().map(end_unix_s).collect::<Result<Vec<_>>>().context("tls.cert")?;
+        let terms = own.cert.iter().map(term_unix_s).collect::<Result<Vec<_>>>().context("tls.cert")?;
+        let (start_unix_s, mut ends) = (terms[0].start, Vec::from_iter(terms.iter().map(|term| term.end)));
         let (mut authorities, mut peers) = (Vec::new(), None);
         if config.wants_peer_tls() {
             authorities = read_certificates("tls.ca", &config.tls.ca)?;
             peers = Some(PeerTls::new(&own, roots(&authorities)?)?);
             // While one authority takes over from another, both are listed.
-            ends.extend(authorities.iter().flat_map(end_unix_s).max());
+            ends.extend(authorities.iter().flat_map(term_unix_s).map(|term| term.end).max());
         }
-        Ok(Self { own, authorities, peers, end_unix_s: ends.into_iter().min().expect("there is a certificate") })
+        let end_unix_s = ends.into_iter().min().expect("there is a certificate");
+        Ok(Self { own, authorities, peers, start_unix_s, end_unix_s })
     }
 
     fn seconds_left(&self) -> i64 {
@@ -164,29 +167,29 @@ impl Loaded {
 
     fn ensure_may_replace(&self, old: &Self, config: &Config) -> Result<()> {
         ensure!(self.seconds_left() > 0, "they have expired");
-        let (as_callee, as_caller) = self.verdicts(config)?;
-        // A single node's need only serve its clients, unless the one in use lets others join it.
-        let (was_callee, was_caller) = old.verdicts(config)?;
-        if config.other_seeds().next().is_none() && was_callee.and(was_caller).is_err() {
-            return Ok(());
-        }
-        as_callee.and(as_caller).context("peers would refuse tls.cert")
+        ensure!(self.start_unix_s <= UnixTime::now().as_secs() as i64, "tls.cert is not valid yet");
+        // A single node's may be for its clients alone, so it need pass only the checks that the one in use does.
+        let is_single = config.other_seeds().next().is_none();
+        let verdicts = self.verdicts(config)?.into_iter().zip(old.verdicts(config)?);
+        let mut needed = verdicts.filter(|(_, of_old)| !is_single || of_old.is_ok());
+        needed.try_for_each(|(verdict, _)| verdict).context("peers would refuse tls.cert")
     }
 
-    /// Judges the node's certificate as its peers would: when they call it, and when it calls them.
-    fn verdicts(&self, config: &Config) -> Result<(Verdict, Verdict)> {
+    /// Judges the node's certificate as its peers would within its term: when they call it, and when it calls them.
+    fn verdicts(&self, config: &Config) -> Result<[Verdict; 2]> {
         if self.peers.is_none() {
-            return Ok((Ok(()), Ok(())));
+            return Ok([Ok(()), Ok(())]);
         }
-        let (roots, now) = (roots(&self.authorities)?, UnixTime::now());
+        let now_s = (UnixTime::now().as_secs() as i64).max(self.start_unix_s).min(self.end_unix_s).max(0);
+        let (roots, now) = (roots(&self.authorities)?, UnixTime::since_unix_epoch(Duration::from_secs(now_s as u64)));
         let (own, chain) = self.own.cert.split_first().expect("there is a certificate");
         let name = config.peer_address().host().to_owned().try_into()?;
         let as_server = WebPkiServerVerifier::builder_with_provider(roots.clone(), ring()).build()?;
         let as_client = WebPkiClientVerifier::builder_with_provider(roots, ring()).build()?;
-        Ok((
+        Ok([
             as_server.verify_server_cert(own, chain, &name, &[], now).map(drop),
             as_client.verify_client_cert(own, chain, now).map(drop),
-        ))
+        ])
     }
 }
 
@@ -218,8 +221,9 @@ fn roots(authorities: &[CertificateDer<'static>]) -> Result<Arc<RootCertStore>> 
     Ok(roots.into())
 }
 
-fn end_unix_s(certificate: &CertificateDer) -> Result<i64> {
-    Ok(x509_parser::parse_x509_certificate(certificate)?.1.validity().not_after.timestamp())
+fn term_unix_s(certificate: &CertificateDer) -> Result<Range<i64>> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate)?;
+    Ok(parsed.validity().not_before.timestamp()..parsed.validity().not_after.timestamp())
 }
 
 fn read_certificates(setting: &str, path: &Option<PathBuf>) -> Result<Vec<CertificateDer<'static>>> {

@@ -401,13 +401,18 @@ async fn a_stopped_nodes_folder_can_be_checked() {
 
 /// Replaces a node's certificate with one from `authority` that ends in so many days.
 fn reissue(config: &Config, authority: &Path, days_left: i64) {
+    reissue_for(config, authority, -1000..days_left);
+}
+
+/// `days` count from an hour from now.
+fn reissue_for(config: &Config, authority: &Path, days: std::ops::Range<i64>) {
     let key = |path: &Path| rcgen::KeyPair::from_pem(&fs::read_to_string(path).unwrap()).unwrap();
     let pem = fs::read_to_string(authority.join("ca.crt")).unwrap();
     let issuer = rcgen::Issuer::from_ca_cert_pem(&pem, key(&authority.join("ca.key"))).unwrap();
     let mut params = rcgen::CertificateParams::new([config.peer.listen.ip().to_string()]).unwrap();
     let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let end = Duration::from_secs(now.strict_add_signed(days_left * 86_400 + 3600));
-    params.not_after = (std::time::SystemTime::UNIX_EPOCH + end).into();
+    let date = |days| std::time::UNIX_EPOCH + Duration::from_secs(now.strict_add_signed(days * 86_400 + 3600));
+    (params.not_before, params.not_after) = (date(days.start).into(), date(days.end).into());
     let certificate = params.signed_by(&key(config.tls.key.as_ref().unwrap()), &issuer).unwrap();
     fs::write(config.tls.cert.as_ref().unwrap(), certificate.pem()).unwrap();
 }
@@ -463,6 +468,8 @@ async fn renew_a_single_node(signer: &str) {
     plan.nodes[0].tls = elsewhere.tls.clone();
     let hosts = plan.start().await;
     let certificates = hosts[0].certificates().unwrap();
+    reissue_for(&elsewhere, &signer, 3..200);
+    assert_keeps_certificate(&hosts[0]).await;
     reissue(&elsewhere, &signer, 200);
     certificates.reload_soon();
     let renewal = async {
@@ -472,6 +479,29 @@ async fn renew_a_single_node(signer: &str) {
     };
     tokio::time::timeout(Duration::from_secs(20), renewal).await.expect("it has kept the old one");
     stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sole_founder_takes_no_other_authoritys_certificate_for_one_of_its_own() {
+    for (is_for_clients, days_left) in [(true, 10), (false, -1)] {
+        let mut plan = Plan::new(1);
+        let mut owner = if is_for_clients { plan.config("elsewhere") } else { plan.nodes[0].clone() };
+        plan.secure(&mut owner, "ours");
+        plan.secure(&mut plan.config("stranger"), "theirs");
+        reissue(&owner, &plan.root.path().join("ours"), days_left);
+        plan.nodes[0].tls = owner.tls.clone();
+        let hosts = plan.start().await;
+        reissue(&owner, &plan.root.path().join("theirs"), 200);
+        assert_keeps_certificate(&hosts[0]).await;
+        stop_all(&hosts).await;
+    }
+}
+
+async fn assert_keeps_certificate(host: &Host) {
+    let certificates = host.certificates().unwrap();
+    certificates.reload_soon();
+    sleep(Duration::from_millis(300)).await;
+    assert!(certificates.seconds_left() < 100 * 86_400);
 }
 
 #[tokio::test(flavor = "multi_thread")]
