@@ -59,7 +59,7 @@ pub const MAX_HEAD_BYTES: usize = 64 << 10;
 /// What one write takes while it is under way, besides its value. A request that makes many is charged for each.
 pub const WRITE_BYTES: usize = 10 << 10;
 
-/// Of the files that the process may open, these are left for the disk, the peers and the lobby.
+/// Of the files that the process may open, these are left for the disk, the peers, the lobby and temporary files.
 const OWN_FILES: usize = 6144;
 /// How many connections may wait for a seat. Further ones wait in the kernel.
 const LOBBY: usize = 1024;
@@ -84,12 +84,6 @@ impl Default for Limits {
     }
 }
 
-/// Whatever the limits say, connections must not take the handles that the node itself needs.
-fn most_connections() -> usize {
-    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-    files - OWN_FILES.min(files / 2)
-}
-
 pub struct Gate {
     limits: Limits,
     budget: Arc<Budget>,
@@ -99,6 +93,8 @@ pub struct Gate {
     /// Places for connections that keep their buffers between requests.
     warm: Semaphore,
     lobby: Arc<Semaphore>,
+    /// Then the lobby is smaller, and the kernel's backlog may take minutes to pass through it.
+    is_short_of_files: bool,
     turned_away: AtomicU64,
     draining: CancellationToken,
     tasks: TaskTracker,
@@ -111,14 +107,18 @@ impl Gate {
     /// Slow clients' bodies may be kept in `spool_folder` on their way.
     pub fn new(limits: Limits, spool_folder: PathBuf) -> Arc<Self> {
         let draining = CancellationToken::new();
+        // Whatever the limits say, connections and their temporary files must leave the node the handles that it needs.
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let (most_seats, lobby) = (files.saturating_sub(OWN_FILES).max(files / 3), LOBBY.min(files / 8));
         Arc::new(Self {
             limits,
             budget: Budget::new(limits.memory_bytes, draining.clone()),
             spool: Spool::new(spool_folder),
             sending: Sending::default(),
-            seats: Seats::new(limits.connections.min(most_connections())),
+            seats: Seats::new(limits.connections.min(most_seats)),
             warm: Semaphore::new(connection::WARM_CONNECTIONS),
-            lobby: Arc::new(Semaphore::new(LOBBY)),
+            lobby: Arc::new(Semaphore::new(lobby)),
+            is_short_of_files: lobby < LOBBY,
             turned_away: AtomicU64::new(0),
             draining,
             tasks: TaskTracker::new(),

@@ -48,6 +48,9 @@ impl Gate {
         let mut listener = DatingListener::new(listener, self);
         self.tasks.spawn(async move {
             loop {
+                if gate.is_short_of_files && gate.lobby.available_permits() == 0 {
+                    listener.note_shortage();
+                }
                 let in_lobby = gate.lobby.clone().acquire_owned().await.expect("it is never closed");
                 // Connections that the kernel has already accepted are served, also when stopping.
                 let accepted = tokio::select! {

@@ -46,4 +46,21 @@ async fn a_request_that_waited_for_a_file_handle_is_run_soon_or_never() {
         crowd.push(TcpStream::connect(address).await.unwrap());
     }
     assert!(is_answered(address, Duration::ZERO).await && gate.open_connections() <= 100);
+
+    // Nor do those that wait for a seat.
+    setrlimit(Resource::Nofile, Rlimit { current: Some(200), ..limit }).unwrap();
+    let gate = Gate::new(Limits::default(), env!("CARGO_TARGET_TMPDIR").into());
+    setrlimit(Resource::Nofile, limit).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let clients = [(); 120].map(|()| {
+        let mut client = std::net::TcpStream::connect(address).unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        client
+    });
+    let open_files = || std::fs::read_dir("/proc/self/fd").unwrap().count();
+    let before = open_files();
+    gate.listen(listener, None, |_| std::future::pending::<http::Response<Full<&[u8]>>>());
+    time::sleep(Duration::from_millis(300)).await;
+    assert!(open_files().saturating_sub(before) <= 100, "of {}", clients.len());
 }
