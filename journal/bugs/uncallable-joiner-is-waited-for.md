@@ -15,10 +15,13 @@ A sole voter does rely on them, so it still waits for a visitor. A restart of th
 
 **A fix that failed.** Dropping a peer though its pings arrive. It was met and stored again each time it called.
 
+**A fix that fell short.** A later check of this fix found that the host, which keeps its own list of addresses, still named visitors to an empty node. That stored them and named them to its fellows, and all waited again.
+The node now tells the host who its visitors are.
+
 **What was rejected.** Not counting a peer that has never answered and has no quarter. Placement may have named it and given it replicas already, and `recover` may then run on it.
 
 **The cost.** None.
 
-**Tests.** The stories `nor_is_it_waited_for_whether_or_not_it_goes_on_calling` and `nor_is_a_forgotten_node_that_goes_on_calling`. For a sole voter, `so_it_does_if_they_call_and_cannot_be_called`.
+**Tests.** The stories `nor_is_it_waited_for_whether_or_not_it_goes_on_calling` and `nor_is_a_forgotten_node_that_goes_on_calling`. On real hosts, `an_empty_node_is_not_told_of_a_caller_that_has_never_answered`. For a sole voter, `so_it_does_if_they_call_and_cannot_be_called`.
 The simulator had told a starting node of every running one, even across a cut. It now tells only of those that the node can call, as the host does.
 Seeds 3136 and 16344 then failed, as a visitor that had been dropped was never answered again. That too was the simulator: the host ends a dropped peer's connections, and meets it when it calls again.

@@ -46,11 +46,13 @@ impl Node {
 
     /// Feed it every event that is waiting before calling [`Node::flush`], so that they share batches.
     pub fn handle(&mut self, now: Now, event: Event) -> Result<()> {
-        if matches!(event, Event::Tick) {
+        let may_change_footing = matches!(event, Event::Tick | Event::Met(_));
+        self.core.handle(now, event)?;
+        if may_change_footing {
             let earlier = std::mem::replace(&mut self.footing, self.core.footing());
             self.is_footing_new |= earlier != self.footing;
         }
-        self.core.handle(now, event)
+        Ok(())
     }
 
     pub fn flush(&mut self, now: Now) -> Result<Vec<Effect>> {
@@ -58,7 +60,10 @@ impl Node {
             self.core.work(now)?;
             if !self.run_tasks()? {
                 let mut effects = self.core.take_effects()?;
-                effects.extend(std::mem::take(&mut self.is_footing_new).then(|| Effect::Footing(self.footing.clone())));
+                // The host learns that a peer is a visitor before it meets it.
+                if std::mem::take(&mut self.is_footing_new) {
+                    effects.insert(0, Effect::Footing(self.footing.clone()));
+                }
                 return Ok(effects);
             }
         }

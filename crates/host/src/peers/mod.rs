@@ -253,7 +253,8 @@ impl Peers {
             (None, _) => Standing::Fresh { founders: self.founders.clone() },
             (Some(_), None) => Standing::Opening,
             (Some(charter), Some(_)) => {
-                Standing::Running { charter: charter.clone(), members: state.members.values().cloned().collect() }
+                let members = state.members.values().filter(|member| !state.footing.visitors.contains(&member.id()));
+                Standing::Running { charter: charter.clone(), members: members.cloned().collect() }
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Old copies of a sole founder's folder, and founders that another cluster calls.
+//! Old copies of a sole founder's folder, founders that another cluster calls, and what a joiner is told.
 
 use super::*;
 use std::{fs::File, process::Command, time::SystemTime};
@@ -161,5 +161,26 @@ async fn a_cluster_is_not_founded_while_its_first_founder_cannot_be_called() {
 
     let hosts = plan.start().await;
     save(&hosts[0]).await;
+    stop_all(&hosts).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_is_not_told_of_a_caller_that_has_never_answered() {
+    let plan = Plan::new(3);
+    let hosts = plan.start().await;
+    let mut uncallable = plan.joiner("n4");
+    uncallable.peer.advertise = Some(free_address().into());
+    let knows_n4 = |answer| match answer {
+        Response::Routes { nodes, .. } => Some(nodes.iter().any(|node| node.name == "n4")),
+        _ => None,
+    };
+    let (routes, visitor) = (Request::Routes(Span::system()), start(&uncallable).await.unwrap());
+    until(&hosts[1], routes.clone(), |answer| knows_n4(answer).filter(|&knows| knows)).await;
+    visitor.stop().await;
+
+    // It would wait for every node that it knows, and have its fellows do so.
+    let empty = start(&plan.joiner("n5")).await.unwrap();
+    assert!(!until(&empty, routes, knows_n4).await);
+    empty.stop().await;
     stop_all(&hosts).await;
 }

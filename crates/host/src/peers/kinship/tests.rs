@@ -111,7 +111,12 @@ async fn before_the_seal_a_lone_copy_is_written_off_by_two_callers_that_are_at_w
     let alone = |own| Lineage::default().with_epoch(Epoch(1), step_number(own, 2)).unwrap();
     let (copy, caller) = (Node::running("n1", UNSEALED, alone).await, Node::running("n2", UNSEALED, none).await);
     let forgotten = Node::running("n3", UNSEALED, none).await;
-    copy.peers.set_footing(Footing { is_alone: true, forgotten: [forgotten.folder()].into(), is_accepted: true });
+    copy.peers.set_footing(Footing {
+        is_alone: true,
+        forgotten: [forgotten.folder()].into(),
+        is_accepted: true,
+        ..Footing::default()
+    });
     let accepted = |card| Card { accepted: true, ..card };
     let first = accepted(Node::running("n4", UNSEALED, none).await.peers.card());
     for former in [
