@@ -31,12 +31,17 @@ impl Large {
     /// As [`Large::write`], for a patch. Call it on what [`Large::for_edit`] gave.
     pub async fn edit(&self, write: Write, patch: Patch) -> Result<Outcome, Error> {
         match self.write(Write { change: Change::Patch(patch.clone()), ..write.clone() }).await? {
-            // A node of release 0.3.0 would refuse the repeat of an edit that was applied.
-            Outcome::Misfit(Misfit::TooLarge) if self.gate.format() >= Format::FOURTH => {
+            Outcome::Misfit(Misfit::TooLarge) if self.has_further_rounds().await? => {
                 Box::pin(self.edit_pieces(write, patch)).await
             }
             outcome => Ok(outcome),
         }
+    }
+
+    /// Before format 4 the leader's refusal is the answer, since a node of release 0.3.0 knows no rounds. It stays the
+    /// answer for a repeat, which tells it by its receipt: those have a digest only from that format on.
+    async fn has_further_rounds(&self) -> Result<bool, Error> {
+        Ok(self.receipt(0).await?.map_or(self.gate.format() >= Format::FOURTH, |first| first.digest.is_some()))
     }
 
     async fn edit_pieces(&self, write: Write, patch: Patch) -> Result<Outcome, Error> {

@@ -27,6 +27,7 @@ pub struct MemStore {
 struct State {
     items: BTreeMap<Key, (Item, Value)>,
     receipts: BTreeMap<(Key, String), FirstWrite>,
+    keeps_no_digests: bool,
     scans: BTreeMap<Unique, Vec<(Key, ScanEntry)>>,
     calls: u64,
     waiting_calls: u64,
@@ -113,6 +114,11 @@ impl MemStore {
     /// As if their lifetime had passed.
     pub fn forget_receipts(&self) {
         self.state().receipts.clear();
+    }
+
+    /// As before format 4.
+    pub fn keep_no_digests(&self) {
+        self.state().keeps_no_digests = true;
     }
 
     pub fn calls(&self) -> u64 {
@@ -271,7 +277,8 @@ impl State {
 
     fn write_once(&mut self, write: Write) -> Outcome {
         let Some(text) = write.idempotency_key.clone() else { return self.write(write) };
-        let (name, body, digest) = ((write.key.clone(), text), write.change.fingerprint(), write.change.digest());
+        let (name, body) = ((write.key.clone(), text), write.change.fingerprint());
+        let digest = write.change.digest().filter(|_| !self.keeps_no_digests);
         if let Some(first) = self.receipts.get(&name) {
             return first.answer_for(body, digest);
         }

@@ -1,6 +1,7 @@
 //! `PATCH`, through HTTP, the Rust client and the commands.
 
 use crate::{
+    format::start_on_sample,
     harness::Cluster,
     http::{Answer, Node, kv},
 };
@@ -249,4 +250,16 @@ fn a_refused_edit_of_a_value_that_came_in_parts_stays_refused() {
     }
     assert_eq!(refusals(), [400, 400, 413]);
     assert_eq!((node.get(&kv("k")).text(), node.get(&kv("long")).text()), ("hello, world", "hello, world"));
+}
+
+#[test]
+fn so_does_one_that_was_refused_before_the_upgrade_was_finished() {
+    let cluster = start_on_sample(include_bytes!("../formats/3.tar.gz"));
+    let node = cluster.node(1);
+    let append = |name| patch(node, "k", &[("idempotency-key", name)], &appending(name)).status;
+    put_in_parts(node);
+    assert_eq!(append("?"), 413);
+    cluster.run("finish-upgrade").text();
+    assert_eq!([append("?"), append("!"), append("?")], [413, 200, 413]);
+    assert_eq!(node.get(&kv("k")).text(), "hello there!");
 }

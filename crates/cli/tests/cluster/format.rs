@@ -108,7 +108,7 @@ fn name_line(cluster: &Cluster) -> String {
     cluster.read("data/n1.toml").lines().find(|line| line.starts_with("cluster =")).unwrap().into()
 }
 
-fn check_sample(format: u16, archive: &[u8]) {
+pub fn start_on_sample(archive: &[u8]) -> Cluster {
     let mut cluster = Cluster::unstarted();
     cluster.try_start(ONE_NODE).unwrap();
     cluster.stop();
@@ -117,8 +117,13 @@ fn check_sample(format: u16, archive: &[u8]) {
     cluster
         .write("data/n1.toml", cluster.read("data/n1.toml").replace(&name_line(&cluster), &cluster.read("data/name")));
     cluster.try_start(ONE_NODE).unwrap();
+    until("it serves", || cluster.node(1).get("/v1/scan?prefix=").status == 200);
+    cluster
+}
+
+fn check_sample(format: u16, archive: &[u8]) {
+    let mut cluster = start_on_sample(archive);
     let node = cluster.node(1);
-    until("it serves", || node.get("/v1/scan?prefix=").status == 200);
 
     let mut expected: BTreeMap<_, _> =
         early().chain(late()).map(|(key, size)| (key.clone(), value(format, &key, size))).collect();

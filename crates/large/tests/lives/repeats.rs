@@ -117,9 +117,15 @@ async fn an_edit_of_pieces_whose_body_outlasts_its_receipts_is_not_applied_again
     put_in_pieces().await;
     assert_eq!((append(700).await, node.get().await), (first, "text".into()));
 
-    // During an upgrade, its repeat might go to a node that knows no rounds.
+    // A node may be late to hear that the upgrade has ended.
+    let first = append(0).await;
+    put_in_pieces().await;
     let outlook = Outlook { format: Format::THIRD, ..Default::default() };
     node.gate.follow(tokio::sync::watch::channel(outlook).1);
+    assert_eq!((append(700).await, node.get().await), (first, "text".into()));
+
+    // During an upgrade, its repeat might go to a node that knows no rounds.
+    node.store().keep_no_digests();
     node.store().forget_receipts();
     assert_eq!(append(0).await, Ok(Outcome::Misfit(Misfit::TooLarge)));
 }
