@@ -35,6 +35,8 @@ pub struct Options {
 struct Step {
     #[serde(skip)]
     request: Request,
+    #[serde(skip)]
+    has_access_keys: bool,
     keys: String,
     node: String,
     /// `None` if no complete copy is left.
@@ -143,6 +145,7 @@ impl Plan {
             };
             Step {
                 request: rescue.request(),
+                has_access_keys: rescue.range.id == RangeId::SYSTEM,
                 orphaned: !rescue.stays_with_a_member(),
                 keys,
                 node: rescue.node,
@@ -177,6 +180,9 @@ impl Plan {
             "Keys of other ranges may lose their large values, whose pieces lie anywhere. They are named afterwards."
                 .into(),
         );
+        if self.steps.iter().any(|step| step.has_access_keys) {
+            lines.push("An access key that was revoked may work again. Check `oncekv key list` afterwards.".into());
+        }
         if self.steps.iter().any(|step| step.merged) {
             lines.push(
                 "A key that every damaged index has lost will be absent, or have an older value. The lost values are \

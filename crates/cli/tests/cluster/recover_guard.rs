@@ -20,6 +20,13 @@ fn lose_two(cluster: &Cluster, options: &str) -> TcpListener {
 }
 
 #[test]
+fn the_preview_says_that_a_revoked_key_may_return() {
+    let cluster = Cluster::start("");
+    lose_two(&cluster, "--timeout 1s");
+    assert!(cluster.run("recover --timeout 1s").text().contains("revoked may work again"));
+}
+
+#[test]
 fn a_node_that_refuses_the_command_is_not_taken_for_stopped() {
     let cluster = Cluster::start("");
     let relay = Relay::serve(lose_two(&cluster, "--timeout 1s"), cluster.port);
