@@ -6,7 +6,7 @@ use crate::{
     files::{self, Depth, sync_folder},
     lineage::{self, Lineage},
     twin::Twin,
-    write_off,
+    write_off::{self, Probation},
 };
 use anyhow::{Context, Result, bail, ensure};
 use minicbor::{CborLen, Decode, Encode};
@@ -18,6 +18,7 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -123,6 +124,7 @@ pub struct Folder {
     pub path: PathBuf,
     /// As it was found.
     pub identity: Identity,
+    pub probation: Arc<Probation>,
     /// Held while it is written.
     latest: Mutex<Identity>,
     /// As last written, for those that must not wait for the disk.
@@ -131,8 +133,9 @@ pub struct Folder {
 }
 
 impl Folder {
-    fn new(path: &Path, identity: Identity, _lock: File) -> Self {
-        Self { path: path.into(), latest: identity.clone().into(), stored: identity.clone().into(), identity, _lock }
+    fn new(path: &Path, identity: Identity, _lock: File) -> Result<Self> {
+        let (latest, stored) = (identity.clone().into(), identity.clone().into());
+        Ok(Self { path: path.into(), probation: Probation::read(path)?.into(), latest, stored, identity, _lock })
     }
 
     /// Makes the folder if need be.
@@ -159,7 +162,7 @@ impl Folder {
             Err(error) if has_run && may_start_despite(&error, &file) => {}
             written => written.with_context(|| format!("cannot write to {shown}"))?,
         }
-        let folder = Self::new(path, identity, _lock);
+        let folder = Self::new(path, identity, _lock)?;
         if folder.identity.charter.is_some() {
             folder.unmark()?;
         }
@@ -207,7 +210,7 @@ impl Folder {
         let _lock = lock(path)?;
         let identity = read_identity(path)?.with_context(|| format!("{} is not a node's folder", path.display()))?;
         ensure!(!is_half_converted(path), "{} is being converted; `oncekv serve` finishes that", path.display());
-        Ok(Self::new(path, identity, _lock))
+        Self::new(path, identity, _lock)
     }
 
     /// False once the file system has been unmounted, or while its device fails every read.

@@ -79,7 +79,8 @@ pub async fn start(config: &Config) -> Result<Host> {
         TcpListener::bind(address).await.with_context(|| format!("peer.listen: can't listen on {address}"))?;
 
     let began = Uptime::start();
-    let (door, stop, ended) = (Arc::new(Door::new(began)), CancellationToken::new(), Arc::new(SetOnce::new()));
+    let door = Arc::new(Door::new(began, folder.probation.clone()));
+    let (stop, ended) = (CancellationToken::new(), Arc::new(SetOnce::new()));
     let host = Host {
         door: door.clone(),
         certificates: tls.clone(),

@@ -70,6 +70,9 @@ impl Peers {
 
     /// A forgotten folder may be running, this node's own too, if it came back before the others had heard of the `forget`.
     pub fn set_footing(&self, footing: Footing) {
+        if footing.is_accepted {
+            self.folder.probation.end();
+        }
         let mut state = self.state.lock();
         if footing.forgotten.contains(&self.folder.tag().id) {
             self.write_off(Refusal::Forgotten.to_string());

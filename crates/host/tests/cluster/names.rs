@@ -115,3 +115,93 @@ async fn an_empty_folder_with_a_name_that_is_in_use_may_be_given_another() {
     renamed.stop().await;
     stop_all(&hosts).await;
 }
+
+async fn assert_serves(host: &Host) {
+    assert_eq!(until(host, Request::Get { key: document(0).0, value: true }, Some).await, Response::Absent);
+}
+
+/// Writes n3 off, deletes its mark, and stops all nodes. Returns the users' only range.
+async fn write_off_third(plan: &Plan) -> Descriptor {
+    let mut hosts = plan.start().await;
+    hosts[2].stop().await;
+    hosts[2] = start(&plan.joiner("n3")).await.unwrap();
+    assert_serves(&hosts[2]).await;
+    healthy(&hosts[0], 3).await;
+    assert_says(&failure(&plan.nodes[2]).await, "written off");
+    fs::remove_file(plan.nodes[2].dir.join("written-off")).unwrap();
+    let last = |answer| if let Response::Routes { mut routes, .. } = answer { routes.pop() } else { None };
+    let route = until(&hosts[0], Request::Routes(Span::prefix(Key::user("doc").unwrap())), last).await;
+    stop_all(&hosts).await;
+    route.range
+}
+
+/// Recovers the range on n3.
+async fn recover(host: &Host, range: Descriptor, survivors: &[&str]) {
+    let survivors = Some(survivors.iter().map(|name| NodeId::of(name)).collect());
+    until(host, Request::ForceRange { node: NodeId::of("n3"), range, survivors }, Some).await;
+    assert_serves(host).await;
+}
+
+fn empty_first(plan: &Plan) -> Config {
+    Config { join: vec![plan.nodes[2].peer_address()], ..plan.config("n1") }
+}
+
+async fn assert_kept_from_third(real: &Host, time: Duration) {
+    let began = std::time::Instant::now();
+    while began.elapsed() < time {
+        sleep(Duration::from_millis(200)).await;
+        let sees_it = |status: &ClusterStatus| status.nodes.iter().any(|node| node.name == "n3" && node.up);
+        let has_met = tokio::select! {
+            _ = real.failed() => true,
+            answer = real.service().call(Request::Status) => matches!(answer, Ok(Response::Status(it)) if sees_it(&it)),
+        };
+        assert!(!has_met, "the two have met");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_written_off_folder_that_is_recovered_by_itself_never_reaches_its_cluster() {
+    let plan = Plan::new(3);
+    let (range, rescued) = (write_off_third(&plan).await, start(&plan.nodes[2]).await.unwrap());
+    recover(&rescued, range, &["n3"]).await;
+    let real = [start(&plan.nodes[0]).await.unwrap(), start(&plan.nodes[1]).await.unwrap()];
+    assert_kept_from_third(&real[0], Duration::from_secs(3)).await;
+    rescued.stop().await;
+    let restarted = start(&plan.nodes[2]).await.unwrap();
+    assert_kept_from_third(&real[0], Duration::from_secs(3)).await;
+    restarted.stop().await;
+
+    let successor = start(&plan.joiner("n3")).await.unwrap();
+    healthy(&real[0], 3).await;
+    assert_serves(&real[0]).await;
+    successor.stop().await;
+    stop_all(&real).await;
+}
+
+/// In a cluster of five or more, `recover` asks for that.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the two have met")]
+async fn nor_does_one_that_is_recovered_beside_an_empty_node() {
+    let plan = Plan::new(3);
+    let (range, rescued) = (write_off_third(&plan).await, start(&plan.nodes[2]).await.unwrap());
+    let empty = start(&empty_first(&plan)).await.unwrap();
+    recover(&rescued, range, &["n1", "n3"]).await;
+    empty.stop().await;
+    assert_kept_from_third(&start(&plan.nodes[1]).await.unwrap(), PATIENCE).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_has_been_a_member_again_is_recovered_like_any_other() {
+    let plan = Plan::new(3);
+    let range = write_off_third(&plan).await;
+    let hosts = plan.start().await;
+    let has_ended = |_| (!plan.nodes[2].dir.join("was-written-off").exists()).then_some(());
+    until(&hosts[2], Request::Status, has_ended).await;
+    stop_all(&hosts).await;
+
+    let survivor = start(&plan.nodes[2]).await.unwrap();
+    recover(&survivor, range, &["n3"]).await;
+    let joiner = start(&empty_first(&plan)).await.unwrap();
+    assert_serves(&joiner).await;
+    stop_all(&[survivor, joiner]).await;
+}
