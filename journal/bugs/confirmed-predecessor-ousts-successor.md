@@ -23,9 +23,11 @@ A process that can't be called is now heeded at equal dates too, if the two fold
 | Let a successor name the folder that it replaces | A stale member, or one of 0.3.0, may not know that folder |
 | In doubt, end the loser without writing it off | Its supervisor starts it until [it gets the name](replaced-folder-takes-name-back.md) |
 
+This fix brought [two new bugs](slow-clock-successor-written-off.md). The rule for equal dates is undone, and two ranks no longer always decide.
+
 **The cost.** Nine bytes in the identity and the greeting, in place of one. Clocks now order a confirmed folder without a rank and a namesake that joined in format 3.
 
 **What is left.** If that namesake's clock was behind by more than the time between the two, it loses. A predecessor that is let in while its successor is down, and with
-which the upgrade is then finished, keeps the name unless both have ranks. It looks just like a successor that joined under 0.3.0.
+which the upgrade is then finished, keeps the name. It looks just like a successor that joined under 0.3.0.
 
 **Tests.** Those in `crates/host/src/peers/succession.rs`, where the one with a slow clock is expected to fail.

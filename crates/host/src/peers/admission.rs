@@ -4,7 +4,6 @@ use super::{
     PROBE_TIMEOUT, Peers,
     hello::{Card, Hello, Purpose, Refusal},
 };
-use crate::uptime::Uptime;
 use futures_util::future::join_all;
 use oncekv_node::Footing;
 use std::{
@@ -25,8 +24,6 @@ const LAST_WORDS_TIME: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Holder {
     pub card: Card,
-    /// When it gave that card.
-    pub since: Uptime,
     /// Counts those on its control lane, while that is open.
     pub messages: Weak<AtomicU64>,
 }
@@ -100,8 +97,7 @@ impl Peers {
 
     /// A later folder with the caller's name that answers no probe, as behind a firewall, but whose messages keep coming.
     async fn successor_that_calls(&self, caller: &Card) -> Option<Card> {
-        let Holder { card, since, messages } = self.state.lock().holders.get(&caller.info.id())?.clone();
-        let card = Card { uptime: card.uptime.saturating_add(since.elapsed()), ..card };
+        let Holder { card, messages } = self.state.lock().holders.get(&caller.info.id())?.clone();
         let card = Some(card).filter(|card| card.is_later_folder_than(caller))?;
         let heard = || Some(messages.upgrade()?.load(Relaxed));
         heard()?;

@@ -7,7 +7,7 @@ use super::{
     hello::{self, Card, Purpose, Refusal, Reply, Standing, Welcome},
     socket::{self, Stream},
 };
-use crate::{inbox::Inbox, uptime::Uptime};
+use crate::inbox::Inbox;
 use anyhow::{Context, Result};
 use oncekv_node::Event;
 use oncekv_types::NodeInfo;
@@ -162,7 +162,7 @@ impl Peers {
         if lane == Lane::Control {
             // The peer has given up its earlier connections, though we may never have heard them close.
             state.sessions.remove(&caller.id()).inspect(CancellationToken::cancel);
-            let holder = Holder { card: card.clone(), since: Uptime::start(), messages: Arc::downgrade(messages) };
+            let holder = Holder { card: card.clone(), messages: Arc::downgrade(messages) };
             state.holders.insert(caller.id(), holder);
             inbox.post(Event::Met(caller.clone()));
         }
@@ -180,7 +180,7 @@ fn is_hang_up(error: &anyhow::Error) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Config, folder::Folder, peers::hello::Hello};
+    use crate::{Config, folder::Folder, peers::hello::Hello, uptime::Uptime};
     use socket2::{SockFilter, SockRef};
     use tokio::io::AsyncReadExt;
 

@@ -5,7 +5,8 @@
 //! none goes by when it was [confirmed](crate::folder::Identity::confirmed), as any successor has joined after that.
 //!
 //! Until format 4 is active, those releases may still run, so even a confirmed folder may have a successor with no date.
-//! Then, and between equal dates, the process that is at work stays.
+//! They also hand on no rank, so only clocks order the folders that join through them. Where dates can't be trusted, the
+//! folder that has heard of the later format stays, as the other has taken no write since. Next, the process at work does.
 
 use super::hello::Card;
 use oncekv_types::{FolderId, Format, Rank};
@@ -14,10 +15,12 @@ use std::cmp::Ordering;
 impl Card {
     /// It holds in at most one direction, so two judges never oust both.
     pub fn outranks(&self, other: &Self) -> bool {
-        let in_format_4 = [self, other].map(|card| card.formats.active >= Format::FOURTH);
-        // A predecessor may learn the format when it returns, but it is never confirmed then.
-        let is_one_confirmed = self.confirmed_beside(other).or(other.confirmed_beside(self)).is_some();
-        let dates_decide = !in_format_4.contains(&false) || (in_format_4.contains(&true) && is_one_confirmed);
+        let is_in_format_4 = |card: &Self| card.formats.active >= Format::FOURTH;
+        let has_a_date = |card: &Self, rival| is_in_format_4(card) || card.confirmed_beside(rival).is_some();
+        let dates_decide = (is_in_format_4(self) || is_in_format_4(other))
+            && [(self, other), (other, self)]
+                .iter()
+                .all(|&(card, rival)| has_a_date(card, rival) && !card.spans(rival));
         let claim = |card: &Self, rival| {
             let date = card.date_beside(rival);
             (dates_decide.then_some(date), card.formats.active, card.accepted, date)
@@ -29,12 +32,19 @@ impl Card {
         }
     }
 
-    /// For a process that answers no probe. The other must not be its own folder's next run, nor a later folder that has
-    /// yet to be accepted.
+    /// For a process that answers no probe. It can't serve, so it must be later by a date, and not just have run longer.
     pub fn is_later_folder_than(&self, other: &Self) -> bool {
-        let are_two_folders = self.folder().zip(other.folder()).is_some_and(|(own, its)| own != its);
-        let by_date = self.date_beside(other).cmp(&other.date_beside(self));
-        (by_date.is_gt() || (by_date.is_eq() && are_two_folders)) && self.outranks(other)
+        self.date_beside(other) > other.date_beside(self) && self.outranks(other)
+    }
+
+    /// Whether a rival that was never confirmed seems to have joined while this folder had the name. Either's clock may
+    /// have been wrong. The highest rank is no date.
+    fn spans(&self, rival: &Self) -> bool {
+        let (joined, confirmed) =
+            (self.info.rank(), self.confirmed_beside(rival).filter(|&date| date < Rank(u64::MAX)));
+        joined > Rank::default()
+            && rival.confirmed.is_none()
+            && confirmed.is_some_and(|confirmed| (joined..confirmed).contains(&rival.info.rank()))
     }
 
     fn folder(&self) -> Option<FolderId> {
@@ -110,9 +120,10 @@ mod tests {
     }
 
     #[test]
-    fn nor_one_that_was_down_while_it_returned_and_ended_that_upgrade() {
+    fn nor_one_that_was_down_while_it_returned_and_ended_that_upgrade_once_that_has_linked() {
         for earlier in [UNRANKED, 10] {
-            assert_stays(&folder(30, OLD, &[]), &at_work(folder(earlier, OLD, &[(FINISHING, 20), (NEW, 40)])));
+            let predecessor = at_work(folder(earlier, OLD, &[(FINISHING, 20), (NEW, 40)]));
+            assert_stays(&folder(30, OLD, &[(NEW, 50)]), &predecessor);
         }
     }
 
@@ -127,9 +138,32 @@ mod tests {
     #[test]
     fn a_successor_keeps_its_name_though_it_joined_through_a_node_that_had_missed_the_upgrade() {
         let members = [UNRANKED, 10].map(|rank| folder(rank, OLD, &[(FINISHING, 20), (NEW, 20)]));
-        for (predecessor, heard) in iproduct!(members.into_iter().chain([folder(25, NEW, &[])]), [OLD, NEW]) {
-            assert_stays(&folder(30, OLD, &[(heard, 31)]), &at_work(predecessor));
+        for predecessor in members.into_iter().chain([folder(25, NEW, &[])]) {
+            assert_stays(&folder(30, OLD, &[(NEW, 31)]), &at_work(predecessor));
         }
+    }
+
+    /// A member on 0.3.0 hands on no rank, so a wrong clock gives the successor the lower one.
+    #[test]
+    fn a_folder_that_missed_the_end_of_an_upgrade_ousts_no_member_whatever_their_clocks() {
+        let members = [16, 40].map(|date| folder(15, OLD, &[(FINISHING, date), (NEW, date)]));
+        for member in members.into_iter().chain([folder(17, NEW, &[])]) {
+            assert_stays(&member, &at_work(folder(30, OLD, &[])));
+        }
+    }
+
+    /// It looks just like a successor that joined through a node that had missed the upgrade.
+    #[test]
+    #[should_panic(expected = "ousts")]
+    fn nor_does_one_with_too_high_a_rank_that_has_been_let_in_since() {
+        assert_stays(&folder(15, OLD, &[(FINISHING, 40), (NEW, 40)]), &at_work(folder(30, OLD, &[(NEW, 50)])));
+    }
+
+    #[test]
+    fn the_process_at_work_stays_if_one_seems_to_have_joined_while_the_other_had_the_name() {
+        let (member, other) = (folder(15, OLD, &[(FINISHING, 40), (NEW, 40)]), folder(30, OLD, &[(NEW, 50)]));
+        assert_stays(&at_work(member.clone()), &other);
+        assert_stays(&at_work(other), &member);
     }
 
     #[test]
@@ -147,13 +181,28 @@ mod tests {
         assert_stays(&at_work(folder(15, OLD, &[(NEW, 16)])), &folder(UNRANKED, OLD, &[(FINISHING, 20), (NEW, 20)]));
     }
 
+    #[track_caller]
+    fn assert_is_heeded(successor: &Card, predecessor: &Card) {
+        assert!(successor.is_later_folder_than(predecessor), "the two take turns");
+        assert!(!predecessor.is_later_folder_than(successor));
+    }
+
     #[test]
     fn one_without_a_rank_keeps_its_name_though_it_cannot_be_called() {
-        let predecessor = folder(UNRANKED, OLD, &[]);
-        let has_run_longer = Card { uptime: Duration::MAX, ..folder(UNRANKED, OLD, &[]) };
-        for successor in [folder(UNRANKED, OLD, &[(FINISHING, 20), (NEW, 20)]), has_run_longer] {
-            assert!(successor.is_later_folder_than(&predecessor) && !predecessor.is_later_folder_than(&successor));
-        }
+        assert_is_heeded(&folder(UNRANKED, OLD, &[(FINISHING, 20), (NEW, 20)]), &folder(UNRANKED, OLD, &[]));
+    }
+
+    /// It looks just like the predecessor in the next test.
+    #[test]
+    #[should_panic(expected = "the two take turns")]
+    fn so_it_does_before_the_upgrade_is_finished() {
+        assert_is_heeded(&Card { uptime: Duration::MAX, ..folder(UNRANKED, OLD, &[]) }, &folder(UNRANKED, OLD, &[]));
+    }
+
+    #[test]
+    fn a_predecessor_that_cannot_be_called_bars_no_successor_for_having_run_longer() {
+        let predecessor = Card { uptime: Duration::MAX, ..folder(UNRANKED, OLD, &[]) };
+        assert!(!predecessor.is_later_folder_than(&folder(UNRANKED, OLD, &[])));
     }
 
     #[test]
