@@ -3,7 +3,6 @@ blocks with the last ten have become zeros. The node must refuse those keys rath
 damage is the same, and the reboot comes 3 s later. It takes about 15 s.
 """
 
-import os
 import sys
 import time
 
@@ -22,10 +21,9 @@ def main():
     with open(cluster.folder(1) / "journal", "r+b") as journal:
         journal.seek(journal.read().index(b"doc/10") // 4096 * 4096)
         journal.write(bytes(256 << 10))
-        if "control" not in sys.argv:
-            # Or it would be a race whether the node had got to it.
-            journal.seek(-2 * 4096, os.SEEK_END)
-            journal.write(bytes(4096))
+    if "control" not in sys.argv:
+        # Or it would be a race whether the node had got to it.
+        (cluster.folder(1) / "synced").write_bytes(bytes(4096))
     cluster.start(1)
     time.sleep(8)
     denied = cluster.wrong(values)

@@ -27,13 +27,10 @@ something must follow *before the acknowledgement*. And a short annex was forgiv
 sync wrote. `cases/zeroed-end-of-journal-goes-unseen` still shows it. It now erases the mark, which would otherwise be a race, and its control has the same damage 3 s later.
 With a reboot after 0.7 s, a real node refuses the keys, where it used to deny them.
 
-A later check of the fixes to the core found that an earlier copy of the journal goes unseen too, though the docs said that a replaced one shows. A copy from since the last
-checkpoint is just what a power cut at that time would have left: the later values lie in blocks that nothing names, as unsynced ones do. An older copy could be told by a
-mark that each checkpoint vouches for, but a mark may be torn, and a false alarm on all nodes at once stops the cluster. We only thought that through, and built nothing.
-`so_does_an_earlier_copy_in_its_place` in the store's `seal.rs` is expected to fail.
+The mark has since [moved to a file of its own](earlier-journal-goes-unseen.md).
 
 **Cost.** A block of the ring, two writes of 4 KiB a second under load, and one read for each annex and checkpoint. Release 0.3.0 skips the mark and the lengths, so
 there is no new format. The test `larger_batches_are_written_once` now counts the marks too.
 
-**Tests.** `so_does_the_loss_of_only_the_last_headers_once_the_log_has_been_marked` and `a_torn_mark_shows_no_loss` in the store's `seal.rs`;
+**Tests.** `so_does_the_loss_of_only_the_last_headers_once_the_log_has_been_marked` and `a_mark_that_is_torn_short_or_missing_shows_no_loss` in the store's `seal.rs`;
 `nor_does_an_annex_that_is_cut_short` and `a_file_that_was_cut_before_it_was_named_gets_no_headers_and_shows_no_loss` in its `annexes.rs`.

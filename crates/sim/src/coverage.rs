@@ -49,11 +49,11 @@ impl Coverage {
             let packed =
                 runs.iter().flat_map(|run| &run.parts).filter(|(at, _)| !(*at as u64).is_multiple_of(BLOCK_BYTES));
             self.add("disk: value packed into a shared block", packed.count() as u64);
-            let in_segments = runs.iter().filter(|run| run.region.file != FileId::Journal).flat_map(|run| &run.parts);
+            let in_segments = runs.iter().filter(|run| run.region.file.segment().is_some()).flat_map(|run| &run.parts);
             self.add("disk: header beside its blobs", in_segments.filter(|(_, part)| is_header(part)).count() as u64);
         }
         let is_priming =
-            |run: &Run| run.region.file != FileId::Journal && run.region.len_bytes > 0 && run.parts.is_empty();
+            |run: &Run| run.region.file.segment().is_some() && run.region.len_bytes > 0 && run.parts.is_empty();
         self.hit(match job {
             Job::Write(runs) if runs.iter().all(is_priming) => "disk: zeros ahead of the log",
             Job::Write(_) => "disk: write",

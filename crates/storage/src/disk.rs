@@ -30,6 +30,8 @@ pub struct SegmentId {
 pub enum FileId {
     /// The log's ordered headers.
     Journal,
+    /// How far the log has been synced.
+    Mark,
     Segment(SegmentId),
 }
 
@@ -244,6 +246,7 @@ impl fmt::Display for FileId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Journal => f.write_str("journal"),
+            Self::Mark => f.write_str("synced"),
             Self::Segment(SegmentId { number, kind: SegmentKind::Log }) => write!(f, "{number:08}.log"),
             Self::Segment(SegmentId { number, kind: SegmentKind::Sorted }) => write!(f, "{number:08}.sorted"),
         }
@@ -257,8 +260,12 @@ impl FileId {
         match name.split_once('.') {
             Some((number, "log")) => segment(number, SegmentKind::Log),
             Some((number, "sorted")) => segment(number, SegmentKind::Sorted),
-            _ => (name == "journal").then_some(Self::Journal),
+            _ => [Self::Journal, Self::Mark].into_iter().find(|file| file.to_string() == name),
         }
+    }
+
+    pub fn segment(self) -> Option<SegmentId> {
+        if let Self::Segment(id) = self { Some(id) } else { None }
     }
 }
 

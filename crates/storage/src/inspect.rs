@@ -67,11 +67,11 @@ impl Inspection {
     }
 
     fn check_files(&mut self, disk: &dyn Disk, last: &Checkpoint) -> Result<()> {
-        let (journal, values): (Vec<_>, Vec<_>) = disk.files()?.into_iter().partition(|it| it.file == FileId::Journal);
+        let (values, others): (Vec<_>, Vec<_>) = disk.files()?.into_iter().partition(|it| it.file.segment().is_some());
         self.value_files = values.len() as u64;
         self.value_file_bytes = values.iter().map(|info| info.backed_bytes).sum();
 
-        let journal_bytes = journal.first().map_or(0, |info| info.len_bytes);
+        let journal_bytes = others.iter().find(|it| it.file == FileId::Journal).map_or(0, |info| info.len_bytes);
         if journal_bytes < last.journal_bytes {
             self.note_fault(format_args!("the journal has {journal_bytes} of its {} bytes", last.journal_bytes));
         } else if seal::is_broken(disk, last)? {

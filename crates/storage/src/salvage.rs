@@ -99,7 +99,7 @@ impl Rebuild<'_> {
     pub fn run(mut self, files: &[FileInfo], held: &[Extent]) -> Result<Found> {
         let sizes = BTreeMap::from_iter(files.iter().filter_map(|info| match info.file {
             FileId::Segment(id) => Some((id, info.len_bytes as u32)),
-            FileId::Journal => None,
+            FileId::Journal | FileId::Mark => None,
         }));
         self.clear(Table::Claims)?;
         if self.loss.touches_table(Table::Items) {

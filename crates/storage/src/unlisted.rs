@@ -76,7 +76,7 @@ pub fn read_remnants<E: From<DiskError>>(
     }
     let segments = BTreeMap::from_iter(disk.files()?.into_iter().filter_map(|info| match info.file {
         FileId::Segment(id) => Some((id.number, id)),
-        FileId::Journal => None,
+        FileId::Journal | FileId::Mark => None,
     }));
     for row in index.view().range(Table::Unlisted, &[], None) {
         let (at, row) = row?;

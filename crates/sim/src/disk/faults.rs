@@ -100,7 +100,7 @@ impl Media {
         self.spoiled |= !damage.is_to_journal() && damage != Damage::Index;
         let target = match damage.is_to_journal() {
             true => Some(FileId::Journal),
-            false => dice.pick_any(self.files.keys().copied().filter(|&file| file != FileId::Journal)),
+            false => dice.pick_any(self.files_of_values()),
         };
         match (damage, target.and_then(|id| self.files.get_mut(&id))) {
             (Damage::Index, _) if !self.held.open.is_empty() && dice.chance(50) => {

@@ -110,7 +110,7 @@ impl Media {
     }
 
     pub fn files_of_values(&self) -> Vec<FileId> {
-        self.files.keys().copied().filter(|&file| file != FileId::Journal).collect()
+        self.files.keys().copied().filter(|file| file.segment().is_some()).collect()
     }
 
     /// The function says whether anything still keeps the index's tables as they are now.
@@ -151,7 +151,7 @@ impl Media {
     /// Whether the job writes a value where an older one lies.
     pub fn reuses_blocks(&self, job: &Job) -> bool {
         let Job::Write(runs) = job else { return false };
-        let mut regions = runs.iter().map(|run| &run.region).filter(|region| region.file != FileId::Journal);
+        let mut regions = runs.iter().map(|run| &run.region).filter(|region| region.file.segment().is_some());
         regions.any(|region| {
             let blocks = self.files.get(&region.file).and_then(|file| file.blocks.get(blocks_of(region)));
             blocks.into_iter().flatten().flatten().any(|bytes| !bytes.is_empty())

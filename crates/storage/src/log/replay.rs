@@ -3,7 +3,7 @@
 //! A torn end is dropped. So is everything from a damaged header on, but the caller is told. A failure that is not
 //! damage, such as a lack of memory or a header that can't be decoded, drops nothing: it is an error.
 
-use super::{annexes::LONGEST_HEADER_BYTES, groups::Groups};
+use super::{annexes::LONGEST_HEADER_BYTES, groups::Groups, mark};
 use crate::{
     Result,
     disk::{BLOCK_BYTES, Disk, DiskError, FileId, FileInfo, Job, Region, Run},
@@ -84,7 +84,7 @@ impl Found {
     }
 }
 
-/// Searches the journal, and then the annexes that it and the checkpoint name.
+/// Searches the journal and its mark, and then the annexes that it and the checkpoint name.
 pub fn find_batches(disk: &dyn Disk, last: &Checkpoint, files: &[FileInfo]) -> Result<Found> {
     let len_bytes = |file| Some(files.iter().find(|info| info.file == file)?.len_bytes / BLOCK_BYTES * BLOCK_BYTES);
     let journal_bytes = len_bytes(FileId::Journal).unwrap_or(0).min(last.journal_bytes);
@@ -95,6 +95,9 @@ pub fn find_batches(disk: &dyn Disk, last: &Checkpoint, files: &[FileInfo]) -> R
     };
     let mut found = Found::default();
     found.journal_headers = found.search(&read_journal()?, usize::MAX, last)?;
+    if let Some(mark) = read_regions(disk, vec![mark::REGION])?.remove(0) {
+        found.search(&mark, usize::MAX, last)?;
+    }
 
     let named = found.batches.values().filter_map(|batch| batch.annex).chain(last.annexes.iter().copied());
     let named = named.map(|annex| (annex.segment, annex.seen_bytes.unwrap_or(0))).sorted();

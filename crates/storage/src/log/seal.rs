@@ -1,7 +1,8 @@
 //! The journal's last block, which lies outside the ring and never changes.
 //!
 //! Zeros look like a journal with nothing in it, and only a witness knows better. After a reboot, it is the seal that
-//! shows a file that has been zeroed, overwritten or cut short. An earlier copy of the file has it too.
+//! shows a file that has been zeroed, overwritten or cut short. An earlier copy of the file has it too, and only the
+//! [mark](super::mark) shows that.
 
 use crate::{
     Result,
@@ -12,9 +13,9 @@ use bytes::Bytes;
 
 const BYTE: u8 = 0x5e;
 
-/// What is left for headers of a file of this length, beside the seal and the mark.
+/// What is left for headers of a file of this length, beside the seal.
 pub fn ring_bytes(journal_bytes: u64) -> u64 {
-    journal_bytes - 2 * BLOCK_BYTES
+    journal_bytes - BLOCK_BYTES
 }
 
 fn region(journal_bytes: u64) -> Region {

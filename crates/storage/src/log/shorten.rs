@@ -7,7 +7,7 @@ use crate::{
     model::Checkpoint,
 };
 
-/// Punches out the ring from `from_bytes` on. Its headers, the mark and the seal stay, so a replay finds what it would
+/// Punches out the ring from `from_bytes` on. Its headers and the seal stay, so a replay finds what it would
 /// have found. Blocks.
 pub fn give_back_now(disk: &dyn Disk, last: &Checkpoint, from_bytes: u64) -> Result<()> {
     let end_bytes = seal::ring_bytes(last.journal_bytes);

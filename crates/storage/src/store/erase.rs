@@ -314,10 +314,8 @@ impl Store {
     }
 
     fn overwrite_journal(&mut self, from: u64) -> Stage {
-        // The mark's block may once have been part of a ring.
-        let end_bytes = seal::ring_bytes(self.settings.journal_bytes) + BLOCK_BYTES;
+        let end_bytes = seal::ring_bytes(self.settings.journal_bytes);
         if from >= end_bytes {
-            self.mark = Default::default();
             self.start_step(Job::Compact);
             return Stage::SyncFolder;
         }

@@ -21,7 +21,10 @@ use crate::{
     index::{Frozen, Index},
     items::{Health, Items},
     jobs::{Chore, Jobs, Task, Written},
-    log::{Log, mark::Mark},
+    log::{
+        Log,
+        mark::{self, Mark},
+    },
     lookahead::Lookahead,
     model::{Checkpoint, Located, Record},
     read::{Found, Reading, Reads, Source},
@@ -92,7 +95,7 @@ impl Store {
         self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
         self.keep_index_in_its_room();
         let checkpointed = self.checkpoints.last().replay_from.batch;
-        self.mark.tick(now, self.log.journal(), self.settings.journal_bytes, checkpointed, &mut self.jobs);
+        self.mark.tick(now, self.log.journal(), checkpointed, &mut self.jobs);
         if !self.index_awaits_merge() {
             self.unlisted.tick(&mut self.index)?;
         }
@@ -163,7 +166,8 @@ impl Store {
             Task::Erase => self.finish_erasure_job(job, done)?,
             Task::Checkup => self.checkups.on_job(done, &mut self.checkpoints)?,
             Task::Squeeze => self.finish_squeeze(done.into_result())?,
-            Task::Drop | Task::Mark => done.into_result()?,
+            Task::Drop => done.into_result()?,
+            Task::Mark => mark::finish(done)?,
             Task::Measure(segment) => {
                 if done.into_regions()?[0].is_ok() {
                     self.log.on_measured(segment);

@@ -14,7 +14,7 @@ use crate::{
     index::Index,
     items::Health,
     log::{
-        Groups, Journal, Log,
+        Groups, Journal, Log, mark,
         replay::{Replayed, replay},
         seal, shorten,
     },
@@ -95,11 +95,7 @@ impl Store {
             last.scrub_from = Key::default();
         }
         if loss.hides_blobs() {
-            let numbers = files.iter().filter_map(|info| match info.file {
-                FileId::Segment(id) => Some(id.number + 1),
-                FileId::Journal => None,
-            });
-            last.kept_below = numbers.max();
+            last.kept_below = files.iter().filter_map(|info| Some(info.file.segment()?.number + 1)).max();
         }
         let unlisted = Unlisted::load(index.view(), last.kept_below)?;
         let space = Space::load(settings.clone(), index.view(), &files, &groups.held_extents(), last.kept_below)?;
@@ -157,6 +153,7 @@ impl Store {
             store.disk.run(Job::Punch(vec![Region { file, offset_bytes, len_bytes: unused_bytes }])).into_result()?;
         }
         store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
+        mark::finish(store.disk.run(mark::CREATE))?;
         if !store.is_sealed {
             store.disk.run(seal::write(store.settings.journal_bytes)).into_result()?;
             store.is_sealed = true;

@@ -77,7 +77,7 @@ fn after_a_reboot_neither_a_damaged_name_nor_a_missing_annex_passes_for_a_torn_e
 
 fn cut_the_segments(rig: &Rig, len_bytes: usize) {
     let mut image = rig.disk.image();
-    image.files.iter_mut().filter(|(file, _)| **file != FileId::Journal).for_each(|(_, it)| it.truncate(len_bytes));
+    image.files.iter_mut().filter(|(file, _)| file.segment().is_some()).for_each(|(_, it)| it.truncate(len_bytes));
 }
 
 #[test]

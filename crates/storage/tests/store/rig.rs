@@ -191,7 +191,7 @@ impl Rig {
             }
             for (id, job) in jobs {
                 if let Job::Write(runs) = &job {
-                    for run in runs.iter().filter(|run| run.region.file != FileId::Journal) {
+                    for run in runs.iter().filter(|run| run.region.file.segment().is_some()) {
                         self.count_write(run);
                     }
                 }

@@ -1,6 +1,6 @@
 //! Damage to the journal that leaves no broken header behind.
 
-use crate::rig::{MIB, Rig};
+use crate::rig::{Image, MIB, Rig};
 use oncekv_storage::{Inspection, Settings, disk::FileId};
 
 /// The journal has all of its puts.
@@ -51,9 +51,8 @@ fn so_does_the_loss_of_only_the_last_headers_once_the_log_has_been_marked() {
     }
 }
 
-/// A known issue. The copy has the seal, and its own mark, so it looks as a power cut at its time would have left it.
+/// The copy has the seal, and looks as a power cut at its time would have left it.
 #[test]
-#[should_panic(expected = "it went unseen")]
 fn so_does_an_earlier_copy_in_its_place() {
     let mut rig = with_puts();
     let earlier = rig.disk.image().files[&FileId::Journal].clone();
@@ -64,11 +63,31 @@ fn so_does_an_earlier_copy_in_its_place() {
 }
 
 #[test]
-fn a_torn_mark_shows_no_loss() {
+fn a_mark_that_is_torn_short_or_missing_shows_no_loss() {
+    let changes: [fn(&mut Image); 3] = [
+        |image| image.files.get_mut(&FileId::Mark).unwrap()[21] ^= 0x20,
+        |image| image.files.get_mut(&FileId::Mark).unwrap().clear(),
+        |image| _ = image.files.remove(&FileId::Mark),
+    ];
+    for change in changes {
+        let mut rig = with_puts();
+        rig.tick();
+        change(&mut rig.disk.image());
+        assert!(faults(&rig) == 0 && !reboot(&mut rig));
+    }
+}
+
+/// As when release 0.3.0, which leaves the file alone, has run in between.
+#[test]
+fn nor_does_one_from_an_earlier_run() {
     let mut rig = with_puts();
+    let before = rig.disk.image().clone();
+    assert!(rig.put(20..30, 5000));
     rig.tick();
-    damage(&rig, |all| *all.iter_mut().nth_back(2 * 4096 - 22).unwrap() ^= 0x20);
-    assert!(faults(&rig) == 0 && !reboot(&mut rig));
+    let mark = std::mem::replace(&mut *rig.disk.image(), before).files.remove(&FileId::Mark).unwrap();
+    assert!(!reboot(&mut rig));
+    rig.disk.image().files.insert(FileId::Mark, mark);
+    assert!(!reboot(&mut rig));
 }
 
 #[test]

@@ -1,0 +1,19 @@
+# An earlier copy of the journal went unseen
+
+**Found by** a later check of the fixes to the core.
+
+**How it showed.** A node's journal alone was replaced by an earlier copy, and its machine rebooted. A range with no other replica denied up to 30 s of writes, with the
+status HEALTHY.
+
+**Cause.** [The mark](journal-end-lost-unseen.md) of how far the log had been synced lay in the journal, and so went back with it.
+
+**Fix.** The mark has a file of its own, `synced`. Its bytes and its meaning are the same: it counts only with the salt of the last checkpoint, and one that is torn or
+missing says nothing. A start that has no room for the file goes on without it.
+
+**A wrong guess.** That such a copy is just what a power cut would have left. That holds only for what lies in the journal.
+
+**What stays.** A copy of both files from one moment, within one run. That is an old disk, as a copy of the whole folder is.
+
+**Cost.** A file of 4 KiB, and the ring has its block back. Release 0.3.0 ignores the file.
+
+**Tests.** `so_does_an_earlier_copy_in_its_place`, `a_mark_that_is_torn_short_or_missing_shows_no_loss` and `nor_does_one_from_an_earlier_run` in the store's `seal.rs`.
