@@ -14,6 +14,6 @@ missing says nothing. A start that has no room for the file goes on without it.
 
 **What stays.** A copy of both files from one moment, within one run. That is an old disk, as a copy of the whole folder is.
 
-**Cost.** A file of 4 KiB, and the ring has its block back. Release 0.3.0 ignores the file.
+**Cost.** A file of 8 KiB, and the ring has its block back. Release 0.3.0 ignores the file.
 
 **Tests.** `so_does_an_earlier_copy_in_its_place`, `a_mark_that_is_torn_short_or_missing_shows_no_loss` and `nor_does_one_from_an_earlier_run` in the store's `seal.rs`.

@@ -23,10 +23,7 @@ something must follow *before the acknowledgement*. And a short annex was forgiv
 | A mark in every batch's round of syncs | An annexed batch would sync two files again, and the last batch would still be unseen |
 | A second sync before each acknowledgement | It closes the window, and doubles every put's wait for the disk |
 
-**What stays open.** Damage to only the batches of the last 0.6 s before a power cut. The last batch's can't be told from a torn write by anything that the same
-sync wrote. `cases/zeroed-end-of-journal-goes-unseen` still shows it. It now erases the mark, which would otherwise be a race, and its control has the same damage 3 s later.
-With a reboot after 0.7 s, a real node refuses the keys, where it used to deny them.
-
+**What stayed open.** Damage to only the batches of the last 0.6 s before a power cut. [A sole voter now waits for the mark](lone-nodes-last-writes.md).
 The mark has since [moved to a file of its own](earlier-journal-goes-unseen.md).
 
 **Cost.** A block of the ring, two writes of 4 KiB a second under load, and one read for each annex and checkpoint. Release 0.3.0 skips the mark and the lengths, so

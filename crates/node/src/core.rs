@@ -160,6 +160,7 @@ impl Core {
 
     fn on_disk(&self, replicas: &mut Replicas, env: &mut Env, job: JobId, done: Done) -> Result<()> {
         let (synced, checkpointed) = (env.store.synced(), env.store.checkpointed());
+        let marked = env.store.marked();
         let batch_began = env.store.waiting_since().unwrap_or(env.now.moment);
         let awaited = match env.store.on_done(env.now.moment, job, done)? {
             Some(Finished::Read(values)) => self.services.feeds.with(|feeds| feeds.on_read(job, values)),
@@ -167,8 +168,10 @@ impl Core {
             None => None,
         };
         awaited.into_iter().for_each(|values| env.waiters.on_job(job, values));
-        if env.store.synced() > synced {
+        if env.store.synced() > synced || env.store.marked() > marked {
             replicas.on_synced();
+        }
+        if env.store.synced() > synced {
             self.services.metrics.time(|watch| watch.on_batch(env.now.moment, batch_began));
         }
         if env.store.checkpointed() > checkpointed {

@@ -64,7 +64,7 @@ pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
     }
     persist(replicas, env, range, VecDeque::new());
     if !replicas.holds.includes(range) {
-        replicas.at(range).group.on_synced(env.store.synced());
+        note_synced(replicas, env, range);
     }
     apply::apply_committed(replicas, env, range)?;
     persist(replicas, env, range, VecDeque::new());
@@ -88,6 +88,18 @@ pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> 
         }
     }
     Ok(())
+}
+
+/// A replica that makes a majority by itself has no peer to show it what damage has taken from its log's end. So its
+/// records count only once the log's mark would show that.
+fn note_synced(replicas: &mut Replicas, env: &mut Env, range: RangeId) {
+    let (id, store) = (env.id, env.store.writable(replicas.custody));
+    let group = &mut replicas.at(range).group;
+    let is_alone = group.range().has_quorum(|node| node == id);
+    group.on_synced(if is_alone { store.marked() } else { store.synced() });
+    if is_alone && !group.is_synced() {
+        store.hurry_mark();
+    }
 }
 
 /// Appends the group's new records to the log. `offered` has its writes, in the same order.

@@ -2,6 +2,7 @@
 
 use crate::{members, tell, time_to_write, version};
 use oncekv_sim::{Cluster, Damage, Media, Shape, secs};
+use oncekv_storage::disk::{BLOCK_BYTES, FileId, Job, Region, Run};
 use oncekv_types::{Error, Response, Version};
 
 fn lose_journal(cluster: &mut Cluster, node: usize) {
@@ -31,6 +32,29 @@ fn a_put_that_only_two_lost_journals_had_is_never_said_to_be_absent() {
         }
         // The checks at the end would miss the lost put.
         time_to_write(cluster, other, "k");
+    });
+}
+
+/// The machine loses power as soon as the put is acknowledged, and the block with its entry becomes zeros.
+#[test]
+fn nor_is_the_last_put_of_a_lone_node() {
+    tell(Shape { nodes: 1, founders: 1, ..Shape::default() }, |cluster| {
+        cluster.sleep(secs(35));
+        version(cluster.put(0, "the last", 500));
+        cluster.cut_power(0);
+        let mut media = cluster.machines[0].media();
+        let at = media.journal_blocks().iter().position(|block| block.windows(8).any(|it| it == b"the last")).unwrap();
+        let region = Region { file: FileId::Journal, offset_bytes: at as u64 * BLOCK_BYTES, len_bytes: BLOCK_BYTES };
+        media.perform(Job::Write(vec![Run { region, parts: Vec::new() }]));
+        drop(media);
+
+        cluster.start(0);
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.get(0, "the last"), Err(Error::Unavailable));
+        for rescue in cluster.preview_recovery().unwrap() {
+            assert_eq!(cluster.call(0, rescue.request()), Ok(Response::Done));
+        }
+        time_to_write(cluster, 0, "the last");
     });
 }
 

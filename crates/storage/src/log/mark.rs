@@ -2,47 +2,79 @@
 //!
 //! Each header says so too, but nothing follows the last ones, and after a reboot their loss would look like a torn
 //! write. The *mark* is a header with no notes and no number. It has a file of its own, so that it outlives an earlier
-//! copy of the journal too. It is written beside the batches, and none waits for it. One that is torn or missing says nothing.
+//! copy of the journal too. One that is torn or missing says nothing, so the file's two blocks take turns.
+//!
+//! It is written beside the batches. Only those who have no peer to remind them of a lost batch wait for it.
 
-use super::Journal;
+use super::{Log, Lsn};
 use crate::{
     Result,
-    disk::{BLOCK_BYTES, DiskError, Done, FileId, Job, Region, Run},
+    disk::{BLOCK_BYTES, Disk, DiskError, FileId, Job, Region, Run},
     jobs::{Jobs, Task},
     model::Batch,
 };
 use oncekv_types::Moment;
 use std::time::Duration;
 
-/// Each takes a write and a sync from the puts.
+/// Unless one is awaited. Each takes a write and a sync from the puts.
 const EVERY: Duration = Duration::from_millis(500);
 
-pub const REGION: Region = Region { file: FileId::Mark, offset_bytes: 0, len_bytes: BLOCK_BYTES };
-pub const CREATE: Job = Job::Create { file: FileId::Mark, len_bytes: BLOCK_BYTES };
+pub const FILE_BYTES: u64 = 2 * BLOCK_BYTES;
+
+pub fn blocks() -> [Region; 2] {
+    [0, BLOCK_BYTES].map(|offset_bytes| Region { file: FileId::Mark, offset_bytes, len_bytes: BLOCK_BYTES })
+}
 
 #[derive(Default)]
 pub struct Mark {
+    has_file: bool,
+    written: usize,
     batch: u64,
     next_at: Moment,
+    /// What the one on its way covers, and the last that is durable.
+    running: Option<Lsn>,
+    marked: Lsn,
+    awaited: Lsn,
 }
 
 impl Mark {
-    /// The batches up to `checkpointed` need none.
-    pub fn tick(&mut self, now: Moment, journal: &Journal, checkpointed: u64, jobs: &mut Jobs) {
-        let batch = journal.synced().batch;
-        if batch > self.batch.max(checkpointed) && now >= self.next_at && !jobs.any(|task| task == Task::Mark) {
-            jobs.start(write(journal), Task::Mark);
-            *self = Self { batch, next_at: now + EVERY };
+    /// A node does without marks if its start finds no room for the file. Blocks.
+    pub fn create(disk: &dyn Disk) -> Result<Self> {
+        match disk.run(Job::Create { file: FileId::Mark, len_bytes: FILE_BYTES }).into_result() {
+            Err(DiskError::Full) => Ok(Self::default()),
+            result => result.map(|()| Self { has_file: true, ..Self::default() }),
         }
     }
-}
 
-/// For the end of a mark's job. A node does without, for as long as there is no room for the file.
-pub fn finish(done: Done) -> Result<()> {
-    done.into_result().or_else(|error| if error == DiskError::Full { Ok(()) } else { Err(error) })
-}
+    /// The last record that a mark covers.
+    pub fn marked(&self, log: &Log) -> Lsn {
+        if self.has_file { self.marked } else { log.synced() }
+    }
 
-fn write(journal: &Journal) -> Job {
-    let mark = Batch { number: 0, synced: journal.synced().batch, notes: Vec::new(), annex: None, blobs_hash: None };
-    Job::Write(vec![Run { region: REGION, parts: vec![(0, mark.encode(journal.salt()))] }])
+    /// Has the next flush mark all that is synced now.
+    pub fn hurry(&mut self, log: &Log) {
+        self.awaited = log.synced();
+    }
+
+    /// The batches up to `checkpointed` need none.
+    pub fn tick(&mut self, now: Moment, log: &Log, checkpointed: u64) {
+        if log.journal().synced().batch > self.batch.max(checkpointed) && now >= self.next_at {
+            self.hurry(log);
+        }
+    }
+
+    pub fn flush(&mut self, now: Moment, log: &Log, jobs: &mut Jobs) {
+        if self.awaited <= self.marked(log) || self.running.is_some() {
+            return;
+        }
+        (self.batch, self.next_at, self.running) = (log.journal().synced().batch, now + EVERY, Some(log.synced()));
+        let mark = Batch { number: 0, synced: self.batch, notes: Vec::new(), annex: None, blobs_hash: None };
+        let run = Run { region: blocks()[self.written % 2], parts: vec![(0, mark.encode(log.journal().salt()))] };
+        jobs.start(Job::Write(vec![run]), Task::Mark);
+    }
+
+    pub fn on_written(&mut self) {
+        self.marked = self.running.take().expect("one was started");
+        self.written += 1;
+    }
 }

@@ -95,7 +95,7 @@ pub fn find_batches(disk: &dyn Disk, last: &Checkpoint, files: &[FileInfo]) -> R
     };
     let mut found = Found::default();
     found.journal_headers = found.search(&read_journal()?, usize::MAX, last)?;
-    if let Some(mark) = read_regions(disk, vec![mark::REGION])?.remove(0) {
+    for mark in read_regions(disk, mark::blocks().into())?.into_iter().flatten() {
         found.search(&mark, usize::MAX, last)?;
     }
 

@@ -13,6 +13,7 @@ use crate::{
     disk::{BLOCK_BYTES, DiskError, FileId, Job, JobId, Run, SegmentId, SegmentKind, Usage},
     index::Index,
     jobs::{Jobs, Task},
+    log::mark,
     model::{Extent, padded},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,7 +80,7 @@ impl Files {
     }
 
     pub fn used_bytes(&self, segments: &Segments) -> u64 {
-        segments.totals().backed as u64 + self.settings.journal_bytes + self.usage.index_bytes
+        segments.totals().backed as u64 + self.settings.journal_bytes + mark::FILE_BYTES + self.usage.index_bytes
     }
 
     /// What new files may still take. Negative if the index's reserve has been eaten into.

@@ -52,6 +52,16 @@ impl Store {
         self.log.synced()
     }
 
+    /// The loss of any record up to this one would show, even after a reboot.
+    pub fn marked(&self) -> Lsn {
+        self.mark.marked(&self.log)
+    }
+
+    /// Has [`Store::marked`] reach what is synced now as soon as it can.
+    pub fn hurry_mark(&mut self) {
+        self.mark.hurry(&self.log);
+    }
+
     /// Whether too much waits for the disk, with `more_bytes` that are about to. Callers then stop appending.
     pub fn is_backlogged(&self, more_bytes: u64) -> bool {
         self.log.is_backlogged(more_bytes, self.budget.window_bytes())

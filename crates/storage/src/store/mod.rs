@@ -21,10 +21,7 @@ use crate::{
     index::{Frozen, Index},
     items::{Health, Items},
     jobs::{Chore, Jobs, Task, Written},
-    log::{
-        Log,
-        mark::{self, Mark},
-    },
+    log::{Log, mark::Mark},
     lookahead::Lookahead,
     model::{Checkpoint, Located, Record},
     read::{Found, Reading, Reads, Source},
@@ -95,7 +92,7 @@ impl Store {
         self.disk.pace_index(self.budget.index_bytes_per_s().filter(|_| !self.awaits_checkpoint()));
         self.keep_index_in_its_room();
         let checkpointed = self.checkpoints.last().replay_from.batch;
-        self.mark.tick(now, self.log.journal(), checkpointed, &mut self.jobs);
+        self.mark.tick(now, &self.log, checkpointed);
         if !self.index_awaits_merge() {
             self.unlisted.tick(&mut self.index)?;
         }
@@ -113,6 +110,7 @@ impl Store {
         let look_ahead =
             |keys: &[&_], jobs: &mut _, task| self.lookahead.start(&self.index, index_bytes, keys, jobs, task);
         self.log.start_batches(now, is_behind, &mut self.budget, &mut self.space, &mut self.jobs, look_ahead);
+        self.mark.flush(now, &self.log, &mut self.jobs);
         self.erase()?;
         self.checkups.flush(now, self.settings.journal_bytes, self.checkpoints.last().number, &mut self.jobs);
         self.clean(Cleanup::flush);
@@ -167,7 +165,7 @@ impl Store {
             Task::Checkup => self.checkups.on_job(done, &mut self.checkpoints)?,
             Task::Squeeze => self.finish_squeeze(done.into_result())?,
             Task::Drop => done.into_result()?,
-            Task::Mark => mark::finish(done)?,
+            Task::Mark => done.into_result().map(|()| self.mark.on_written())?,
             Task::Measure(segment) => {
                 if done.into_regions()?[0].is_ok() {
                     self.log.on_measured(segment);

@@ -14,7 +14,8 @@ use crate::{
     index::Index,
     items::Health,
     log::{
-        Groups, Journal, Log, mark,
+        Groups, Journal, Log,
+        mark::Mark,
         replay::{Replayed, replay},
         seal, shorten,
     },
@@ -153,7 +154,7 @@ impl Store {
             store.disk.run(Job::Punch(vec![Region { file, offset_bytes, len_bytes: unused_bytes }])).into_result()?;
         }
         store.disk.run(Job::Create { file: FileId::Journal, len_bytes: store.settings.journal_bytes }).into_result()?;
-        mark::finish(store.disk.run(mark::CREATE))?;
+        store.mark = Mark::create(&*store.disk)?;
         if !store.is_sealed {
             store.disk.run(seal::write(store.settings.journal_bytes)).into_result()?;
             store.is_sealed = true;

@@ -91,6 +91,22 @@ fn nor_does_one_from_an_earlier_run() {
 }
 
 #[test]
+fn a_torn_mark_leaves_the_one_before() {
+    for torn in [0, 4096] {
+        let mut rig = with_puts();
+        for number in 20..22 {
+            assert!(rig.put([number], 5000));
+            rig.store.hurry_mark();
+            rig.settle();
+            assert_eq!(rig.store.marked(), rig.store.synced());
+        }
+        rig.disk.image().files.get_mut(&FileId::Mark).unwrap()[torn..][..512].fill(7);
+        damage(&rig, |all| all[20 * 4096..MIB as usize].fill(0));
+        assert!(reboot(&mut rig));
+    }
+}
+
+#[test]
 fn an_inspection_misses_no_batch_that_the_witness_knows() {
     let rig = with_puts();
     assert_eq!(faults(&rig), 0);
