@@ -24,4 +24,5 @@ file has no marks until its next start.
 | 150 KB, 16 clients | 11.0, 16.2 | 15.7, 18.7 | 1.02 | 1.04 |
 
 **Tests.** `nor_is_the_last_put_of_a_lone_node` in the stories' `gaps.rs`, and `a_torn_mark_leaves_the_one_before` in the store's `seal.rs`. They replace the case
-`zeroed-end-of-journal-goes-unseen`. That case also erased the mark, but only to stand for one that had not been written yet. With the journal alone damaged, as it first was, it passes.
+`zeroed-end-of-journal-goes-unseen`, which now passes unchanged. `so_it_does_after_power_cuts_under_load` in `sole_voters.rs` looks for false alarms, since random seeds begin with
+three nodes or more.

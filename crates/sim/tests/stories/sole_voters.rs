@@ -78,3 +78,19 @@ fn a_single_node_serves_soon_after_a_reboot() {
         assert_eq!(version(cluster.get(0, "k")), written);
     });
 }
+
+/// Whatever a power cut leaves of the log's mark must not pass for a loss, which only `recover` would end.
+#[test]
+fn so_it_does_after_power_cuts_under_load() {
+    tell(Shape { nodes: 1, founders: 1, ..Shape::tiny() }, |cluster| {
+        for _ in 0..10 {
+            cluster.set_load(Some(Load { gap: ms(1)..ms(4), write_percent: 80, ..Load::default() }));
+            let time = ms(cluster.dice.within(1..800));
+            cluster.sleep(time);
+            cluster.cut_power(0);
+            cluster.set_load(None);
+            cluster.start(0);
+            time_to_write(cluster, 0, "other");
+        }
+    });
+}

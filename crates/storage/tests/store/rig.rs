@@ -54,7 +54,7 @@ impl Memory {
 
 impl Disk for Memory {
     fn run(&self, job: Job) -> Done {
-        let Image { files, rows, index_bytes, .. } = &mut *self.image();
+        let Image { files, rows, index_bytes, is_full, .. } = &mut *self.image();
         match job {
             Job::Write(runs) => {
                 for run in runs {
@@ -73,6 +73,7 @@ impl Disk for Memory {
                 });
                 return Done::Read(read.collect());
             }
+            Job::Create { file, .. } if *is_full && !files.contains_key(&file) => return Done::Failed(DiskError::Full),
             Job::Create { file, len_bytes } => files.entry(file).or_default().resize(len_bytes as usize, 0),
             Job::Punch(regions) => regions.iter().for_each(|region| {
                 files.get_mut(&region.file).unwrap()[region.offset_bytes as usize..][..region.len_bytes as usize]

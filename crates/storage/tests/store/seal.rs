@@ -90,6 +90,25 @@ fn nor_does_one_from_an_earlier_run() {
     assert!(!reboot(&mut rig));
 }
 
+/// As when a folder of release 0.3.0 is opened on a full file system.
+#[test]
+fn a_store_with_no_room_for_the_mark_does_without_until_its_next_start() {
+    let mut rig = with_puts();
+    rig.disk.image().files.remove(&FileId::Mark);
+    for is_full in [true, false] {
+        rig.checkpoint();
+        rig.disk.image().is_full = is_full;
+        assert!(!reboot(&mut rig));
+        rig.disk.image().is_full = false;
+        rig.tick();
+        assert!(rig.put([20], 5000));
+        rig.store.hurry_mark();
+        rig.settle();
+        assert_eq!(rig.store.marked(), rig.store.synced());
+        assert_eq!(rig.disk.image().files.contains_key(&FileId::Mark), !is_full);
+    }
+}
+
 #[test]
 fn a_torn_mark_leaves_the_one_before() {
     for torn in [0, 4096] {
