@@ -14,6 +14,9 @@
 the keys that none of those touches, on the word of a majority as before. Only its own reads use this, so nothing new is sent, and it works beside
 release 0.3.0. A delete waits, and then gets 429, while the members that take entries make no majority. A follower that is catching up makes no leader stand aside.
 
+`status` went on saying that such ranges "refuse reads and writes". The coordinator doesn't know whether a lagging replica confirms reads, and a leader that tells it would
+need a new field. So the verdict now says what holds for every unavailable range: it refuses writes, and may refuse reads.
+
 **What stays open.** Deletes, and reads of a key whose last write was under way as the node died. An inherited change of members or bounds blocks all of a range's reads.
 
 A delete has to be durable on two nodes, and n3 is the only second one. We thought these through, and built none:

@@ -60,7 +60,7 @@ function verdict(status) {
   const of = (ranges) => `${count(ranges)} of ${count(status.ranges)} ranges`;
   if (status.health === "healthy") return "Healthy: every range has a leader and all its replicas";
   if (status.health === "unavailable" && !status.ranges_unavailable) return "Unavailable: some values have no intact copy";
-  if (status.health === "unavailable") return `Unavailable: ${of(status.ranges_unavailable)} refuse reads and writes`;
+  if (status.health === "unavailable") return `Unavailable: ${of(status.ranges_unavailable)} refuse writes, and may refuse reads`;
   if (status.ranges_refusing_puts) return `Degraded: ${of(status.ranges_refusing_puts)} refuse puts`;
   if (status.nodes.some((node) => node.up && node.metrics.front_ends.requests.out_of_space)) {
     return "Degraded: large puts find no space";

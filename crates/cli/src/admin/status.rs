@@ -73,7 +73,7 @@ fn verdict(status: &ClusterStatus) -> String {
             )
         }
         (Health::Unavailable, ..) => {
-            format!("UNAVAILABLE: {} of {ranges} refuse reads and writes{short}", status.ranges_unavailable)
+            format!("UNAVAILABLE: {} of {ranges} refuse writes, and may refuse reads{short}", status.ranges_unavailable)
         }
         (Health::Degraded, _, refusing @ 1..) => format!("DEGRADED: {refusing} of {ranges} refuse puts{short}"),
         _ if status.has_just_refused_puts() => format!("DEGRADED: {ranges}; large puts find no space{short}"),
