@@ -134,7 +134,8 @@ impl Reports {
                         false => reporter.drop_range(replica.range().id),
                     }
                 }
-                let unled = replicas.iter().filter(|it| !it.group().has_able_leader(&env.peers));
+                let unled =
+                    replicas.iter().filter(|it| !it.group().has_able_leader(&env.peers) && !it.is_being_forced());
                 reporter.set_unled(unled.map(|replica| replica.range().clone()).collect());
                 write(reporter, metrics)
             })

@@ -9,7 +9,7 @@ use super::{
     standing::{Standing, Title},
     watchers::Watchers,
 };
-use oncekv_replication::{Command, Group};
+use oncekv_replication::{Command, Group, Surroundings};
 use oncekv_types::{
     AsOf, Descriptor, Generation, Key, LogIndex, Moment, NodeId, Order, Position, Role, Route, Span, Term, Unique,
     Version,
@@ -305,6 +305,11 @@ impl Replica {
         }
     }
 
+    /// For a leader: whether a majority takes entries. Otherwise a new one would wait in the log with no limit.
+    pub fn majority_takes_entries(&self, around: &impl Surroundings) -> bool {
+        self.range().has_quorum(|node| around.is_able(node) && !self.group.is_catching_up(node))
+    }
+
     /// Its part in confirming a read of the span that is served here.
     pub fn read_state_for(&self, span: &Span) -> Option<ReadState> {
         self.group.own_read_state(|position, command| self.may_change(span, position, command))
@@ -319,6 +324,11 @@ impl Replica {
                 _ => None,
             },
         )
+    }
+
+    /// Whether an operator has made it, and a crash could still undo that. No other node may hear of it until then.
+    pub fn is_being_forced(&self) -> bool {
+        matches!(self.phase, Phase::AwaitingCheckpoint { forced: true, .. })
     }
 
     pub fn is_to_be_halved(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use super::{
     apply,
-    replica::{Phase, Replica},
+    replica::Replica,
     table::{Notice, Replicas},
     watchers::Fate,
 };
@@ -59,7 +59,7 @@ pub fn settle_dirty(replicas: &mut Replicas, env: &mut Env) -> Result<()> {
 
 /// Writes, applies and sends all that the replica can.
 pub(super) fn settle(replicas: &mut Replicas, env: &mut Env, range: RangeId) -> Result<()> {
-    if let None | Some(Phase::AwaitingCheckpoint { forced: true, .. }) = replicas.get(range).map(|own| own.phase()) {
+    if replicas.get(range).is_none_or(Replica::is_being_forced) {
         return Ok(());
     }
     persist(replicas, env, range, VecDeque::new());

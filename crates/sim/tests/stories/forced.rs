@@ -3,8 +3,10 @@
 use crate::{fill, members, route, tell, time_to_write, version};
 use oncekv_placement::rescue::{self, Rescue};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
+use oncekv_storage::disk::Job;
 use oncekv_types::{Descriptor, Epoch, Error, Format, Key, Order, RangeId, Request, Response, Route, Span, Term};
-use oncekv_wire::{Message, Reply};
+use oncekv_wire::{Message, Op, Reply};
+use std::{cell::RefCell, rc::Rc};
 
 /// Leaves node 0 with two empty companions, and returns the preview.
 fn lose_two_of_three(cluster: &mut Cluster) -> Vec<Rescue> {
@@ -37,6 +39,42 @@ fn one_recovery_is_enough_though_the_power_is_cut_just_after_each_range() {
             cluster.start(0);
         }
         assert_eq!(cluster.get(0, &Load::key(0)), Err(Error::Unavailable));
+        [1, 2].into_iter().for_each(|node| cluster.take_over(node));
+        assert_eq!(cluster.wait_until_healthy().keys, 24);
+    });
+}
+
+/// After a power cut, placement could be left with the route of a range that no node has.
+#[test]
+fn placement_hears_of_no_forced_range_before_it_is_durable() {
+    tell(Shape::tiny(), |cluster| {
+        let rescues = lose_two_of_three(cluster);
+        let (last, others) = rescues.split_last().unwrap();
+        others.iter().for_each(|rescue| assert_eq!(cluster.call(0, force(rescue)), Ok(Response::Done)));
+        cluster.sleep(secs(10));
+        // Placement goes to another node, so that the reports are messages.
+        cluster.script.orders = Some(Vec::new());
+        cluster.kill(0);
+        cluster.sleep(secs(3));
+        cluster.start(0);
+        cluster.sleep(secs(3));
+
+        let reported = Rc::new(RefCell::new(Vec::new()));
+        let (seen, span) = (reported.clone(), last.range.span.clone());
+        cluster.script.censor = Some(Box::new(move |from, _, message| {
+            if let (0, Message::Call { op: Op::Report(report), .. }) = (from, message) {
+                seen.borrow_mut().push(report.unled.iter().find(|it| it.span == span).map(|it| it.id));
+            }
+            false
+        }));
+        cluster.script.drag =
+            Some(Box::new(|node, job| secs(if node == 0 && matches!(job, Job::Commit(_)) { 4 } else { 0 })));
+        let forcing = cluster.submit(0, force(last));
+        cluster.sleep(secs(3));
+        let reported = reported.take();
+        assert!(!reported.is_empty() && reported.iter().flatten().all(|&id| id == last.range.id), "{reported:?}");
+        cluster.script = Default::default();
+        assert_eq!(cluster.wait(forcing), Ok(Response::Done));
         [1, 2].into_iter().for_each(|node| cluster.take_over(node));
         assert_eq!(cluster.wait_until_healthy().keys, 24);
     });
