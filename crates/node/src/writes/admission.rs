@@ -263,8 +263,8 @@ impl Round {
         }
         let short_index = env.short_index_in(replica.range()).filter(|_| *range != RangeId::SYSTEM);
         let Some(stored_bytes) = command.stored_bytes() else {
-            // It goes past puts that are stuck. But without a majority that takes entries it would only pile up in the log.
-            if !replica.range().has_quorum(|node| env.peers.is_able(node) && !replica.group().is_catching_up(node)) {
+            // It goes past puts that are stuck.
+            if !replica.majority_takes_entries(&env.peers) {
                 return Verdict::Wait(Limit::Followers);
             }
             return match short_index.is_none_or(|short| fits_short_index(env, command, short)) {

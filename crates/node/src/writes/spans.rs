@@ -18,7 +18,7 @@ use futures_channel::oneshot::Receiver;
 use oncekv_replication::{Command, SpanDeletion};
 use oncekv_storage::{Result, View};
 use oncekv_types::{
-    DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, Request, Response, Span, Step, checksum,
+    DeleteSpan, Descriptor, Error, Key, Limit, Moment, Position, RangeId, Request, Response, Span, Step, checksum,
 };
 use oncekv_wire::Op;
 use std::{
@@ -61,6 +61,7 @@ async fn take_step(cx: &Cx, delete: DeleteSpan, permit_has_lapsed: impl Fn(Momen
         Break(first) => return Ok(first),
         Continue(plan) => plan,
     };
+    await_followers(cx, plan.range.id).await?;
     // Nothing waits between these checks and the proposal.
     let SpanDeletion { step, idempotency_key, .. } = &plan.deletion;
     if cx.env(|env| lost_receipts::may_include(env, &plan.range, &step.start, idempotency_key))? {
@@ -150,6 +151,18 @@ async fn await_room(cx: &Cx, start: &Key) -> Served<Room> {
         }
     }
     Err(Error::Overloaded(Limit::Space).into())
+}
+
+/// A majority that confirms a read may yet be unable to store the step.
+async fn await_followers(cx: &Cx, range: RangeId) -> Served<()> {
+    let deadline = cx.now() + ROOM_WITHIN;
+    while cx.with(|replicas, env| replicas.get(range).is_some_and(|own| !own.majority_takes_entries(&env.peers))) {
+        if cx.now() >= deadline {
+            return Err(Error::Overloaded(Limit::Followers).into());
+        }
+        cx.tick().await;
+    }
+    Ok(())
 }
 
 /// The first step, and the part of it that has keys.

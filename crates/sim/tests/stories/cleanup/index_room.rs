@@ -2,7 +2,9 @@
 
 use crate::{fill, index_loss::items, members, tell, version};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
-use oncekv_types::{Answer, Change, Error, Key, Limit, PageSize, Request, Response, Scan, Space, Span, Version, Write};
+use oncekv_types::{
+    Answer, Change, DeleteSpan, Error, Key, Limit, PageSize, Request, Response, Scan, Space, Span, Version, Write,
+};
 use oncekv_wire::{Message, Op};
 use std::time::Duration;
 
@@ -311,6 +313,21 @@ fn a_replica_with_no_room_to_catch_up_still_confirms_reads() {
             give_room(cluster, 2);
         });
     }
+}
+
+/// In the log it would wait for as long as the third stays dead, and a restart would make it block the keys' reads.
+#[test]
+fn nor_is_a_prefix_delete_proposed_beside_it() {
+    tell(splits_by_size(), |cluster| {
+        let (whole, written) = partial_copy_beside_a_dead_node(cluster, 0);
+        let span = Span::prefix(Key::new(Space::User, "a"));
+        let delete = DeleteSpan { span, idempotency_key: "once".into(), permit: None, expiry: None };
+        assert!(cluster.call(whole, Request::DeleteSpan(delete)).is_err());
+        cluster.sleep(secs(60));
+        give_room(cluster, 2);
+        cluster.sleep(secs(20));
+        assert_eq!(version(cluster.get(whole, "a0")), written[0]);
+    });
 }
 
 /// A known issue. Only the one whole replica could store it.
