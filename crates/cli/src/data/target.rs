@@ -37,7 +37,13 @@ pub struct NewFile {
 
 /// `None` if there is no such file.
 fn open(folder: &OwnedFd, name: &OsStr, access: OFlags) -> io::Result<Option<File>> {
-    match openat(folder, name, access | OFlags::NOFOLLOW | OFlags::NONBLOCK, Mode::empty()) {
+    let open_with = |flags| openat(folder, name, access | OFlags::NOFOLLOW | flags, Mode::empty());
+    // It waits for no pipe that has taken the name, but for the holder of a lease, whom the kernel gives 45 s.
+    let opened = match open_with(OFlags::NONBLOCK) {
+        Err(Errno::WOULDBLOCK) => open_with(OFlags::empty()),
+        opened => opened,
+    };
+    match opened {
         Err(Errno::NOENT) => Ok(None),
         Err(Errno::ACCESS) if access == OFlags::RDONLY => open(folder, name, OFlags::WRONLY),
         file => Ok(Some(file?.into())),

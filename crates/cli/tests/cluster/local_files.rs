@@ -217,3 +217,22 @@ fn a_slow_cp_keeps_its_scan_moving_and_can_be_interrupted() {
     let (count, last) = (said.lines().count(), said.lines().last().unwrap());
     assert!(count < KEYS * 3 / 4 && last.contains("interrupted"), "{count} lines, and then: {last}");
 }
+
+#[test]
+fn a_download_waits_for_a_files_lease_to_be_given_up() {
+    const HOLDER: &str = "import fcntl, signal
+file = open('shared')
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print(flush=True)
+signal.sigtimedwait([signal.SIGIO], 60)";
+    let cluster = Cluster::start("--nodes 1");
+    cluster.write("shared", "old");
+    cluster.node(1).put("k", "new");
+    let mut python = Command::new("python3");
+    let mut holder = python.args(["-c", HOLDER]).current_dir(cluster.path("")).stdout(Stdio::piped()).spawn().unwrap();
+    holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    cluster.run("get k shared").text();
+    holder.wait().unwrap();
+    assert_eq!(cluster.read("shared"), "new");
+}
