@@ -105,11 +105,8 @@ impl Caller {
         self.clock.state().due = Due::At(Instant::now() + ANSWER_WITHIN);
     }
 
-    pub(crate) async fn in_time<F: Future>(
-        &self,
-        is_read: bool,
-        answer: impl FnOnce() -> F,
-    ) -> Result<F::Output, Error> {
+    /// As [`in_time`].
+    pub async fn in_time<F: Future>(&self, is_read: bool, answer: impl FnOnce() -> F) -> Result<F::Output, Error> {
         tokio::select! {
             biased;
             answer = answer() => Ok(answer),

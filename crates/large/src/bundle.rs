@@ -4,7 +4,7 @@
 //! seal it. The manifest's write has the sealed record as its [`Guard`], so one that stalls any later is refused.
 
 use crate::{
-    BundleId, KeepAlive, Large, Manifest, Run,
+    BundleId, KeepAlive, Large, MAX_PUT_BYTES, Manifest, Run,
     calls::{Store, not_applied, patiently},
     layout::{self, Phase, Record, Summary},
     write::PATIENCE,
@@ -47,7 +47,14 @@ impl Draft {
 
     pub fn staged(self, manifest: Manifest, caller: Caller) -> Staged {
         let (store, bundle) = (self.store.clone(), self.bundle);
-        Staged(Stage::Pieces(Box::new(Pieces { store, caller, bundle, manifest, draft: Some(self) })))
+        Staged(Stage::Pieces(Box::new(Pieces {
+            store,
+            caller,
+            bundle,
+            manifest,
+            draft: Some(self),
+            is_unhurried: false,
+        })))
     }
 }
 
@@ -74,6 +81,7 @@ struct Pieces {
     bundle: BundleId,
     manifest: Manifest,
     draft: Option<Draft>,
+    is_unhurried: bool,
 }
 
 impl Staged {
@@ -88,6 +96,14 @@ impl Staged {
     /// A stored value, with no piece copied. It must go to the same key, on the condition of the same version.
     pub fn same_as(found: Download) -> Self {
         Self(Stage::Same(found))
+    }
+
+    /// For a request whose answer begins in time anyway. It gets more time as its pieces are listed.
+    pub fn unhurried(mut self) -> Self {
+        if let Stage::Pieces(pieces) = &mut self.0 {
+            pieces.is_unhurried = true;
+        }
+        self
     }
 
     /// Has `write` put the value at its key, and gives what that gave. `is_unknown` picks out the failures after which
@@ -140,7 +156,10 @@ impl Pieces {
                     *stored.entry(run).or_default() += item.size_bytes();
                 }
             }
-            self.caller.renew_time();
+            // No fixed time would do for a million pieces.
+            if self.is_unhurried || self.manifest.size_bytes() > MAX_PUT_BYTES {
+                self.caller.renew_time();
+            }
         }
         Ok(stored)
     }
@@ -203,7 +222,7 @@ impl Large {
     /// The value that these runs of a bundle make up.
     pub fn stage(&self, bundle: BundleId, manifest: Manifest) -> Staged {
         let (store, caller) = (self.store.clone(), self.caller.clone());
-        Staged(Stage::Pieces(Box::new(Pieces { store, caller, bundle, manifest, draft: None })))
+        Staged(Stage::Pieces(Box::new(Pieces { store, caller, bundle, manifest, draft: None, is_unhurried: false })))
     }
 
     /// The seal that the bundle has now, unless its manifest has been written.

@@ -142,7 +142,7 @@ impl Call<'_> {
                 target.watching(target.large.receive(&target.key, body, digests)).await.map_err(error::bad_copy)?
             }
         };
-        Ok((staged, digests.finish()))
+        Ok((staged.unhurried(), digests.finish()))
     }
 
     async fn commit<T, F: Future<Output = S3Result<T>>>(

@@ -1,7 +1,8 @@
 //! A forced recovery sets some ranges back and not others, so a manifest, its record and its pieces may disagree.
 
 use super::{KEYS, SIZE, world::*};
-use oncekv_large::{Audit, CommitError, Manifest, collect_now};
+use oncekv_gate::Caller;
+use oncekv_large::{Audit, CommitError, MAX_PUT_BYTES, Manifest, Run, collect_now};
 use oncekv_types::{Change, Condition, Error, Format, Key, Outlook, Space, Span};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -147,5 +148,26 @@ async fn a_put_that_has_lost_any_piece_on_its_way_replaces_nothing() {
         let refusal = node.commit(staged, Condition::default(), None).await;
         assert!(matches!(refusal, Err(CommitError::Lost(_))), "{refusal:?}");
         assert_eq!(node.get().await, "earlier");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_huge_value_gets_more_time_to_list_its_pieces() {
+    for is_huge in [false, true] {
+        let (node, caller) = (Process::alone(), Caller::default());
+        let large = node.request(caller.clone());
+        let (bundle, mut runs) = (large.open_bundle(&key(), &key()).await.unwrap(), Vec::new());
+        for id in 0..100 {
+            runs.push(large.write_bytes(&key(), bundle, id, "text".into()).await.unwrap());
+        }
+        // Only the whole listing can show that this run is lost.
+        runs.extend(Run::parse(&format!("100-{}-0", if is_huge { MAX_PUT_BYTES } else { 1 })));
+        node.store().delay(Duration::from_secs(4));
+        let commit = || node.commit(large.stage(bundle, Manifest { runs }), Condition::default(), None);
+        match caller.in_time(false, commit).await {
+            Ok(Err(CommitError::Lost(_))) if is_huge => {}
+            Err(Error::OutcomeUnknown) if !is_huge => {}
+            other => panic!("{other:?}"),
+        }
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     once::{Target, is_passing},
 };
 use base64::prelude::*;
-use futures_util::{StreamExt, TryStreamExt, future::ready};
+use futures_util::{StreamExt, TryStreamExt, future::ready, stream};
 use oncekv_access::Role;
 use oncekv_gate::{Caller, Download};
 use oncekv_large::{CommitError, Content, Digest, MAX_LARGE_BYTES, Manifest, Run, Staged, size_bytes};
@@ -27,6 +27,7 @@ use std::collections::BTreeSet;
 const MIN_PART_BYTES: u64 = 5 << 20;
 /// The most that a completion reads for a checksum, since it has to answer in time. Release 0.1.0 had no larger objects.
 const MAX_READ_BYTES: u64 = 16 << 20;
+const DROPS_AT_ONCE: usize = 128;
 
 type Parts = Vec<(Key, Item)>;
 
@@ -189,14 +190,12 @@ impl Call<'_> {
     async fn drop_lost_parts(&self, parts: &Parts, lost: &[Run]) -> S3Result {
         let lost: BTreeSet<String> = lost.iter().map(Run::to_string).collect();
         let is_lost = |(_, part): &&(Key, Item)| part.attributes.get(RUN).is_some_and(|run| lost.contains(run));
-        for (key, part) in parts.iter().filter(is_lost) {
-            let dropped =
-                self.target(key.clone(), None).write(0, Change::Delete, Condition::version(part.version)).await;
-            // The completion has not been tried.
-            dropped.map_err(|_| failed(Error::Unavailable))?;
-            self.caller.renew_time();
-        }
-        Ok(())
+        let lost = Vec::from_iter(parts.iter().filter(is_lost).map(|(key, part)| (key.clone(), part.version)));
+        let drops = stream::iter(lost).map(|(key, version)| async move {
+            self.target(key, None).write(0, Change::Delete, Condition::version(version)).await.map(drop)
+        });
+        // The completion has not been tried.
+        drops.buffer_unordered(DROPS_AT_ONCE).try_collect().await.map_err(|_| failed(Error::Unavailable))
     }
 
     /// The parts that the client named, if they are as it says and make an object that we can keep.
