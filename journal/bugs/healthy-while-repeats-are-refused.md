@@ -1,11 +1,14 @@
-# The status says HEALTHY while a recovered range refuses keyed writes (open)
+# The status said HEALTHY while a recovered range refused keyed writes
 
 **Found by** a later check of the fixes to the operator's tools. No release had it.
 
-**How it shows.** For about 220 s after `recover`, keyed puts on a single node got 503 with "no majority can be reached". `status` said `HEALTHY`.
+**How it showed.** For about 220 s after `recover`, keyed puts on a single node got 503 with "no majority can be reached". `status` said `HEALTHY`.
 
-**The cause.** [The refusal](repeat-whose-receipt-all-lost.md) is a plain `Unavailable`, and no report to placement carries it.
+**Cause.** [The refusal](repeat-whose-receipt-all-lost.md) was a plain `Unavailable`, and no report to placement carried it.
 
-**What was done.** `recover` now warns of it. A reason of its own for the 503, and a field in the reports, have not been tried.
+**Fix.** A node's figures count such ranges among those that it leads. The status is then `DEGRADED`, and says why and for how long. The refusal has a reason of its own, `lost_outcomes`.
+It is one of the limits that a write may meet, so it is a 429, or S3's `SlowDown`, which every client already tries again.
 
-**Test.** `the_status_shows_that_a_merged_range_refuses_keyed_writes` is expected to fail.
+**Cost.** A new number for an error, in format 4. Until the upgrade is finished the refusal is the old 503.
+
+**Test.** `the_status_shows_that_a_merged_range_refuses_keyed_writes`.

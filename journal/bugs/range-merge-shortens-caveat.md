@@ -6,10 +6,11 @@
 
 **Cause.** A caveat is filed as an anonymous receipt, under one name in each range, and the upper range's were copied over the lower's.
 
-**Fix.** The merged range keeps the later time.
+**A first fix.** The merged range kept the later time, but the upper one's mark of age, since replicas of release 0.3.0 must remove the row in the same step. We feared that it could then go early.
+A story could not show that: a merged range waits for the later of its two next rounds of ageing.
 
-**What stays open.** The row keeps the upper one's mark of age, since replicas of release 0.3.0 must remove it in the same step. If that caveat is from an earlier recovery, the row can still go before its time.
+**Fix.** A caveat now [ends by that mark](repeat-whose-receipt-all-lost.md), and has no time to choose. A range absorbs no other while its own caveat holds, so merging copies rows as 0.3.0 does.
 
-**Cost.** None.
+**Cost.** Such a merge waits six minutes.
 
-**Test.** `merging_ranges_keep_the_later_caveat` checks only the choice. No story shows the bug.
+**Test.** `nor_does_the_older_caveat_of_a_neighbour`.

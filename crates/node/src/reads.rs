@@ -110,8 +110,8 @@ pub async fn receipt(cx: &Cx, key: Key, idempotency_key: String) -> Served<Respo
     confirm(cx, &Span { start: key.clone(), end: key.successor() }).await?;
     cx.with(|replicas, env| {
         let range = replicas.serving(&key).ok_or_else(|| env.elsewhere(&key))?.range();
-        if lost_receipts::may_include(env, range, &key, &idempotency_key)? {
-            return Err(Error::Unavailable.into());
+        if let Some(error) = lost_receipts::refusal(env, range, &key, &idempotency_key) {
+            return Err(error.into());
         }
         let found = receipts::find(env.store.view(), &range.span.start, &key, &idempotency_key)?;
         Ok(found.map_or(Response::Done, |it| Response::Receipt(it.first_write())))

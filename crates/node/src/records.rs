@@ -28,7 +28,7 @@ enum Tag {
     /// Under the id 0: the latest date of any value that its replicas have had, and that of any deleted value or delete.
     /// Under 1: the dates of deleted values that are ahead, by key.
     LatestDate = b'd' as isize,
-    /// Under the id 0: the time of day at which a start last found that the index had lost receipts.
+    /// Under the id 0: any number, if the index has lately lost receipts.
     ReceiptsLost = b'l' as isize,
     /// Under the id 0: the cluster's time as the checkpoint began.
     Time = b'n' as isize,
@@ -139,12 +139,15 @@ pub fn save_latest_dates(store: &mut Store, (stored_unix_ms, deleted): &(u64, De
     store.shelve(Shelf::Node, &Tag::LatestDate.key(1), &deleted.ahead);
 }
 
-pub fn load_receipts_lost_at(view: &View) -> Result<Option<u64>> {
-    Ok(Tag::ReceiptsLost.load(view)?.pop())
+pub fn has_lost_receipts(view: &View) -> Result<bool> {
+    Ok(!Tag::ReceiptsLost.load::<u64>(view)?.is_empty())
 }
 
-pub fn save_receipts_lost_at(store: &mut Store, unix_ms: u64) {
-    store.shelve(Shelf::Node, &Tag::ReceiptsLost.key(0), &unix_ms);
+pub fn save_has_lost_receipts(store: &mut Store, has_lost: bool) {
+    match has_lost {
+        true => store.shelve(Shelf::Node, &Tag::ReceiptsLost.key(0), &0u64),
+        false => store.unshelve(Shelf::Node, &Tag::ReceiptsLost.key(0)),
+    }
 }
 
 pub fn load_recovered(view: &View) -> Result<Vec<Descriptor>> {

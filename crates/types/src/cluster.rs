@@ -259,6 +259,9 @@ pub struct NodeMetrics {
     /// Values in the ranges that it leads, of which it can get no intact copy. Absent if there are none.
     #[n(18)]
     pub unreadable_values: Option<u64>,
+    /// Ranges that it leads, and that refuse writes for [`crate::Limit::LostOutcomes`]. Absent if there are none.
+    #[n(19)]
+    pub ranges_with_lost_outcomes: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode, CborLen)]
@@ -334,6 +337,11 @@ impl ClusterStatus {
     /// How many values are known to have no intact copy on the nodes that are up.
     pub fn unreadable_values(&self) -> u64 {
         self.nodes.iter().filter(|node| node.up).filter_map(|node| node.metrics.unreadable_values).sum()
+    }
+
+    /// How many ranges refuse new writes that have an idempotency key, after `recover`.
+    pub fn ranges_with_lost_outcomes(&self) -> u64 {
+        self.nodes.iter().filter(|node| node.up).filter_map(|node| node.metrics.ranges_with_lost_outcomes).sum()
     }
 
     /// Whether two nodes that are up can't reach each other.

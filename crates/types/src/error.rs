@@ -48,6 +48,8 @@ pub enum Limit {
     Space,
     #[error("other changes to the same record are under way")]
     Contention,
+    #[error("damage has taken outcomes of idempotency keys, so for six minutes after `recover` this may be a repeat")]
+    LostOutcomes,
 }
 
 impl Limit {
@@ -63,12 +65,13 @@ impl Limit {
             Self::RangeChange => "range_change",
             Self::Space => "space",
             Self::Contention => "contention",
+            Self::LostOutcomes => "lost_outcomes",
         }
     }
 }
 
-/// An error travels as one number. Those from 40 are format 3.
-const NUMBERS: [(u8, Error); 15] = [
+/// An error travels as one number. Those from 40 are format 3, and from 48 format 4.
+const NUMBERS: [(u8, Error); 16] = [
     (0, Error::Overloaded(Limit::Unknown)),
     (1, Error::Unavailable),
     (2, Error::OutcomeUnknown),
@@ -84,6 +87,7 @@ const NUMBERS: [(u8, Error); 15] = [
     (45, Error::Overloaded(Limit::RangeChange)),
     (46, Error::Overloaded(Limit::Space)),
     (47, Error::Overloaded(Limit::Contention)),
+    (48, Error::Overloaded(Limit::LostOutcomes)),
 ];
 
 impl Error {

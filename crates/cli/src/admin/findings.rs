@@ -47,6 +47,10 @@ impl Findings {
             let step = "`oncekv verify` names their ranges; unless a node that is down has them, put those keys again";
             findings.add(format!("No intact copy of {} can be reached", counted(values, "value")), Some(step.into()));
         }
+        if let ranges @ 1.. = status.ranges_with_lost_outcomes() {
+            let problem = format!("Damage has taken outcomes of idempotency keys from {}", counted(ranges, "range"));
+            findings.add(problem, Some("wait; such writes are taken again about six minutes after `recover`".into()));
+        }
         if status.ranges_unavailable > 0 {
             let step = if status.nodes.iter().all(|node| node.up && has_lost_keys(node)) {
                 "preview `oncekv recover`; no index is intact, so keys that all of them lack won't return by themselves"

@@ -101,8 +101,8 @@ impl Options {
         }
         if plan.steps.iter().any(|step| step.merged) {
             warn(
-                "If the damage took outcomes of idempotency keys, a merged range answers 503 to writes that have such a \
-                 key, as `oncekv put` does, until six minutes after the damage was found. That ends unaided.",
+                "If the damage took outcomes of idempotency keys, a merged range refuses writes that have such a \
+                 key, as those of `oncekv put` do, for about six minutes. `oncekv status` shows that, and it ends unaided.",
             );
         }
         let broken = broken_large_values(cluster).await;

@@ -77,6 +77,10 @@ fn verdict(status: &ClusterStatus) -> String {
         }
         (Health::Degraded, _, refusing @ 1..) => format!("DEGRADED: {refusing} of {ranges} refuse puts{short}"),
         _ if status.has_just_refused_puts() => format!("DEGRADED: {ranges}; large puts find no space{short}"),
+        _ if status.ranges_with_lost_outcomes() > 0 => {
+            let refusing = status.ranges_with_lost_outcomes();
+            format!("DEGRADED: {refusing} of {ranges} refuse writes that have an idempotency key{short}")
+        }
         _ if status.has_expired_certificate() => format!("DEGRADED: {ranges}; a certificate has expired{short}"),
         _ if status.has_broken_link() => format!("DEGRADED: {ranges}; a link between nodes is broken{short}"),
         (Health::Degraded, 0, 0) if status.depends_on_one_zone() => {

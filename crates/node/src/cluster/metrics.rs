@@ -4,7 +4,7 @@ use super::delays::Stopwatch;
 use crate::{
     cx::Cx,
     recovery::{CatchUp, ValueRepair},
-    replicas::{Replica, tick::Elections},
+    replicas::{Replica, lost_receipts, tick::Elections},
     scans::Parts,
     task::Shared,
 };
@@ -61,6 +61,8 @@ impl Metrics {
                 _ => replicas.iter().any(|replica| replica.group().has_able_leader(&env.peers)),
             };
             let open_batch = env.store.waiting_since().map(|since| env.now.moment - since).unwrap_or_default();
+            let led = replicas.iter().filter(|replica| replica.group().is_leader());
+            let with_caveat = led.filter(|replica| lost_receipts::has_caveat(env, replica.range())).count() as u64;
             NodeMetrics {
                 ready: reaches_a_leader && !env.peers.own().stopping,
                 backlogged: env.peers.own().backlogged,
@@ -79,6 +81,7 @@ impl Metrics {
                 client_bytes_total: Some(replicas.client_bytes()),
                 has_lost_keys: Some(env.store.keeps_unlisted()),
                 unreadable_values: Some(self.repair.unreadable_values()).filter(|&count| count > 0),
+                ranges_with_lost_outcomes: Some(with_caveat).filter(|&count| count > 0),
                 apart_from: env.peers.apart_from(),
                 disk: env.store.metrics(),
             }

@@ -26,6 +26,7 @@ pub mod receipts;
 pub mod receive;
 mod recent;
 pub mod remains;
+mod repeats;
 mod replica;
 mod salvage;
 pub mod settle;

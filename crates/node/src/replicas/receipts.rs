@@ -6,7 +6,6 @@
 //! A purge makes those that name deleted keys *anonymous*. Such a receipt is filed under its range's first key, by a digest
 //! that only a repeat of its request can give. Nobody knows which key it is for, so a split gives it to both halves.
 
-use super::lost_receipts;
 use crate::records::{self, page};
 use bytes::Bytes;
 use oncekv_codec::sha256;
@@ -92,13 +91,8 @@ pub(super) fn anonymize(store: &mut Store, start: &Key, name: &ReceiptName) -> R
 pub(super) fn copy_anonymous(store: &mut Store, from: &Key, to: &Key) -> Result<Vec<Bytes>> {
     let (view, first) = (store.view().clone(), before_anonymous(from));
     let copy = |row: Result<(Bytes, Receipt)>| {
-        let (old_key, mut receipt) = row?;
+        let (old_key, receipt) = row?;
         let new_key = filed_under(to, &old_key[first.len() - 1..]);
-        if old_key == first
-            && let Some(own) = records::receipt(&view, &new_key)?
-        {
-            receipt.outcome = lost_receipts::later(receipt.outcome, own.outcome);
-        }
         records::save_receipt(store, &new_key, &receipt);
         Ok(old_key)
     };

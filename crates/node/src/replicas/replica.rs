@@ -65,6 +65,7 @@ pub struct Replica {
     pub(super) decoded: Decoded,
     pub(super) meter: Meter,
     pub(super) recent: Recent,
+    pub(super) unapplied: super::repeats::Unapplied,
     pub(super) watchers: Watchers,
     title: Title,
     /// A later descriptor that has no place for it, while that is [contested](super::contest).
@@ -105,6 +106,7 @@ impl Replica {
             decoded: Decoded::default(),
             meter: Meter::default(),
             recent: Recent::default(),
+            unapplied: Default::default(),
             watchers: Watchers::default(),
             title: Title::Confirmed,
             rival: None,

@@ -1,7 +1,7 @@
 //! Carries a group's work to the log, the index and the network.
 
 use super::{
-    apply,
+    apply, repeats,
     replica::Replica,
     table::{Notice, Replicas},
     watchers::Fate,
@@ -37,12 +37,19 @@ pub(super) struct Offered {
 /// The replica must take proposals.
 pub fn propose_writes(replicas: &mut Replicas, env: &mut Env, range: RangeId, writes: Vec<Admitted>) {
     let replica = replicas.at(range);
-    let term = replica.group.term();
+    let (term, last) = (replica.group.term(), replica.group.last().index);
     let mut offered = VecDeque::with_capacity(writes.len());
     for Admitted { version, command, value, fate } in writes {
+        if !repeats::may_propose(replica, env, &command, last + (offered.len() as u64 + 1)) {
+            fate.send(Fate::Repeat(Box::new(command))).ok();
+            continue;
+        }
         replica.watchers.add(version, term, env.now.moment + ANSWER_WITHIN, fate);
         let proposal = Box::new(Proposal { command: Command::Write(command), id: version });
         offered.push_back(Offered { command: proposal.encode(env.formats.active()), proposal, value });
+    }
+    if offered.is_empty() {
+        return;
     }
     replica.group.propose(offered.iter().map(|offered| offered.command.clone()).collect());
     persist(replicas, env, range, offered);

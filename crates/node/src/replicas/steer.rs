@@ -1,7 +1,7 @@
 //! What a leader does about its range's bounds, members and leadership, by itself or on placement's orders.
 
 use super::{
-    merge, receipts,
+    lost_receipts, merge, receipts,
     replica::Replica,
     split,
     table::{Notice, Replicas},
@@ -275,7 +275,10 @@ fn carry_out(replicas: &mut Replicas, env: &mut Env, order: Order) {
             let same_nodes = right.members.len() == descriptor.members.len()
                 && right.nodes().all(|node| descriptor.member(node).is_some());
             let fits = same_nodes && right.is_settled() && right.span.start == descriptor.span.end;
-            if fits && receipts::affordable_copies(env.store.view(), &right.span.start) > 0 {
+            if fits
+                && !lost_receipts::has_caveat(env, descriptor)
+                && receipts::affordable_copies(env.store.view(), &right.span.start) > 0
+            {
                 take_step(replicas, env, range, Step::Propose(Command::Intend { generation, right }));
             }
         }

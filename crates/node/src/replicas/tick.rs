@@ -1,7 +1,7 @@
 //! What every replica does as time passes.
 
 use super::{
-    gaps, membership, presence, salvage, spares,
+    gaps, lost_receipts, membership, presence, salvage, spares,
     standing::Title,
     steer,
     table::{Notice, Replicas},
@@ -94,6 +94,7 @@ impl Ticker {
             salvage::give_up_unlisted(replicas, env);
             spares::reuse(replicas, env)?;
         }
+        lost_receipts::expire_note(replicas, env)?;
         presence::note(replicas, env)?;
         Ok(elections)
     }

@@ -1,6 +1,7 @@
 //! Those who wait to hear what became of a range's proposals.
 
 use futures_channel::oneshot::{self, Receiver, Sender};
+use oncekv_replication::WriteCommand;
 use oncekv_types::{Error, Moment, Outcome, Term, Unique};
 use rustc_hash::FxHashMap;
 
@@ -18,6 +19,8 @@ pub enum Fate {
     Void,
     /// It was never proposed.
     Refused(Error),
+    /// Nor was this, since it seems to [repeat](super::repeats) another.
+    Repeat(Box<WriteCommand>),
 }
 
 struct Watcher {

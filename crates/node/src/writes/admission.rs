@@ -257,9 +257,9 @@ impl Round {
             return Verdict::Wait(Limit::RangeChange);
         }
         if let Some(text) = &command.idempotency_key
-            && lost_receipts::may_include(env, replica.range(), key, text) != Ok(false)
+            && let Some(error) = lost_receipts::refusal(env, replica.range(), key, text)
         {
-            return Verdict::End(Fate::Refused(Error::Unavailable));
+            return Verdict::End(Fate::Refused(error));
         }
         let short_index = env.short_index_in(replica.range()).filter(|_| *range != RangeId::SYSTEM);
         let Some(stored_bytes) = command.stored_bytes() else {

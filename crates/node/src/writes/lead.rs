@@ -13,6 +13,7 @@ use crate::{
     cx::Cx,
     env::Env,
     memory::Memory,
+    reads,
     recovery::ValueRepair,
     replicas::{Fate, Replicas},
     routing::Router,
@@ -20,10 +21,10 @@ use crate::{
 };
 use futures_channel::oneshot;
 use oncekv_codec::Encoded;
-use oncekv_replication::{Put, WriteCommand};
+use oncekv_replication::{Command, Put, WriteCommand};
 use oncekv_types::{
-    Blob, Change, ClusterTime, Condition, Error, Form, Format, Guard, Item, Key, Limit, Moment, Outcome, RangeId, Term,
-    Value, Version, Write,
+    Blob, Change, ClusterTime, Condition, Error, Form, Format, Guard, Item, Key, Limit, Moment, Outcome, RangeId,
+    Response, Term, Value, Version, Write,
 };
 use oncekv_wire::Refusal;
 use std::{sync::Arc, time::Duration};
@@ -98,7 +99,7 @@ impl Leader {
             if self.turns.join(&key, edit) && self.edit_round(&key).await? {
                 self.spawn_rounds(key.clone());
             }
-            return self.outcome(&key, told.await.ok());
+            return self.outcome(&key, told.await.ok()).await;
         }
         let guarded_at = match &change {
             Change::Put { guard: Some(guard), .. } => Some(Box::pin(self.pass_guard(&key, guard)).await?),
@@ -219,19 +220,35 @@ impl Leader {
         if !is_delta {
             self.encoder.end_replacing(&key);
         }
-        self.outcome(&key, fate.ok())
+        self.outcome(&key, fate.ok()).await
     }
 
     fn queue(&self, write: Ready) -> oneshot::Receiver<Fate> {
         self.cx.env(|env| self.admission.with(|admission| admission.queue(env, write)))
     }
 
-    fn outcome(&self, key: &Key, fate: Option<Fate>) -> Served<Outcome> {
+    async fn outcome(&self, key: &Key, fate: Option<Fate>) -> Served<Outcome> {
         match fate {
             Some(Fate::Written(outcome)) => Ok(outcome),
             Some(Fate::Void) => Err(self.cx.elsewhere(key)),
             Some(Fate::Refused(error)) => Err(error.into()),
+            Some(Fate::Repeat(write)) => Box::pin(self.first_answer(*write)).await,
             _ => Err(Error::OutcomeUnknown.into()),
+        }
+    }
+
+    /// The first write may still be in the log, and may turn out void. The repeat is then tried again.
+    async fn first_answer(&self, write: WriteCommand) -> Served<Outcome> {
+        let (key, body) = (&write.key, write.body());
+        let barrier = self.cx.with(|replicas, env| {
+            let range = replicas.serving(key)?.range().id;
+            replicas.propose(env, range, Command::Barrier)
+        });
+        let (_, passed) = barrier.ok_or_else(|| self.cx.elsewhere(key))?;
+        passed.await.map_err(|_| Error::OutcomeUnknown)?;
+        match reads::receipt(&self.cx, key.clone(), write.idempotency_key.unwrap_or_default()).await? {
+            Response::Receipt(first) => Ok(first.answer_for(body, write.digest)),
+            _ => Err(self.cx.elsewhere(key)),
         }
     }
 

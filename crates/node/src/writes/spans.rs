@@ -64,8 +64,8 @@ async fn take_step(cx: &Cx, delete: DeleteSpan, permit_has_lapsed: impl Fn(Momen
     await_followers(cx, plan.range.id).await?;
     // Nothing waits between these checks and the proposal.
     let SpanDeletion { step, idempotency_key, .. } = &plan.deletion;
-    if cx.env(|env| lost_receipts::may_include(env, &plan.range, &step.start, idempotency_key))? {
-        return Err(Error::Unavailable.into());
+    if let Some(error) = cx.env(|env| lost_receipts::refusal(env, &plan.range, &step.start, idempotency_key)) {
+        return Err(error.into());
     }
     if cx.env(|env| has_expired(env, delete.expiry) || permit_has_lapsed(env.now.moment)) {
         return Err(Error::Unavailable.into());

@@ -14,6 +14,7 @@ pub fn metrics() -> NodeMetrics {
         has_lost_keys: None,
         apart_from: None,
         unreadable_values: None,
+        ranges_with_lost_outcomes: None,
         ready: true,
         backlogged: false,
         replicas: 1,
@@ -165,6 +166,14 @@ fn broken_links_and_shared_zones() {
     let mut golden = Golden::default();
     golden.record(NodeMetrics { apart_from: Some(vec!["n2".into()]), ..NodeMetrics::default() });
     golden.record(ClusterStatus { ranges_in_too_few_zones: Some(3), ..ClusterStatus::default() });
+    insta::assert_snapshot!(golden);
+}
+
+#[test]
+fn lost_outcomes() {
+    let mut golden = Golden::default();
+    golden.record(NodeMetrics { ranges_with_lost_outcomes: Some(3), ..NodeMetrics::default() });
+    golden.record(oncekv_types::Error::Overloaded(oncekv_types::Limit::LostOutcomes));
     insta::assert_snapshot!(golden);
 }
 

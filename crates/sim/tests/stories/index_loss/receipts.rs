@@ -1,13 +1,34 @@
 //! Repeated writes, after `recover` has merged copies that each lack some receipts.
 
 use super::{KEYS, items, load, lose_a_third_each, lose_and_merge_on_n0, recover, ruin, uncached};
-use crate::{tell, time_to_write, version};
+use crate::{members, members_of, route, tell, time_to_write, version};
+use oncekv_replication::{Command, Proposal};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Condition, Error, Health, Outcome, Request, Response, Write};
+use oncekv_types::{Condition, Error, Format, Health, Key, Limit, Order, Outcome, Request, Response, Version, Write};
+use oncekv_wire::{Body, GroupMessage, Message};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+};
+
+const LOST: Error = Error::Overloaded(Limit::LostOutcomes);
 
 fn keyed(write: Write) -> Request {
     Request::Write(Write { idempotency_key: Some("once".into()), ..write })
+}
+
+/// Only until the upgrade is finished do repeats enter the log.
+fn logging_repeats() -> Shape {
+    let mut shape = uncached();
+    shape.settings.release.newest_format = Format::THIRD;
+    shape
+}
+
+/// The leader's clock may be a little slow.
+fn await_end_of_caveat(cluster: &mut Cluster) {
+    cluster.sleep(cluster.shape.settings.receipt_life + secs(15));
 }
 
 fn all_receipts() -> LostSpan {
@@ -83,7 +104,7 @@ fn a_wrong_guess_gives_way_to_the_refusal_that_another_copy_has() {
 #[test]
 fn a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have() {
     for is_replayed in [false, true] {
-        tell(uncached(), |cluster| {
+        tell(logging_repeats(), |cluster| {
             load(cluster);
             let delete = keyed(cluster.write("k", None));
             cluster.call(0, delete.clone()).unwrap();
@@ -98,13 +119,14 @@ fn a_merge_does_not_apply_a_repeated_delete_whose_receipt_only_others_have() {
             }
             lose_and_merge_on_n0(cluster, [all_receipts(), items(8..16), items(16..24)]);
             assert_eq!(version(cluster.get(0, "k")), later);
+            await_end_of_caveat(cluster);
         });
     }
 }
 
 #[test]
 fn nor_a_repeated_put_that_a_restart_has_replayed_without_its_receipt() {
-    tell(uncached(), |cluster| {
+    tell(logging_repeats(), |cluster| {
         load(cluster);
         let put = keyed(cluster.write("k", Some(100)));
         let first = version(cluster.call(0, put.clone()));
@@ -117,6 +139,7 @@ fn nor_a_repeated_put_that_a_restart_has_replayed_without_its_receipt() {
         lose_and_merge_on_n0(cluster, [all_receipts(), items(8..16), items(16..24)]);
         assert_eq!(version(cluster.get(0, "k")), later);
         assert_eq!(version(cluster.call(0, put)), first);
+        await_end_of_caveat(cluster);
     });
 }
 
@@ -138,48 +161,168 @@ fn a_write_that_may_repeat_one_whose_receipt_every_copy_has_lost_is_refused_unti
             cluster.sleep(secs(40));
             let own = if was_away { items(0..8) } else { all_receipts() };
             lose_and_merge_on_n0(cluster, [own, all_receipts(), all_receipts()]);
-            cluster.wait_until_healthy();
+            cluster.sleep(secs(30));
             cluster.kill(0);
             time_to_write(cluster, 1, "other");
-            assert_eq!(cluster.call(1, put), Err(Error::Unavailable));
+            assert_eq!(cluster.call(1, put), Err(LOST));
             assert_eq!(version(cluster.get(1, "k")), later);
             cluster.start(0);
-            cluster.sleep(cluster.shape.settings.receipt_life);
+            await_end_of_caveat(cluster);
             let new = keyed(cluster.write("new", Some(100)));
             version(cluster.call(1, new));
         });
     }
 }
 
-/// A known issue: see `journal/bugs/healthy-while-repeats-are-refused.md`.
+/// Returns a keyed put that has been applied, and then overwritten with this version. Both are in the indexes.
+fn put_and_overwrite(cluster: &mut Cluster, key: &str) -> (Request, Version) {
+    let put = keyed(cluster.write(key, Some(100)));
+    version(cluster.call(0, put.clone()));
+    let later = version(cluster.put(0, key, 9000));
+    cluster.sleep(secs(40));
+    (put, later)
+}
+
+fn lose_all_receipts_and_merge(cluster: &mut Cluster) {
+    lose_and_merge_on_n0(cluster, [all_receipts(), all_receipts(), all_receipts()]);
+}
+
 #[test]
-#[should_panic(expected = "the status hides it")]
 fn the_status_shows_that_a_merged_range_refuses_keyed_writes() {
     tell(uncached(), |cluster| {
         load(cluster);
         cluster.sleep(secs(40));
-        lose_and_merge_on_n0(cluster, [all_receipts(), all_receipts(), all_receipts()]);
+        lose_all_receipts_and_merge(cluster);
         cluster.sleep(secs(30));
         let put = keyed(cluster.write("k", Some(100)));
-        assert_eq!(cluster.call(0, put), Err(Error::Unavailable));
-        assert_ne!(cluster.status(0).unwrap().health, Health::Healthy, "the status hides it");
+        assert_eq!(cluster.call(0, put.clone()), Err(LOST));
+        let status = cluster.status(0).unwrap();
+        assert_ne!(status.health, Health::Healthy, "the status hides it");
+        assert!(status.ranges_with_lost_outcomes() > 0);
+        await_end_of_caveat(cluster);
+        assert_eq!(cluster.status(0).unwrap().health, Health::Healthy);
+        version(cluster.call(0, put));
     });
 }
 
-/// A known issue. The repeat is in the logs already, and no copy can tell it from a first attempt.
 #[test]
-#[should_panic(expected = "it has applied twice")]
-fn a_repeat_from_just_before_every_copy_lost_its_receipt_does_not_apply() {
+fn clocks_that_jump_ahead_do_not_end_that_refusal() {
     tell(uncached(), |cluster| {
         load(cluster);
-        let put = keyed(cluster.write("k", Some(100)));
-        version(cluster.call(0, put.clone()));
-        let later = version(cluster.put(0, "k", 9000));
-        cluster.sleep(secs(40));
-        cluster.call(0, put).unwrap();
-        lose_and_merge_on_n0(cluster, [all_receipts(), all_receipts(), all_receipts()]);
-        assert_eq!(version(cluster.get(0, "k")), later, "it has applied twice");
+        let (put, _) = put_and_overwrite(cluster, "k");
+        lose_all_receipts_and_merge(cluster);
+        cluster.machines.iter_mut().for_each(|machine| machine.wall_skew_ms = 3_600_000);
+        cluster.sleep(secs(30));
+        assert_eq!(cluster.call(0, put), Err(LOST), "it has applied twice");
+        await_end_of_caveat(cluster);
     });
+}
+
+#[test]
+fn nor_does_the_older_caveat_of_a_neighbour() {
+    let receipts = |start: &str, end: &str| {
+        let row = |name| [b"r", Key::user(name).unwrap().raw()].concat().into();
+        [(); 3].map(|()| LostSpan { start: row(start), end: row(end) })
+    };
+    let range_of = |cluster: &mut Cluster, name: &str| route(cluster, &Key::user(name).unwrap()).range;
+    let mut shape = uncached();
+    shape.settings.range_max_keys = KEYS as u64 - 8;
+    tell(shape, |cluster| {
+        load(cluster);
+        cluster.sleep(secs(40));
+        lose_and_merge_on_n0(cluster, receipts("k", "l"));
+        await_end_of_caveat(cluster);
+
+        let low = Load::key(0);
+        let (put, _) = put_and_overwrite(cluster, &low);
+        lose_and_merge_on_n0(cluster, receipts(&low, &format!("{low}!")));
+        cluster.sleep(secs(20));
+        let (lower, right) = (range_of(cluster, &low), range_of(cluster, "k"));
+        assert!(lower.span.end == right.span.start && lower.voters().count() == 3);
+        cluster.script.orders = Some(vec![Order::Merge { range: lower.id, generation: lower.generation, right }]);
+        // A node's orders to itself pass no network.
+        while let [leader, ..] = members(cluster, &low)
+            && members_of(cluster, &Key::default())[0] == leader
+        {
+            cluster.kill(leader);
+            cluster.sleep(secs(3));
+            cluster.start(leader);
+            cluster.sleep(secs(3));
+        }
+        cluster.sleep(secs(10));
+        assert_eq!(cluster.call(0, put), Err(LOST), "it has applied twice");
+        cluster.script.orders = None;
+        await_end_of_caveat(cluster);
+    });
+}
+
+#[test]
+fn a_range_that_is_merged_long_after_the_damage_refuses_nothing() {
+    tell(uncached(), |cluster| {
+        load(cluster);
+        cluster.sleep(secs(40));
+        cluster.nodes().for_each(|node| ruin(cluster, node, all_receipts()));
+        cluster.sleep(cluster.shape.settings.receipt_life + secs(30));
+        recover(cluster);
+        let put = keyed(cluster.write("k", Some(100)));
+        version(cluster.call(0, put));
+    });
+}
+
+fn repeat_just_before_every_copy_loses_its_receipt(shape: Shape) {
+    tell(shape, |cluster| {
+        load(cluster);
+        let (put, later) = put_and_overwrite(cluster, "k");
+        cluster.call(0, put).unwrap();
+        lose_all_receipts_and_merge(cluster);
+        assert_eq!(version(cluster.get(0, "k")), later, "it has applied twice");
+        await_end_of_caveat(cluster);
+    });
+}
+
+#[test]
+fn a_repeat_from_just_before_every_copy_lost_its_receipt_does_not_apply() {
+    repeat_just_before_every_copy_loses_its_receipt(uncached());
+}
+
+/// A known issue: see `journal/bugs/repeat-whose-receipt-all-lost.md`.
+#[test]
+#[should_panic(expected = "it has applied twice")]
+fn nor_does_it_before_the_upgrade_is_finished() {
+    repeat_just_before_every_copy_loses_its_receipt(logging_repeats());
+}
+
+/// A checkpoint may fall between the two entries. The first may be this leader's, or an earlier one's.
+#[test]
+fn a_repeat_stays_out_of_the_log_while_its_first_write_has_yet_to_apply() {
+    for has_new_leader in [false, true] {
+        tell(Shape::default(), |cluster| {
+            let [leader, follower, _] = members(cluster, "k");
+            let put = keyed(cluster.write("k", Some(100)));
+            let (logged, holds_back) = (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(Cell::new(true)));
+            let (seen, is_held_back) = (logged.clone(), holds_back.clone());
+            cluster.script.censor = Some(Box::new(move |_, _, message| {
+                let Message::Group(GroupMessage { body, .. }) = message else { return false };
+                if let Body::Append { entries, .. } = body {
+                    let proposals = entries.iter().filter_map(|entry| Proposal::decode(&entry.command));
+                    let is_keyed =
+                        |it: &Proposal| matches!(&it.command, Command::Write(it) if it.idempotency_key.is_some());
+                    seen.borrow_mut().extend(proposals.filter(is_keyed).map(|proposal| proposal.id));
+                }
+                is_held_back.get() && matches!(body, Body::Appended { .. })
+            }));
+            cluster.submit(leader, put.clone());
+            cluster.sleep(ms(100));
+            if has_new_leader {
+                cluster.kill(leader);
+            }
+            let repeat = cluster.submit(follower, put);
+            cluster.sleep(ms(if has_new_leader { 1500 } else { 100 }));
+            holds_back.set(false);
+            let first = version(cluster.wait(repeat));
+            assert_eq!(*logged.borrow(), BTreeSet::from([first]));
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,58 @@
+//! Keeps repeated writes out of the log.
+//!
+//! A repeat in the log does nothing only thanks to its first write's receipt. If damage took that receipt, a restart or a
+//! forced recovery would apply the repeat. So a leader proposes no write whose name has a receipt, or may yet get one.
+
+use super::{Replica, receipts};
+use crate::env::Env;
+use oncekv_replication::{Command, Group, Proposal, WriteCommand};
+use oncekv_types::{Format, LogIndex, Term};
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use std::{collections::VecDeque, hash::BuildHasher};
+
+/// Hashes of the names of a leader's unapplied writes.
+#[derive(Default)]
+pub struct Unapplied {
+    term: Term,
+    names: FxHashSet<u64>,
+    /// In the log's order.
+    entries: VecDeque<(LogIndex, u64)>,
+}
+
+fn name(write: &WriteCommand) -> Option<u64> {
+    Some(FxBuildHasher.hash_one((&write.key, write.idempotency_key.as_ref()?)))
+}
+
+impl Unapplied {
+    fn update(&mut self, group: &Group) {
+        if self.term != group.term() {
+            *self = Self { term: group.term(), ..Self::default() };
+            for (index, command) in group.applied().index.following().zip(group.unapplied(group.last().index)) {
+                if let Some(Proposal { command: Command::Write(write), .. }) = Proposal::decode(command) {
+                    self.entries.extend(name(&write).map(|name| (index, name)));
+                }
+            }
+            // An earlier release may have logged a name twice, and only the last entry may end it.
+            let last_ones = self.entries.iter().rev().filter(|(_, name)| self.names.insert(*name));
+            self.entries = Vec::from_iter(last_ones.copied()).into_iter().rev().collect();
+        }
+        while let Some((_, name)) = self.entries.pop_front_if(|(index, _)| *index <= group.applied().index) {
+            self.names.remove(&name);
+        }
+    }
+}
+
+/// Whether the write is sure to be no repeat. If so, the leader must propose it at `index`.
+///
+/// Until the upgrade is finished, any may be proposed, as a leader of release 0.3.0 would anyway.
+pub(super) fn may_propose(replica: &mut Replica, env: &Env, write: &WriteCommand, index: LogIndex) -> bool {
+    let named = name(write).zip(write.idempotency_key.as_ref()).filter(|_| env.formats.active() >= Format::FOURTH);
+    let Some((name, text)) = named else { return true };
+    if receipts::find(env.store.view(), &replica.range().span.start, &write.key, text) != Ok(None) {
+        return false;
+    }
+    replica.unapplied.update(&replica.group);
+    let is_first = replica.unapplied.names.insert(name);
+    replica.unapplied.entries.extend(is_first.then_some((index, name)));
+    is_first
+}
