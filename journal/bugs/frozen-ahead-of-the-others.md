@@ -1,10 +1,22 @@
-# A write that waits in a frozen node applies late, if the others work on at an earlier time (open)
+# A write that waited in a frozen node applied late, if the others worked on at an earlier time (partly open)
 
 **Found by** reading, while [a slow start](slow-start-revives-a-frozen-write.md) was fixed. Release 0.3.0 has it too.
 
-**How it shows.** Two nodes are down for minutes, and their clocks are set back by about as much. The third runs on, and is then frozen with its clocks. The two start, and serve. A put that
-waits in the frozen node undoes a later one at the thaw.
+**How it showed.** Two nodes were down for minutes, and their clocks were set back by about as much. The third ran on, and was then frozen with its clocks. The two started, and served. A put that
+waited in the frozen node undid a later one at the thaw.
 
-**Cause.** The frozen node is still ahead, so it doesn't leap. It takes the others' leap for their absence, since they had once known its time.
+**Cause.** The frozen node was still ahead, so it didn't leap. It took the others' leap for their own absence, since they had once known its time.
 
-**Test.** `so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen` is expected to fail.
+**Fix.** A node that leaps to the time of a peer that it has pinged in vain for over 10 s goes 25 s further. That peer then leaps too, as it would have with right clocks. Nothing new is sent.
+
+**What stays open.** The others may restart again as the node thaws, or may not have been pinging it, as it shares no range with them. They then don't know that they have missed it.
+
+| Other option | Verdict |
+|---|---|
+| Every leap is an absence for all nodes | Each thaw, each start with a slow clock, and some joins would fail writes on every node |
+| The frozen node goes by the absences that a pong lists | The peer may hear its pong first, and then lists none |
+| Each node stores whom it has missed, and since when | It needs a record of every peer beside each entry, and still misses those that it doesn't ping |
+
+**Cost.** If a node is cut off for over 10 s and its time also falls that far behind, writes on every node's open connections get 503 once when it returns.
+
+**Tests.** `so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen`, and, expected to fail, `even_if_they_restart_again_as_it_thaws`.

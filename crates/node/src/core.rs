@@ -118,7 +118,7 @@ impl Core {
     fn on_message(&self, from: NodeId, message: Message) -> Result<()> {
         match message {
             Message::Ping { id, time, missed } => self.cx.env(|env| {
-                if env.hear_ping_time(time) {
+                if env.hear_ping_time(from, time) {
                     env.peers.on_ping(from, id, env.clock.leapt_to(), missed.unwrap_or_default());
                 }
             }),

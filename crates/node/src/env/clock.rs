@@ -15,7 +15,7 @@ use oncekv_types::{ClusterTime, Moment, NodeId};
 use std::time::Duration;
 
 /// A longer gap between two turns is an absence. So are leaps that add up to more.
-const LONGEST_STEP: Duration = Duration::from_secs(10);
+pub const LONGEST_STEP: Duration = Duration::from_secs(10);
 /// Leaps are forgiven at this fraction of the time that passes, since no two clocks have the same pace.
 const DRIFT_DIVISOR: u32 = 8;
 /// From when a node takes a change until a leader proposes it. Both may be some seconds off the cluster's time.
@@ -137,6 +137,17 @@ impl Clock {
 
     fn lag_of(&self, time: ClusterTime) -> Duration {
         self.time.saturating_sub(Duration::from_millis(time.0))
+    }
+
+    /// For a peer that it has been missing. If that one is far ahead, it may have stood still meanwhile and not fallen
+    /// behind. So this goes further, and makes that one leap too.
+    pub fn hear_from_missed(&mut self, time: ClusterTime) {
+        let is_far_ahead = Duration::from_millis(time.0) > self.time + LONGEST_STEP;
+        self.hear(if is_far_ahead {
+            ClusterTime(time.0 + (CHANGE_LASTS + LONGEST_STEP).as_millis() as u64)
+        } else {
+            time
+        });
     }
 
     pub fn hear(&mut self, time: ClusterTime) {

@@ -112,14 +112,16 @@ impl Env {
     }
 
     /// Call it before anything else that the ping says is acted on. Returns whether it may be.
-    pub fn hear_ping_time(&mut self, time: Option<ClusterTime>) -> bool {
+    pub fn hear_ping_time(&mut self, from: NodeId, time: Option<ClusterTime>) -> bool {
         if self.clock.disputes(time) {
             let all = Vec::from_iter(self.peers.iter().map(|(node, _)| node));
             all.into_iter().for_each(|node| self.peers.watch(node));
             return false;
         }
-        if let Some(time) = time {
-            self.clock.hear(time);
+        match time {
+            Some(time) if self.peers.is_missed_for(from, clock::LONGEST_STEP) => self.clock.hear_from_missed(time),
+            Some(time) => self.clock.hear(time),
+            None => {}
         }
         self.peers.set_time(self.clock.settled_time());
         true
@@ -138,7 +140,7 @@ impl Env {
         } else if let Some(time) = time.filter(|_| self.peers.is_recent(id)) {
             self.clock.hear_disputed(from, time, self.peers.iter().map(|(node, _)| node));
         }
-        self.hear_ping_time(time) && !self.clock.is_far_ahead_of(time)
+        self.hear_ping_time(from, time) && !self.clock.is_far_ahead_of(time)
     }
 
     /// For a checkpoint that is about to start.

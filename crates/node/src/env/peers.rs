@@ -209,6 +209,12 @@ impl Peers {
         self.silent_ticks(node) > time.div_duration_f64(TICK) as u64
     }
 
+    /// Whether it has been pinged in vain for that long, and has not pinged this node lately either.
+    pub fn is_missed_for(&self, node: NodeId, time: Duration) -> bool {
+        let is_sought = |peer: &Peer| (peer.calls_until..peer.watched_until).contains(&self.tick);
+        self.is_silent_for(node, time) && self.all.get(&node).is_some_and(is_sought)
+    }
+
     /// Whether it has been silent or stalled for that long.
     pub fn is_absent_for(&self, node: NodeId, time: Duration) -> bool {
         self.absent_ticks(node) > time.div_duration_f64(TICK) as u64

@@ -138,17 +138,32 @@ fn so_it_does_if_only_their_logs_show_that_time_has_passed() {
     });
 }
 
+/// The others have been down, and their clocks are set back by about as much. Their absence then seems brief.
+fn freeze_ahead_of_the_others(cluster: &mut Cluster) -> Frozen {
+    [0, 1].into_iter().for_each(|node| cluster.kill(node));
+    cluster.sleep(secs(120));
+    [0, 1].into_iter().for_each(|node| cluster.machines[node].wall_skew_ms = -110_000);
+    Frozen::begin(cluster, 2, &[0, 1])
+}
+
+#[test]
+fn so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen() {
+    tell(short_receipts(), |cluster| {
+        let frozen = freeze_ahead_of_the_others(cluster);
+        frozen.thaw(cluster);
+        frozen.assert_expired(cluster);
+    });
+}
+
 /// An open bug: see `journal/bugs/frozen-ahead-of-the-others.md`.
 #[test]
 #[should_panic(expected = "it has applied late")]
-fn so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen() {
+fn even_if_they_restart_again_as_it_thaws() {
     tell(short_receipts(), |cluster| {
+        let frozen = freeze_ahead_of_the_others(cluster);
         [0, 1].into_iter().for_each(|node| cluster.kill(node));
-        cluster.sleep(secs(120));
-        // Their absence then seems brief.
-        [0, 1].into_iter().for_each(|node| cluster.machines[node].wall_skew_ms = -110_000);
-        let frozen = Frozen::begin(cluster, 2, &[0, 1]);
         frozen.thaw(cluster);
+        [0, 1].into_iter().for_each(|node| cluster.start(node));
         frozen.assert_expired(cluster);
     });
 }
