@@ -20,11 +20,11 @@ The caveat is filed as an anonymous receipt, so copies, splits and ageing needed
 
 **A repeat that was in the log already.** One from the 30 s before the damage applied when the log was replayed, and nothing there can tell it from a first attempt. So a leader now keeps repeats out of the log
 (`node/replicas/repeats.rs`). It looks for a receipt, and for an unapplied entry of that name, as a checkpoint may fall between the two. If it finds either, it proposes a barrier instead, and then reads the receipt.
-Answering at once would let a deposed leader answer.
+Answering at once would let a deposed leader answer. A prefix delete's step is tried again instead.
 
-**What stays open.** Until the upgrade is finished, repeats are logged as release 0.3.0 does it, and a leader of that release ignores the caveat. A repeated step of a prefix delete is logged if its first try has yet to apply.
+**What stays open.** Until the upgrade is finished, repeats are logged as release 0.3.0 does it, and a leader of that release ignores the caveat.
 
 **Cost.** Such a range refuses those writes for 335 s after `recover`, and for longer if its leader restarts. Its leader looks up one more row for each. Every leader looks a keyed write's receipt up twice, where it did so once. A repeat's value is no longer written.
 
 **Tests.** `a_write_that_may_repeat_one_whose_receipt_every_copy_has_lost_is_refused_until_that_would_have_expired`, `clocks_that_jump_ahead_do_not_end_that_refusal`,
-`a_repeat_from_just_before_every_copy_lost_its_receipt_does_not_apply`, `a_repeat_stays_out_of_the_log_while_its_first_write_has_yet_to_apply`, and, expected to fail, `nor_does_it_before_the_upgrade_is_finished`.
+`a_repeat_from_just_before_every_copy_lost_its_receipt_does_not_apply`, `a_repeat_stays_out_of_the_log_while_its_first_write_has_yet_to_apply`, `so_does_a_repeated_step_of_a_prefix_delete`, and, expected to fail, `nor_does_it_before_the_upgrade_is_finished`.

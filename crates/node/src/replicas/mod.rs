@@ -26,7 +26,7 @@ pub mod receipts;
 pub mod receive;
 mod recent;
 pub mod remains;
-mod repeats;
+pub mod repeats;
 mod replica;
 mod salvage;
 pub mod settle;

@@ -5,7 +5,7 @@
 
 use super::{Replica, receipts};
 use crate::env::Env;
-use oncekv_replication::{Command, Group, Proposal, WriteCommand};
+use oncekv_replication::{Command, Group, Proposal, SpanDeletion, WriteCommand};
 use oncekv_types::{Format, LogIndex, Term};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use std::{collections::VecDeque, hash::BuildHasher};
@@ -55,4 +55,15 @@ pub(super) fn may_propose(replica: &mut Replica, env: &Env, write: &WriteCommand
     let is_first = replica.unapplied.names.insert(name);
     replica.unapplied.entries.extend(is_first.then_some((index, name)));
     is_first
+}
+
+/// The same for a step of a prefix delete. Those are few, so it reads the unapplied entries.
+pub fn may_propose_step(replica: &Replica, env: &Env, deletion: &SpanDeletion) -> bool {
+    let (group, owner, text) = (replica.group(), &deletion.step.start, &deletion.idempotency_key);
+    let is_first = |proposal: Proposal| match proposal.command {
+        Command::DeleteSpan(other) => other.idempotency_key == *text && other.step.start == *owner,
+        _ => false,
+    };
+    !group.unapplied(group.last().index).filter_map(|command| Proposal::decode(command)).any(is_first)
+        && receipts::find(env.store.view(), &replica.range().span.start, owner, text) == Ok(None)
 }

@@ -10,7 +10,7 @@ use crate::{
     cx::Cx,
     env::{Env, Taken},
     reads,
-    replicas::{Fate, Replicas, lost_receipts, receipts},
+    replicas::{Fate, Replicas, lost_receipts, receipts, repeats},
     routing::{Router, Who, response},
     task::{FIND_WITHIN, Fail, Served},
 };
@@ -113,9 +113,11 @@ async fn plan(cx: &Cx, delete: &DeleteSpan, most_keys: usize) -> Served<ControlF
 }
 
 impl Plan {
-    /// Adds the keys that the log has written since the snapshot. `None` unless this node leads at `start`.
+    /// Adds the keys that the log has written since the snapshot. `None` unless this node leads at `start`, and the step
+    /// is still no repeat.
     fn propose(self, replicas: &mut Replicas, env: &mut Env, start: &Key) -> Option<Receiver<Fate>> {
-        let (own, SpanDeletion { step, found, idempotency_key }) = (replicas.owner(start)?, self.deletion);
+        let own = replicas.owner(start).filter(|own| repeats::may_propose_step(own, env, &self.deletion))?;
+        let SpanDeletion { step, found, idempotency_key } = self.deletion;
         let written = own.written_after(self.applied).filter(|_| *own.range() == self.range);
         let found = written.map_or_else(|| step.clone(), |keys| widen(found, &step, keys));
         let command = Command::DeleteSpan(SpanDeletion { step, found, idempotency_key });

@@ -5,7 +5,10 @@ use crate::{members, members_of, route, tell, time_to_write, version};
 use oncekv_replication::{Command, Proposal};
 use oncekv_sim::{Cluster, Load, Shape, ms, secs};
 use oncekv_storage::disk::LostSpan;
-use oncekv_types::{Condition, Error, Format, Health, Key, Limit, Order, Outcome, Request, Response, Version, Write};
+use oncekv_types::{
+    Answer, Condition, DeleteSpan, Error, Format, Health, Key, Limit, Order, Outcome, Request, Response, Space, Span,
+    Version, Write,
+};
 use oncekv_wire::{Body, GroupMessage, Message};
 use std::{
     cell::{Cell, RefCell},
@@ -292,37 +295,54 @@ fn nor_does_it_before_the_upgrade_is_finished() {
     repeat_just_before_every_copy_loses_its_receipt(logging_repeats());
 }
 
-/// A checkpoint may fall between the two entries. The first may be this leader's, or an earlier one's.
+/// Sends the request, and repeats it before that can commit. A checkpoint could fall between two such entries. Returns the
+/// repeat's answer, and the entries that were sent with an idempotency key.
+fn repeat_in_flight(cluster: &mut Cluster, request: Request, has_new_leader: bool) -> (Answer, BTreeSet<Version>) {
+    let [leader, follower, _] = members(cluster, "k");
+    let (logged, holds_back) = (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(Cell::new(true)));
+    let (seen, is_held_back) = (logged.clone(), holds_back.clone());
+    let is_keyed = |proposal: &Proposal| match &proposal.command {
+        Command::Write(write) => write.idempotency_key.is_some(),
+        command => matches!(command, Command::DeleteSpan(_)),
+    };
+    cluster.script.censor = Some(Box::new(move |_, _, message| {
+        let Message::Group(GroupMessage { body, .. }) = message else { return false };
+        if let Body::Append { entries, .. } = body {
+            let proposals = entries.iter().filter_map(|entry| Proposal::decode(&entry.command));
+            seen.borrow_mut().extend(proposals.filter(is_keyed).map(|proposal| proposal.id));
+        }
+        is_held_back.get() && matches!(body, Body::Appended { .. })
+    }));
+    cluster.submit(leader, request.clone());
+    cluster.sleep(ms(100));
+    if has_new_leader {
+        cluster.kill(leader);
+    }
+    let repeat = cluster.submit(follower, request);
+    cluster.sleep(ms(if has_new_leader { 1500 } else { 100 }));
+    holds_back.set(false);
+    (cluster.wait(repeat), logged.take())
+}
+
 #[test]
 fn a_repeat_stays_out_of_the_log_while_its_first_write_has_yet_to_apply() {
     for has_new_leader in [false, true] {
         tell(Shape::default(), |cluster| {
-            let [leader, follower, _] = members(cluster, "k");
             let put = keyed(cluster.write("k", Some(100)));
-            let (logged, holds_back) = (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(Cell::new(true)));
-            let (seen, is_held_back) = (logged.clone(), holds_back.clone());
-            cluster.script.censor = Some(Box::new(move |_, _, message| {
-                let Message::Group(GroupMessage { body, .. }) = message else { return false };
-                if let Body::Append { entries, .. } = body {
-                    let proposals = entries.iter().filter_map(|entry| Proposal::decode(&entry.command));
-                    let is_keyed =
-                        |it: &Proposal| matches!(&it.command, Command::Write(it) if it.idempotency_key.is_some());
-                    seen.borrow_mut().extend(proposals.filter(is_keyed).map(|proposal| proposal.id));
-                }
-                is_held_back.get() && matches!(body, Body::Appended { .. })
-            }));
-            cluster.submit(leader, put.clone());
-            cluster.sleep(ms(100));
-            if has_new_leader {
-                cluster.kill(leader);
-            }
-            let repeat = cluster.submit(follower, put);
-            cluster.sleep(ms(if has_new_leader { 1500 } else { 100 }));
-            holds_back.set(false);
-            let first = version(cluster.wait(repeat));
-            assert_eq!(*logged.borrow(), BTreeSet::from([first]));
+            let (answer, logged) = repeat_in_flight(cluster, put, has_new_leader);
+            assert_eq!(logged, BTreeSet::from([version(answer)]));
         });
     }
+}
+
+#[test]
+fn so_does_a_repeated_step_of_a_prefix_delete() {
+    tell(Shape::default(), |cluster| {
+        let span = Span::prefix(Key::new(Space::Internal, "none/"));
+        let delete = DeleteSpan { span, idempotency_key: "once".into(), permit: None, expiry: None };
+        let (answer, logged) = repeat_in_flight(cluster, Request::DeleteSpan(delete), false);
+        assert_eq!((answer.map(drop), logged.len()), (Ok(()), 1));
+    });
 }
 
 #[test]
