@@ -173,7 +173,6 @@ fn broken_links_and_shared_zones() {
 fn lost_outcomes() {
     let mut golden = Golden::default();
     golden.record(NodeMetrics { ranges_with_lost_outcomes: Some(3), ..NodeMetrics::default() });
-    golden.record(oncekv_types::Error::Overloaded(oncekv_types::Limit::LostOutcomes));
     insta::assert_snapshot!(golden);
 }
 

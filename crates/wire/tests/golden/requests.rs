@@ -172,6 +172,7 @@ fn answers() {
         Error::Overloaded(oncekv_types::Limit::RangeChange),
         Error::Overloaded(oncekv_types::Limit::Space),
         Error::Overloaded(oncekv_types::Limit::Contention),
+        Error::Overloaded(oncekv_types::Limit::LostOutcomes),
     ]);
     insta::assert_snapshot!(golden);
 }
