@@ -7,16 +7,18 @@ waited in the frozen node undid a later one at the thaw.
 
 **Cause.** The frozen node was still ahead, so it didn't leap. It took the others' leap for their own absence, since they had once known its time.
 
-**Fix.** A node that leaps to the time of a peer that it has pinged in vain for over 10 s goes 25 s further. That peer then leaps too, as it would have with right clocks. Nothing new is sent.
+**Fix.** A node that leaps to the time of a peer that it has worked on without goes 25 s further. That is a peer that it had pinged in vain for over 10 s when it last logged an entry. That peer then leaps too, as it would have with right clocks. Nothing new is sent.
 
 **What stays open.** The others may restart again as the node thaws, or may not have been pinging it, as it shares no range with them. They then don't know that they have missed it.
+Nor do they if all their entries came in its first 10 s of silence. A receipt's end is an entry, so that write applies late but not twice.
 
 | Other option | Verdict |
 |---|---|
+| Leap beyond any peer that was silent for 10 s | That was the first fix. A node with a slow clock, whose links came up late, then failed writes on all the others. Over a lossy link the two sides leapt beyond each other again and again: 20 times in two minutes |
 | Every leap is an absence for all nodes | Each thaw, each start with a slow clock, and some joins would fail writes on every node |
 | The frozen node goes by the absences that a pong lists | The peer may hear its pong first, and then lists none |
 | Each node stores whom it has missed, and since when | It needs a record of every peer beside each entry, and still misses those that it doesn't ping |
 
-**Cost.** If a node is cut off for over 10 s and its time also falls that far behind, writes on every node's open connections get 503 once when it returns.
+**Cost.** If a node returns over 10 s ahead of a working majority, and they take its time, they now go 25 s further. Writes on open connections get 503 once, as they did.
 
-**Tests.** `so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen`, and, expected to fail, `even_if_they_restart_again_as_it_thaws`.
+**Tests.** `so_it_does_if_all_others_start_with_slow_clocks_once_it_is_frozen`, `nor_does_one_with_a_slow_clock_whose_links_come_up_late_and_lose_much`, and, expected to fail, `even_if_they_restart_again_as_it_thaws`.

@@ -15,7 +15,7 @@ use oncekv_types::{ClusterTime, Moment, NodeId};
 use std::time::Duration;
 
 /// A longer gap between two turns is an absence. So are leaps that add up to more.
-pub const LONGEST_STEP: Duration = Duration::from_secs(10);
+const LONGEST_STEP: Duration = Duration::from_secs(10);
 /// Leaps are forgiven at this fraction of the time that passes, since no two clocks have the same pace.
 const DRIFT_DIVISOR: u32 = 8;
 /// From when a node takes a change until a leader proposes it. Both may be some seconds off the cluster's time.
@@ -139,8 +139,13 @@ impl Clock {
         self.time.saturating_sub(Duration::from_millis(time.0))
     }
 
-    /// For a peer that it has been missing. If that one is far ahead, it may have stood still meanwhile and not fallen
-    /// behind. So this goes further, and makes that one leap too.
+    /// A peer that has been silent for this long had already been away when this node last logged an entry.
+    pub(super) fn silence_that_misses_entries(&self) -> Duration {
+        LONGEST_STEP + self.lag_of(self.noted)
+    }
+
+    /// For a peer that it has worked on without. If that one is far ahead, it may have stood still meanwhile and not
+    /// fallen behind. So this goes further, and makes that one leap too.
     pub fn hear_from_missed(&mut self, time: ClusterTime) {
         let is_far_ahead = Duration::from_millis(time.0) > self.time + LONGEST_STEP;
         self.hear(if is_far_ahead {

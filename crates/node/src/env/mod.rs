@@ -118,8 +118,9 @@ impl Env {
             all.into_iter().for_each(|node| self.peers.watch(node));
             return false;
         }
+        let silence = self.clock.silence_that_misses_entries();
         match time {
-            Some(time) if self.peers.is_missed_for(from, clock::LONGEST_STEP) => self.clock.hear_from_missed(time),
+            Some(time) if self.peers.is_missed_for(from, silence) => self.clock.hear_from_missed(time),
             Some(time) => self.clock.hear(time),
             None => {}
         }

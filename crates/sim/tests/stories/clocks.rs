@@ -5,7 +5,7 @@ use oncekv_node::RequestId;
 use oncekv_sim::{Cluster, Shape, ms, secs};
 use oncekv_types::{Error, Request, Version, Write};
 use oncekv_wire::Message;
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -38,6 +38,29 @@ fn nor_does_it_while_a_third_is_down() {
         time_to_write(cluster, 0, "k");
         assert_eq!(cluster.back_at(0), before, "it refuses what was sent before");
     });
+}
+
+#[test]
+fn nor_does_one_with_a_slow_clock_whose_links_come_up_late_and_lose_much() {
+    for passes_one_in in [1, 7, 31] {
+        tell(Shape::default(), |cluster| {
+            cluster.kill(2);
+            cluster.machines[2].wall_skew_ms = -HOUR_MS;
+            cluster.sleep(secs(30));
+            let before = cluster.back_at(0);
+            cluster.script.censor = Some(Box::new(|from, to, _| from == 2 || to == 2));
+            cluster.start(2);
+            cluster.sleep(secs(20));
+            version(cluster.put(0, "k", 100));
+            let sent = Cell::new(0);
+            let is_lost = move || sent.replace(sent.get() + 1) % passes_one_in != 0;
+            cluster.script.censor = Some(Box::new(move |from, to, _| (from == 2 || to == 2) && is_lost()));
+            cluster.sleep(secs(60));
+            cluster.script.censor = None;
+            cluster.wait_until_healthy();
+            assert_eq!(cluster.back_at(0), before, "it refuses what was sent before");
+        });
+    }
 }
 
 /// A put that waits in a frozen node, whose client has repeated it elsewhere and then overwritten the key.
