@@ -9,6 +9,9 @@
 //! | First | `Written` | `Answered`, by a retry that was signed no earlier | It is another call, and writes unless it is barred |
 //! | Retry | `Answered` | `Written` | It doesn't write |
 //!
+//! A retry at a node of release 0.3.0 leaves no mark. So a first attempt is barred too by a write under that release's
+//! name that may be its own.
+//!
 //! Not every retry says that it is one: see [`Call::is_resent`]. One that doesn't write gets success only if the object is as it would leave it.
 //! Otherwise its outcome is unknown.
 
@@ -58,6 +61,8 @@ pub struct SharedId {
     may_be_resent: bool,
     /// The writes that have taken its name.
     takers: Vec<FirstWrite>,
+    /// The one among them that is named as by release 0.3.0.
+    old_taker: Option<FirstWrite>,
     /// A replica of release 0.3.0 was asked, and can't tell whether the name is taken.
     is_blind: bool,
     was_barred: bool,
@@ -92,11 +97,10 @@ impl Call<'_> {
         let other_name = if has_old_name { std::mem::replace(&mut names[0], id.into()) } else { id.into() };
         let read = |name| self.store.service.call(Request::receipt(key.clone(), name));
         let may_be_resent = !is_retry && is_from(&self.headers, &["aws-sdk-cpp/"]) && !self.is_streamed(size_bytes);
-        let other_name = (is_retry || may_be_resent).then_some(other_name);
-        let found = try_join_all([Some(names[0].clone()), other_name].into_iter().flatten().map(read));
-        let found = found.await.map_err(failed)?;
-        let takers = found.iter().filter_map(|it| if let Response::Receipt(first) = it { Some(*first) } else { None });
-        let takers = Vec::from_iter(takers);
+        let found = try_join_all([names[0].clone(), other_name].map(read)).await.map_err(failed)?;
+        let taker = |found: &Response| if let Response::Receipt(first) = found { Some(*first) } else { None };
+        let takers = Vec::from_iter(found.iter().filter_map(taker));
+        let old_taker = taker(&found[if has_old_name { 0 } else { 1 }]);
         let is_blind = takers.is_empty() && found.iter().any(|it| !matches!(it, Response::Done));
         let named = self.target_under(key.clone(), names);
         let signed = self.signed_at().unwrap_or_else(|| self.store.gate.time_of_day());
@@ -109,6 +113,7 @@ impl Call<'_> {
             signed,
             may_be_resent,
             takers,
+            old_taker,
             is_blind,
             was_barred: false,
         };
@@ -196,12 +201,20 @@ impl Call<'_> {
         }
         let judged = Box::pin(self.judged_by_body(own, &change)).await?;
         let own = judged.as_ref().unwrap_or(own);
-        if !own.is_retry && !self.mark_and_look(own).await? {
+        if !own.is_retry && !self.may_have_unmarked_retry(own, &change) && !self.mark_and_look(own).await? {
             return self.target(own.named.key.clone(), None).write(round, change, condition).await;
         }
         match self.if_so_already(&own.named.key, &change).await? {
             Some(outcome) if !own.is_retry || !self.mark_and_look(own).await? => Ok(outcome),
             _ => Err(self.leave_unknown(own).await),
+        }
+    }
+
+    /// For an attempt whose name has turned out to be taken. A copy's bytes say nothing, as its source may have changed.
+    fn may_have_unmarked_retry(&self, own: &SharedId, change: &Change) -> bool {
+        match self.header("x-amz-copy-source") {
+            Some(_) => own.has_old_name || own.old_taker.is_some(),
+            None => own.old_taker.is_some_and(|first| first.answer_to(change) != Outcome::IdempotencyMismatch),
         }
     }
 

@@ -59,9 +59,33 @@ async fn a_retry_at_a_node_of_the_last_release_meets_what_this_one_has_applied()
     server.put("/docs/a", "later").await;
     old_put(&server, Some("same")).await;
     assert_eq!(server.get("/docs/a").await.body, "later");
-    // A forked call is still a separate write.
-    assert_eq!(outcome(&attempt(&server, "PUT", 1).body("first")).await, "200");
-    assert_eq!(server.get("/docs/a").await.body, "first");
+    // A forked call with other bytes is still a separate write.
+    assert_eq!(outcome(&attempt(&server, "PUT", 1).body("other")).await, "200");
+    assert_eq!(server.get("/docs/a").await.body, "other");
+}
+
+#[tokio::test]
+async fn a_late_first_attempt_meets_its_retry_from_before_the_end_of_an_upgrade() {
+    for format in [Format::THIRD, Format::FOURTH] {
+        for (is_by_old_node, is_copy) in [(true, false), (true, true), (false, false), (false, true)] {
+            let (server, outlook) = start(Outlook { format: Format::THIRD, ..Default::default() }).await;
+            server.put("/docs/source", "first").await;
+            let write = |number| match is_copy {
+                true => attempt(&server, "PUT", number).header("x-amz-copy-source", "docs/source"),
+                false => attempt(&server, "PUT", number).body("first"),
+            };
+            let first = write(1).signed_ago(1);
+            match is_by_old_node {
+                true => old_put(&server, Some("same")).await,
+                false => assert_eq!(outcome(&write(2)).await, "200"),
+            }
+            server.put("/docs/source", "changed").await;
+            server.put("/docs/a", "later").await;
+            outlook.send_replace(Outlook { format, ..Default::default() });
+            let after = [outcome(&first).await, server.get("/docs/a").await.body];
+            assert_eq!(after, ["504 InternalError", "later"], "{format:?} {is_by_old_node} {is_copy}");
+        }
+    }
 }
 
 #[tokio::test]
