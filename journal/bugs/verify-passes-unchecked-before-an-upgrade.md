@@ -15,7 +15,9 @@ warning, said `OK` and exited 0. It did the same for a node of 0.3.0 that had no
 **Rejected.** Failing until every node is upgraded, as `purge` does: a sound cluster could then not be checked before its upgrade.
 
 **What is left.** A download doesn't show that a value has lost only its record, until cleanup has taken a piece. A small value that was put
-by hand with `Oncekv-Restore: parts=` and no such ETag is not downloaded.
+by hand with `Oncekv-Restore: parts=` and no such ETag is not downloaded. A later check of the manual showed that on a real cluster. It is still open: 0.3.0 lists such a value like any other, and
+its requests for maintenance read no key. So the only fix is to download every value of the cluster to one machine, which a large cluster can't do. One upgraded node ends it.
+`verify_before_an_upgrade_reads_a_small_value_in_parts_that_has_no_etag` is expected to fail.
 
 **The cost.** Until the first node is upgraded, all large values cross the network to the command. A cluster of 0.3.0 with an empty node fails `verify` until that node is upgraded.
 
