@@ -20,6 +20,8 @@ const LONGEST_STEP: Duration = Duration::from_secs(10);
 const DRIFT_DIVISOR: u32 = 8;
 /// From when a node takes a change until a leader proposes it. Both may be some seconds off the cluster's time.
 const CHANGE_LASTS: Duration = Duration::from_secs(15);
+/// A leap of this much makes a node that was frozen leap too, and ends the changes that it had taken.
+const BEYOND_CHANGES: Duration = CHANGE_LASTS.saturating_add(LONGEST_STEP);
 /// A smaller change of the lead waits for the next checkpoint.
 const LEAST_LEAP_MS: u64 = 1000;
 /// The log gets the time no more often.
@@ -51,15 +53,19 @@ pub struct Clock {
     /// `None` once its time is settled.
     trial: Option<Trial>,
     set_back: Duration,
+    head_start: Duration,
     /// The latest time that the disk has been given.
     noted: ClusterTime,
 }
 
 impl Clock {
     /// The lead over the time of day carries the time through a restart of every node. `noted` keeps it from going
-    /// back with a slow clock.
+    /// back with a slow clock. Such a clock can't say how long the node was down, so it then starts well beyond `noted`.
     pub fn new(now: Now, saved_lead_ms: i64, noted: ClusterTime) -> Self {
-        let time = ClusterTime(now.unix_ms.saturating_add_signed(saved_lead_ms)).max(noted);
+        let by_day_ms = now.unix_ms.saturating_add_signed(saved_lead_ms);
+        let is_slow = Duration::from_millis(noted.0.saturating_sub(by_day_ms)) > LONGEST_STEP;
+        let head_start = if is_slow { BEYOND_CHANGES } else { Duration::ZERO };
+        let time = ClusterTime(by_day_ms.max(noted.0) + head_start.as_millis() as u64);
         let mut clock = Self {
             // The process may have been listening since its clock read zero.
             time: Duration::from_millis(time.0).saturating_sub(now.moment.0),
@@ -73,6 +79,7 @@ impl Clock {
             first_leap: Duration::ZERO,
             trial: Some(Trial::default()),
             set_back: Duration::ZERO,
+            head_start,
             noted,
         };
         clock.advance(now.moment);
@@ -148,11 +155,7 @@ impl Clock {
     /// fallen behind. So this goes further, and makes that one leap too.
     pub fn hear_from_missed(&mut self, time: ClusterTime) {
         let is_far_ahead = Duration::from_millis(time.0) > self.time + LONGEST_STEP;
-        self.hear(if is_far_ahead {
-            ClusterTime(time.0 + (CHANGE_LASTS + LONGEST_STEP).as_millis() as u64)
-        } else {
-            time
-        });
+        self.hear(if is_far_ahead { ClusterTime(time.0 + BEYOND_CHANGES.as_millis() as u64) } else { time });
     }
 
     pub fn hear(&mut self, time: ClusterTime) {
@@ -215,6 +218,11 @@ impl Clock {
     /// The time, had it not gone back. So it can be compared with a time from before it was settled.
     pub fn rising_time(&self) -> ClusterTime {
         ClusterTime((self.time + self.set_back).as_millis() as u64)
+    }
+
+    /// How much of the time that it started with is a guess.
+    pub fn head_start(&self) -> Duration {
+        self.head_start
     }
 
     /// When its last absence ended. A request that may have been sent before then could be of any age.
@@ -325,6 +333,12 @@ mod tests {
         assert!(!clock.has_lead_leapt(900_000) && clock.has_lead_leapt(100_000));
         let lead_ms = clock.lead_ms(100_000);
         assert_eq!(Clock::new(Now { moment: at(0), unix_ms: 160_000 }, lead_ms, NEVER).time(), ClusterTime(960_000));
+    }
+
+    #[test]
+    fn only_a_clock_that_is_far_behind_the_noted_time_gives_a_head_start() {
+        let start = |unix_ms| Clock::new(Now { moment: at(0), unix_ms }, 0, ClusterTime(500_000)).time().0;
+        assert_eq!([200_000, 495_000, 501_000].map(start), [525_000, 500_000, 501_000]);
     }
 
     #[test]

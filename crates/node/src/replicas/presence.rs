@@ -28,5 +28,5 @@ pub(super) fn note(replicas: &Replicas, env: &mut Env) -> Result<()> {
 pub fn absence_long_from(env: &Env) -> ClusterTime {
     let away_ms = env.store.present_at_unix_ms().and_then(|present_at| env.now.unix_ms.checked_sub(present_at));
     let left = LONG_ABSENCE.saturating_sub(away_ms.map_or(Duration::MAX, Duration::from_millis));
-    ClusterTime(env.clock.time().0 + left.as_millis() as u64)
+    ClusterTime(env.clock.time().0 + left.saturating_sub(env.clock.head_start()).as_millis() as u64)
 }

@@ -41,6 +41,20 @@ fn nor_does_it_while_a_third_is_down() {
 }
 
 #[test]
+fn nor_does_one_that_restarts_at_once_with_a_slow_clock() {
+    tell(Shape::default(), |cluster| {
+        version(cluster.put(2, "k", 100));
+        let before = cluster.back_at(0);
+        cluster.kill(2);
+        cluster.machines[2].wall_skew_ms = -HOUR_MS;
+        cluster.start(2);
+        cluster.wait_until_healthy();
+        assert_eq!(cluster.back_at(0), before, "it refuses what was sent before");
+        version(cluster.put(2, "k", 100));
+    });
+}
+
+#[test]
 fn nor_does_one_with_a_slow_clock_whose_links_come_up_late_and_lose_much() {
     for passes_one_in in [1, 7, 31] {
         tell(Shape::default(), |cluster| {
@@ -136,12 +150,12 @@ fn so_it_does_if_the_first_starts_with_a_slow_clock() {
     start_in_turn_beside_a_frozen_write(Cluster::cut_power, -HOUR_MS);
 }
 
-/// Their last checkpoints are from before the freeze.
-#[test]
-fn so_it_does_if_only_their_logs_show_that_time_has_passed() {
+/// The others overwrite the key that long after the freeze, and then lose power. Their last checkpoints are from well before.
+fn overwrite_and_start_with_slow_clocks(after: Duration) {
     let mut shape = Shape::default();
     shape.settings.storage.checkpoint_age = secs(600);
     tell(shape, |cluster| {
+        cluster.sleep(secs(30));
         cluster.script.censor = Some(Box::new(|_, to, _| to == 2));
         cluster.pause(2, secs(40), true);
         let thaws_at = cluster.now + secs(40);
@@ -149,7 +163,7 @@ fn so_it_does_if_only_their_logs_show_that_time_has_passed() {
             let put = cluster.write("k", Some(100));
             cluster.submit(2, Request::Write(put))
         }));
-        cluster.sleep(secs(35));
+        cluster.sleep(after);
         let frozen = Frozen { node: 2, thaws_at, waiting, later: version(cluster.put(0, "k", 200)) };
         [0, 1].into_iter().for_each(|node| cluster.cut_power(node));
         frozen.thaw(cluster);
@@ -159,6 +173,16 @@ fn so_it_does_if_only_their_logs_show_that_time_has_passed() {
         }
         frozen.assert_expired(cluster);
     });
+}
+
+#[test]
+fn so_it_does_if_only_their_logs_show_that_time_has_passed() {
+    overwrite_and_start_with_slow_clocks(secs(35));
+}
+
+#[test]
+fn so_it_does_if_their_logs_end_just_after_the_freeze() {
+    overwrite_and_start_with_slow_clocks(secs(3));
 }
 
 /// The others have been down, and their clocks are set back by about as much. Their absence then seems brief.
