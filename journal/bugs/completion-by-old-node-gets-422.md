@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `a_retried_completion_gets_200_if_a_node_of_the_last_release_has_applied_it`.
+
+**What is left.** A later check of the S3 clients repeated calls on every pair of nodes of both releases. A conditional put that a new node refused gets 422 at an old one.
+Every other difference that it found had a node of 0.3.0 on one side too, and nothing applied twice.
