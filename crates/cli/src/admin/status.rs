@@ -24,12 +24,16 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, cluster: &Cluster) -> Result<()> {
-        let (status, _) = settled(cluster, SETTLING_TIME, is_unexplained).await?;
+        let (status, _) = settled(cluster, SETTLING_TIME, is_unsettled).await?;
         cluster.report(&status, render(&status))?;
         ensure!(status.health != Health::Unavailable, "some keys are unavailable");
         ensure!(status.health == Health::Healthy || !self.check, "the cluster is degraded");
         Ok(())
     }
+}
+
+fn is_unsettled(status: &ClusterStatus) -> bool {
+    is_unexplained(status) || (status.health != Health::Healthy && status.nodes.iter().any(may_be_starting))
 }
 
 /// Whether the cluster is not healthy, though no node is down and no replica is known to be missing.
@@ -40,6 +44,11 @@ fn is_unexplained(status: &ClusterStatus) -> bool {
         && !status.depends_on_one_zone()
         && !upgraded::is_in_doubt(status)
         && status.nodes.iter().all(|node| node.up)
+}
+
+/// Whether placement has only just heard of it, and has had no report from it yet.
+fn may_be_starting(node: &NodeStatus) -> bool {
+    !node.up && node.metrics.release.name.is_empty() && node.silent_seconds < SETTLING_TIME.as_secs()
 }
 
 /// Asks again, for up to `patience`, while the status is one that may be about to pass. See [`upgraded::status`].
@@ -223,6 +232,18 @@ mod tests {
         assert!(
             text.starts_with("UNAVAILABLE: 12 ranges serve, but 2 values can't be read") && !text.contains("recover")
         );
+    }
+
+    #[test]
+    fn a_founder_is_given_time_for_its_first_report_and_a_dead_node_is_not() {
+        let is_waited_for = |node| {
+            let mut status = ClusterStatus { health: Health::Degraded, ranges_at_risk: 12, ..healthy() };
+            status.nodes[1] = node;
+            is_unsettled(&status)
+        };
+        assert!(is_waited_for(NodeStatus::default()));
+        assert!(!is_waited_for(NodeStatus { silent_seconds: SETTLING_TIME.as_secs(), ..Default::default() }));
+        assert!(!is_waited_for(NodeStatus { up: false, ..healthy().nodes.remove(1) }));
     }
 
     #[test]
