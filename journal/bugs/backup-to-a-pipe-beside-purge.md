@@ -22,7 +22,10 @@ to write the same bytes: the archive's own files now have one time, and the salt
 
 **Cost.** One more CRC-64 of what a pipe gets. A new attempt reads again all that was sent, and the pipe is idle meanwhile. Whoever has two backups can tell
 whether their access keys are the same. A node of 0.3.0 still seals with a random salt, so a whole backup with access keys through one can't go on.
+A later check of the manual found that its error blamed a change all the same. It now names both causes. Sending the first attempt's keys again would let it go on,
+but could save a key that had been revoked meanwhile.
 
 **Tests.** `a_backup_to_a_pipe_goes_on_at_a_later_point_if_what_it_has_sent_still_holds`, `a_backup_to_a_pipe_never_joins_two_points`,
 `an_attempt_goes_on_only_if_it_begins_with_all_that_was_sent` and `only_the_same_records_under_the_same_secret_share_a_salt`.
-The case `backup-to-a-pipe-beside-purge` shows the rest, and is expected to fail.
+The case `backup-to-a-pipe-beside-purge` and `a_backup_to_a_pipe_goes_on_though_its_keys_are_sealed_anew` show the rest, and are expected to fail.
+`a_backup_to_a_pipe_names_keys_that_are_sealed_anew_as_a_reason_to_fail` tests the error.
