@@ -31,6 +31,7 @@ require it once that folder has linked. Until then, a successor that joined thro
 
 - Before `finish-upgrade`, a successor from 0.3.0 that can't be called takes turns with its predecessor again. Its greeting is just that of the second form's predecessor, so no rule can serve both.
 - A predecessor whose rank is too high, and that is let in while its successor is down, learns format 4, and may keep the name. It looks just like a successor that joined through a stale node.
+- So may one [with which the upgrade is finished](upgrade-finished-with-a-predecessor.md), though every clock is right.
 
 **Tests.** In `crates/host/src/peers/succession.rs`: `a_folder_that_missed_the_end_of_an_upgrade_ousts_no_member_whatever_their_clocks`,
 `the_process_at_work_stays_if_one_seems_to_have_joined_while_the_other_had_the_name` and `a_predecessor_that_cannot_be_called_bars_no_successor_for_having_run_longer`.

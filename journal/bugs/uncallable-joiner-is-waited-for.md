@@ -11,7 +11,7 @@ a peer whose pings arrive was never dropped again. And one that called while the
 **The fix.** A caller is only a *visitor* until it answers a ping, reports to placement, or is named by another node. A visitor is answered, but is not stored, named to a fellow, or waited for
 after an absence. A forgotten peer that still calls becomes one. That is as safe as if its calls had been lost, and the rule for absences never relied on calls.
 
-A sole voter does rely on them, so it still waits for a visitor. A restart of that node ends the wait, once the visitor has stopped.
+A sole voter does rely on them, so it still waits for a visitor. A restart of that node ends the wait, once the visitor has stopped. [That is still open](lone-node-waits-for-stopped-joiner.md).
 
 **A fix that failed.** Dropping a peer though its pings arrive. It was met and stored again each time it called.
 

@@ -159,6 +159,13 @@ mod tests {
         assert_stays(&folder(15, OLD, &[(FINISHING, 40), (NEW, 40)]), &at_work(folder(30, OLD, &[(NEW, 50)])));
     }
 
+    /// Every clock is right, but the two look just like a member and a predecessor whose rank is too high.
+    #[test]
+    #[should_panic(expected = "ousts")]
+    fn a_successor_keeps_its_name_though_the_upgrade_was_finished_with_its_predecessor() {
+        assert_stays(&folder(30, OLD, &[]), &at_work(folder(10, OLD, &[(FINISHING, 40), (NEW, 40)])));
+    }
+
     #[test]
     fn the_process_at_work_stays_if_one_seems_to_have_joined_while_the_other_had_the_name() {
         let (member, other) = (folder(15, OLD, &[(FINISHING, 40), (NEW, 40)]), folder(30, OLD, &[(NEW, 50)]));
