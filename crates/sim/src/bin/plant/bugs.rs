@@ -160,8 +160,10 @@ pub const BUGS: [Bug; 36] = [
         name: "recover-drops-a-key",
         edit: (
             "crates/node/src/replicas/force.rs",
-            "store.needing_repair(span, usize::MAX)?",
-            "Vec::from_iter(store.view().items(span).flatten().take(1).map(|(key, _)| key))",
+            "for key in store.needing_repair(span, usize::MAX)? {",
+            "let first = store.view().items(span).flatten().next();
+            first.into_iter().for_each(|(key, record)| store.delete(&key, &record));
+            for key in store.needing_repair(span, usize::MAX)? {",
         ),
     },
     Bug {
